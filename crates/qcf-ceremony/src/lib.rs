@@ -1,0 +1,1 @@
+//! The key directory and the key generation and resharing ceremony of qcf.

@@ -1,0 +1,1 @@
+//! The qcf client library: send, fetch and register.

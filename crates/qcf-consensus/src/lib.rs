@@ -1,0 +1,1 @@
+//! The wiring of the consensus engine and the peer network for qcf.

@@ -1,0 +1,1 @@
+//! Identity-based encryption, key shares and signatures for qcf, without I/O.

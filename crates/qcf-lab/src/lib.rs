@@ -1,0 +1,1 @@
+//! Load generation, fault injection and history checks for qcf.

@@ -1,0 +1,1 @@
+//! SMTP, DKIM and mailbox reading for qcf registration.

@@ -1,0 +1,1 @@
+//! Formats, limits and verification rules of qcf, without I/O or a clock.

@@ -1,0 +1,1 @@
+//! The qcf relay process.

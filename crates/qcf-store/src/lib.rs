@@ -1,0 +1,1 @@
+//! Mailbox logs and the block log of a qcf server on disk.

@@ -1,0 +1,1 @@
+//! Contact discovery for anonymity networks.
