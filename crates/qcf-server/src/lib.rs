@@ -1,1 +1,3 @@
 //! The qcf server process.
+
+pub mod config;

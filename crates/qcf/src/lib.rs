@@ -1,1 +1,9 @@
-//! Contact discovery for anonymity networks.
+//! Contact discovery for anonymity networks: the `qcf` command line and the local cluster launcher.
+
+pub mod cli;
+pub mod commands;
+pub mod logging;
+pub mod outcome;
+pub mod progress;
+pub mod runtime;
+pub mod terminal;

@@ -1,0 +1,77 @@
+//! Parses the command line, runs one command and prints its outcome.
+
+use std::ffi::OsString;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::ExitCode;
+
+use anyhow::anyhow;
+use clap::Parser;
+use serde_json::json;
+
+use crate::commands::Command;
+use crate::outcome::{CommandError, CommandResult, Format, Report, print_result};
+
+const EXIT_CODE_HELP: &str = "\
+Exit codes:
+  0  done
+  1  failed, including a receipt that does not verify
+  2  bad arguments or input; nothing was sent
+  3  refused: the write will never appear
+  4  unknown: the write is in the outbox
+  5  the fetch is valid but stale";
+
+/// Reach someone over an anonymity network knowing only an email address.
+#[derive(Parser)]
+#[command(name = "qcf", version, after_help = EXIT_CODE_HELP)]
+pub struct Cli {
+    /// Print one JSON object on standard output, also on failure
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Runs the `qcf` command line. `arguments` starts with the program name.
+pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
+    run_parser(arguments, |cli: Cli| {
+        let format = Format::from_json_flag(cli.json);
+        (format, move || cli.command.run(format))
+    })
+}
+
+/// Parses `arguments` as `P`, runs the command that `select_command` returns, and prints its
+/// result. An argument error and a panic are printed in the selected format too.
+pub fn run_parser<P: Parser, F: FnOnce() -> CommandResult>(
+    arguments: impl IntoIterator<Item = OsString>,
+    select_command: impl FnOnce(P) -> (Format, F),
+) -> ExitCode {
+    let arguments: Vec<OsString> = arguments.into_iter().collect();
+    let parsed = match P::try_parse_from(&arguments) {
+        Ok(parsed) => parsed,
+        Err(error) => return print_parser_message(&error, has_json_flag(&arguments)),
+    };
+    crate::runtime::raise_open_file_limit();
+    let (format, command) = select_command(parsed);
+    let result = catch_unwind(AssertUnwindSafe(command))
+        .unwrap_or_else(|_| Err(anyhow!("internal error: the command panicked").into()));
+    print_result(result, format)
+}
+
+fn has_json_flag(arguments: &[OsString]) -> bool {
+    arguments.iter().take_while(|argument| *argument != "--").any(|argument| argument == "--json")
+}
+
+/// Prints help, the version or an argument error. An argument error quotes the user's input, so it
+/// is escaped like every other message.
+fn print_parser_message(error: &clap::Error, json: bool) -> ExitCode {
+    let rendered = error.render().to_string();
+    let text = rendered.trim_end();
+    let result = if error.use_stderr() {
+        let message = text.strip_prefix("error: ").map(str::to_owned);
+        let message = message.unwrap_or_else(|| format!("a command is required\n\n{text}"));
+        Err(CommandError::bad_input(anyhow!(message)))
+    } else {
+        Ok(Report::new(json!({ "help": text }), text))
+    };
+    print_result(result, Format::from_json_flag(json))
+}

@@ -1,0 +1,152 @@
+//! What a command returns, and the only code that writes it to standard output.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::terminal::{escape_json, escape_text};
+
+/// The result of every command.
+pub type CommandResult = Result<Report, CommandError>;
+
+/// The process exit codes, which scripts rely on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Done = 0,
+    /// Includes a receipt that does not verify.
+    Failed = 1,
+    /// Bad arguments or input. Nothing was sent.
+    BadInput = 2,
+    /// The write will never appear.
+    Refused = 3,
+    /// The write is in the outbox.
+    Unknown = 4,
+    /// The fetch is valid but stale.
+    Stale = 5,
+}
+
+/// The format of standard output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Text,
+    Json,
+}
+
+impl Format {
+    pub fn from_json_flag(json: bool) -> Self {
+        if json { Self::Json } else { Self::Text }
+    }
+}
+
+/// The output of a command in both formats. Control characters other than newline and tab are
+/// escaped when it is printed.
+#[derive(Debug)]
+pub struct Report {
+    json: Value,
+    text: String,
+    exit: Exit,
+}
+
+impl Report {
+    /// `json` must serialize to an object. An empty `text` prints nothing.
+    pub fn new(json: impl Serialize, text: impl Into<String>) -> Self {
+        match serde_json::to_value(json) {
+            Ok(json) => Self { json, text: text.into(), exit: Exit::Done },
+            Err(error) => Self {
+                json: json!({ "error": format!("cannot encode the result as JSON: {error}") }),
+                text: text.into(),
+                exit: Exit::Failed,
+            },
+        }
+    }
+
+    pub fn with_exit(self, exit: Exit) -> Self {
+        Self { exit, ..self }
+    }
+}
+
+/// A failure with its exit code. `?` converts any error to [`Exit::Failed`].
+#[derive(Debug)]
+pub struct CommandError {
+    pub exit: Exit,
+    pub cause: anyhow::Error,
+}
+
+impl CommandError {
+    pub fn new(exit: Exit, cause: impl Into<anyhow::Error>) -> Self {
+        Self { exit, cause: cause.into() }
+    }
+
+    pub fn bad_input(cause: impl Into<anyhow::Error>) -> Self {
+        Self::new(Exit::BadInput, cause)
+    }
+
+    /// Joins the chain of causes, omitting each one that the message already quotes.
+    pub fn format_message(&self) -> String {
+        let mut message = self.cause.to_string();
+        for cause in self.cause.chain().skip(1).map(ToString::to_string) {
+            if !message.contains(&cause) {
+                message = format!("{message}: {cause}");
+            }
+        }
+        message
+    }
+}
+
+impl<E: Into<anyhow::Error>> From<E> for CommandError {
+    fn from(cause: E) -> Self {
+        Self::new(Exit::Failed, cause)
+    }
+}
+
+/// Classifies an error as the caller's fault.
+pub trait OrBadInput<T> {
+    /// Maps the error to [`Exit::BadInput`].
+    fn or_bad_input(self) -> Result<T, CommandError>;
+}
+
+impl<T, E: Into<anyhow::Error>> OrBadInput<T> for Result<T, E> {
+    fn or_bad_input(self) -> Result<T, CommandError> {
+        self.map_err(CommandError::bad_input)
+    }
+}
+
+/// Prints a line of a long-running command before its report: to standard output in the text
+/// format, and to standard error in the JSON format.
+pub fn print_line(format: Format, text: &str) {
+    match format {
+        // A closed pipe must not interrupt the command, which may have cleanup left to do.
+        Format::Text => drop(writeln!(io::stdout(), "{}", escape_text(text))),
+        Format::Json => print_diagnostic(text),
+    }
+}
+
+/// Prints a line to standard error.
+pub fn print_diagnostic(text: &str) {
+    drop(writeln!(io::stderr(), "{}", escape_text(text)));
+}
+
+/// Prints `result` and returns its exit code.
+pub fn print_result(result: CommandResult, format: Format) -> ExitCode {
+    let report = result.unwrap_or_else(|error| {
+        let message = error.format_message();
+        print_diagnostic(&format!("error: {message}"));
+        Report::new(json!({ "error": message, "exit_code": error.exit as u8 }), "")
+            .with_exit(error.exit)
+    });
+    let output = match format {
+        Format::Json => escape_json(&report.json.to_string()),
+        Format::Text => escape_text(report.text.trim_end_matches('\n')),
+    };
+    let written = if output.is_empty() { Ok(()) } else { writeln!(io::stdout(), "{output}") };
+    match written {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            print_diagnostic(&format!("error: cannot write to standard output: {error}"));
+            // Any other code describes the outcome of a write, which the caller still needs.
+            ExitCode::from(if report.exit == Exit::Done { Exit::Failed } else { report.exit } as u8)
+        }
+        _ => ExitCode::from(report.exit as u8),
+    }
+}
