@@ -1,1 +1,27 @@
 //! Identity-based encryption, key shares and signatures for qcf, without I/O.
+//!
+//! Every primitive comes from a library; this crate fixes how qcf combines and labels them.
+
+#[macro_use]
+mod byte_array;
+
+pub mod aead;
+pub mod ed25519;
+pub mod hash;
+pub mod ibe;
+pub mod multisig;
+mod pairing;
+pub mod work;
+
+pub use hash::Digest;
+
+/// Why a key, point or signature was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CryptoError {
+    #[error("point is the identity, is not on the curve or is outside the prime-order subgroup")]
+    InvalidPoint,
+    #[error("secret scalar is zero or not below the group order")]
+    InvalidScalar,
+    #[error("signature does not verify")]
+    InvalidSignature,
+}
