@@ -1,3 +1,38 @@
 //! Formats, limits and verification rules of qcf, without I/O or a clock.
 
 pub mod address;
+pub mod block;
+pub mod change;
+pub mod checkpoint;
+pub mod codec;
+pub mod constants;
+pub mod error;
+pub mod mailbox;
+pub mod merkle;
+pub mod message;
+pub mod network;
+pub mod parameters;
+pub mod receipt;
+pub mod record;
+pub mod roster;
+pub mod schedule;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use address::{Address, AddressError};
+pub use block::{Block, Body, Nonce, NonceProof};
+pub use change::{Change, Handover, Proposal};
+pub use checkpoint::{Certificate, Checkpoint, Header, VerifiedCheckpoint, VoteSubject};
+pub use error::{FormatError, VerifyError};
+pub use mailbox::{
+    Head, HeadProof, LogId, MailboxQuery, Page, PageRequest, VerifiedHead, VerifiedPage,
+};
+pub use merkle::Frontier;
+pub use message::{Heads, Rejection, Request, Response};
+pub use network::{Config, Genesis, Link, Network, RelayEntry};
+pub use parameters::{Layout, MailboxSelector, Parameters};
+pub use qcf_crypto::Digest;
+pub use receipt::{Receipt, ReceiptFile, ReceiptProof};
+pub use record::{Plaintext, Record, RecordKind, Submission};
+pub use roster::{Descriptor, Member, Roster, ServerIndex, Signers};
+pub use schedule::Schedule;

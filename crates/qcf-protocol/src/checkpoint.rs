@@ -1,0 +1,120 @@
+//! Block headers, the votes on them, and the certificates that make them checkpoints.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{
+    Digest,
+    hash::{encode_labeled, hash_labeled},
+    multisig,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Network, Signers, VerifyError, constants::PROTOCOL_VERSION, error::require};
+
+/// Commits to a block's body and to the state after the block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    pub version: u8,
+    /// The epoch whose roster votes on this block.
+    pub epoch: u64,
+    /// The view in which this block was first proposed.
+    pub view: u64,
+    /// 1 for the first block, counted across epochs.
+    pub height: u64,
+    /// Agreed time in Unix milliseconds.
+    pub time_ms: u64,
+    /// The digest of the parent's header; the network id at height 1.
+    pub parent: Digest,
+    pub body_digest: Digest,
+    /// The configuration after this block: that of the next epoch if the block holds a change.
+    pub config_digest: Digest,
+    /// The root of the tree over the servers' nonce roots in this block.
+    pub nonce_root: Digest,
+    /// Commits to the state that only servers use: the overall allowance and the leader penalties.
+    pub control_digest: Digest,
+    /// The root of the table of mailboxes of each retained period, oldest first.
+    pub period_roots: Vec<Digest>,
+}
+
+/// What a vote in one view says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum VoteSubject {
+    Notarize { parent_view: u64, block: Digest },
+    Nullify,
+    Finalize { parent_view: u64, block: Digest },
+}
+
+/// The aggregate of a quorum of finalize votes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    pub view: u64,
+    pub parent_view: u64,
+    pub signers: Signers,
+    pub signature: multisig::Signature,
+}
+
+/// A header with its finalization certificate, not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    pub header: Header,
+    pub certificate: Certificate,
+}
+
+/// A checkpoint that [`Checkpoint::verify`] accepted. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedCheckpoint(Arc<Checkpoint>);
+
+impl Header {
+    /// Returns the digest that identifies the block.
+    pub fn compute_digest(&self) -> Digest {
+        hash_labeled("qcf-v1-header", self)
+    }
+}
+
+impl VoteSubject {
+    /// Returns the bytes that a server signs.
+    pub fn encode_message(&self, network_id: &Digest, epoch: u64, view: u64) -> Vec<u8> {
+        encode_labeled("qcf-v1-vote", &(network_id, epoch, view, self))
+    }
+}
+
+impl Checkpoint {
+    /// Verifies the certificate against the roster of the header's epoch: one pairing check.
+    pub fn verify(self, network: &Network) -> Result<VerifiedCheckpoint, VerifyError> {
+        let Self { header, certificate } = &self;
+        require(
+            header.version == PROTOCOL_VERSION,
+            "the header has an unsupported protocol version",
+        )?;
+        let subject = VoteSubject::Finalize {
+            parent_view: certificate.parent_view,
+            block: header.compute_digest(),
+        };
+        let message = subject.encode_message(network.get_id(), header.epoch, certificate.view);
+        network.verify_quorum(
+            header.epoch,
+            certificate.signers,
+            &message,
+            &certificate.signature,
+        )?;
+        Ok(VerifiedCheckpoint(Arc::new(self)))
+    }
+}
+
+impl VerifiedCheckpoint {
+    pub fn get_header(&self) -> &Header {
+        &self.0.header
+    }
+
+    pub fn get_signers(&self) -> Signers {
+        self.0.certificate.signers
+    }
+
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.0
+    }
+}

@@ -1,0 +1,57 @@
+//! The sizes and limits of protocol version 1. Changing one changes the protocol.
+
+/// The first byte of every message, header and record plaintext.
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// The longest note, and the size of the padded body of a record.
+pub const MAX_NOTE_SIZE: usize = 256;
+/// Expiry (4), U (48), encrypted version, kind and length (4), encrypted body, tag (16).
+pub const RECORD_SIZE: usize = 4 + 48 + 4 + MAX_NOTE_SIZE + 16;
+
+/// The smallest roster that tolerates one fault.
+pub const MIN_SERVER_COUNT: usize = 4;
+/// A signer set is a 128-bit map.
+pub const MAX_SERVER_COUNT: usize = 128;
+
+/// 65,536 mailboxes hold 59 million users at the default anonymity set.
+pub const MAX_MAILBOX_BITS: u8 = 16;
+/// The default `mailbox_bits` leaves at least this mean number of users in a mailbox.
+pub const MIN_USERS_PER_MAILBOX: u64 = 900;
+/// The mailbox layouts that the parameters may list at once.
+pub const MAX_LAYOUT_COUNT: usize = 4;
+
+pub const DEFAULT_PERIOD_MS: u64 = 30 * 24 * 3600 * 1000;
+/// The shortest period, for tests. An expiry step is a sixth of a short period, and 1 s at least.
+pub const MIN_PERIOD_MS: u64 = 1000;
+/// Expiries are multiples of this step, so that they do not tag a sender. Short periods shrink it.
+pub const MAX_EXPIRY_STEP_S: u64 = 30;
+/// A sender picks the first step that is at least this many steps ahead: 120 to 150 s.
+pub const EXPIRY_LEAD_STEPS: u64 = 4;
+/// A block refuses an expiry more than this many steps ahead of its time: 180 s.
+pub const MAX_EXPIRY_STEPS: u64 = 6;
+/// A server votes for a block only once its own clock is within this much of the block's time.
+pub const MAX_CLOCK_LEAD_MS: u64 = 3000;
+
+/// A page never crosses a multiple of this many records: 84 kB.
+pub const PAGE_RECORD_COUNT: u64 = 256;
+/// A fetch starts at a multiple of this position, so that its start does not name the fetch before
+/// it. Page responses are padded to a multiple of it.
+pub const CURSOR_ALIGNMENT: u64 = 32;
+
+/// 8,192 records are 2.7 MB, and 50,000 records a second at the default block interval.
+pub const MAX_BLOCK_RECORD_COUNT: usize = 8192;
+/// Holds the free allowance for this long at most.
+pub const ALLOWANCE_BURST_S: u64 = 10;
+
+/// The padded size of every send and fetch request.
+pub const REQUEST_SIZE: usize = 384;
+/// The padded size of every registration request.
+pub const REGISTRATION_REQUEST_SIZE: usize = 4096;
+/// The padded size of heads, receipts and rejections, and the part of a page that holds its proof.
+pub const RESPONSE_SIZE: usize = 3072;
+/// The encoded size limit of a change, and so of a roster with its parameters.
+pub const MAX_CHANGE_SIZE: usize = 192 * 1024;
+/// No request or response is larger.
+pub const MAX_MESSAGE_SIZE: usize = 256 * 1024;
+/// The size limit of a network file or receipt file.
+pub const MAX_FILE_SIZE: usize = 64 * 1024 * 1024;

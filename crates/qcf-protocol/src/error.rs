@@ -1,0 +1,35 @@
+//! The two ways in which bytes from another party can be wrong.
+
+use qcf_crypto::CryptoError;
+
+/// Bytes or text that do not follow a format.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("{size} bytes exceed the limit of {limit} bytes")]
+    TooLarge { size: usize, limit: usize },
+    #[error("format version {0} is not supported by this release")]
+    UnsupportedVersion(u32),
+    #[error("malformed encoding: {0}")]
+    Malformed(String),
+}
+
+/// A well-formed value that breaks a rule of the protocol. Whoever supplied it is at fault.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    /// Not a fault by itself: the verifier may lack links, which `Request::Link` returns.
+    #[error("epoch {0} is later than every known configuration")]
+    UnknownEpoch(u64),
+    #[error("{count} distinct valid signers are fewer than the {required} required")]
+    TooFewSigners { count: usize, required: usize },
+    #[error("{0}")]
+    Crypto(#[from] CryptoError),
+    #[error("Merkle proof does not lead to the expected root")]
+    InvalidProof,
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+/// Returns [`VerifyError::Invalid`] with `reason` unless `condition` holds.
+pub fn require(condition: bool, reason: &'static str) -> Result<(), VerifyError> {
+    if condition { Ok(()) } else { Err(VerifyError::Invalid(reason)) }
+}

@@ -1,0 +1,263 @@
+//! Reading a mailbox log: its head under a checkpoint, and pages under a head.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::Digest;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    MailboxSelector, Network, Parameters, ReceiptProof, Record, VerifiedCheckpoint, VerifyError,
+    codec::encode,
+    constants::PAGE_RECORD_COUNT,
+    error::require,
+    merkle::{PartialTree, hash_leaf},
+};
+
+/// The log of one mailbox in one period.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct LogId {
+    pub period: u32,
+    pub mailbox: u32,
+}
+
+/// A leaf of a period's table of mailboxes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    pub length: u64,
+    pub root: Digest,
+    /// The mailbox's token bucket: the agreed time, in microseconds, at which it is full again.
+    pub allowance_full_us: u64,
+}
+
+/// A head with its proof in the table of mailboxes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeadProof {
+    pub head: Head,
+    pub path: Vec<Digest>,
+}
+
+/// A head that a checkpoint commits to.
+#[derive(Clone, Debug)]
+pub struct VerifiedHead {
+    log: LogId,
+    checkpoint: VerifiedCheckpoint,
+    proof: HeadProof,
+}
+
+/// A mailbox under each layout, by the layout's first period, for a client that does not know the time.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MailboxQuery(pub Vec<LogId>);
+
+/// Asks for the records at `start..end` and their proof in the log as it was at `length` records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageRequest {
+    pub log: LogId,
+    pub length: u64,
+    pub start: u64,
+    pub end: u64,
+}
+
+/// The answer to a [`PageRequest`], not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    pub proof: Vec<Digest>,
+    pub records: Vec<Record>,
+}
+
+/// Consecutive records of an agreed log.
+#[derive(Clone, Debug)]
+pub struct VerifiedPage {
+    head: VerifiedHead,
+    start: u64,
+    page: Page,
+    leaves: Vec<Digest>,
+}
+
+/// Cuts `positions` at every multiple of [`PAGE_RECORD_COUNT`].
+pub fn split_into_pages(positions: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let page_indexes =
+        positions.start / PAGE_RECORD_COUNT..positions.end.div_ceil(PAGE_RECORD_COUNT);
+    page_indexes
+        .map(move |index| {
+            positions.start.max(index * PAGE_RECORD_COUNT)
+                ..positions.end.min((index + 1) * PAGE_RECORD_COUNT)
+        })
+        .filter(|page| !page.is_empty())
+}
+
+impl Head {
+    pub fn hash_leaf(&self) -> Digest {
+        hash_leaf(&encode(self))
+    }
+}
+
+impl HeadProof {
+    pub fn verify(
+        self,
+        network: &Network,
+        checkpoint: &VerifiedCheckpoint,
+        log: LogId,
+    ) -> Result<VerifiedHead, VerifyError> {
+        let header = checkpoint.get_header();
+        let mut period_roots =
+            network.get_schedule().get_retained_periods(header.time_ms).zip(&header.period_roots);
+        let (_, period_root) = period_roots
+            .find(|(period, _)| *period == log.period)
+            .ok_or(VerifyError::Invalid("the checkpoint does not retain the period"))?;
+        let mailbox_count = network
+            .get_config_at(header.epoch)?
+            .parameters
+            .get_layout(log.period)
+            .get_mailbox_count();
+        PartialTree::new(
+            mailbox_count.into(),
+            log.mailbox.into(),
+            &[self.head.hash_leaf()],
+            &self.path,
+        )?
+        .verify(period_root)?;
+        Ok(VerifiedHead { log, checkpoint: checkpoint.clone(), proof: self })
+    }
+}
+
+/// Verifies that `proofs` are the heads of the mailbox of `selector` in every retained period, oldest first.
+pub fn verify_heads(
+    network: &Network,
+    checkpoint: &VerifiedCheckpoint,
+    selector: &MailboxSelector,
+    proofs: Vec<HeadProof>,
+) -> Result<Vec<VerifiedHead>, VerifyError> {
+    let header = checkpoint.get_header();
+    let parameters = &network.get_config_at(header.epoch)?.parameters;
+    require(proofs.len() == header.period_roots.len(), "the answer omits a retained period")?;
+    let periods = network.get_schedule().get_retained_periods(header.time_ms);
+    let logs = periods.map(|period| LogId {
+        period,
+        mailbox: parameters.get_layout(period).get_mailbox(selector),
+    });
+    logs.zip(proofs).map(|(log, proof)| proof.verify(network, checkpoint, log)).collect()
+}
+
+impl VerifiedHead {
+    pub fn get_log(&self) -> LogId {
+        self.log
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.proof.head.length
+    }
+
+    pub fn get_proof(&self) -> &HeadProof {
+        &self.proof
+    }
+
+    pub fn get_checkpoint(&self) -> &VerifiedCheckpoint {
+        &self.checkpoint
+    }
+
+    /// Returns the request for `positions`, one of the ranges of [`split_into_pages`].
+    pub fn create_page_request(&self, positions: Range<u64>) -> PageRequest {
+        PageRequest {
+            log: self.log,
+            length: self.get_length(),
+            start: positions.start,
+            end: positions.end,
+        }
+    }
+
+    /// Verifies that `page` holds exactly the records at `positions`.
+    pub fn verify_page(
+        &self,
+        positions: Range<u64>,
+        page: Page,
+    ) -> Result<VerifiedPage, VerifyError> {
+        let has_expected_count =
+            positions.end.checked_sub(positions.start) == Some(page.records.len() as u64);
+        require(has_expected_count, "the page has another number of records than requested")?;
+        let leaves: Vec<_> = page.records.iter().map(Record::hash_leaf).collect();
+        PartialTree::new(self.get_length(), positions.start, &leaves, &page.proof)?
+            .verify(&self.proof.head.root)?;
+        Ok(VerifiedPage { head: self.clone(), start: positions.start, page, leaves })
+    }
+}
+
+impl MailboxQuery {
+    pub fn new(parameters: &Parameters, selector: &MailboxSelector) -> Self {
+        let layouts = parameters.layouts.iter();
+        Self(
+            layouts
+                .map(|layout| LogId {
+                    period: layout.first_period,
+                    mailbox: layout.get_mailbox(selector),
+                })
+                .collect(),
+        )
+    }
+
+    pub fn get_mailbox(&self, period: u32) -> Option<u32> {
+        self.0
+            .iter()
+            .rfind(|entry| entry.period <= period)
+            .or(self.0.first())
+            .map(|entry| entry.mailbox)
+    }
+}
+
+impl PageRequest {
+    /// Returns whether the range is not empty, lies within the log and crosses no page boundary.
+    pub fn is_valid(&self) -> bool {
+        self.start < self.end
+            && self.end <= self.length
+            && self.start / PAGE_RECORD_COUNT == (self.end - 1) / PAGE_RECORD_COUNT
+    }
+}
+
+impl VerifiedPage {
+    pub fn get_head(&self) -> &VerifiedHead {
+        &self.head
+    }
+
+    pub fn get_positions(&self) -> Range<u64> {
+        self.start..self.start + self.leaves.len() as u64
+    }
+
+    pub fn get_records(&self) -> &[Record] {
+        &self.page.records
+    }
+
+    /// Returns [`Record::hash_leaf`] of each record.
+    pub fn get_leaves(&self) -> &[Digest] {
+        &self.leaves
+    }
+
+    /// Returns a receipt for `record` if this page holds it.
+    pub fn find_receipt(&self, record: &Record) -> Option<ReceiptProof> {
+        let position =
+            self.start + self.page.records.iter().position(|held| held == record)? as u64;
+        let tree =
+            PartialTree::new(self.head.get_length(), self.start, &self.leaves, &self.page.proof)
+                .ok()?;
+        Some(ReceiptProof {
+            checkpoint: self.head.checkpoint.get_checkpoint().clone(),
+            log: self.head.log,
+            head: self.head.proof.clone(),
+            position,
+            record: *record,
+            path: tree.prove_leaf(position),
+        })
+    }
+}

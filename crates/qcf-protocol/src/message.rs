@@ -1,0 +1,111 @@
+//! What clients ask and servers answer, and the padded sizes of both.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Change, Checkpoint, FormatError, HeadProof, Link, MailboxQuery, Nonce, NonceProof, Page,
+    PageRequest, ReceiptProof, Submission,
+    codec::{check_size, encode, to_malformed},
+    constants::{
+        CURSOR_ALIGNMENT, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
+        REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
+    },
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered at once with [`Response::Heads`] under the server's latest checkpoint.
+    Head(MailboxQuery),
+    /// Answered with [`Response::Fresh`] once a checkpoint holds the nonce.
+    Fresh(Nonce, MailboxQuery),
+    /// Answered with [`Response::Receipt`] once a checkpoint holds the record. Repeating it is safe.
+    Submit(Box<Submission>),
+    Page(PageRequest),
+    /// Asks for the link that starts this epoch.
+    Link(u64),
+    Registration(Vec<u8>),
+    /// Answered with [`Response::Link`] once the change's epoch has started.
+    SubmitChange(Box<Change>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Heads(Heads),
+    Fresh(Heads, NonceProof),
+    Receipt(Box<ReceiptProof>),
+    Page(Page),
+    /// `None` if the server knows no such epoch.
+    Link(Option<Box<Link>>),
+    Registration(Vec<u8>),
+    Rejected(Rejection),
+}
+
+/// A checkpoint with the queried mailbox's head in each retained period, oldest first.
+///
+/// `proofs` is empty if the query names a mailbox that does not exist, as when the client's layouts are outdated.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heads {
+    pub checkpoint: Checkpoint,
+    pub proofs: Vec<HeadProof>,
+}
+
+/// Why one server gives no answer. It proves nothing: the server may lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the request is malformed or breaks a validity rule")]
+    Invalid,
+    #[error("the server is catching up or does not hold the requested positions")]
+    Unavailable,
+    #[error("the server is overloaded")]
+    Overloaded,
+    #[error("no block was finalized within the server's timeout")]
+    NoQuorum,
+    #[error("the free allowance is used up, so the record needs proof of work")]
+    WorkRequired,
+    #[error("the record has expired")]
+    Expired,
+}
+
+impl Request {
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Registration(_) | Self::SubmitChange(_) => {
+                encode_padded(self, REGISTRATION_REQUEST_SIZE, REGISTRATION_REQUEST_SIZE)
+            }
+            _ => encode_padded(self, REQUEST_SIZE, REQUEST_SIZE),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        decode_padded(bytes)
+    }
+}
+
+impl Response {
+    /// Everything but a large page or a link takes [`RESPONSE_SIZE`] bytes. Pages have eight more sizes.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_padded(self, RESPONSE_SIZE, CURSOR_ALIGNMENT as usize * RECORD_SIZE)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        decode_padded(bytes)
+    }
+}
+
+/// Pads with zeros to `base_size` plus the fewest multiples of `step_size`.
+fn encode_padded(message: &impl BorshSerialize, base_size: usize, step_size: usize) -> Vec<u8> {
+    let mut bytes = encode(&(PROTOCOL_VERSION, message));
+    bytes.resize(base_size + bytes.len().saturating_sub(base_size).next_multiple_of(step_size), 0);
+    bytes
+}
+
+fn decode_padded<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, FormatError> {
+    check_size(bytes.len(), MAX_MESSAGE_SIZE)?;
+    match bytes.split_first() {
+        Some((&PROTOCOL_VERSION, mut content)) => {
+            T::deserialize(&mut content).map_err(to_malformed)
+        }
+        Some((&version, _)) => Err(FormatError::UnsupportedVersion(version.into())),
+        None => Err(to_malformed("the message is empty")),
+    }
+}

@@ -1,0 +1,269 @@
+//! What a party knows of a network: its genesis, every configuration since, and its relays.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{
+    CryptoError, Digest, ed25519,
+    hash::{encode_labeled, hash_labeled},
+    ibe::MasterPublicKey,
+    multisig,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, Checkpoint, FormatError, MailboxSelector, Parameters, Roster, Schedule, Signers,
+    VerifyError,
+    codec::{parse_versioned_toml, to_malformed},
+    constants::{MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_PERIOD_MS, MIN_SERVER_COUNT},
+    error::require,
+};
+
+const NETWORK_FILE_VERSION: u32 = 1;
+
+/// The roster and parameters of one epoch. Every change starts a new epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub epoch: u64,
+    pub parameters: Parameters,
+    pub roster: Roster,
+}
+
+/// The founding state of a network. Its hash is the network id.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// No change can shrink the anonymity set beyond this.
+    pub max_mailbox_bits: u8,
+    pub schedule: Schedule,
+    pub config: Config,
+}
+
+/// A configuration, and the last checkpoint of the epoch before it, which commits to it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub checkpoint: Checkpoint,
+    pub config: Config,
+}
+
+/// A relay. It is trusted only not to collude with a server, so it is no part of the network id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayEntry {
+    /// `host:port`.
+    pub address: String,
+    /// The relay's TLS key.
+    pub key: ed25519::PublicKey,
+}
+
+/// A genesis and a verified chain of configurations. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct Network {
+    id: Digest,
+    genesis: Arc<Genesis>,
+    master_public_key: MasterPublicKey,
+    epochs: Vec<Arc<Epoch>>,
+    relays: Vec<RelayEntry>,
+}
+
+#[derive(Debug)]
+struct Epoch {
+    config: Config,
+    /// The checkpoint of the link; epoch 0 has none.
+    checkpoint: Option<Checkpoint>,
+    signing_keys: OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NetworkFile {
+    version: u32,
+    network_id: Digest,
+    #[serde(default)]
+    relays: Vec<RelayEntry>,
+    genesis: Genesis,
+    #[serde(default)]
+    links: Vec<Link>,
+}
+
+impl Config {
+    pub fn compute_digest(&self) -> Digest {
+        hash_labeled("qcf-v1-config", self)
+    }
+}
+
+impl Network {
+    /// Trusts `genesis`, and checks only what later code relies on. Its founders ran [`Roster::validate`].
+    pub fn new(genesis: Genesis, relays: Vec<RelayEntry>) -> Result<Self, VerifyError> {
+        require(genesis.max_mailbox_bits <= MAX_MAILBOX_BITS, "max_mailbox_bits exceeds 16")?;
+        require(genesis.schedule.period_ms >= MIN_PERIOD_MS, "a period must last 1 s or more")?;
+        let master_key_bytes = genesis
+            .config
+            .roster
+            .polynomial
+            .first()
+            .ok_or(VerifyError::Invalid("the polynomial is empty"))?;
+        let mut network = Self {
+            id: hash_labeled("qcf-v1-genesis", &genesis),
+            master_public_key: MasterPublicKey::decode(master_key_bytes)?,
+            genesis: Arc::new(genesis),
+            epochs: Vec::new(),
+            relays,
+        };
+        network.push_epoch(network.genesis.config.clone(), None)?;
+        Ok(network)
+    }
+
+    /// Reads a network file.
+    pub fn parse(text: &str) -> Result<Self, FormatError> {
+        let file: NetworkFile = parse_versioned_toml(text, NETWORK_FILE_VERSION)?;
+        let mut network = Self::new(file.genesis, file.relays).map_err(to_malformed)?;
+        if network.id != file.network_id {
+            return Err(to_malformed("the genesis does not hash to network_id"));
+        }
+        file.links.into_iter().try_for_each(|link| network.add_link(link)).map_err(to_malformed)?;
+        Ok(network)
+    }
+
+    /// Returns the text of the network file.
+    pub fn to_toml(&self) -> String {
+        let file = NetworkFile {
+            version: NETWORK_FILE_VERSION,
+            network_id: self.id,
+            relays: self.relays.clone(),
+            genesis: Genesis::clone(&self.genesis),
+            links: self.list_links(),
+        };
+        toml::to_string(&file).expect("every field has a TOML form")
+    }
+
+    /// Verifies and adds the link to the next epoch. A link to a known epoch changes nothing.
+    pub fn add_link(&mut self, link: Link) -> Result<(), VerifyError> {
+        if link.config.epoch <= self.get_config().epoch {
+            return Ok(());
+        }
+        let header = link.checkpoint.clone().verify(self)?.get_header().clone();
+        require(
+            header.epoch == self.get_config().epoch,
+            "the link does not start at the latest known epoch",
+        )?;
+        require(
+            header.config_digest == link.config.compute_digest(),
+            "the checkpoint commits to another configuration",
+        )?;
+        self.push_epoch(link.config, Some(link.checkpoint))
+    }
+
+    /// Returns the link that starts `epoch`.
+    pub fn get_link(&self, epoch: u64) -> Option<Link> {
+        let epoch = self.get_epoch(epoch).ok()?;
+        Some(Link { checkpoint: epoch.checkpoint.clone()?, config: epoch.config.clone() })
+    }
+
+    pub fn list_links(&self) -> Vec<Link> {
+        (1..self.epochs.len() as u64).filter_map(|epoch| self.get_link(epoch)).collect()
+    }
+
+    pub fn get_id(&self) -> &Digest {
+        &self.id
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn get_schedule(&self) -> &Schedule {
+        &self.genesis.schedule
+    }
+
+    pub fn get_master_public_key(&self) -> &MasterPublicKey {
+        &self.master_public_key
+    }
+
+    pub fn get_relays(&self) -> &[RelayEntry] {
+        &self.relays
+    }
+
+    /// Returns the latest known configuration.
+    pub fn get_config(&self) -> &Config {
+        &self.epochs[self.epochs.len() - 1].config
+    }
+
+    pub fn get_config_at(&self, epoch: u64) -> Result<&Config, VerifyError> {
+        Ok(&self.get_epoch(epoch)?.config)
+    }
+
+    /// Returns the IBE identity of `address` in `period`.
+    pub fn encode_identity(&self, period: u32, address: &Address) -> Vec<u8> {
+        encode_labeled("qcf-v1-identity", &(self.id, period, address))
+    }
+
+    /// The hash never depends on the period: the intersection of changing mailboxes would name a user.
+    pub fn select_mailbox(&self, address: &Address) -> MailboxSelector {
+        MailboxSelector {
+            hash: hash_labeled("qcf-v1-mailbox", &(self.id, address)),
+            address: Some(address.clone()),
+        }
+    }
+
+    /// Returns the signing keys of the roster of `epoch`, by index. They are decoded once.
+    pub fn get_signing_keys(&self, epoch: u64) -> Result<&[multisig::PublicKey], VerifyError> {
+        let epoch = self.get_epoch(epoch)?;
+        let decode_keys = || {
+            epoch.config.roster.members.iter().map(|member| member.signing_key.decode()).collect()
+        };
+        Ok(epoch.signing_keys.get_or_init(decode_keys).as_ref().map_err(|error| *error)?)
+    }
+
+    /// Verifies that `signers` are a quorum of the roster of `epoch` and all signed `message`.
+    pub fn verify_quorum(
+        &self,
+        epoch: u64,
+        signers: Signers,
+        message: &[u8],
+        signature: &multisig::Signature,
+    ) -> Result<(), VerifyError> {
+        let keys = self.get_signing_keys(epoch)?;
+        let signer_keys: Option<Vec<_>> =
+            signers.iter().map(|index| keys.get(usize::from(index))).collect();
+        let signer_keys =
+            signer_keys.ok_or(VerifyError::Invalid("a signer is not in the roster"))?;
+        let (count, required) = (signer_keys.len(), self.get_config_at(epoch)?.roster.get_quorum());
+        if count < required {
+            return Err(VerifyError::TooFewSigners { count, required });
+        }
+        Ok(multisig::verify(signer_keys, message, signature)?)
+    }
+
+    /// Checks what a client checks of the configuration that follows the latest known one.
+    pub(crate) fn check_next_config(&self, config: &Config) -> Result<(), VerifyError> {
+        let roster = &config.roster;
+        require(config.epoch == self.epochs.len() as u64, "the configuration skips an epoch")?;
+        require(
+            (MIN_SERVER_COUNT..=MAX_SERVER_COUNT).contains(&roster.members.len()),
+            "a roster needs 4 to 128 servers",
+        )?;
+        require(
+            roster.polynomial.first() == self.genesis.config.roster.polynomial.first(),
+            "the master public key changed",
+        )?;
+        config.parameters.validate(self.genesis.max_mailbox_bits)
+    }
+
+    fn push_epoch(
+        &mut self,
+        config: Config,
+        checkpoint: Option<Checkpoint>,
+    ) -> Result<(), VerifyError> {
+        self.check_next_config(&config)?;
+        self.epochs.push(Arc::new(Epoch { config, checkpoint, signing_keys: OnceLock::new() }));
+        Ok(())
+    }
+
+    fn get_epoch(&self, epoch: u64) -> Result<&Epoch, VerifyError> {
+        let known = usize::try_from(epoch).ok().and_then(|index| self.epochs.get(index));
+        known.map(Arc::as_ref).ok_or(VerifyError::UnknownEpoch(epoch))
+    }
+}

@@ -1,0 +1,112 @@
+//! The proof that a record is saved, on the wire and as a file.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::Digest;
+
+use crate::{
+    Checkpoint, FormatError, HeadProof, Link, LogId, Network, Page, Record, VerifiedCheckpoint,
+    VerifyError,
+    codec::{decode, encode, to_malformed},
+    constants::MAX_FILE_SIZE,
+    error::require,
+    record::compute_record_id,
+};
+
+const FILE_MAGIC: &[u8; 11] = b"qcf-receipt";
+const FILE_VERSION: u8 = 1;
+
+/// A checkpoint and the inclusion proof of one record, not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptProof {
+    pub checkpoint: Checkpoint,
+    pub log: LogId,
+    pub head: HeadProof,
+    pub position: u64,
+    pub record: Record,
+    pub path: Vec<Digest>,
+}
+
+/// A verified proof that a quorum agreed on a record at a position.
+#[derive(Clone, Debug)]
+pub struct Receipt {
+    proof: ReceiptProof,
+    checkpoint: VerifiedCheckpoint,
+}
+
+/// A receipt with the links that any network file of its network needs to verify it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptFile {
+    pub network_id: Digest,
+    pub links: Vec<Link>,
+    pub proof: ReceiptProof,
+}
+
+impl ReceiptProof {
+    pub fn verify(self, network: &Network) -> Result<Receipt, VerifyError> {
+        let checkpoint = self.checkpoint.clone().verify(network)?;
+        self.verify_under(network, checkpoint)
+    }
+
+    /// Verifies the proofs under `checkpoint`, the verified form of this receipt's own checkpoint.
+    pub fn verify_under(
+        self,
+        network: &Network,
+        checkpoint: VerifiedCheckpoint,
+    ) -> Result<Receipt, VerifyError> {
+        require(
+            self.checkpoint == *checkpoint.get_checkpoint(),
+            "the receipt holds another checkpoint",
+        )?;
+        let head = self.head.clone().verify(network, &checkpoint, self.log)?;
+        let page = Page { proof: self.path.clone(), records: vec![self.record] };
+        head.verify_page(self.position..self.position.saturating_add(1), page)?;
+        Ok(Receipt { proof: self, checkpoint })
+    }
+}
+
+impl Receipt {
+    /// Returns the verified log, position and record, with their proofs.
+    pub fn get_proof(&self) -> &ReceiptProof {
+        &self.proof
+    }
+
+    pub fn get_checkpoint(&self) -> &VerifiedCheckpoint {
+        &self.checkpoint
+    }
+
+    pub fn compute_record_id(&self) -> Digest {
+        compute_record_id(self.proof.log, &self.proof.record.hash_leaf())
+    }
+
+    pub fn to_file(&self, network: &Network) -> ReceiptFile {
+        let links = (1..=self.checkpoint.get_header().epoch)
+            .filter_map(|epoch| network.get_link(epoch))
+            .collect();
+        ReceiptFile { network_id: *network.get_id(), links, proof: self.proof.clone() }
+    }
+}
+
+impl ReceiptFile {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(FILE_MAGIC, FILE_VERSION, self))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        match bytes.strip_prefix(FILE_MAGIC).and_then(<[u8]>::split_first) {
+            Some((&FILE_VERSION, content)) => decode(content, MAX_FILE_SIZE),
+            Some((&version, _)) => Err(FormatError::UnsupportedVersion(version.into())),
+            None => Err(to_malformed("the file does not start with \"qcf-receipt\"")),
+        }
+    }
+
+    pub fn verify(self, network: &Network) -> Result<Receipt, VerifyError> {
+        require(self.network_id == *network.get_id(), "the receipt is from another network")?;
+        // Starting at the genesis verifies every link in the file, including those that `network` knows.
+        let mut network = Network::new(network.get_genesis().clone(), Vec::new())?;
+        for link in self.links {
+            require(link.config.epoch > network.get_config().epoch, "the receipt repeats a link")?;
+            network.add_link(link)?;
+        }
+        self.proof.verify(&network)
+    }
+}

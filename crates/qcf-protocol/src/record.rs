@@ -1,0 +1,190 @@
+//! Fixed-size encrypted records, and the submissions that carry them to a mailbox.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{
+    Digest, aead,
+    hash::{derive_key, encode_labeled, hash_labeled},
+    ibe::{Ephemeral, G1Bytes, PreparedKey, SharedSecret},
+    work::Work,
+};
+use rand::{CryptoRng, RngExt};
+use zeroize::Zeroizing;
+
+use crate::{
+    Address, FormatError, LogId, Network,
+    codec::check_size,
+    constants::{MAX_NOTE_SIZE, PROTOCOL_VERSION, RECORD_SIZE},
+    merkle::hash_leaf,
+};
+
+const PLAINTEXT_SIZE: usize = 4 + MAX_NOTE_SIZE;
+
+/// One entry of a mailbox log. Without a key, only the expiry differs from random.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    bytemuck::Pod,
+    bytemuck::Zeroable,
+)]
+#[repr(transparent)]
+pub struct Record(pub [u8; RECORD_SIZE]);
+
+/// The fields of a [`Record`].
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+struct Fields {
+    expiry_s: [u8; 4],
+    point: [u8; 48],
+    ciphertext: [u8; PLAINTEXT_SIZE],
+    tag: [u8; aead::TAG_SIZE],
+}
+
+/// What a record's body means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum RecordKind {
+    Request = 1,
+    NamedRequest = 2,
+    Reply = 3,
+    Notice = 4,
+}
+
+/// The content of a record: a kind and a body of at most [`MAX_NOTE_SIZE`] bytes.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Plaintext {
+    kind: RecordKind,
+    body: Zeroizing<Vec<u8>>,
+}
+
+/// A record on its way to a mailbox log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    pub log: LogId,
+    pub record: Record,
+    /// Solves the record's id. Needed only while the free allowance is used up.
+    pub work: Option<Work>,
+}
+
+impl Plaintext {
+    pub fn new(kind: RecordKind, body: &[u8]) -> Result<Self, FormatError> {
+        check_size(body.len(), MAX_NOTE_SIZE)?;
+        Ok(Self { kind, body: Zeroizing::new(body.to_vec()) })
+    }
+
+    pub fn get_kind(&self) -> RecordKind {
+        self.kind
+    }
+
+    pub fn get_body(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+impl Record {
+    /// Encrypts to `address` in the period of `log`. Returns the secret shared with the recipient too.
+    pub fn encrypt(
+        network: &Network,
+        address: &Address,
+        log: LogId,
+        expiry_s: u32,
+        ephemeral: &Ephemeral,
+        plaintext: &Plaintext,
+    ) -> (Self, SharedSecret) {
+        let identity = network.encode_identity(log.period, address);
+        let (point, secret) = network.get_master_public_key().encapsulate(&identity, ephemeral);
+        (Self::seal(&secret, &point, log, expiry_s, plaintext), secret)
+    }
+
+    /// Trial-decrypts. Returns `None` for a record that is invalid or meant for another identity.
+    pub fn decrypt(&self, key: &PreparedKey, log: LogId) -> Option<(Plaintext, SharedSecret)> {
+        key.decapsulate(&self.get_point(), |secret| Some((self.open(&secret, log)?, secret)))
+    }
+
+    /// Encrypts under a `secret` that depends on `point` and seals no other plaintext.
+    pub fn seal(
+        secret: &[u8; 32],
+        point: &G1Bytes,
+        log: LogId,
+        expiry_s: u32,
+        plaintext: &Plaintext,
+    ) -> Self {
+        let mut buffer = [0; PLAINTEXT_SIZE];
+        let prefix = (PROTOCOL_VERSION, plaintext.kind, plaintext.body.len() as u16);
+        borsh::to_writer(&mut buffer[..4], &prefix).expect("the prefix has 4 bytes");
+        buffer[4..][..plaintext.body.len()].copy_from_slice(&plaintext.body);
+        let (key, associated_data) = derive_aead_inputs(secret, log, expiry_s);
+        let tag = aead::seal(&key, &associated_data, &mut buffer);
+        bytemuck::cast(Fields {
+            expiry_s: expiry_s.to_le_bytes(),
+            point: point.0,
+            ciphertext: buffer,
+            tag,
+        })
+    }
+
+    /// Reverses [`Self::seal`].
+    pub fn open(&self, secret: &[u8; 32], log: LogId) -> Option<Plaintext> {
+        let fields: &Fields = bytemuck::cast_ref(self);
+        let mut buffer = Zeroizing::new(fields.ciphertext);
+        let (key, associated_data) = derive_aead_inputs(secret, log, self.get_expiry_s());
+        if !aead::open(&key, &associated_data, buffer.as_mut_slice(), &fields.tag) {
+            return None;
+        }
+        let (version, kind, length): (u8, RecordKind, u16) =
+            borsh::from_slice(&buffer[..4]).ok()?;
+        let body = buffer[4..].get(..length.into()).filter(|_| version == PROTOCOL_VERSION)?;
+        Plaintext::new(kind, body).ok()
+    }
+
+    /// Returns a record that nobody can decrypt. `point` is a fresh [`Ephemeral::get_point`].
+    pub fn create_cover(point: &G1Bytes, expiry_s: u32, rng: &mut impl CryptoRng) -> Self {
+        let (ciphertext, tag) = (rng.random(), rng.random());
+        bytemuck::cast(Fields { expiry_s: expiry_s.to_le_bytes(), point: point.0, ciphertext, tag })
+    }
+
+    /// Returns the last agreed time, in Unix seconds, at which a block may hold this record.
+    pub fn get_expiry_s(&self) -> u32 {
+        u32::from_le_bytes(bytemuck::cast_ref::<_, Fields>(self).expiry_s)
+    }
+
+    /// Returns whether a block at `time_ms`, and so every later one, can no longer hold this record.
+    pub fn is_expired(&self, time_ms: u64) -> bool {
+        time_ms > u64::from(self.get_expiry_s()) * 1000
+    }
+
+    /// Returns U.
+    pub fn get_point(&self) -> G1Bytes {
+        G1Bytes(bytemuck::cast_ref::<_, Fields>(self).point)
+    }
+
+    pub fn hash_leaf(&self) -> Digest {
+        hash_leaf(&self.0)
+    }
+}
+
+impl Submission {
+    pub fn compute_id(&self) -> Digest {
+        compute_record_id(self.log, &self.record.hash_leaf())
+    }
+}
+
+/// Returns the id of the record with leaf hash `leaf` in `log`. It is the challenge of its work.
+pub fn compute_record_id(log: LogId, leaf: &Digest) -> Digest {
+    hash_labeled("qcf-v1-record-id", &(log, leaf))
+}
+
+/// The key depends on the associated data too, so that one secret under two expiries or in two
+/// mailboxes never repeats a key stream.
+fn derive_aead_inputs(
+    secret: &[u8; 32],
+    log: LogId,
+    expiry_s: u32,
+) -> (Zeroizing<[u8; 32]>, Vec<u8>) {
+    let associated_data = encode_labeled("qcf-v1-record", &(log, expiry_s));
+    (derive_key("qcf-v1-record-key", secret, &[&associated_data]), associated_data)
+}

@@ -1,0 +1,70 @@
+//! Periods and expiries as functions of agreed time.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::constants::{EXPIRY_LEAD_STEPS, MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS};
+
+/// Fixed at the founding. Times are Unix milliseconds.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    /// The start of period 0.
+    pub start_ms: u64,
+    pub period_ms: u64,
+}
+
+impl Schedule {
+    pub fn get_period(&self, time_ms: u64) -> u32 {
+        (time_ms.saturating_sub(self.start_ms) / self.period_ms).try_into().unwrap_or(u32::MAX)
+    }
+
+    pub fn get_period_start_ms(&self, period: u32) -> u64 {
+        self.start_ms.saturating_add(self.period_ms.saturating_mul(period.into()))
+    }
+
+    /// Returns the time after which the logs of `period` no longer grow.
+    pub fn get_closing_time_ms(&self, period: u32) -> u64 {
+        self.get_period_start_ms(period.saturating_add(1))
+            .saturating_add(self.get_max_lifetime_ms())
+    }
+
+    /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after it closes.
+    pub fn get_retained_periods(&self, time_ms: u64) -> RangeInclusive<u32> {
+        let first_open_period =
+            self.get_period(time_ms.saturating_sub(self.get_max_lifetime_ms() + 1));
+        let period = self.get_period(time_ms);
+        // Periods below 6 s are shorter than the lifetime of a record; three exist at most all the same.
+        first_open_period.saturating_sub(1).max(period.saturating_sub(2))..=period
+    }
+
+    /// Returns the expiry of a record that is created at agreed time `time_ms`.
+    pub fn choose_expiry_s(&self, time_ms: u64) -> u32 {
+        let step_s = self.get_expiry_step_s();
+        ((time_ms.div_ceil(1000 * step_s) + EXPIRY_LEAD_STEPS) * step_s)
+            .try_into()
+            .unwrap_or(u32::MAX)
+    }
+
+    /// Returns how far an expiry may lie ahead of the time of the block that holds its record.
+    pub fn get_max_lifetime_ms(&self) -> u64 {
+        MAX_EXPIRY_STEPS * self.get_expiry_step_s() * 1000
+    }
+
+    /// Returns whether a block at `time_ms` may add a record with `expiry_s` to a log of `period`.
+    pub fn admits_record(&self, time_ms: u64, period: u32, expiry_s: u32) -> bool {
+        let expiry_ms = u64::from(expiry_s) * 1000;
+        u64::from(expiry_s).is_multiple_of(self.get_expiry_step_s())
+            && (time_ms..=time_ms.saturating_add(self.get_max_lifetime_ms())).contains(&expiry_ms)
+            && expiry_ms <= self.get_closing_time_ms(period)
+            && self.get_retained_periods(time_ms).contains(&period)
+    }
+
+    fn get_expiry_step_s(&self) -> u64 {
+        (self.period_ms / 1000 / MAX_EXPIRY_STEPS).clamp(1, MAX_EXPIRY_STEP_S)
+    }
+}

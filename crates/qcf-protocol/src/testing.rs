@@ -1,0 +1,183 @@
+//! A network whose keys one test holds, with logs in memory. Its master key has a dealer, so no
+//! shipped code may enable the `testing` feature.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use blstrs::{G1Projective, Scalar};
+use group::{Group, ff::Field};
+use qcf_crypto::{
+    Digest, ed25519,
+    ibe::{G1Bytes, IdentityKey, hash_identity},
+    multisig,
+};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    Address, Certificate, Checkpoint, Config, Descriptor, Genesis, Head, HeadProof, Header, Heads,
+    LogId, MailboxQuery, Member, Network, Nonce, NonceProof, Page, Parameters, Record, Roster,
+    Schedule, VoteSubject,
+    constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS, PROTOCOL_VERSION},
+    merkle::{Tree, compute_root, hash_leaf, list_proof_subtrees},
+    roster::get_quorum,
+};
+
+/// The start of period 0 of [`TestNetwork::new`].
+pub const START_MS: u64 = 1_800_000_000_000;
+
+pub struct TestServer {
+    pub identity_key: ed25519::SigningKey,
+    pub operator_key: ed25519::SigningKey,
+    pub signing_key: multisig::SigningKey,
+    /// The master share as a big-endian scalar.
+    pub share: [u8; 32],
+}
+
+pub struct TestNetwork {
+    pub network: Network,
+    pub servers: Vec<TestServer>,
+    pub logs: BTreeMap<LogId, Vec<Record>>,
+    /// The agreed time of the next checkpoint. It is also the source of its height.
+    pub time_ms: u64,
+    master_secret: Scalar,
+}
+
+impl TestNetwork {
+    pub fn new(server_count: usize, mailbox_bits: u8, seed: u64) -> Self {
+        let schedule = Schedule { start_ms: START_MS, period_ms: DEFAULT_PERIOD_MS };
+        Self::with_parameters(server_count, Parameters::new(mailbox_bits), schedule, seed)
+    }
+
+    pub fn with_parameters(
+        server_count: usize,
+        parameters: Parameters,
+        schedule: Schedule,
+        seed: u64,
+    ) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let coefficients: Vec<_> =
+            (0..get_quorum(server_count)).map(|_| Scalar::random(&mut rng)).collect();
+        let evaluate = |x: u64| {
+            coefficients
+                .iter()
+                .rfold(Scalar::ZERO, |sum, coefficient| sum * Scalar::from(x) + coefficient)
+        };
+        let servers: Vec<_> = (1..=server_count as u64)
+            .map(|x| TestServer {
+                identity_key: ed25519::SigningKey::generate(&mut rng),
+                operator_key: ed25519::SigningKey::generate(&mut rng),
+                signing_key: multisig::SigningKey::generate(&mut rng),
+                share: evaluate(x).to_bytes_be(),
+            })
+            .collect();
+        let members = servers.iter().zip(0..).map(|(server, index)| Member {
+            descriptor: Descriptor {
+                name: format!("server-{index}"),
+                identity_key: server.identity_key.get_public_key(),
+                operator_key: server.operator_key.get_public_key(),
+                peer_address: format!("127.0.0.1:{}", 1 + 3 * index),
+                gateway_address: format!("127.0.0.1:{}", 2 + 3 * index),
+                ceremony_address: format!("127.0.0.1:{}", 3 + 3 * index),
+            },
+            signing_key: server.signing_key.get_public_key(),
+            proof_of_possession: server.signing_key.prove_possession(),
+            share_index: index,
+        });
+        let polynomial = coefficients
+            .iter()
+            .map(|coefficient| G1Bytes((G1Projective::generator() * coefficient).to_compressed()));
+        let roster =
+            Roster { version: 0, polynomial: polynomial.collect(), members: members.collect() };
+        let genesis = Genesis {
+            max_mailbox_bits: MAX_MAILBOX_BITS,
+            schedule,
+            config: Config { epoch: 0, parameters, roster },
+        };
+        let network = Network::new(genesis, Vec::new()).expect("the test genesis is valid");
+        Self {
+            network,
+            servers,
+            logs: BTreeMap::new(),
+            time_ms: schedule.start_ms + 1,
+            master_secret: coefficients[0],
+        }
+    }
+
+    pub fn extract_key(&self, period: u32, address: &Address) -> IdentityKey {
+        let point =
+            hash_identity(&self.network.encode_identity(period, address)) * self.master_secret;
+        IdentityKey::from_bytes(&point.to_compressed()).expect("the master secret is not zero")
+    }
+
+    /// Signs `header` with the keys of the first quorum of servers.
+    pub fn certify(&self, header: Header) -> Checkpoint {
+        let (view, parent_view) = (header.view, header.view.saturating_sub(1));
+        let subject = VoteSubject::Finalize { parent_view, block: header.compute_digest() };
+        let message = subject.encode_message(self.network.get_id(), header.epoch, view);
+        let quorum = &self.servers[..get_quorum(self.servers.len())];
+        let votes: Vec<_> = quorum.iter().map(|server| server.signing_key.sign(&message)).collect();
+        let signature = multisig::aggregate(&votes).expect("the votes are valid points");
+        let signers = (0..quorum.len() as u16).collect();
+        Checkpoint { header, certificate: Certificate { view, parent_view, signers, signature } }
+    }
+
+    /// Returns what a server answers to `Request::Fresh`, for `logs` at `time_ms`.
+    pub fn create_heads(&self, nonce: &Nonce, query: &MailboxQuery) -> (Heads, NonceProof) {
+        let server_tree = Tree::new(vec![hash_leaf(&nonce.0)]);
+        let block_tree = Tree::new(vec![hash_leaf(&server_tree.get_root().0)]);
+        let config = self.network.get_config();
+        let (mut period_roots, mut proofs) = (Vec::new(), Vec::new());
+        for period in self.network.get_schedule().get_retained_periods(self.time_ms) {
+            let mailboxes = 0..config.parameters.get_layout(period).get_mailbox_count();
+            let table = Tree::new(
+                mailboxes
+                    .map(|mailbox| self.compute_head(LogId { period, mailbox }).hash_leaf())
+                    .collect(),
+            );
+            let mailbox = query.get_mailbox(period).expect("the query is not empty");
+            period_roots.push(table.get_root());
+            proofs.push(HeadProof {
+                head: self.compute_head(LogId { period, mailbox }),
+                path: table.prove_leaf(mailbox.into()).path,
+            });
+        }
+        let height = self.time_ms - self.network.get_schedule().start_ms;
+        let checkpoint = self.certify(Header {
+            version: PROTOCOL_VERSION,
+            epoch: config.epoch,
+            view: height,
+            height,
+            time_ms: self.time_ms,
+            parent: Digest([0; 32]),
+            body_digest: Digest([0; 32]),
+            config_digest: config.compute_digest(),
+            nonce_root: block_tree.get_root(),
+            control_digest: Digest([0; 32]),
+            period_roots,
+        });
+        (
+            Heads { checkpoint, proofs },
+            NonceProof { in_server: server_tree.prove_leaf(0), in_block: block_tree.prove_leaf(0) },
+        )
+    }
+
+    /// Returns the records at `positions` with their proof in the first `length` records of `log`.
+    pub fn create_page(&self, log: LogId, length: u64, positions: Range<u64>) -> Page {
+        let leaves = self.hash_leaves(log);
+        let subtrees = list_proof_subtrees(length, &positions).into_iter();
+        Page {
+            proof: subtrees
+                .map(|subtree| compute_root(&leaves[subtree.start as usize..subtree.end as usize]))
+                .collect(),
+            records: self.logs[&log][positions.start as usize..positions.end as usize].to_vec(),
+        }
+    }
+
+    fn compute_head(&self, log: LogId) -> Head {
+        let leaves = self.hash_leaves(log);
+        Head { length: leaves.len() as u64, root: compute_root(&leaves), allowance_full_us: 0 }
+    }
+
+    fn hash_leaves(&self, log: LogId) -> Vec<Digest> {
+        self.logs.get(&log).into_iter().flatten().map(Record::hash_leaf).collect()
+    }
+}
