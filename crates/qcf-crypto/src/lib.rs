@@ -11,6 +11,8 @@ pub mod hash;
 pub mod ibe;
 pub mod multisig;
 mod pairing;
+pub mod sealing;
+pub mod threshold;
 pub mod work;
 
 pub use hash::Digest;
