@@ -1,1 +1,7 @@
-//! Load generation, fault injection and history checks for qcf.
+//! Load generation, fault injection and history checks for qcf. docs/lab.md is the manual.
+
+pub mod commands;
+pub mod generate;
+pub mod history;
+pub mod report;
+pub mod trace;

@@ -1,0 +1,142 @@
+//! The fault schedules of the profiles. Counts are given for 40 servers and follow f otherwise.
+
+use qcf_protocol::roster::get_fault_limit;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::trace::{Action, Event, Fault, Mode, Operation, Role, Target};
+
+const STORM_FAULT_MS: u64 = 10_000;
+const CHAOS_START_MS: u64 = 4_000;
+/// A chaos episode starts its fault at once and ends it within `CHAOS_FAULT_MS`.
+const CHAOS_EPISODE_MS: u64 = 11_000;
+const CHAOS_FAULT_MS: std::ops::Range<u64> = 3_000..7_000;
+
+#[derive(Clone, Copy)]
+enum Episode {
+    Kill,
+    KillLeader,
+    Pause,
+    PauseLeader,
+    Isolate,
+    Wipe,
+    Rollback,
+    /// Kills more than f servers.
+    Outage,
+    /// Splits the servers into halves, so that neither has a quorum.
+    Partition,
+}
+
+pub struct FaultSchedule {
+    rng: StdRng,
+    server_count: usize,
+    fault_limit: usize,
+    events: Vec<Event>,
+}
+
+impl FaultSchedule {
+    pub fn new(server_count: usize, seed: u64) -> Self {
+        let fault_limit = get_fault_limit(server_count);
+        Self { rng: StdRng::seed_from_u64(seed), server_count, fault_limit, events: Vec::new() }
+    }
+
+    /// Kills 12 servers and then the leader of the rest.
+    pub fn build_storm(mut self) -> Vec<Event> {
+        let servers = self.draw_servers(self.fault_limit - 1);
+        self.push(STORM_FAULT_MS, Action::Kill, Target::Indexes(servers), None);
+        self.push(STORM_FAULT_MS, Action::Kill, Target::Role(Role::Leader), None);
+        self.events
+    }
+
+    /// Makes 12 servers and then the leader of the rest lie, cycling through the modes.
+    pub fn build_byzantine_storm(mut self) -> Vec<Event> {
+        let servers = self.draw_servers(self.fault_limit - 1);
+        let targets = servers.into_iter().map(|index| Target::Indexes(vec![index]));
+        let targets = targets.chain([Target::Role(Role::Leader)]);
+        for (target, mode) in targets.zip(Mode::ALL.into_iter().cycle()) {
+            self.push(STORM_FAULT_MS, Action::Byzantine, target, Some(mode));
+        }
+        self.events
+    }
+
+    pub fn build_leader_crash(mut self) -> Vec<Event> {
+        self.push(20_000, Action::Kill, Target::Role(Role::Leader), None);
+        if self.fault_limit >= 2 {
+            self.push(40_000, Action::Pause, Target::Role(Role::Leader), None);
+        }
+        let servers = self.draw_servers(self.fault_limit.saturating_sub(2));
+        self.push(60_000, Action::Kill, Target::Indexes(servers), None);
+        self.events
+    }
+
+    /// Runs one episode of each kind, then random ones, while some servers lie in changing modes.
+    /// The servers that ever lie or lose their disk number at most f, as the promises assume.
+    pub fn build_chaos(mut self, duration_ms: u64) -> Vec<Event> {
+        use Episode::*;
+        let faulty = self.draw_servers(self.fault_limit);
+        let (liars, disk_losers) = faulty.split_at(self.fault_limit / 2);
+        let mut modes = Mode::ALL;
+        modes.shuffle(&mut self.rng);
+        let mut modes = modes.into_iter().cycle();
+        let mut episodes =
+            [Kill, KillLeader, Pause, PauseLeader, Isolate, Wipe, Rollback, Outage, Partition];
+        episodes.shuffle(&mut self.rng);
+
+        for index in 0..(duration_ms - CHAOS_START_MS) / CHAOS_EPISODE_MS {
+            let start_ms = CHAOS_START_MS + index * CHAOS_EPISODE_MS;
+            for liar in liars {
+                self.push(start_ms, Action::Byzantine, Target::Indexes(vec![*liar]), modes.next());
+            }
+            let random_episode = episodes[self.rng.random_range(0..episodes.len())];
+            let episode = episodes.get(index as usize).copied().unwrap_or(random_episode);
+            self.push_episode(episode, start_ms, disk_losers);
+        }
+        self.events
+    }
+
+    fn push_episode(&mut self, episode: Episode, start_ms: u64, disk_losers: &[usize]) {
+        use Action::*;
+        let count = self.rng.random_range(1..=disk_losers.len());
+        let target = match episode {
+            Episode::KillLeader | Episode::PauseLeader => Target::Role(Role::Leader),
+            Episode::Wipe | Episode::Rollback => {
+                Target::Indexes(disk_losers.sample(&mut self.rng, count).copied().collect())
+            }
+            Episode::Outage => Target::Indexes(self.draw_servers(self.fault_limit + count)),
+            Episode::Partition => Target::Indexes(self.draw_servers(self.server_count / 2)),
+            _ => Target::Indexes(self.draw_servers(count)),
+        };
+        let (begin, end): (Action, &[Action]) = match episode {
+            Episode::Kill | Episode::KillLeader | Episode::Outage => (Kill, &[Restart]),
+            Episode::Pause | Episode::PauseLeader => (Pause, &[Resume]),
+            Episode::Isolate | Episode::Partition => (Isolate, &[Heal]),
+            Episode::Wipe => (Kill, &[Wipe, Restart]),
+            Episode::Rollback => (Kill, &[Rollback, Restart]),
+        };
+        // Listing every server undoes a fault on "leader" without naming it.
+        let end_target = match &target {
+            Target::Role(_) => Target::Indexes((0..self.server_count).collect()),
+            indexes => indexes.clone(),
+        };
+        self.push(start_ms, begin, target, None);
+        let end_ms = start_ms + self.rng.random_range(CHAOS_FAULT_MS);
+        for action in end {
+            self.push(end_ms, *action, end_target.clone(), None);
+        }
+    }
+
+    fn draw_servers(&mut self, count: usize) -> Vec<usize> {
+        rand::seq::index::sample(&mut self.rng, self.server_count, count).into_vec()
+    }
+
+    fn push(&mut self, at_ms: u64, action: Action, mut target: Target, mode: Option<Mode>) {
+        match &mut target {
+            Target::Indexes(indexes) if indexes.is_empty() => return,
+            Target::Indexes(indexes) => indexes.sort_unstable(),
+            Target::Role(_) => {}
+        }
+        let fault = Fault { action, nodes: Some(target), mode };
+        self.events.push(Event { at_ms, operation: Operation::Fault(fault) });
+    }
+}

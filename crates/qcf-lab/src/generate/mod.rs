@@ -1,0 +1,223 @@
+//! `qcf-lab generate`: seeded traces of the benchmark profiles.
+
+mod faults;
+pub mod recipients;
+
+use std::ops::Range;
+
+use qcf_protocol::constants::MAX_NOTE_SIZE;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::faults::FaultSchedule;
+use self::recipients::{RecipientModel, format_user_address};
+use crate::trace::{Event, Header, Operation, Ramp, Trace};
+
+// The reference setting, at scale 1. Rates are per second.
+const USER_COUNT: f64 = 2_000_000.0;
+const REPORTER_COUNT: f64 = 7_500.0;
+const SEND_RATE: f64 = 500.0;
+const FETCH_RATE: f64 = 200.0;
+const REGISTRATION_RATE: f64 = 20.0;
+const PEAK_S: u64 = 120;
+const STORM_S: u64 = 60;
+const STORM_PHONE_COUNT: f64 = 300_000.0;
+const STORM_OFFLINE_S: u64 = 3_600;
+const RAMP_STEP_S: u64 = 5;
+const RAMP_RATES: [f64; 12] = [5e2, 1e3, 2e3, 4e3, 6e3, 8e3, 10e3, 12e3, 14e3, 16e3, 18e3, 20e3];
+const RAMP_OVERLOAD_S: u64 = 10;
+const RAMP_RECOVERY_S: u64 = 20;
+const MIN_BODY_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Profile {
+    /// 300,000 phones reconnect in 60 s to a backlog of one hour; 13 servers are killed
+    Storm,
+    /// The storm, but the 13 servers lie
+    StormByzantine,
+    /// 500 sends, 200 fetches and 20 registrations a second for 120 s
+    Peak,
+    /// The peak while leaders and then 11 more servers fail
+    LeaderCrash,
+    /// The peak under random faults of every kind
+    Chaos,
+    /// Sends rise until p99 passes 1 s, then double, then return to 500 a second
+    Ramp,
+}
+
+/// Builds the trace of `profile`. `scale` multiplies users, rates and backlog.
+pub fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usize) -> Trace {
+    let mut generator = Generator::new(scale, seed, server_count);
+    match profile {
+        Profile::Storm | Profile::StormByzantine => generator.add_storm(),
+        Profile::Peak | Profile::LeaderCrash | Profile::Chaos => generator.add_peak(),
+        Profile::Ramp => generator.add_ramp(),
+    }
+    let schedule = FaultSchedule::new(server_count, generator.rng.random());
+    let mut trace = generator.trace;
+    trace.events.extend(match profile {
+        Profile::Storm => schedule.build_storm(),
+        Profile::StormByzantine => schedule.build_byzantine_storm(),
+        Profile::LeaderCrash => schedule.build_leader_crash(),
+        Profile::Chaos => schedule.build_chaos(PEAK_S * 1000),
+        Profile::Peak | Profile::Ramp => Vec::new(),
+    });
+    // The sort is stable, so faults at the same time keep their order.
+    trace.events.sort_by_key(|event| event.at_ms);
+    trace
+}
+
+struct Generator {
+    rng: StdRng,
+    scale: f64,
+    recipients: RecipientModel,
+    trace: Trace,
+}
+
+impl Generator {
+    fn new(scale: f64, seed: u64, nodes: usize) -> Self {
+        let users = (USER_COUNT * scale).round().max(1.0) as u64;
+        let reporters = (REPORTER_COUNT * scale).round().max(1.0) as u64;
+        let header = Header { nodes, users, seed, reporters: Some(reporters), ..Header::default() };
+        Self {
+            rng: StdRng::seed_from_u64(seed),
+            scale,
+            recipients: RecipientModel::new(users, reporters),
+            trace: Trace { header, events: Vec::new() },
+        }
+    }
+
+    fn add_storm(&mut self) {
+        let header = &mut self.trace.header;
+        header.history_s = STORM_OFFLINE_S;
+        header.history_rate = SEND_RATE * self.scale;
+        header.history_skewed = true;
+        let phone_count = (STORM_PHONE_COUNT * self.scale).round() as usize;
+        for user in rand::seq::index::sample(&mut self.rng, header.users as usize, phone_count) {
+            let address = format_user_address(user as u64);
+            self.push(0..STORM_S, Operation::Fetch { address, offline_s: STORM_OFFLINE_S });
+        }
+        self.add_sends(0..STORM_S, SEND_RATE);
+        self.add_registrations(0..STORM_S);
+    }
+
+    fn add_peak(&mut self) {
+        for _ in 0..self.count_arrivals(0..PEAK_S, FETCH_RATE) {
+            let address = format_user_address(self.rng.random_range(0..self.trace.header.users));
+            self.push(0..PEAK_S, Operation::Fetch { address, offline_s: PEAK_S });
+        }
+        self.add_sends(0..PEAK_S, SEND_RATE);
+        self.add_registrations(0..PEAK_S);
+    }
+
+    fn add_ramp(&mut self) {
+        self.trace.header.ramp = Some(Ramp {
+            step_s: RAMP_STEP_S,
+            p99_limit_ms: 1_000,
+            overload_s: RAMP_OVERLOAD_S,
+            recovery_rate: SEND_RATE * self.scale,
+        });
+        let overload = (2.0 * RAMP_RATES[RAMP_RATES.len() - 1], RAMP_OVERLOAD_S);
+        let steps = RAMP_RATES.map(|rate| (rate, RAMP_STEP_S));
+        let mut start_s = 0;
+        for (rate, duration_s) in steps.into_iter().chain([overload, (SEND_RATE, RAMP_RECOVERY_S)])
+        {
+            self.add_sends(start_s..start_s + duration_s, rate);
+            start_s += duration_s;
+        }
+    }
+
+    fn add_sends(&mut self, window_s: Range<u64>, rate: f64) {
+        for _ in 0..self.count_arrivals(window_s.clone(), rate) {
+            let to = self.recipients.draw_address(&mut self.rng);
+            let body_bytes = self.rng.random_range(MIN_BODY_BYTES..=MAX_NOTE_SIZE);
+            self.push(window_s.clone(), Operation::Send { to, body_bytes });
+        }
+    }
+
+    fn add_registrations(&mut self, window_s: Range<u64>) {
+        for index in 0..self.count_arrivals(window_s.clone(), REGISTRATION_RATE) {
+            let address = format_user_address(self.trace.header.users + index);
+            self.push(window_s.clone(), Operation::Register { address });
+        }
+    }
+
+    fn count_arrivals(&self, window_s: Range<u64>, rate: f64) -> u64 {
+        ((window_s.end - window_s.start) as f64 * rate * self.scale).round() as u64
+    }
+
+    /// Adds `operation` at a uniform time: the arrivals are a Poisson process with a fixed count.
+    fn push(&mut self, window_s: Range<u64>, operation: Operation) {
+        let at_ms = self.rng.random_range(window_s.start * 1000..window_s.end * 1000);
+        self.trace.events.push(Event { at_ms, operation });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use clap::ValueEnum;
+
+    use super::*;
+    use crate::trace::{Action, Mode, Target};
+
+    fn count_events(trace: &Trace, predicate: impl Fn(&Operation) -> bool) -> usize {
+        trace.events.iter().filter(|event| predicate(&event.operation)).count()
+    }
+
+    #[test]
+    fn every_profile_is_a_valid_trace_that_depends_only_on_its_seed() {
+        for profile in Profile::value_variants() {
+            for server_count in [4, 7, 40] {
+                let trace = generate_trace(*profile, 0.001, 7, server_count);
+                let mut bytes = Vec::new();
+                trace.write(&mut bytes).unwrap();
+                assert_eq!(Trace::parse(bytes.as_slice()).unwrap(), trace);
+                assert_eq!(generate_trace(*profile, 0.001, 7, server_count), trace);
+                assert_ne!(generate_trace(*profile, 0.001, 8, server_count).events, trace.events);
+            }
+        }
+    }
+
+    #[test]
+    fn storm_scales_load_but_not_duration_or_faults() {
+        let trace = generate_trace(Profile::Storm, 0.1, 1, 40);
+        assert_eq!((trace.header.users, trace.header.count_backlog_records()), (200_000, 180_000));
+        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Fetch { .. })), 30_000);
+        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Send { .. })), 3_000);
+        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Register { .. })), 120);
+        assert!((59_900..60_000).contains(&trace.get_duration_ms()));
+        let faults = trace.list_faults();
+        assert!(matches!(&faults[0].1.nodes, Some(Target::Indexes(list)) if list.len() == 12));
+        assert!(matches!(faults[1].1.nodes, Some(Target::Role(_))));
+
+        // Half of the sends go to 750 reporters, whose harmonic number is 7.2: 208 to the first.
+        let top_count = count_events(
+            &trace,
+            |op| matches!(op, Operation::Send { to, .. } if to == "user0@example.org"),
+        );
+        assert!((160..260).contains(&top_count), "{top_count}");
+    }
+
+    #[test]
+    fn chaos_uses_every_action_and_mode_on_at_most_f_untrusted_servers() {
+        for seed in 0..20 {
+            let faults = generate_trace(Profile::Chaos, 0.001, seed, 40).list_faults();
+            let actions: BTreeSet<_> = faults.iter().map(|(_, fault)| fault.action).collect();
+            let modes: BTreeSet<_> = faults.iter().filter_map(|(_, fault)| fault.mode).collect();
+            assert_eq!((actions.len(), modes.len()), (9, Mode::ALL.len()));
+            let mut untrusted = BTreeSet::<usize>::new();
+            for (_, fault) in &faults {
+                if let (
+                    Action::Byzantine | Action::Wipe | Action::Rollback,
+                    Some(Target::Indexes(indexes)),
+                ) = (fault.action, &fault.nodes)
+                {
+                    untrusted.extend(indexes);
+                }
+            }
+            assert!(untrusted.len() <= 13);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The history of a replay: JSON Lines, one [`Entry`] a line. docs/lab.md describes the format.
+//!
+//! The first line is [`Entry::Run`]. A checkpoint precedes every line that refers to it. Other
+//! lines are in no particular order.
+
+mod encoded;
+mod operations;
+mod servers;
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use qcf_crypto::hash::hash_labeled;
+use qcf_protocol::Checkpoint;
+use serde::{Deserialize, Serialize};
+
+pub use self::encoded::Encoded;
+pub use self::operations::*;
+pub use self::servers::*;
+use crate::trace;
+
+pub const HISTORY_VERSION: u32 = 1;
+
+qcf_crypto::define_byte_array!(
+    /// Names a checkpoint within a history. One header can have several certificates.
+    CheckpointId,
+    8
+);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Entry {
+    Run(Run),
+    Checkpoint { id: CheckpointId, checkpoint: Checkpoint },
+    Send(SendEntry),
+    Fetch(FetchEntry),
+    Register(RegisterEntry),
+    Shard(ShardEntry),
+    Fault(FaultEntry),
+    Crash(CrashEntry),
+    Sample(SampleEntry),
+    Server(ServerEntry),
+    Log(LogEntry),
+}
+
+/// The setting of a replay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub version: u32,
+    pub trace: trace::Header,
+    /// The text of the network file, with every link up to the end of the replay.
+    pub network: String,
+    /// Time 0 of the trace. Every other time in the history is relative to it.
+    pub start_unix_ms: u64,
+    /// When the lab began to undo the faults that the trace left in force.
+    pub restore_us: i64,
+    /// The height that every server was given time to reach before its logs were dumped.
+    pub final_height: u64,
+    /// The round trip that the lab added to the links.
+    pub added_round_trip_ms: u64,
+    pub relay_delay_ms: u64,
+}
+
+impl CheckpointId {
+    pub fn compute(checkpoint: &Checkpoint) -> Self {
+        let digest = hash_labeled("qcf-lab-checkpoint", checkpoint);
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
+impl Entry {
+    /// Returns the line, with its newline.
+    pub fn encode_line(&self) -> Vec<u8> {
+        let mut line = serde_json::to_vec(self).expect("every entry has a JSON form");
+        line.push(b'\n');
+        line
+    }
+}
+
+/// Opens a history. Returns its first line, and the later entries with their line numbers.
+pub fn read_history(
+    path: &Path,
+) -> Result<(Run, impl Iterator<Item = Result<(usize, Entry)>> + use<>)> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let lines = BufReader::new(file).lines().zip(1..);
+    let mut entries = lines
+        .filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()))
+        .map(|(line, line_number)| {
+            let parse = || anyhow::Ok(serde_json::from_str(line?.trim_start_matches('\u{feff}'))?);
+            Ok((line_number, parse().with_context(|| format!("history line {line_number}"))?))
+        });
+    let first: Option<Result<(usize, Entry)>> = entries.next();
+    let Some((_, Entry::Run(run))) = first.transpose()? else {
+        bail!("{} does not start with a line of type \"run\"", path.display());
+    };
+    ensure!(run.version == HISTORY_VERSION, "history version {} is not supported", run.version);
+    Ok((run, entries))
+}

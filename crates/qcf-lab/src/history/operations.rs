@@ -1,0 +1,195 @@
+//! The history lines that the load shards write: what clients asked and were told.
+
+use qcf_crypto::hash::hash_parts;
+use qcf_protocol::{
+    Checkpoint, Digest, HeadProof, LogId, Nonce, NonceProof, ReceiptProof, Record, ServerIndex,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{CheckpointId, Encoded};
+
+/// What every operation has. Times are microseconds from time 0 on the shard's clock. All
+/// operations on one mailbox run on one shard, so their times compare exactly.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Call {
+    pub shard: usize,
+    /// Whether the lab made this call to prepare the trace, before time 0. Such calls have no
+    /// meaningful times beyond being negative, and the report ignores them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_setup: bool,
+    /// The trace's `at_ms`, from which latency runs.
+    pub scheduled_us: i64,
+    pub start_us: i64,
+    pub end_us: i64,
+    pub address: String,
+    /// Answers that the client discarded because they did not verify.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub invalid_answers: Vec<InvalidAnswer>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InvalidAnswer {
+    pub server: ServerIndex,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SendEntry {
+    #[serde(flatten)]
+    pub call: Call,
+    /// `None` if the client got no fresh checkpoint, and so built no record.
+    pub submission: Option<SubmissionEvidence>,
+    pub outcome: SendOutcome,
+    /// Present exactly if `outcome` is `saved`.
+    pub receipt: Option<ReceiptEvidence>,
+    /// What the client learned about an `unknown` outcome after the faults ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resolution: Option<Resolution>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubmissionEvidence {
+    /// When the second step of the send began.
+    pub start_us: i64,
+    pub log: LogId,
+    pub record: Encoded<Record>,
+    /// The SHA-256 of the note. `None` for a cover record, which nobody can decrypt.
+    pub note_digest: Option<Digest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SendOutcome {
+    Saved,
+    Refused,
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolution {
+    pub end_us: i64,
+    pub outcome: SendOutcome,
+    pub receipt: Option<ReceiptEvidence>,
+}
+
+/// A [`ReceiptProof`] without its checkpoint and record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReceiptEvidence {
+    pub checkpoint: CheckpointId,
+    pub log: LogId,
+    pub position: u64,
+    pub head: Encoded<HeadProof>,
+    pub path: Encoded<Vec<Digest>>,
+}
+
+/// `call.end_us` is when the last page was verified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchEntry {
+    #[serde(flatten)]
+    pub call: Call,
+    pub outcome: FetchOutcome,
+    /// `None` if the fetch failed.
+    pub checkpoint: Option<CheckpointId>,
+    /// Present exactly if `outcome` is `fresh`.
+    pub nonce: Option<Encoded<(Nonce, NonceProof)>>,
+    /// One for each period that the checkpoint retains.
+    pub ranges: Vec<FetchedRange>,
+    pub bytes_received: u64,
+    /// Present for a sampled phone, also when the fetch failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inbox: Option<Inbox>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FetchOutcome {
+    Fresh,
+    Stale,
+    Failed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchedRange {
+    pub log: LogId,
+    pub head: Encoded<HeadProof>,
+    /// The position that the phone asked to start from.
+    pub cursor: u64,
+    /// The records at `start..end` were delivered. `start` is `cursor` or an aligned position below.
+    pub start: u64,
+    pub end: u64,
+    /// [`digest_leaves`] of the delivered records.
+    pub records_digest: Digest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inbox {
+    /// When the last record was trial-decrypted.
+    pub end_us: i64,
+    /// Every record from the cursor on that decrypted.
+    pub messages: Vec<DecryptedMessage>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecryptedMessage {
+    pub log: LogId,
+    pub position: u64,
+    pub is_notice: bool,
+    /// The SHA-256 of the record's body.
+    pub note_digest: Digest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegisterEntry {
+    #[serde(flatten)]
+    pub call: Call,
+    /// `None` if the registration failed.
+    pub credential: Option<CredentialEvidence>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CredentialEvidence {
+    pub valid_shares: usize,
+    pub rejected_servers: Vec<ServerIndex>,
+    /// Each period with its compressed identity key.
+    pub keys: Encoded<Vec<(u32, [u8; 96])>>,
+    pub notice: Encoded<Record>,
+    pub notice_receipt: ReceiptEvidence,
+}
+
+/// The summary of one load shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardEntry {
+    pub shard: usize,
+    /// Each log of this shard with its length at time 0. Records below it may have no send line.
+    pub initial_lengths: Vec<(LogId, u64)>,
+    pub preloaded_record_count: u64,
+    pub preload_ms: u64,
+    pub phone_count: usize,
+    pub sampled_phone_count: usize,
+    /// The CPU time of the shard's process from time 0 until its last operation ended.
+    pub cpu_ms: u64,
+    pub core_count: usize,
+}
+
+impl ReceiptEvidence {
+    pub fn new(proof: &ReceiptProof, checkpoint: CheckpointId) -> Self {
+        let (head, path) = (Encoded(proof.head.clone()), Encoded(proof.path.clone()));
+        Self { checkpoint, log: proof.log, position: proof.position, head, path }
+    }
+
+    pub fn to_proof(&self, checkpoint: Checkpoint, record: Record) -> ReceiptProof {
+        let (head, path) = (self.head.0.clone(), self.path.0.clone());
+        ReceiptProof { checkpoint, log: self.log, head, position: self.position, record, path }
+    }
+}
+
+/// Returns the SHA-256 of the concatenated leaf hashes of consecutive records.
+pub fn digest_leaves(leaves: &[Digest]) -> Digest {
+    hash_parts(&leaves.iter().map(AsRef::as_ref).collect::<Vec<_>>())
+}
+
+pub fn digest_note(note: &[u8]) -> Digest {
+    hash_parts(&[note])
+}

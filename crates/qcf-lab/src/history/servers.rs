@@ -1,0 +1,91 @@
+//! The history lines that the supervisors of servers and relays write.
+//! Times are microseconds from time 0 on the supervisor's clock.
+
+use std::collections::BTreeMap;
+
+use qcf_protocol::{Digest, LogId};
+use serde::{Deserialize, Serialize};
+
+use super::Encoded;
+use crate::trace::{Action, Mode};
+
+/// A fault that was applied to one server. It stays in force until it is undone or until
+/// `Run::restore_us`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FaultEntry {
+    pub server: usize,
+    pub scheduled_us: i64,
+    /// When the action had taken effect.
+    pub applied_us: i64,
+    pub action: Action,
+    pub mode: Option<Mode>,
+    /// Whether the trace named the server as "leader".
+    pub is_leader: bool,
+}
+
+/// A server process that exited although no fault killed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CrashEntry {
+    pub server: usize,
+    pub at_us: i64,
+    pub reason: String,
+}
+
+/// The resource use of one process, taken once a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SampleEntry {
+    pub process: ProcessKind,
+    pub index: usize,
+    pub at_us: i64,
+    /// Counters restart from 0 when this changes.
+    pub pid: i32,
+    pub cpu_ms: u64,
+    pub memory_bytes: u64,
+    /// `None` for a relay, and for a server that did not answer.
+    pub status: Option<StatusSample>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProcessKind {
+    Server,
+    Relay,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusSample {
+    /// `false` while the server is recovering.
+    pub is_active: bool,
+    pub height: u64,
+    pub peer_messages_sent: u64,
+    pub peer_bytes_sent: u64,
+}
+
+/// The state of one server after the faults were undone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerEntry {
+    pub server: usize,
+    /// `false` if the server was ever Byzantine in this replay.
+    pub is_honest: bool,
+    /// How many times the server lied in each mode.
+    pub lie_counts: BTreeMap<Mode, u64>,
+    pub disk_bytes: u64,
+    /// The height of the dump, which is `Run::final_height` or more. `None` if the server did not
+    /// get there or could not read its logs; `error` then says why, and it has no `log` lines.
+    pub height: Option<u64>,
+    pub error: Option<String>,
+}
+
+/// One non-empty mailbox log, read record by record from one server's disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub server: usize,
+    pub log: LogId,
+    pub length: u64,
+    /// The Merkle root, computed by the lab from the records.
+    pub root: Digest,
+    /// The leaf hash of every record. Only the reference server lists them; it is honest, and is
+    /// read after all others, so that their logs are prefixes of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaves: Option<Encoded<Vec<Digest>>>,
+}

@@ -1,0 +1,3 @@
+fn main() -> std::process::ExitCode {
+    qcf_lab::commands::run(std::env::args_os().collect())
+}

@@ -1,0 +1,284 @@
+//! The report of a replay, computed from its history alone.
+
+mod latency;
+mod resources;
+mod text;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use qcf_protocol::Network;
+use qcf_protocol::constants::RECORD_SIZE;
+use serde::Serialize;
+
+use self::latency::{
+    Span, Summary, find_longest_gap_us, get_percentile, summarize_spans, summarize_windows,
+};
+use self::resources::{Resources, divide, summarize_samples};
+use crate::history::{
+    Call, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind, Run, SampleEntry,
+    SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
+};
+use crate::trace::{Header, Ramp};
+
+/// docs/lab.md describes each field.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// `None` until the history has been checked.
+    pub violations: Option<usize>,
+    pub users_per_mailbox: u64,
+    pub longest_write_gap_ms: i64,
+    pub longest_write_gap_start_ms: i64,
+    #[serde(flatten)]
+    pub latency: ByOperation<Summary>,
+    pub fetch_bytes: Percentiles,
+    /// The bytes that a fetch received beyond 1.1 times its new records.
+    pub fetch_excess_bytes: Percentiles,
+    pub outcomes: Outcomes,
+    pub setting: Setting,
+    pub generator: Generator,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ramp: Option<RampResult>,
+    pub crashes: Vec<CrashEntry>,
+    pub faults: Vec<FaultEntry>,
+    pub servers: Vec<Resources>,
+    pub relays: Vec<Resources>,
+    /// One summary for each second, of the operations that were due in it.
+    pub series: ByOperation<Vec<Summary>>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct ByOperation<T> {
+    pub send: T,
+    pub submit: T,
+    pub fetch: T,
+    pub inbox: T,
+    pub register: T,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Percentiles {
+    pub p50: i64,
+    pub p99: i64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Outcomes {
+    pub refused_sends: usize,
+    pub unknown_sends: usize,
+    pub stale_fetches: usize,
+    pub decrypted_messages: usize,
+    pub invalid_answers: usize,
+    /// How often each error text occurred.
+    pub errors: BTreeMap<String, usize>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Setting {
+    pub trace: Header,
+    pub mailbox_count: u64,
+    pub added_round_trip_ms: u64,
+    pub relay_delay_ms: u64,
+    pub overall_allowance_per_s: u32,
+    pub mailbox_allowance_per_s: u32,
+    pub record_difficulty: u32,
+    pub challenge_difficulty: u32,
+}
+
+/// Shows whether the load generator kept up.
+#[derive(Debug, Serialize)]
+pub struct Generator {
+    /// From when an operation was due until it started.
+    pub start_delay: Summary,
+    pub phone_count: usize,
+    pub sampled_phone_count: usize,
+    pub preloaded_record_count: u64,
+    pub preload_ms: u64,
+    /// The fraction of its machine's cores that each shard used.
+    pub cpu_utilization: Vec<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RampResult {
+    /// The highest rate of a step before the first step whose p99 passed the limit.
+    pub sustained_sends_per_s: f64,
+    /// From the end of the overload to the end of the last second whose p99 passed the limit.
+    pub recovery_s: usize,
+    pub steps: Vec<Summary>,
+}
+
+#[derive(Default)]
+struct Accumulator {
+    spans: ByOperation<Vec<Span>>,
+    start_delays: Vec<Span>,
+    fetch_bytes: Vec<i64>,
+    fetch_excess_bytes: Vec<i64>,
+    outcomes: Outcomes,
+    shards: Vec<ShardEntry>,
+    crashes: Vec<CrashEntry>,
+    faults: Vec<FaultEntry>,
+    servers: BTreeMap<usize, ServerEntry>,
+    samples: BTreeMap<(ProcessKind, usize), Vec<SampleEntry>>,
+}
+
+pub fn build_report(history_file: &Path) -> Result<Report> {
+    let (run, entries) = read_history(history_file)?;
+    let mut accumulator = Accumulator::default();
+    for entry in entries {
+        accumulator.add_entry(entry?.1);
+    }
+    accumulator.finish(run)
+}
+
+impl<T> ByOperation<T> {
+    fn map<U>(&self, convert: impl Fn(&T) -> U) -> ByOperation<U> {
+        ByOperation {
+            send: convert(&self.send),
+            submit: convert(&self.submit),
+            fetch: convert(&self.fetch),
+            inbox: convert(&self.inbox),
+            register: convert(&self.register),
+        }
+    }
+}
+
+impl Accumulator {
+    fn add_entry(&mut self, entry: Entry) {
+        match entry {
+            Entry::Send(send) if !send.call.is_setup => self.add_send(&send),
+            Entry::Fetch(fetch) if !fetch.call.is_setup => self.add_fetch(&fetch),
+            Entry::Register(register) if !register.call.is_setup => {
+                let span = self.add_call(&register.call, register.credential.is_some());
+                self.spans.register.push(span);
+            }
+            Entry::Shard(shard) => self.shards.push(shard),
+            Entry::Crash(crash) => self.crashes.push(crash),
+            Entry::Fault(fault) => self.faults.push(fault),
+            Entry::Server(server) => drop(self.servers.insert(server.server, server)),
+            Entry::Sample(sample) => {
+                self.samples.entry((sample.process, sample.index)).or_default().push(sample);
+            }
+            _ => {}
+        }
+    }
+
+    fn add_call(&mut self, call: &Call, is_success: bool) -> Span {
+        let start_us = call.scheduled_us;
+        self.start_delays.push(Span { start_us, end_us: call.start_us, is_success: true });
+        self.outcomes.invalid_answers += call.invalid_answers.len();
+        if let Some(error) = &call.error {
+            *self.outcomes.errors.entry(error.clone()).or_default() += 1;
+        }
+        Span { start_us, end_us: call.end_us, is_success }
+    }
+
+    fn add_send(&mut self, send: &SendEntry) {
+        let span = self.add_call(&send.call, send.outcome == SendOutcome::Saved);
+        self.spans.send.push(span);
+        if let Some(submission) = &send.submission {
+            self.spans.submit.push(Span { start_us: submission.start_us, ..span });
+        }
+        self.outcomes.refused_sends += usize::from(send.outcome == SendOutcome::Refused);
+        self.outcomes.unknown_sends += usize::from(send.outcome == SendOutcome::Unknown);
+    }
+
+    fn add_fetch(&mut self, fetch: &FetchEntry) {
+        let span = self.add_call(&fetch.call, fetch.outcome != FetchOutcome::Failed);
+        self.spans.fetch.push(span);
+        self.outcomes.stale_fetches += usize::from(fetch.outcome == FetchOutcome::Stale);
+        if let Some(inbox) = &fetch.inbox {
+            self.spans.inbox.push(Span { end_us: inbox.end_us, ..span });
+            self.outcomes.decrypted_messages += inbox.messages.len();
+        }
+        if span.is_success {
+            let new_count: u64 = fetch.ranges.iter().map(|r| r.end.saturating_sub(r.cursor)).sum();
+            let allowed_bytes = new_count as i64 * RECORD_SIZE as i64 * 11 / 10;
+            self.fetch_bytes.push(fetch.bytes_received as i64);
+            self.fetch_excess_bytes.push(fetch.bytes_received as i64 - allowed_bytes);
+        }
+    }
+
+    fn finish(mut self, run: Run) -> Result<Report> {
+        let network = Network::parse(&run.network).context("the history's network file")?;
+        let parameters = &network.get_config().parameters;
+        let period = network.get_schedule().get_period(run.start_unix_ms);
+        let mailbox_count = 1 << parameters.get_layout(period).mailbox_bits;
+        let (gap_us, gap_start_us) = find_longest_gap_us(&self.spans.send);
+        self.faults.sort_by_key(|fault| (fault.scheduled_us, fault.server));
+        Ok(Report {
+            violations: None,
+            users_per_mailbox: (run.trace.users + mailbox_count / 2) / mailbox_count,
+            longest_write_gap_ms: gap_us / 1000,
+            longest_write_gap_start_ms: gap_start_us / 1000,
+            latency: self.spans.map(|spans| summarize_spans(spans)),
+            series: self.spans.map(|spans| summarize_windows(spans, 1)),
+            generator: self.summarize_generator(run.restore_us),
+            ramp: run.trace.ramp.map(|ramp| summarize_ramp(&ramp, &self.spans.submit)),
+            servers: self.summarize_processes(ProcessKind::Server),
+            relays: self.summarize_processes(ProcessKind::Relay),
+            fetch_bytes: compute_percentiles(self.fetch_bytes),
+            fetch_excess_bytes: compute_percentiles(self.fetch_excess_bytes),
+            outcomes: self.outcomes,
+            crashes: self.crashes,
+            faults: self.faults,
+            setting: Setting {
+                trace: run.trace,
+                mailbox_count,
+                added_round_trip_ms: run.added_round_trip_ms,
+                relay_delay_ms: run.relay_delay_ms,
+                overall_allowance_per_s: parameters.overall_allowance_per_s,
+                mailbox_allowance_per_s: parameters.mailbox_allowance_per_s,
+                record_difficulty: parameters.record_difficulty,
+                challenge_difficulty: parameters.challenge_difficulty,
+            },
+        })
+    }
+
+    fn summarize_generator(&self, duration_us: i64) -> Generator {
+        let shards = self.shards.iter();
+        let get_utilization = |shard: &ShardEntry| {
+            divide(shard.cpu_ms * 1000, duration_us.max(0) as u64 * shard.core_count as u64)
+        };
+        Generator {
+            start_delay: summarize_spans(&self.start_delays),
+            phone_count: shards.clone().map(|shard| shard.phone_count).sum(),
+            sampled_phone_count: shards.clone().map(|shard| shard.sampled_phone_count).sum(),
+            preloaded_record_count: shards.clone().map(|shard| shard.preloaded_record_count).sum(),
+            preload_ms: shards.clone().map(|shard| shard.preload_ms).max().unwrap_or(0),
+            cpu_utilization: shards.map(get_utilization).collect(),
+        }
+    }
+
+    fn summarize_processes(&self, kind: ProcessKind) -> Vec<Resources> {
+        let processes = self.samples.range((kind, 0)..=(kind, usize::MAX));
+        let summarize = |(&(_, index), samples): (&(_, usize), &Vec<_>)| Resources {
+            disk_bytes: (self.servers.get(&index))
+                .filter(|_| kind == ProcessKind::Server)
+                .map(|server| server.disk_bytes),
+            ..summarize_samples(index, samples)
+        };
+        processes.map(summarize).collect()
+    }
+}
+
+fn compute_percentiles(mut values: Vec<i64>) -> Percentiles {
+    values.sort_unstable();
+    Percentiles { p50: get_percentile(&values, 50), p99: get_percentile(&values, 99) }
+}
+
+fn summarize_ramp(ramp: &Ramp, submits: &[Span]) -> RampResult {
+    let is_within_limit =
+        |summary: &Summary| summary.p99_ms.is_some_and(|ms| ms <= ramp.p99_limit_ms as f64);
+    let steps = summarize_windows(submits, ramp.step_s);
+    let sustained_count = steps.iter().take_while(|step| is_within_limit(step)).map(|s| s.count);
+    let seconds = summarize_windows(submits, 1);
+    let overload_end =
+        seconds.iter().rposition(|second| second.count as f64 > 1.5 * ramp.recovery_rate);
+    let last_slow_second = seconds.iter().rposition(|second| !is_within_limit(second));
+    RampResult {
+        sustained_sends_per_s: divide(sustained_count.max().unwrap_or(0) as u64, ramp.step_s),
+        recovery_s: last_slow_second.unwrap_or(0).saturating_sub(overload_end.unwrap_or(0)),
+        steps,
+    }
+}

@@ -1,0 +1,322 @@
+//! The trace format: a header, then operations and faults sorted by time, as JSON Lines.
+
+use std::io::{BufRead, Write};
+use std::path::Path;
+
+use qcf_protocol::address::Address;
+use qcf_protocol::constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MIN_SERVER_COUNT};
+use serde::{Deserialize, Serialize};
+
+/// A parsed and validated trace.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Trace {
+    pub header: Header,
+    pub events: Vec<Event>,
+}
+
+/// The first line of a trace.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub nodes: usize,
+    pub users: u64,
+    #[serde(default)]
+    pub history_s: u64,
+    #[serde(default)]
+    pub history_rate: f64,
+    #[serde(default)]
+    pub history_skewed: bool,
+    /// Seeds the backlog and the choice of sampled phones.
+    #[serde(default)]
+    pub seed: u64,
+    /// The reporter count of the model that generated the sends. With it, a skewed backlog is drawn
+    /// from that model; without it, from the recipients of the trace's sends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reporters: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ramp: Option<Ramp>,
+}
+
+/// Makes the send rate react to latency: see docs/lab.md.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ramp {
+    pub step_s: u64,
+    pub p99_limit_ms: u64,
+    pub overload_s: u64,
+    /// Sends per second after the overload.
+    pub recovery_rate: f64,
+}
+
+/// One line after the header.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub at_ms: u64,
+    #[serde(flatten)]
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub enum Operation {
+    Send { to: String, body_bytes: usize },
+    Fetch { address: String, offline_s: u64 },
+    Register { address: String },
+    Fault(Fault),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    pub action: Action,
+    /// May be omitted for `heal`, which then applies to every server.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nodes: Option<Target>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mode: Option<Mode>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "`nodes` must be a list of server indexes or \"leader\"")]
+pub enum Target {
+    Indexes(Vec<usize>),
+    Role(Role),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Restart,
+    Pause,
+    Resume,
+    Isolate,
+    Heal,
+    Wipe,
+    Rollback,
+    Byzantine,
+}
+
+/// The ways in which a Byzantine server lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    Equivocate,
+    Withhold,
+    Stall,
+    Censor,
+    ForgeShare,
+    SlowShare,
+    StaleRead,
+    TruncateRead,
+    ForgeReceipt,
+    FalseRefusal,
+}
+
+impl Mode {
+    pub const ALL: [Mode; 10] = [
+        Mode::Equivocate,
+        Mode::Withhold,
+        Mode::Stall,
+        Mode::Censor,
+        Mode::ForgeShare,
+        Mode::SlowShare,
+        Mode::StaleRead,
+        Mode::TruncateRead,
+        Mode::ForgeReceipt,
+        Mode::FalseRefusal,
+    ];
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TraceError {
+    #[error("cannot read the trace {path}: {cause}")]
+    Read { path: String, cause: std::io::Error },
+    #[error("the trace is empty; its first line must be the header with \"op\":\"config\"")]
+    Empty,
+    #[error("trace line {line_number}: {reason}")]
+    Invalid { line_number: usize, reason: String },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+enum HeaderLine {
+    Config(Header),
+}
+
+impl Trace {
+    pub fn load(path: &Path) -> Result<Self, TraceError> {
+        let file = std::fs::File::open(path)
+            .map_err(|cause| TraceError::Read { path: path.display().to_string(), cause })?;
+        Self::parse(std::io::BufReader::new(file))
+    }
+
+    /// Parses and validates a trace, and puts its addresses in canonical form.
+    pub fn parse(reader: impl BufRead) -> Result<Self, TraceError> {
+        let mut trace: Option<Trace> = None;
+        for (index, line) in reader.lines().enumerate() {
+            let to_error = |reason| TraceError::Invalid { line_number: index + 1, reason };
+            let line = line.map_err(|error| to_error(error.to_string()))?;
+            let line = line.trim_start_matches('\u{feff}').trim();
+            match &mut trace {
+                _ if line.is_empty() => {}
+                Some(trace) => trace.push_line(line).map_err(to_error)?,
+                None => {
+                    let header = parse_header(line).map_err(to_error)?;
+                    trace = Some(Trace { header, events: Vec::new() });
+                }
+            }
+        }
+        trace.ok_or(TraceError::Empty)
+    }
+
+    pub fn write(&self, mut writer: impl Write) -> std::io::Result<()> {
+        serde_json::to_writer(&mut writer, &HeaderLine::Config(self.header.clone()))?;
+        writer.write_all(b"\n")?;
+        for event in &self.events {
+            serde_json::to_writer(&mut writer, event)?;
+            writer.write_all(b"\n")?;
+        }
+        writer.flush()
+    }
+
+    pub fn get_duration_ms(&self) -> u64 {
+        self.events.last().map_or(0, |event| event.at_ms)
+    }
+
+    /// Returns each fault with its time, in trace order.
+    pub fn list_faults(&self) -> Vec<(u64, Fault)> {
+        let select_fault = |event: &Event| match &event.operation {
+            Operation::Fault(fault) => Some((event.at_ms, fault.clone())),
+            _ => None,
+        };
+        self.events.iter().filter_map(select_fault).collect()
+    }
+
+    fn push_line(&mut self, line: &str) -> Result<(), String> {
+        let mut event: Event = serde_json::from_str(line).map_err(|error| error.to_string())?;
+        let previous_ms = self.get_duration_ms();
+        if event.at_ms < previous_ms {
+            return Err(format!(
+                "at_ms {} follows at_ms {previous_ms}; the trace must be sorted by time",
+                event.at_ms
+            ));
+        }
+        match &mut event.operation {
+            Operation::Send { body_bytes, .. } if *body_bytes > MAX_NOTE_SIZE => {
+                return Err(format!("body_bytes {body_bytes} exceeds {MAX_NOTE_SIZE}"));
+            }
+            Operation::Send { to: address, .. }
+            | Operation::Fetch { address, .. }
+            | Operation::Register { address } => {
+                let parsed = Address::parse(address).map_err(|error| error.to_string())?;
+                parsed.as_str().clone_into(address);
+            }
+            Operation::Fault(fault) => fault.validate(self.header.nodes)?,
+        }
+        self.events.push(event);
+        Ok(())
+    }
+}
+
+impl Header {
+    /// Returns the number of records that the log holds before time 0.
+    pub fn count_backlog_records(&self) -> u64 {
+        (self.history_s as f64 * self.history_rate).round() as u64
+    }
+}
+
+impl Fault {
+    fn validate(&self, server_count: usize) -> Result<(), String> {
+        if self.action == Action::Byzantine && self.mode.is_none() {
+            return Err("the action `byzantine` needs a `mode`".into());
+        }
+        match &self.nodes {
+            None if self.action != Action::Heal => Err("missing field `nodes`".into()),
+            Some(Target::Indexes(indexes)) => match indexes.iter().max() {
+                Some(index) if *index >= server_count => {
+                    Err(format!("server index {index} is out of range for {server_count} nodes"))
+                }
+                _ => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+}
+
+fn parse_header(line: &str) -> Result<Header, String> {
+    let HeaderLine::Config(header) = serde_json::from_str(line)
+        .map_err(|error| format!("expected the header with \"op\":\"config\": {error}"))?;
+    if !(MIN_SERVER_COUNT..=MAX_SERVER_COUNT).contains(&header.nodes) {
+        let nodes = header.nodes;
+        return Err(format!(
+            "nodes {nodes} is not between {MIN_SERVER_COUNT} and {MAX_SERVER_COUNT}"
+        ));
+    }
+    if header.users == 0 || header.reporters == Some(0) {
+        return Err("users and reporters must be at least 1".into());
+    }
+    if header.history_rate < 0.0 {
+        return Err(format!("history_rate {} is negative", header.history_rate));
+    }
+    if header.ramp.is_some_and(|ramp| ramp.step_s == 0) {
+        return Err("ramp.step_s must be at least 1".into());
+    }
+    Ok(header)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEADER: &str = r#"{"op":"config","nodes":4,"users":10,"history_s":3,"history_rate":2}"#;
+
+    fn parse_lines(lines: &[&str]) -> Result<Trace, TraceError> {
+        Trace::parse(lines.join("\r\n").as_bytes())
+    }
+
+    #[test]
+    fn parses_every_operation_with_bom_crlf_and_blank_lines() {
+        let trace = parse_lines(&[
+            &format!("\u{feff}{HEADER}"),
+            "",
+            r#"{"at_ms":0,"op":"send","to":"A@Example.org","body_bytes":120}"#,
+            r#"{"at_ms":0,"op":"fetch","address":"a@example.org","offline_s":14400}"#,
+            r#"{"at_ms":1,"op":"register","address":"a@example.org"}"#,
+            r#"{"at_ms":2,"op":"fault","action":"kill","nodes":[1,2]}"#,
+            r#"{"at_ms":2,"op":"fault","action":"byzantine","nodes":"leader","mode":"censor"}"#,
+            r#"{"at_ms":3,"op":"fault","action":"heal"}"#,
+        ])
+        .unwrap();
+        assert_eq!(trace.header.count_backlog_records(), 6);
+        let expected = Operation::Send { to: "a@example.org".into(), body_bytes: 120 };
+        assert_eq!(trace.events[0].operation, expected);
+        assert_eq!(trace.list_faults()[1].1.nodes, Some(Target::Role(Role::Leader)));
+
+        let mut bytes = Vec::new();
+        trace.write(&mut bytes).unwrap();
+        assert_eq!(Trace::parse(bytes.as_slice()).unwrap(), trace);
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_cause() {
+        let first = r#"{"at_ms":5,"op":"register","address":"a@example.org"}"#;
+        for (line, expected) in [
+            (r#"{"at_ms":4,"op":"register","address":"a@example.org"}"#, "sorted"),
+            (r#"{"at_ms":5,"op":"send","to":"a@example.org","body_bytes":257}"#, "body_bytes"),
+            (r#"{"at_ms":5,"op":"fault","action":"kill","nodes":[4]}"#, "out of range"),
+            (r#"{"at_ms":5,"op":"fault","action":"kill","nodes":"all"}"#, "leader"),
+            (r#"{"at_ms":5,"op":"fault","action":"kill"}"#, "nodes"),
+            (r#"{"at_ms":5,"op":"fault","action":"byzantine","nodes":[0]}"#, "mode"),
+            (r#"{"at_ms":5,"op":"delete"}"#, "delete"),
+        ] {
+            let message = parse_lines(&[HEADER, first, line]).unwrap_err().to_string();
+            assert!(message.contains("line 3") && message.contains(expected), "{message}");
+        }
+        assert!(parse_lines(&[first]).unwrap_err().to_string().contains("header"));
+        assert!(matches!(parse_lines(&[]), Err(TraceError::Empty)));
+    }
+}
