@@ -14,6 +14,7 @@ pub mod network;
 pub mod parameters;
 pub mod receipt;
 pub mod record;
+pub mod registration;
 pub mod roster;
 pub mod schedule;
 #[cfg(feature = "testing")]

@@ -10,6 +10,7 @@ use crate::{
         CURSOR_ALIGNMENT, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
         REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
     },
+    registration::{RegistrationRequest, RegistrationResponse},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,7 +24,7 @@ pub enum Request {
     Page(PageRequest),
     /// Asks for the link that starts this epoch.
     Link(u64),
-    Registration(Vec<u8>),
+    Registration(Box<RegistrationRequest>),
     /// Answered with [`Response::Link`] once the change's epoch has started.
     SubmitChange(Box<Change>),
 }
@@ -36,7 +37,7 @@ pub enum Response {
     Page(Page),
     /// `None` if the server knows no such epoch.
     Link(Option<Box<Link>>),
-    Registration(Vec<u8>),
+    Registration(RegistrationResponse),
     Rejected(Rejection),
 }
 

@@ -14,8 +14,9 @@ impl Fixture {
     fn new(threshold: usize) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
         let coefficients: Vec<_> = (0..threshold).map(|_| Scalar::random(&mut rng)).collect();
-        let commit =
-            |coefficient| G1Bytes((G1Projective::generator() * coefficient).to_compressed());
+        let commit = |coefficient: &Scalar| {
+            G1Bytes((G1Projective::generator() * coefficient).to_compressed())
+        };
         let polynomial =
             PublicPolynomial::decode(&coefficients.iter().map(commit).collect::<Vec<_>>()).unwrap();
         Self { verifier: ShareVerifier::new(polynomial, &IDENTITIES, &mut rng), coefficients, rng }

@@ -1,0 +1,104 @@
+//! The aggregate of a quorum of ownership tokens, and its compact form inside a record.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{ed25519, multisig};
+
+use super::Claim;
+use crate::{Address, Network, Signers, VerifyError, codec::encode};
+
+const MALFORMED: VerifyError = VerifyError::Invalid("the ownership certificate is truncated");
+
+/// A quorum's statement that a device key belongs to an address, which the context supplies.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OwnershipCertificate {
+    /// Not an epoch: a roster also signs in later epochs, which a reader of the notice cannot know yet.
+    pub roster_version: u32,
+    pub device_key: ed25519::PublicKey,
+    pub time_s: u32,
+    pub signature: multisig::Signature,
+    pub signers: Signers,
+}
+
+/// A claim that [`OwnershipCertificate::verify`] accepted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedOwnership {
+    claim: Claim,
+    periods: RangeInclusive<u32>,
+}
+
+impl OwnershipCertificate {
+    /// Verifies that a quorum signed this device key for `address`: one pairing check.
+    pub fn verify(
+        &self,
+        network: &Network,
+        address: &Address,
+    ) -> Result<VerifiedOwnership, VerifyError> {
+        let claim = self.get_claim(address);
+        let epoch = find_epoch(network, self.roster_version)?;
+        network.verify_quorum(
+            epoch,
+            self.signers,
+            &claim.encode_token_message(network),
+            &self.signature,
+        )?;
+        Ok(VerifiedOwnership { periods: claim.get_periods(network), claim })
+    }
+
+    /// Returns the claim that the signers signed if this certificate is valid for `address`.
+    pub fn get_claim(&self, address: &Address) -> Claim {
+        Claim { address: address.clone(), device_key: self.device_key, time_s: self.time_s }
+    }
+
+    /// Encodes the signers as a length and a bitmap without trailing zeros: each byte is one less for a note.
+    pub(super) fn encode_compact(&self) -> Vec<u8> {
+        let bitmap_size = (u128::BITS - self.signers.0.leading_zeros()).div_ceil(8) as u8;
+        let mut bytes = encode(&(
+            self.roster_version,
+            self.device_key,
+            self.time_s,
+            self.signature,
+            bitmap_size,
+        ));
+        bytes.extend(&self.signers.0.to_le_bytes()[..bitmap_size.into()]);
+        bytes
+    }
+
+    /// Reads [`Self::encode_compact`] from the start of `bytes`, and advances `bytes` past it.
+    pub(super) fn decode_compact(bytes: &mut &[u8]) -> Result<Self, VerifyError> {
+        let (roster_version, device_key, time_s, signature, bitmap_size): (_, _, _, _, u8) =
+            BorshDeserialize::deserialize(bytes).map_err(|_| MALFORMED)?;
+        let stored_bitmap = bytes.split_off(..bitmap_size.into()).ok_or(MALFORMED)?;
+        let mut bitmap = [0; size_of::<u128>()];
+        bitmap.get_mut(..stored_bitmap.len()).ok_or(MALFORMED)?.copy_from_slice(stored_bitmap);
+        Ok(Self {
+            roster_version,
+            device_key,
+            time_s,
+            signature,
+            signers: Signers(u128::from_le_bytes(bitmap)),
+        })
+    }
+}
+
+impl VerifiedOwnership {
+    pub fn get_claim(&self) -> &Claim {
+        &self.claim
+    }
+
+    /// Returns the periods whose keys the device may have received.
+    pub fn get_periods(&self) -> RangeInclusive<u32> {
+        self.periods.clone()
+    }
+}
+
+/// Returns an epoch whose roster has `roster_version`.
+fn find_epoch(network: &Network, roster_version: u32) -> Result<u64, VerifyError> {
+    let has_version = |epoch: &u64| {
+        network.get_config_at(*epoch).is_ok_and(|config| config.roster.version == roster_version)
+    };
+    (0..=network.get_config().epoch)
+        .rfind(has_version)
+        .ok_or(VerifyError::Invalid("the ownership certificate names an unknown roster"))
+}

@@ -1,0 +1,88 @@
+//! What one registration attempt asks for, and the work that pays for its challenge mails.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{
+    Digest, ed25519,
+    hash::{encode_labeled, hash_labeled},
+    work::Work,
+};
+
+use super::{CLAIM_LIFETIME_S, FUTURE_PERIOD_COUNT, MAX_TIME_LEAD_S, Refusal, WORK_LIFETIME_S};
+use crate::{Address, Network};
+
+/// The statement that `device_key` belongs to the owner of `address`.
+///
+/// The client fixes every field, so that all servers sign the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    pub address: Address,
+    /// New for each registration, so that a repeated one looks like a first.
+    pub device_key: ed25519::PublicKey,
+    /// Agreed time at the start of the registration, in Unix seconds.
+    pub time_s: u32,
+}
+
+/// One proof of work for the challenge mails of all servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChallengeWork {
+    /// Agreed time at which the work was done. A resumed registration does new work.
+    pub time_s: u32,
+    pub work: Work,
+}
+
+impl Claim {
+    /// Returns the periods whose keys this claim earns: the previous, current and future ones.
+    pub fn get_periods(&self, network: &Network) -> RangeInclusive<u32> {
+        let period = network.get_schedule().get_period(u64::from(self.time_s) * 1000);
+        period.saturating_sub(1)..=period.saturating_add(FUTURE_PERIOD_COUNT)
+    }
+
+    /// Returns the IBE identity of each of [`Self::get_periods`].
+    pub fn encode_identities(&self, network: &Network) -> Vec<Vec<u8>> {
+        let periods = self.get_periods(network);
+        periods.map(|period| network.encode_identity(period, &self.address)).collect()
+    }
+
+    /// Returns the value that a registration email names and that every challenge code covers.
+    pub fn compute_digest(&self, network: &Network) -> Digest {
+        hash_labeled("qcf-v1-claim", &(network.get_id(), self))
+    }
+
+    /// Returns the bytes that each server signs as its ownership token.
+    pub fn encode_token_message(&self, network: &Network) -> Vec<u8> {
+        let periods = self.get_periods(network).into_inner();
+        encode_labeled("qcf-v1-ownership", &(network.get_id(), self, periods))
+    }
+
+    /// Returns the puzzle of a [`ChallengeWork`] that is dated `work_time_s`.
+    pub fn compute_work_challenge(&self, network: &Network, work_time_s: u32) -> Digest {
+        hash_labeled("qcf-v1-challenge-work", &(self.compute_digest(network), work_time_s))
+    }
+
+    /// Refuses a claim that is expired at `now_s`, or dated ahead to earn the keys of later periods.
+    pub fn check_time(&self, now_s: u32) -> Result<(), Refusal> {
+        check_age(self.time_s, CLAIM_LIFETIME_S, now_s, Refusal::ClaimExpired)
+    }
+}
+
+impl ChallengeWork {
+    /// Checks the date and the solution at the latest difficulty of `network`.
+    pub fn verify(&self, claim: &Claim, network: &Network, now_s: u32) -> Result<(), Refusal> {
+        check_age(self.time_s, WORK_LIFETIME_S, now_s, Refusal::InvalidWork)?;
+        let difficulty = network.get_config().parameters.challenge_difficulty;
+        let challenge = claim.compute_work_challenge(network, self.time_s);
+        self.work.verify(&challenge, difficulty).then_some(()).ok_or(Refusal::InvalidWork)
+    }
+}
+
+fn check_age(time_s: u32, lifetime_s: u32, now_s: u32, expired: Refusal) -> Result<(), Refusal> {
+    if time_s > now_s.saturating_add(MAX_TIME_LEAD_S) {
+        Err(Refusal::FutureTime)
+    } else if now_s > time_s.saturating_add(lifetime_s) {
+        Err(expired)
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,35 @@
+//! Registration: claims, ownership tokens and certificates, notices, and named requests.
+//!
+//! `docs/registration.md` describes the exchange and the byte formats.
+
+mod certificate;
+mod claim;
+mod message;
+mod named;
+mod notice;
+
+pub use certificate::{OwnershipCertificate, VerifiedOwnership};
+pub use claim::{ChallengeWork, Claim};
+pub use message::{
+    CodeMac, Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step,
+};
+pub use named::{NamedRequest, NamedSender, NoteTooLong};
+pub use notice::{Notice, PostedNotice, verify_notice};
+
+/// A registration yields the keys of this many periods after the current one.
+pub const FUTURE_PERIOD_COUNT: u32 = 5;
+/// A claim earns codes, tokens and shares for this long.
+pub const CLAIM_LIFETIME_S: u32 = 24 * 3600;
+/// One proof of work earns a challenge mail from each server for this long.
+pub const WORK_LIFETIME_S: u32 = 600;
+/// A notice earns shares for this long after the expiry of its record.
+pub const NOTICE_LIFETIME_S: u32 = 3600 - 180;
+/// How far a client's time, which comes from a fresh checkpoint, may be ahead of a lagging server's.
+pub const MAX_TIME_LEAD_S: u32 = 60;
+/// Anyone can mail a false code, so a client may have several candidates for one server.
+pub const MAX_CODES_PER_REQUEST: usize = 16;
+
+/// Converts agreed time to the Unix seconds of claims and work.
+pub fn to_seconds(time_ms: u64) -> u32 {
+    (time_ms / 1000).try_into().unwrap_or(u32::MAX)
+}
