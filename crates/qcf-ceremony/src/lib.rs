@@ -1,1 +1,33 @@
 //! The key directory and the key generation and resharing ceremony of qcf.
+//!
+//! [`Founding::join`] generates the master key among the servers, and [`ChangeFile::join`] reshares
+//! it to a new roster. Neither has a dealer or a coordinator. `docs/ceremony.md` describes the
+//! protocol and the files.
+
+mod attempt;
+mod change;
+mod channel;
+mod descriptor;
+mod digest;
+mod dkg;
+mod driver;
+mod error;
+mod files;
+mod founding;
+mod key_directory;
+mod link;
+mod machine;
+mod message;
+mod plan;
+mod progress;
+
+pub use change::{Approval, ChangeFile};
+pub use descriptor::{Addresses, OperatorKey, SignedDescriptor};
+pub use digest::ShortDigest;
+pub use driver::{JoinOptions, Linger};
+pub use error::Error;
+pub use files::{Document, save_network};
+pub use founding::{Founding, found_network};
+pub use key_directory::{KeyDirectory, RosterKeys};
+pub use message::Step;
+pub use progress::{Fault, Progress};

@@ -1,0 +1,89 @@
+//! What one member keeps on disk about one ceremony, in the order in which it is written.
+
+use std::fs::{File, TryLockError};
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{ed25519, multisig};
+use qcf_protocol::{Handover, Roster};
+use rand::RngExt;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::files::{erase_path, read_private, write_private};
+use crate::{Error, RosterKeys};
+
+/// The source of the signing key and the dealt polynomial, erased when the ceremony completes.
+const SEED_FILE: &str = "seed.key";
+/// The roster, the signing key and the share, written before the endorsement is sent.
+const KEY_FILE: &str = "roster.key";
+const ENDORSEMENT_FILE: &str = "endorsements";
+
+pub(crate) struct Attempt {
+    path: PathBuf,
+}
+
+#[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+struct StoredKeys {
+    signing_key: [u8; 32],
+    share: [u8; 32],
+}
+
+impl Attempt {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path }
+    }
+
+    /// Excludes other processes until the returned file is dropped.
+    pub fn acquire_lock(&self) -> Result<File, Error> {
+        let directory = File::open(&self.path).map_err(Error::wrap_io(&self.path))?;
+        match directory.try_lock() {
+            Ok(()) => Ok(directory),
+            Err(TryLockError::WouldBlock) => Err(Error::AlreadyRunning(self.path.clone())),
+            Err(TryLockError::Error(error)) => Err(Error::wrap_io(&self.path)(error)),
+        }
+    }
+
+    pub fn load_or_create_seed(&self) -> Result<Zeroizing<[u8; 32]>, Error> {
+        let path = self.path.join(SEED_FILE);
+        if let Some(seed) = read_private(&path)? {
+            return Ok(Zeroizing::new(seed));
+        }
+        let seed: Zeroizing<[u8; 32]> = Zeroizing::new(rand::rng().random());
+        write_private(&path, &*seed)?;
+        Ok(seed)
+    }
+
+    pub fn store_keys(&self, roster: &Roster, keys: &RosterKeys) -> Result<(), Error> {
+        let stored = StoredKeys { signing_key: *keys.signing_key.to_bytes(), share: *keys.share };
+        write_private(&self.path.join(KEY_FILE), &(roster, stored))
+    }
+
+    pub fn load_keys(&self) -> Result<Option<(Roster, RosterKeys)>, Error> {
+        let path = self.path.join(KEY_FILE);
+        let Some((roster, stored)) = read_private::<(Roster, StoredKeys)>(&path)? else {
+            return Ok(None);
+        };
+        let signing_key = multisig::SigningKey::from_bytes(&stored.signing_key)
+            .map_err(|error| Error::InvalidFile { path, reason: error.to_string() })?;
+        Ok(Some((roster, RosterKeys { signing_key, share: Zeroizing::new(stored.share) })))
+    }
+
+    pub fn store_endorsements(&self, endorsements: &[ed25519::Signature]) -> Result<(), Error> {
+        write_private(&self.path.join(ENDORSEMENT_FILE), &endorsements)
+    }
+
+    /// Returns the result if the ceremony has completed.
+    pub fn load_result(&self) -> Result<Option<Handover>, Error> {
+        let endorsements = read_private(&self.path.join(ENDORSEMENT_FILE))?;
+        let stored = self.load_keys()?.zip(endorsements);
+        Ok(stored.map(|((roster, _), endorsements)| Handover { roster, endorsements }))
+    }
+
+    pub fn erase_seed(&self) -> Result<(), Error> {
+        erase_path(&self.path.join(SEED_FILE))
+    }
+
+    pub fn erase(&self) -> Result<(), Error> {
+        erase_path(&self.path)
+    }
+}

@@ -1,0 +1,138 @@
+//! An authenticated, encrypted, forward-secret channel between two identity keys.
+//!
+//! The dialer sends its identity key in the clear, and both sides run Commonware's SAKE handshake.
+//! Each later frame is a big-endian `u32` length, a ChaCha20-Poly1305 ciphertext and its tag.
+
+use std::io;
+
+use commonware_codec::{Copying, DecodeExt, Encode, FixedSize, Read};
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_cryptography::handshake::sake;
+use commonware_cryptography::transcript::Transcript;
+use commonware_cryptography::{ChaCha20Poly1305, Cipher, Signer};
+use commonware_math::algebra::Random;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use zeroize::Zeroizing;
+
+/// Upper bound on a frame. The largest message, an echo, takes about 220 bytes a member.
+const MAX_FRAME_BYTES: usize = 256 * 1024;
+const NAMESPACE: &[u8] = b"qcf ceremony channel v1";
+const DIALER_TO_LISTENER: &[u8] = b"dialer to listener";
+const LISTENER_TO_DIALER: &[u8] = b"listener to dialer";
+
+pub(crate) struct Channel {
+    pub sender: FrameSender,
+    pub receiver: FrameReceiver,
+}
+
+pub(crate) struct FrameSender {
+    stream: OwnedWriteHalf,
+    /// `None` after a failure.
+    cipher: Option<ChaCha20Poly1305>,
+}
+
+pub(crate) struct FrameReceiver {
+    stream: OwnedReadHalf,
+    /// `None` after a failure.
+    cipher: Option<ChaCha20Poly1305>,
+}
+
+impl Channel {
+    /// Runs the dialer's side of the handshake. Fails unless the listener holds `peer`.
+    pub async fn dial(
+        mut stream: TcpStream,
+        identity: &PrivateKey,
+        peer: &PublicKey,
+    ) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        let (state, syn) = sake::dial_start(rand::rng(), build_context(identity, peer));
+        stream.write_all(&(identity.public_key(), syn).encode()).await?;
+        let syn_ack = read_fixed(&mut stream).await?;
+        let (ack, transcript) = sake::dial_end(state, syn_ack).map_err(io::Error::other)?;
+        stream.write_all(&ack.encode()).await?;
+        Ok(Self::new(stream, &transcript, DIALER_TO_LISTENER, LISTENER_TO_DIALER))
+    }
+
+    /// Runs the listener's side of the handshake. Returns the dialer's index in `members`.
+    pub async fn accept(
+        mut stream: TcpStream,
+        identity: &PrivateKey,
+        members: &[PublicKey],
+    ) -> io::Result<(usize, Self)> {
+        stream.set_nodelay(true)?;
+        let peer: PublicKey = read_fixed(&mut stream).await?;
+        let index = members
+            .iter()
+            .position(|member| *member == peer)
+            .ok_or_else(|| io::Error::other("the dialer is not a member of this ceremony"))?;
+        let syn = read_fixed(&mut stream).await?;
+        let (state, syn_ack) = sake::listen_start(rand::rng(), build_context(identity, &peer), syn)
+            .map_err(io::Error::other)?;
+        stream.write_all(&syn_ack.encode()).await?;
+        let ack = read_fixed(&mut stream).await?;
+        let transcript = sake::listen_end(state, ack).map_err(io::Error::other)?;
+        Ok((index, Self::new(stream, &transcript, LISTENER_TO_DIALER, DIALER_TO_LISTENER)))
+    }
+
+    fn new(
+        stream: TcpStream,
+        transcript: &Transcript,
+        send_label: &'static [u8],
+        receive_label: &'static [u8],
+    ) -> Self {
+        let derive_cipher = |label| Some(ChaCha20Poly1305::random(transcript.noise(label)));
+        let (read_half, write_half) = stream.into_split();
+        Self {
+            sender: FrameSender { stream: write_half, cipher: derive_cipher(send_label) },
+            receiver: FrameReceiver { stream: read_half, cipher: derive_cipher(receive_label) },
+        }
+    }
+}
+
+impl FrameSender {
+    pub async fn send_frame(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        let length = u32::try_from(plaintext.len()).map_err(io::Error::other)?.to_be_bytes();
+        let mut frame = Zeroizing::new([&length, plaintext].concat());
+        let (cipher, tag) = (self.cipher.take())
+            .and_then(|cipher| cipher.seal(&[], &mut frame[length.len()..]))
+            .ok_or_else(|| io::Error::other("frame encryption failed"))?;
+        self.cipher = Some(cipher);
+        frame.extend_from_slice(&tag);
+        self.stream.write_all(&frame).await
+    }
+}
+
+impl FrameReceiver {
+    pub async fn receive_frame(&mut self) -> io::Result<Zeroizing<Vec<u8>>> {
+        let length = self.stream.read_u32().await? as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::other(format!(
+                "a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}"
+            )));
+        }
+        let mut frame = Zeroizing::new(vec![0; length]);
+        self.stream.read_exact(&mut frame).await?;
+        let tag = read_fixed(&mut self.stream).await?;
+        self.cipher = self.cipher.take().and_then(|cipher| cipher.open(&[], &mut frame, &tag));
+        match self.cipher {
+            Some(_) => Ok(frame),
+            None => Err(io::Error::other("frame authentication failed")),
+        }
+    }
+}
+
+/// The timestamp is constant, so a skewed clock cannot stop a ceremony. A replayed first message
+/// costs the listener one signature and then fails key confirmation.
+fn build_context(identity: &PrivateKey, peer: &PublicKey) -> sake::Context<PrivateKey, PublicKey> {
+    sake::Context::new(NAMESPACE, 0, 0..1, identity.clone(), peer.clone(), sake::Version::V1)
+}
+
+async fn read_fixed<T: Read<Cfg = ()> + FixedSize>(
+    stream: &mut (impl AsyncReadExt + Unpin),
+) -> io::Result<T> {
+    let mut bytes = vec![0; T::SIZE];
+    stream.read_exact(&mut bytes).await?;
+    T::decode(Copying(&bytes)).map_err(io::Error::other)
+}

@@ -1,0 +1,50 @@
+//! The failures of a key directory, an operator's file or a ceremony.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use qcf_protocol::VerifyError;
+
+use crate::progress::Progress;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot access {path}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+    #[error("invalid file {path}: {reason}")]
+    InvalidFile { path: PathBuf, reason: String },
+    /// An argument or a document breaks a rule.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot listen on the ceremony address {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("another process is running this ceremony in {0}")]
+    AlreadyRunning(PathBuf),
+    #[error(
+        "a reshare needs {required} members with a share of the current roster, and has {count}; \
+        no share on: {}", without_share.join(", ")
+    )]
+    TooFewDealers { count: usize, required: usize, without_share: Vec<String> },
+    /// Joining again resumes the ceremony.
+    #[error("the ceremony timed out at {0}")]
+    Incomplete(Box<Progress>),
+    #[error("internal ceremony error: {0}")]
+    Internal(String),
+}
+
+impl Error {
+    pub(crate) fn wrap_io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::Io { path: path.into(), source }
+    }
+
+    pub(crate) fn wrap_internal(cause: impl ToString) -> Self {
+        Self::Internal(cause.to_string())
+    }
+}
+
+impl From<VerifyError> for Error {
+    fn from(error: VerifyError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}

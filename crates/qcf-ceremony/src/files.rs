@@ -1,0 +1,165 @@
+//! Durable, versioned files: private binary ones for keys, and TOML ones that operators exchange.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::ed25519;
+use qcf_protocol::Network;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+use crate::Error;
+
+const FORMAT_VERSION: u8 = 1;
+const MAGIC: &[u8; 4] = b"QCFK";
+const CHECKSUM_BYTES: usize = 32;
+const MAX_FILE_BYTES: u64 = qcf_protocol::constants::MAX_FILE_SIZE as u64;
+
+/// A TOML file that operators exchange. It holds no secret.
+pub trait Document: Serialize + DeserializeOwned {
+    /// The value of the file's `format` field.
+    const FORMAT: &'static str;
+
+    /// Checks everything that needs no other input.
+    fn validate(&self) -> Result<(), Error>;
+
+    fn load(path: &Path) -> Result<Self, Error> {
+        let bytes = read_file(path).map_err(Error::wrap_io(path))?;
+        let invalid = |reason: String| Error::InvalidFile { path: path.into(), reason };
+        let text = str::from_utf8(&bytes).map_err(|error| invalid(error.to_string()))?;
+        let mut table: toml::Table = toml::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| invalid(error.to_string()))?;
+        let format = table.remove("format");
+        if format.as_ref().and_then(toml::Value::as_str) != Some(Self::FORMAT) {
+            let found = format.map_or("no format field".into(), |format| format.to_string());
+            return Err(invalid(format!("expected format \"{}\", found {found}", Self::FORMAT)));
+        }
+        let document = Self::deserialize(table).map_err(|error| invalid(error.to_string()))?;
+        document.validate().map_err(|error| invalid(error.to_string()))?;
+        Ok(document)
+    }
+
+    fn save(&self, path: &Path) -> Result<(), Error> {
+        let body = toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))?;
+        let text = format!("format = \"{}\"\n{body}", Self::FORMAT);
+        write_atomically(path, text.as_bytes(), 0o644).map_err(Error::wrap_io(path))
+    }
+}
+
+/// Writes the network file durably and atomically.
+pub fn save_network(path: &Path, network: &Network) -> Result<(), Error> {
+    write_atomically(path, network.to_toml().as_bytes(), 0o644).map_err(Error::wrap_io(path))
+}
+
+/// Generates a key unless `path` exists.
+pub(crate) fn create_signing_key(path: &Path) -> Result<(), Error> {
+    if path.try_exists().map_err(Error::wrap_io(path))? {
+        return Ok(());
+    }
+    write_private(path, &*ed25519::SigningKey::generate(&mut rand::rng()).to_bytes())
+}
+
+pub(crate) fn load_signing_key(path: &Path) -> Result<ed25519::SigningKey, Error> {
+    let missing = || io::Error::new(io::ErrorKind::NotFound, "no such key file");
+    let seed = read_private(path)?.ok_or_else(|| Error::wrap_io(path)(missing()))?;
+    Ok(ed25519::SigningKey::from_bytes(&Zeroizing::new(seed)))
+}
+
+/// Writes `magic || version || borsh(value) || SHA-256 of those`, readable by the owner only.
+pub(crate) fn write_private(path: &Path, value: &impl BorshSerialize) -> Result<(), Error> {
+    let write = || {
+        let content = (MAGIC, FORMAT_VERSION, value);
+        // Growing the vector would leave copies of the secret in freed memory.
+        let capacity = borsh::object_length(&content)? + CHECKSUM_BYTES;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
+        content.serialize(&mut *bytes)?;
+        let checksum = qcf_crypto::hash::hash_parts(&[&bytes]);
+        bytes.extend_from_slice(&checksum.0);
+        write_atomically(path, &bytes, 0o600)
+    };
+    write().map_err(Error::wrap_io(path))
+}
+
+/// Reads a file of [`write_private`]. Returns `None` only if it does not exist.
+pub(crate) fn read_private<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Error> {
+    let bytes = match read_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(Error::wrap_io(path))?,
+    };
+    let invalid = |reason: &str| Error::InvalidFile { path: path.into(), reason: reason.into() };
+    let (content, _) = (bytes.split_last_chunk::<CHECKSUM_BYTES>())
+        .filter(|(content, checksum)| qcf_crypto::hash::hash_parts(&[content]).0 == **checksum)
+        .ok_or_else(|| invalid("the checksum does not match"))?;
+    match content.strip_prefix(MAGIC) {
+        Some([FORMAT_VERSION, encoded @ ..]) => borsh::from_slice(encoded)
+            .map(Some)
+            .map_err(|_| invalid("it holds another kind of key")),
+        _ => Err(invalid("it is not a key file of format version 1")),
+    }
+}
+
+/// Creates `path` and its missing ancestors, accessible to the owner only.
+pub(crate) fn create_private_directory(path: &Path) -> Result<(), Error> {
+    (DirBuilder::new().recursive(true).mode(0o700).create(path))
+        .and_then(|()| sync_parent(path))
+        .map_err(Error::wrap_io(path))
+}
+
+/// Overwrites with zeros and removes the file or directory tree at `path`, if it exists.
+pub(crate) fn erase_path(path: &Path) -> Result<(), Error> {
+    match erase_existing_path(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(Error::wrap_io(path)),
+    }
+}
+
+fn erase_existing_path(path: &Path) -> io::Result<()> {
+    let metadata = fs::symlink_metadata(path)?;
+    if metadata.is_dir() {
+        for entry in fs::read_dir(path)? {
+            erase_path(&entry?.path()).map_err(io::Error::other)?;
+        }
+        fs::remove_dir(path)?;
+    } else {
+        if metadata.is_file() {
+            let mut file = OpenOptions::new().write(true).open(path)?;
+            io::copy(&mut io::repeat(0).take(metadata.len()), &mut file)?;
+            file.sync_all()?;
+        }
+        fs::remove_file(path)?;
+    }
+    sync_parent(path)
+}
+
+fn read_file(path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {
+    let file = File::open(path)?;
+    let capacity = file.metadata()?.len().min(MAX_FILE_BYTES) as usize;
+    let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
+    if file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!("the file exceeds {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(bytes)
+}
+
+fn write_atomically(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let temporary_path: PathBuf = path.with_added_extension("tmp");
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(mode)
+        .open(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&temporary_path, path)?;
+    sync_parent(path)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}

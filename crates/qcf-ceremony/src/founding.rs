@@ -1,0 +1,99 @@
+//! The founding file, and the ceremony that turns it into a network file.
+
+use std::path::Path;
+
+use qcf_crypto::Digest;
+use qcf_crypto::hash::hash_labeled;
+use qcf_protocol::constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS};
+use qcf_protocol::{Config, Descriptor, Genesis, Network, Parameters, RelayEntry, Schedule};
+use serde::{Deserialize, Serialize};
+
+use crate::descriptor::validate_members;
+use crate::driver::run_ceremony;
+use crate::plan::Plan;
+use crate::{
+    Document, Error, JoinOptions, KeyDirectory, Linger, ShortDigest, SignedDescriptor, save_network,
+};
+
+/// Everything in a network file except the keys that the ceremony generates. Whoever assembles it
+/// is not trusted: the operators compare its digest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founding {
+    pub max_mailbox_bits: u8,
+    pub schedule: Schedule,
+    pub parameters: Parameters,
+    pub relays: Vec<RelayEntry>,
+    /// In roster order.
+    pub servers: Vec<SignedDescriptor>,
+}
+
+/// Joins the founding in `founding_file`, logs its progress, and writes `network_file`. Blocks
+/// until every member has taken part. After a kill, the same call resumes.
+pub fn found_network(
+    founding_file: &Path,
+    key_directory: &Path,
+    listen: std::net::SocketAddr,
+    network_file: &Path,
+) -> Result<Network, Error> {
+    let founding = Founding::load(founding_file)?;
+    tracing::info!(digest = %founding.compute_short_digest(), "joining the founding ceremony");
+    let (network, _) =
+        founding.join(&KeyDirectory::open(key_directory)?, JoinOptions::new(listen))?;
+    save_network(network_file, &network)?;
+    tracing::info!(network_id = %network.get_id(), "the founding ceremony is complete");
+    Ok(network)
+}
+
+impl Founding {
+    pub fn compute_short_digest(&self) -> ShortDigest {
+        self.compute_digest().into()
+    }
+
+    /// Runs the distributed key generation. Every member gets the same network.
+    pub fn join(
+        &self,
+        keys: &KeyDirectory,
+        options: JoinOptions,
+    ) -> Result<(Network, Linger), Error> {
+        self.validate()?;
+        let (result, linger) = run_ceremony(self.build_plan(), keys, options)?;
+        let genesis = Genesis {
+            max_mailbox_bits: self.max_mailbox_bits,
+            schedule: self.schedule,
+            config: Config { epoch: 0, parameters: self.parameters.clone(), roster: result.roster },
+        };
+        Ok((Network::new(genesis, self.relays.clone())?, linger))
+    }
+
+    pub fn list_descriptors(&self) -> Vec<Descriptor> {
+        self.servers.iter().map(|server| server.descriptor.clone()).collect()
+    }
+
+    pub(crate) fn build_plan(&self) -> Plan {
+        Plan { id: self.compute_digest(), members: self.list_descriptors(), previous: None }
+    }
+
+    fn compute_digest(&self) -> Digest {
+        let Self { max_mailbox_bits, schedule, parameters, relays, .. } = self;
+        let relays: Vec<_> = relays.iter().map(|relay| (&relay.address, relay.key)).collect();
+        let content = (max_mailbox_bits, schedule, parameters, relays, self.list_descriptors());
+        hash_labeled("qcf-v1-founding", &content)
+    }
+}
+
+impl Document for Founding {
+    const FORMAT: &'static str = "qcf-founding-1";
+
+    fn validate(&self) -> Result<(), Error> {
+        if self.max_mailbox_bits > MAX_MAILBOX_BITS {
+            return Err(Error::Invalid(format!("max_mailbox_bits exceeds {MAX_MAILBOX_BITS}")));
+        }
+        if self.schedule.period_ms < MIN_PERIOD_MS {
+            return Err(Error::Invalid(format!("period_ms is below {MIN_PERIOD_MS}")));
+        }
+        self.parameters.validate(self.max_mailbox_bits)?;
+        validate_members(&self.list_descriptors())?;
+        self.servers.iter().try_for_each(Document::validate)
+    }
+}

@@ -1,0 +1,111 @@
+//! A server's secrets on disk.
+//!
+//! ```text
+//! identity.key
+//! rosters/<roster version>-<ceremony id>/    one for each ceremony that the server joined
+//! votes/                                     the consensus vote journal
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use qcf_crypto::{ed25519, multisig};
+use qcf_protocol::Roster;
+use zeroize::Zeroizing;
+
+use crate::Error;
+use crate::attempt::Attempt;
+use crate::files::{create_private_directory, create_signing_key, load_signing_key};
+use crate::plan::Plan;
+
+const IDENTITY_FILE: &str = "identity.key";
+const ROSTER_DIRECTORY: &str = "rosters";
+const VOTE_DIRECTORY: &str = "votes";
+
+#[derive(Clone, Debug)]
+pub struct KeyDirectory {
+    path: PathBuf,
+}
+
+/// The secrets that a server holds for one roster version, zeroized on drop.
+#[derive(Clone)]
+pub struct RosterKeys {
+    pub signing_key: multisig::SigningKey,
+    /// The share of the master key, as a big-endian scalar.
+    pub share: Zeroizing<[u8; 32]>,
+}
+
+impl KeyDirectory {
+    /// Creates the directory and its identity key. Existing keys are kept.
+    pub fn create(path: &Path) -> Result<Self, Error> {
+        create_private_directory(path)?;
+        create_signing_key(&path.join(IDENTITY_FILE))?;
+        Self::open(path)
+    }
+
+    /// Fails unless `path` holds a valid identity key.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let directory = Self { path: path.into() };
+        directory.load_identity()?;
+        Ok(directory)
+    }
+
+    pub fn load_identity(&self) -> Result<ed25519::SigningKey, Error> {
+        load_signing_key(&self.path.join(IDENTITY_FILE))
+    }
+
+    /// Returns `None` if this server is not a member of `roster` or has lost its keys. A damaged
+    /// file is an error unless another file holds the keys.
+    pub fn load_roster_keys(&self, roster: &Roster) -> Result<Option<RosterKeys>, Error> {
+        let mut result = Ok(None);
+        for (_, attempt) in self.list_attempts(|version| version == roster.version)? {
+            match attempt.load_keys() {
+                Ok(Some((stored, keys))) if stored == *roster => return Ok(Some(keys)),
+                Ok(_) => {}
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Overwrites and removes the keys of the rosters before `current` and of other ceremonies for
+    /// its version. Keeps those of later versions, whose handover may be pending.
+    pub fn erase_retired_keys(&self, current: &Roster) -> Result<(), Error> {
+        for (version, attempt) in self.list_attempts(|version| version <= current.version)? {
+            let stored = if version == current.version { attempt.load_keys() } else { Ok(None) };
+            match stored {
+                Ok(Some((roster, _))) if roster == *current => attempt.erase_seed()?,
+                Ok(_) | Err(Error::InvalidFile { .. }) => attempt.erase()?,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// The directory may not exist yet.
+    pub fn get_vote_directory(&self) -> PathBuf {
+        self.path.join(VOTE_DIRECTORY)
+    }
+
+    pub(crate) fn create_attempt(&self, plan: &Plan) -> Result<Attempt, Error> {
+        let parent = self.path.join(ROSTER_DIRECTORY);
+        let path = parent.join(format!("{}-{}", plan.get_roster_version(), plan.id));
+        create_private_directory(&parent)?;
+        create_private_directory(&path)?;
+        Ok(Attempt::new(path))
+    }
+
+    /// Returns each attempt whose roster version passes `filter`, with that version.
+    fn list_attempts(&self, filter: impl Fn(u32) -> bool) -> Result<Vec<(u32, Attempt)>, Error> {
+        let parent = self.path.join(ROSTER_DIRECTORY);
+        let entries = match fs::read_dir(&parent).and_then(Iterator::collect) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result.map_err(Error::wrap_io(&parent))?,
+        };
+        let parse_entry = |entry: fs::DirEntry| {
+            let version = entry.file_name().to_str()?.split_once('-')?.0.parse().ok()?;
+            filter(version).then(|| (version, Attempt::new(entry.path())))
+        };
+        Ok(entries.into_iter().filter_map(parse_entry).collect())
+    }
+}

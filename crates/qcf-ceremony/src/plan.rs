@@ -1,0 +1,108 @@
+//! What every member agrees on before a ceremony starts, and what follows from it.
+
+use commonware_cryptography::ed25519::PublicKey;
+use qcf_crypto::ibe::G1Bytes;
+use qcf_crypto::{Digest, ed25519};
+use qcf_protocol::change::ENDORSEMENT_LABEL;
+use qcf_protocol::roster::get_quorum;
+use qcf_protocol::{Descriptor, Member, Roster};
+
+use crate::Error;
+use crate::dkg::convert_public_key;
+use crate::message::Announcement;
+
+pub(crate) struct Plan {
+    /// The digest of the founding file or of the proposal.
+    pub id: Digest,
+    /// The members of the new roster, by index.
+    pub members: Vec<Descriptor>,
+    /// The roster whose master key is reshared. A founding has none.
+    pub previous: Option<Roster>,
+}
+
+impl Plan {
+    pub fn get_roster_version(&self) -> u32 {
+        self.previous.as_ref().map_or(0, |roster| roster.version + 1)
+    }
+
+    pub fn find_member(&self, identity_key: &ed25519::PublicKey) -> Result<usize, Error> {
+        self.members.iter().position(|member| member.identity_key == *identity_key).ok_or_else(
+            || {
+                Error::Invalid(format!(
+                    "the new roster does not list the identity key {identity_key}"
+                ))
+            },
+        )
+    }
+
+    pub fn format_member(&self, index: usize) -> String {
+        format!("{} ({index})", self.members[index].name)
+    }
+
+    pub fn convert_identity_keys(&self) -> Result<Vec<PublicKey>, Error> {
+        self.members.iter().map(|member| convert_public_key(&member.identity_key)).collect()
+    }
+
+    /// Returns every member of a founding, and the continuing members of a reshare.
+    pub fn list_eligible_dealers(&self) -> impl Iterator<Item = usize> {
+        (0..self.members.len()).filter(|&index| {
+            let identity_key = &self.members[index].identity_key;
+            self.previous.as_ref().is_none_or(|roster| roster.find_index(identity_key).is_some())
+        })
+    }
+
+    /// Returns the first quorum of eligible members that can deal. A quorum includes more than
+    /// the fault limit of honest dealers, and the engine would use no further dealing.
+    pub fn select_dealers(&self, can_deal: impl Fn(usize) -> bool) -> Result<Vec<usize>, Error> {
+        let required =
+            self.previous.as_ref().map_or(get_quorum(self.members.len()), Roster::get_quorum);
+        let (mut dealers, others): (Vec<_>, Vec<_>) =
+            self.list_eligible_dealers().partition(|&index| can_deal(index));
+        if dealers.len() < required {
+            let without_share = others.into_iter().map(|index| self.format_member(index)).collect();
+            return Err(Error::TooFewDealers { count: dealers.len(), required, without_share });
+        }
+        dealers.truncate(required);
+        Ok(dealers)
+    }
+
+    /// `announcements` are in roster order, with verified proofs of possession.
+    pub fn build_roster<'a>(
+        &self,
+        announcements: impl Iterator<Item = &'a Announcement>,
+        polynomial: Vec<G1Bytes>,
+    ) -> Roster {
+        let build_member = |(descriptor, announcement): (&Descriptor, &Announcement)| {
+            // The engine assigns evaluation points in the order of the identity keys.
+            let is_lower = |other: &&Descriptor| other.identity_key < descriptor.identity_key;
+            Member {
+                descriptor: descriptor.clone(),
+                signing_key: announcement.signing_key,
+                proof_of_possession: announcement.proof_of_possession,
+                share_index: self.members.iter().filter(is_lower).count() as u16,
+            }
+        };
+        let members = self.members.iter().zip(announcements).map(build_member).collect();
+        Roster { version: self.get_roster_version(), polynomial, members }
+    }
+
+    pub fn sign_endorsement(
+        &self,
+        identity: &ed25519::SigningKey,
+        roster_digest: &Digest,
+    ) -> ed25519::Signature {
+        identity.sign(ENDORSEMENT_LABEL, &(self.id, roster_digest))
+    }
+
+    pub fn is_valid_endorsement(
+        &self,
+        index: usize,
+        roster_digest: &Digest,
+        endorsement: &ed25519::Signature,
+    ) -> bool {
+        self.members.get(index).is_some_and(|member| {
+            let signed = (self.id, roster_digest);
+            member.identity_key.verify(ENDORSEMENT_LABEL, &signed, endorsement).is_ok()
+        })
+    }
+}
