@@ -1,1 +1,3 @@
 //! The qcf client library: send, fetch and register.
+
+pub mod transport;

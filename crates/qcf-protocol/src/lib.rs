@@ -11,6 +11,7 @@ pub mod mailbox;
 pub mod merkle;
 pub mod message;
 pub mod network;
+pub mod oblivious;
 pub mod parameters;
 pub mod receipt;
 pub mod record;

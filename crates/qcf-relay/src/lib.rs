@@ -1,1 +1,89 @@
-//! The qcf relay process.
+//! The relay: forwards sealed requests from clients to the servers of the roster.
+//!
+//! It sees who a client is but not what it asks, and a server sees what is asked but not by whom.
+//! Nothing about a client is logged, stored or forwarded.
+
+mod config;
+mod forward;
+mod key_file;
+mod roster;
+mod upstream;
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use qcf_channel::Limits;
+use qcf_crypto::ed25519;
+use qcf_protocol::oblivious::MAX_SEALED_SIZE;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+pub use config::RelayConfig;
+use forward::Forwarder;
+pub use key_file::{create_key_file, load_key_file};
+use roster::RosterFollower;
+
+/// Runs a relay until SIGINT or SIGTERM.
+pub fn run(config: RelayConfig) -> anyhow::Result<()> {
+    Relay::open(config)?.run()
+}
+
+/// A relay whose key and network file have been read.
+pub struct Relay {
+    config: RelayConfig,
+    key: ed25519::SigningKey,
+    follower: RosterFollower,
+}
+
+impl Relay {
+    pub fn open(config: RelayConfig) -> anyhow::Result<Self> {
+        config.validate()?;
+        Ok(Self {
+            key: load_key_file(&config.key_file)?,
+            follower: RosterFollower::load(&config)?,
+            config,
+        })
+    }
+
+    /// Listens on the configured address and blocks until SIGINT or SIGTERM.
+    pub fn run(self) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Runtime::new()?;
+        let result = runtime.block_on(async {
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut terminate = signal(SignalKind::terminate())?;
+            let address = self.config.listen;
+            let listener = qcf_channel::bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+            tracing::info!(%address, key = %self.key.get_public_key(), self.config.delay_ms, "relay started");
+            tokio::select! {
+                result = self.serve(listener) => match result? {},
+                _ = interrupt.recv() => Ok(()),
+                _ = terminate.recv() => Ok(()),
+            }
+        });
+        // A name lookup in progress would delay the exit.
+        runtime.shutdown_background();
+        result
+    }
+
+    /// Serves on `listener` until the future is dropped.
+    pub async fn serve(self, listener: TcpListener) -> anyhow::Result<Infallible> {
+        let limits = Limits {
+            max_connections: self.config.max_connections,
+            max_request_bytes: MAX_SEALED_SIZE,
+            memory_budget_bytes: self.config.memory_budget_mib << 20,
+            stall_timeout: Limits::DEFAULT_STALL_TIMEOUT,
+        };
+        let forwarder = Forwarder::new(
+            self.follower.get_upstreams(),
+            Duration::from_millis(self.config.delay_ms),
+        );
+        tokio::select! {
+            // The follower goes first, so that the roster is set before the first request.
+            biased;
+            never = self.follower.follow_changes() => Ok(never),
+            result = qcf_channel::serve(listener, &self.key, limits, Arc::new(forwarder)) => Ok(result?),
+        }
+    }
+}

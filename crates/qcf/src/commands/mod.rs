@@ -1,6 +1,7 @@
 //! The commands, one module each.
 
 mod completions;
+mod relay;
 
 use clap::Subcommand;
 
@@ -8,6 +9,8 @@ use crate::outcome::{CommandResult, Format};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a relay
+    Relay(relay::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -17,6 +20,7 @@ impl Command {
     pub fn run(self, format: Format) -> CommandResult {
         let _ = format;
         match self {
+            Self::Relay(arguments) => relay::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -1,0 +1,151 @@
+//! The memory budget of a listener, and each connection's use of it.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::{Buf, Bytes};
+
+use crate::ChannelError;
+
+/// Once half of the budget is in use, one connection may hold this fraction of it.
+const CONNECTION_SHARE_DIVISOR: usize = 64;
+
+/// The bytes that all requests in progress may hold.
+pub struct Budget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl Budget {
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { limit_bytes, used_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn is_contended(&self) -> bool {
+        self.used_bytes.load(Relaxed) > self.limit_bytes / 2
+    }
+}
+
+/// One connection's use of a [`Budget`], and its progress in reading responses.
+pub struct Account {
+    budget: Arc<Budget>,
+    used_bytes: AtomicUsize,
+    enqueued_bytes: AtomicU64,
+    dequeued_bytes: AtomicU64,
+}
+
+impl Account {
+    pub fn new(budget: Arc<Budget>) -> Arc<Self> {
+        Arc::new(Self {
+            budget,
+            used_bytes: 0.into(),
+            enqueued_bytes: 0.into(),
+            dequeued_bytes: 0.into(),
+        })
+    }
+
+    pub fn create_reservation(self: &Arc<Self>) -> Reservation {
+        Reservation { account: self.clone(), byte_count: 0 }
+    }
+
+    /// Returns the total size of the response bodies that were handed to HTTP/2.
+    pub fn get_enqueued_bytes(&self) -> u64 {
+        self.enqueued_bytes.load(Relaxed)
+    }
+
+    /// Returns how many of the enqueued bytes were written or canceled.
+    pub fn get_dequeued_bytes(&self) -> u64 {
+        self.dequeued_bytes.load(Relaxed)
+    }
+}
+
+/// The part of the listener's memory budget that one request holds, released on drop.
+pub struct Reservation {
+    account: Arc<Account>,
+    byte_count: usize,
+}
+
+impl Reservation {
+    /// Grows the reservation by `byte_count`. Under contention the heaviest connections fail first.
+    pub fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), ChannelError> {
+        let Account { budget, used_bytes, .. } = &*self.account;
+        let exceeds_share =
+            used_bytes.load(Relaxed) > budget.limit_bytes / CONNECTION_SHARE_DIVISOR;
+        let limit_bytes = if exceeds_share { budget.limit_bytes / 2 } else { budget.limit_bytes };
+        budget
+            .used_bytes
+            .try_update(Relaxed, Relaxed, |used| {
+                Some(used + byte_count).filter(|total| *total <= limit_bytes)
+            })
+            .map_err(|_| ChannelError::Overloaded)?;
+        used_bytes.fetch_add(byte_count, Relaxed);
+        self.byte_count += byte_count;
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.account.used_bytes.fetch_sub(self.byte_count, Relaxed);
+        self.account.budget.used_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
+}
+
+/// A response body that keeps its reservation until HTTP/2 has written or discarded it.
+pub struct QueuedBody {
+    bytes: Bytes,
+    reservation: Reservation,
+}
+
+impl QueuedBody {
+    pub fn new(bytes: Bytes, reservation: Reservation) -> Self {
+        reservation.account.enqueued_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Self { bytes, reservation }
+    }
+}
+
+impl Buf for QueuedBody {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, byte_count: usize) {
+        self.bytes.advance(byte_count);
+        self.reservation.account.dequeued_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+}
+
+impl Drop for QueuedBody {
+    fn drop(&mut self) {
+        self.advance(self.remaining());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_connection_leaves_half_of_the_budget_to_the_others() {
+        let budget = Budget::new(6400);
+        let mut heavy = Account::new(budget.clone()).create_reservation();
+        while heavy.reserve_bytes(100).is_ok() {}
+        assert_eq!(heavy.byte_count, 3200);
+
+        let reserve = || {
+            let mut reservation = Account::new(budget.clone()).create_reservation();
+            reservation.reserve_bytes(100).ok().map(|()| reservation)
+        };
+        let light: Vec<_> = std::iter::from_fn(reserve).collect();
+        assert_eq!(light.len(), 32);
+
+        drop((heavy, light));
+        assert_eq!(budget.used_bytes.load(Relaxed), 0);
+    }
+}

@@ -1,0 +1,73 @@
+//! The connections between clients, relays and gateways.
+//!
+//! A channel is TLS 1.3 to a pinned Ed25519 key, one *greeting* from the listener, and then HTTP/2.
+//! The greeting is part of the listener's first TLS flight, so it costs no round trip. Both ends
+//! bound every buffer, and no error or log line contains a remote address.
+
+mod body;
+mod budget;
+mod connection;
+mod listener;
+mod socket;
+mod tls;
+
+use std::io;
+
+pub use budget::Reservation;
+use bytes::Bytes;
+pub use connection::{Connection, ConnectionOptions};
+pub use http::StatusCode;
+pub use listener::{Limits, Service, serve};
+pub use socket::{bind_listener, connect_tcp};
+
+/// The largest greeting, in bytes.
+pub const MAX_GREETING_BYTES: usize = 48 << 10;
+
+/// The largest HTTP/2 frame. A full page fits in one, so it is forwarded without reassembly.
+const MAX_FRAME_BYTES: u32 = 128 << 10;
+const MAX_HEADER_LIST_BYTES: u32 = 1 << 10;
+const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
+
+/// An HTTP response.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub status: StatusCode,
+    pub body: Bytes,
+}
+
+impl Answer {
+    /// Returns `body` with status 200.
+    pub fn from_body(body: impl Into<Bytes>) -> Self {
+        Self { status: StatusCode::OK, body: body.into() }
+    }
+
+    /// Returns `status` with an empty body.
+    pub fn from_status(status: StatusCode) -> Self {
+        Self { status, body: Bytes::new() }
+    }
+}
+
+/// A failure of a connection or of one request on it.
+#[derive(Debug, thiserror::Error)]
+pub enum ChannelError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Tls(#[from] tokio_rustls::rustls::Error),
+    #[error(transparent)]
+    Http2(#[from] h2::Error),
+    #[error(transparent)]
+    InvalidRequest(#[from] http::Error),
+    #[error("the message exceeds the limit of {limit_bytes} bytes")]
+    TooLarge { limit_bytes: usize },
+    #[error("the memory budget is exhausted")]
+    Overloaded,
+    #[error("the operation timed out")]
+    TimedOut,
+}
+
+impl From<tokio::time::error::Elapsed> for ChannelError {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::TimedOut
+    }
+}

@@ -1,0 +1,239 @@
+//! The listening end of a channel.
+
+use std::{convert::Infallible, future::poll_fn, io::Write, pin::pin, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use h2::{Reason, RecvStream, server::SendResponse};
+use http::{Method, Request, Response, StatusCode};
+use qcf_crypto::ed25519::SigningKey;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+use crate::{
+    Answer, ChannelError, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
+    MAX_STREAMS_PER_CONNECTION, Reservation,
+    body::read_body,
+    budget::{Account, Budget, QueuedBody},
+    socket, tls,
+};
+
+/// The reservation of a request apart from its bodies: its task, stream state and cipher contexts.
+const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
+/// 10 MB/s of requests at a 100 ms round trip, which is 10,000 sends a second on one connection.
+const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+/// A connection with queued responses must read this much in each stall timeout.
+const MIN_PROGRESS_BYTES: u64 = 16 << 10;
+/// Progress is checked this many times per stall timeout. Under contention one failure suffices.
+const CHECKS_PER_STALL_TIMEOUT: u32 = 5;
+/// A connection with no request for this many stall timeouts is closed.
+const STALL_TIMEOUTS_PER_IDLE_TIMEOUT: u32 = 12;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The application behind a listener.
+#[async_trait]
+pub trait Service: Send + Sync + 'static {
+    /// Returns the greeting for a new connection, of at most [`MAX_GREETING_BYTES`].
+    fn get_greeting(&self) -> Bytes;
+
+    /// Answers a POST request. The future is dropped if the dialer cancels. The service adds the
+    /// response body to `reservation` as soon as it holds it.
+    async fn answer_request(
+        &self,
+        path: &str,
+        body: Bytes,
+        reservation: &mut Reservation,
+    ) -> Answer;
+
+    /// Returns how long a canceled request keeps running.
+    fn sample_cancellation_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// The resource limits of a listener.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub max_connections: usize,
+    pub max_request_bytes: usize,
+    /// The memory of all requests in progress. Requests beyond it get status 429.
+    pub memory_budget_bytes: usize,
+    /// The time allowed for a handshake, for a request body, and between reads of queued responses.
+    pub stall_timeout: Duration,
+}
+
+impl Limits {
+    pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+}
+
+/// Serves `service` under `key` until the future is dropped, which closes every connection.
+pub async fn serve(
+    listener: TcpListener,
+    key: &SigningKey,
+    limits: Limits,
+    service: Arc<dyn Service>,
+) -> Result<Infallible, ChannelError> {
+    let budget = Budget::new(limits.memory_budget_bytes);
+    let endpoint =
+        Arc::new(Endpoint { acceptor: tls::create_acceptor(key)?, limits, budget, service });
+    let mut connections = JoinSet::new();
+    loop {
+        // The remote address is discarded here, so no later code can log or forward it.
+        let accepted = listener.accept().await.map(|(stream, _)| stream);
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok(stream) if connections.len() < limits.max_connections => {
+                connections.spawn(endpoint.clone().serve_connection(stream));
+            }
+            Ok(_) => {
+                tracing::debug!(limits.max_connections, "closed a connection beyond the limit")
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+struct Endpoint {
+    acceptor: TlsAcceptor,
+    limits: Limits,
+    budget: Arc<Budget>,
+    service: Arc<dyn Service>,
+}
+
+impl Endpoint {
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<(), ChannelError> {
+        let mut connection =
+            timeout(self.limits.stall_timeout, self.accept_handshake(stream)).await??;
+        let account = Account::new(self.budget.clone());
+        let mut stalled = pin!(self.wait_until_stalled(&account));
+        loop {
+            let accepted = tokio::select! {
+                accepted = timeout(self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT, connection.accept()) => accepted?,
+                () = &mut stalled => return Err(ChannelError::TimedOut),
+            };
+            let Some((request, mut responder)) = accepted.transpose()? else { return Ok(()) };
+            let mut reservation = account.create_reservation();
+            if reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
+                tokio::spawn(self.clone().serve_request(request, responder, reservation));
+            } else {
+                // An error means that the dialer has canceled this request.
+                let _ = send_answer(
+                    &mut responder,
+                    Answer::from_status(StatusCode::TOO_MANY_REQUESTS),
+                    reservation,
+                );
+            }
+        }
+    }
+
+    async fn accept_handshake(
+        &self,
+        stream: TcpStream,
+    ) -> Result<h2::server::Connection<TlsStream<TcpStream>, QueuedBody>, ChannelError> {
+        socket::configure_stream(&stream)?;
+        let greeting = self.service.get_greeting();
+        if greeting.len() > MAX_GREETING_BYTES {
+            return Err(ChannelError::TooLarge { limit_bytes: MAX_GREETING_BYTES });
+        }
+        let framed_greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
+        let mut written = Ok(());
+        let handshake = self
+            .acceptor
+            .accept_with(stream, |tls| written = tls.writer().write_all(&framed_greeting));
+        written?;
+        Ok(h2::server::Builder::new()
+            .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+            .max_header_list_size(MAX_HEADER_LIST_BYTES)
+            .initial_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .max_send_buffer_size(MAX_FRAME_BYTES as usize)
+            // Hedging cancels requests in bursts. The default limits would close a pooled
+            // connection for that, and the memory budget already bounds the cost of a reset flood.
+            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+            .max_concurrent_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+            .handshake(handshake.await?)
+            .await?)
+    }
+
+    /// Returns when the dialer reads its responses too slowly.
+    async fn wait_until_stalled(&self, account: &Account) {
+        loop {
+            let target_bytes =
+                account.get_enqueued_bytes().min(account.get_dequeued_bytes() + MIN_PROGRESS_BYTES);
+            for check_count in 1.. {
+                sleep(self.limits.stall_timeout / CHECKS_PER_STALL_TIMEOUT).await;
+                if account.get_dequeued_bytes() >= target_bytes {
+                    break;
+                }
+                if check_count == CHECKS_PER_STALL_TIMEOUT || self.budget.is_contended() {
+                    return;
+                }
+            }
+        }
+    }
+
+    async fn serve_request(
+        self: Arc<Self>,
+        request: Request<RecvStream>,
+        mut responder: SendResponse<QueuedBody>,
+        mut reservation: Reservation,
+    ) -> Result<(), h2::Error> {
+        let answer = {
+            let mut answering = pin!(self.answer_request(request, &mut reservation));
+            tokio::select! {
+                biased;
+                _ = poll_fn(|context| responder.poll_reset(context)) => {
+                    let delay = self.service.sample_cancellation_delay();
+                    if !delay.is_zero() {
+                        let _ = timeout(delay, answering).await;
+                    }
+                    return Err(Reason::CANCEL.into());
+                }
+                answer = &mut answering => answer,
+            }
+        };
+        send_answer(&mut responder, answer, reservation)
+    }
+
+    async fn answer_request(
+        &self,
+        request: Request<RecvStream>,
+        reservation: &mut Reservation,
+    ) -> Answer {
+        let (head, stream) = request.into_parts();
+        if head.method != Method::POST {
+            return Answer::from_status(StatusCode::METHOD_NOT_ALLOWED);
+        }
+        let reading = read_body(stream, self.limits.max_request_bytes, Some(reservation));
+        Answer::from_status(match timeout(self.limits.stall_timeout, reading).await {
+            Ok(Ok(body)) => {
+                return self.service.answer_request(head.uri.path(), body, reservation).await;
+            }
+            Ok(Err(ChannelError::TooLarge { .. })) => StatusCode::PAYLOAD_TOO_LARGE,
+            Ok(Err(ChannelError::Overloaded)) => StatusCode::TOO_MANY_REQUESTS,
+            Ok(Err(_)) => StatusCode::BAD_REQUEST,
+            Err(_) => StatusCode::REQUEST_TIMEOUT,
+        })
+    }
+}
+
+fn send_answer(
+    responder: &mut SendResponse<QueuedBody>,
+    answer: Answer,
+    reservation: Reservation,
+) -> Result<(), h2::Error> {
+    let mut response = Response::new(());
+    *response.status_mut() = answer.status;
+    let mut stream = responder.send_response(response, answer.body.is_empty())?;
+    if answer.body.is_empty() {
+        return Ok(());
+    }
+    stream.send_data(QueuedBody::new(answer.body, reservation), true)
+}

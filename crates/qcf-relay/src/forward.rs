@@ -1,0 +1,139 @@
+//! What the relay does with a client's request.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use qcf_channel::{Answer, Reservation, Service, StatusCode};
+use qcf_crypto::ed25519;
+use qcf_protocol::{
+    codec,
+    oblivious::{KEY_PATH, KeyList, REQUEST_PATH, Route},
+    roster::get_quorum,
+};
+use rand::{Rng, RngExt};
+use tokio::time::sleep;
+
+use crate::{roster::Upstreams, upstream::Session};
+
+pub struct Forwarder {
+    upstreams: Upstreams,
+    mean_delay: Duration,
+}
+
+impl Forwarder {
+    pub fn new(upstreams: Upstreams, mean_delay: Duration) -> Self {
+        Self { upstreams, mean_delay }
+    }
+
+    async fn forward_request(
+        &self,
+        body: Bytes,
+        reservation: &mut Reservation,
+    ) -> Result<Answer, StatusCode> {
+        let route = Route::decode_prefix(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        let session = self.find_session(&route.server).await?;
+        let key = *session.get_key().get_signed_key();
+        if route.key != key.key {
+            // Every forwarded request uses the one current key. Otherwise a server could issue keys
+            // in quick succession and recognize a client by the key that it holds.
+            return Ok(Answer { status: StatusCode::CONFLICT, body: codec::encode(&key).into() });
+        }
+        self.wait_for_delay().await;
+        let response = session.send_request(body.slice(Route::SIZE..)).await;
+        if let Some(response) = &response {
+            reservation.reserve_bytes(response.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+        }
+        self.wait_for_delay().await;
+        response.map(Answer::from_body).ok_or(StatusCode::BAD_GATEWAY)
+    }
+
+    async fn look_up_key(&self, body: &[u8]) -> Result<Answer, StatusCode> {
+        let server = ed25519::PublicKey(body.try_into().map_err(|_| StatusCode::BAD_REQUEST)?);
+        Ok(Answer::from_body(codec::encode(
+            self.find_session(&server).await?.get_key().get_signed_key(),
+        )))
+    }
+
+    async fn find_session(&self, server: &ed25519::PublicKey) -> Result<Arc<Session>, StatusCode> {
+        let upstream = self.upstreams.borrow().get(server).cloned().ok_or(StatusCode::NOT_FOUND)?;
+        upstream.wait_for_first_attempt().await;
+        upstream.get_session().ok_or_else(|| {
+            // Without a quorum the fault may be this relay's, so the client tries another.
+            let upstreams = self.upstreams.borrow();
+            let reachable_count =
+                upstreams.values().filter_map(|upstream| upstream.get_session()).count();
+            match reachable_count >= get_quorum(upstreams.len()) {
+                true => StatusCode::BAD_GATEWAY,
+                false => StatusCode::SERVICE_UNAVAILABLE,
+            }
+        })
+    }
+
+    async fn wait_for_delay(&self) {
+        // A timer of zero would still wait for the next millisecond.
+        if !self.mean_delay.is_zero() {
+            let delay = sample_delay(self.mean_delay, &mut rand::rng());
+            sleep(delay).await;
+        }
+    }
+}
+
+#[async_trait]
+impl Service for Forwarder {
+    fn get_greeting(&self) -> Bytes {
+        let mut keys = KeyList::default();
+        for (server, upstream) in self.upstreams.borrow().iter() {
+            if let Some(session) = upstream.get_session() {
+                keys.add_key(server, &session.get_key());
+            }
+        }
+        codec::encode(&keys).into()
+    }
+
+    async fn answer_request(
+        &self,
+        path: &str,
+        body: Bytes,
+        reservation: &mut Reservation,
+    ) -> Answer {
+        let result = match path {
+            REQUEST_PATH => self.forward_request(body, reservation).await,
+            KEY_PATH => self.look_up_key(&body).await,
+            _ => Err(StatusCode::BAD_REQUEST),
+        };
+        result.unwrap_or_else(Answer::from_status)
+    }
+
+    /// A client cancels all its hedged requests at one instant, which would link them.
+    fn sample_cancellation_delay(&self) -> Duration {
+        sample_delay(self.mean_delay, &mut rand::rng())
+    }
+}
+
+/// Samples the exponential distribution by inversion. The result is at most 37 times `mean`.
+fn sample_delay(mean: Duration, rng: &mut impl Rng) -> Duration {
+    mean.mul_f64((1.0 - rng.random::<f64>()).ln().abs())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn delay_has_an_exponential_tail() {
+        let (mean, mut rng) = (Duration::from_millis(50), StdRng::seed_from_u64(1));
+        let delays: Vec<_> = (0..100_000).map(|_| sample_delay(mean, &mut rng)).collect();
+        for multiple in [0.1, 1.0, 3.0] {
+            let count = delays.iter().filter(|&&delay| delay > mean.mul_f64(multiple)).count();
+            let fraction = count as f64 / delays.len() as f64;
+            assert!(
+                (fraction - f64::exp(-multiple)).abs() < 0.005,
+                "{fraction} above {multiple} means"
+            );
+        }
+        assert_eq!(sample_delay(Duration::ZERO, &mut rng), Duration::ZERO);
+    }
+}

@@ -1,0 +1,166 @@
+//! The relay's pooled connections to one server's gateway.
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use futures::future::{select_all, try_join_all};
+use parking_lot::Mutex;
+use qcf_channel::{Connection, ConnectionOptions, StatusCode, connect_tcp};
+use qcf_protocol::{
+    Descriptor,
+    oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH, SignedGatewayKey, VerifiedGatewayKey},
+};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::{sleep, timeout},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The mean pause between connection attempts. It bounds how long a restarted server stays unused.
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// Picks up a rotated key, and detects a silent server while no client asks for it.
+const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
+    max_response_bytes: MAX_SEALED_SIZE,
+    silence_timeout: Duration::from_secs(2),
+};
+/// Keeps 13 servers that withhold responses from holding over half of the default memory budget.
+const MAX_PENDING_REQUEST_COUNT: usize = 2048;
+
+pub struct Upstream {
+    pub descriptor: Descriptor,
+    state: watch::Sender<State>,
+}
+
+enum State {
+    Starting,
+    Connected(Arc<Session>),
+    Disconnected,
+}
+
+/// A set of connections to one run of a server. If one closes, all are replaced.
+pub struct Session {
+    connections: Vec<Connection>,
+    next_index: AtomicUsize,
+    key: Mutex<VerifiedGatewayKey>,
+    pending_requests: Semaphore,
+}
+
+impl Upstream {
+    pub fn new(descriptor: Descriptor) -> Self {
+        Self { descriptor, state: watch::Sender::new(State::Starting) }
+    }
+
+    /// Returns the session, unless the server is disconnected or silent.
+    pub fn get_session(&self) -> Option<Arc<Session>> {
+        match &*self.state.borrow() {
+            State::Connected(session)
+                if session.connections.iter().any(Connection::is_responsive) =>
+            {
+                Some(session.clone())
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns once the first connection attempt has succeeded or failed.
+    pub async fn wait_for_first_attempt(&self) {
+        let mut state = self.state.subscribe();
+        // The timeout covers a server that leaves the roster during the attempt.
+        let _ = timeout(CONNECT_TIMEOUT, state.wait_for(|state| !matches!(state, State::Starting)))
+            .await;
+    }
+
+    /// Keeps a session of `connection_count` connections open.
+    pub async fn maintain_session(self: Arc<Self>, connection_count: usize) -> Infallible {
+        let server = &self.descriptor.name;
+        loop {
+            let error = match Session::open(&self.descriptor, connection_count).await {
+                Ok(session) => {
+                    tracing::info!(server, "connected to a server");
+                    self.state.send_replace(State::Connected(session.clone()));
+                    let Err(error) = session.monitor_server(&self.descriptor).await;
+                    error
+                }
+                Err(error) => error,
+            };
+            if !matches!(self.state.send_replace(State::Disconnected), State::Disconnected) {
+                tracing::warn!(server, "a server is unreachable: {error:#}");
+            }
+            sleep(RECONNECT_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+}
+
+impl Session {
+    pub fn get_key(&self) -> VerifiedGatewayKey {
+        *self.key.lock()
+    }
+
+    /// Returns the sealed response. Every failure is `None`, so that a server cannot signal to a
+    /// client through the relay's answer.
+    pub async fn send_request(&self, sealed_request: Bytes) -> Option<Bytes> {
+        let _permit = self.pending_requests.try_acquire().ok()?;
+        let first_index = self.next_index.fetch_add(1, Ordering::Relaxed) % self.connections.len();
+        let (before, after) = self.connections.split_at(first_index);
+        let connection =
+            after.iter().chain(before).find(|connection| connection.is_responsive())?;
+        let answer = tokio::select! {
+            answer = connection.post(REQUEST_PATH, sealed_request) => answer.ok()?,
+            () = connection.wait_until_silent() => return None,
+        };
+        (answer.status == StatusCode::OK).then_some(answer.body)
+    }
+
+    async fn open(server: &Descriptor, connection_count: usize) -> anyhow::Result<Arc<Self>> {
+        let dials = (0..connection_count).map(|_| async {
+            let stream = connect_tcp(&server.gateway_address).await?;
+            Connection::establish(stream, &server.identity_key, CONNECTION_OPTIONS).await
+        });
+        let connections = timeout(CONNECT_TIMEOUT, try_join_all(dials))
+            .await
+            .context("the handshake timed out")??;
+        Ok(Arc::new(Self {
+            key: VerifiedGatewayKey::decode(connections[0].get_greeting(), &server.identity_key)?
+                .into(),
+            connections,
+            next_index: AtomicUsize::new(0),
+            pending_requests: Semaphore::new(MAX_PENDING_REQUEST_COUNT),
+        }))
+    }
+
+    /// Follows the server's key until a connection fails.
+    async fn monitor_server(&self, server: &Descriptor) -> anyhow::Result<Infallible> {
+        let closes =
+            self.connections.iter().map(|connection| Box::pin(connection.wait_until_closed()));
+        tokio::select! {
+            _ = select_all(closes) => Err(anyhow!("the connection closed")),
+            result = self.poll_key(server) => result,
+        }
+    }
+
+    async fn poll_key(&self, server: &Descriptor) -> anyhow::Result<Infallible> {
+        loop {
+            sleep(KEY_POLL_INTERVAL).await;
+            // Every connection is used, so that none reaches its idle timeout.
+            let polls =
+                self.connections.iter().map(|connection| connection.post(KEY_PATH, Bytes::new()));
+            if let Some(answer) =
+                try_join_all(polls).await?.iter().find(|answer| answer.status == StatusCode::OK)
+            {
+                let key = SignedGatewayKey::decode(&answer.body)?;
+                if key != *self.get_key().get_signed_key() {
+                    *self.key.lock() = key.verify(&server.identity_key)?;
+                }
+            }
+        }
+    }
+}
