@@ -1,0 +1,64 @@
+//! The mail in which a server sends its challenge code.
+
+use std::time::SystemTime;
+
+use qcf_protocol::address::Address;
+
+use crate::{
+    code::{BASE32, Code},
+    format_date,
+};
+
+/// The start of every challenge mail's subject, by which IMAP servers find these mails.
+pub const SUBJECT_PREFIX: &str = "Your qcf registration codes";
+
+/// Returns the RFC 5322 message that carries `code` from one of `server_count` servers.
+///
+/// All mails of one attempt have the same subject and refer to the same absent parent message, so
+/// that mail programs thread them. The mail holds no link and no text that the requester chose.
+pub fn build_challenge_mail(
+    sender: &Address,
+    recipient: &Address,
+    code: &Code,
+    server_count: usize,
+    time: SystemTime,
+) -> Vec<u8> {
+    let attempt = BASE32.encode(&code.tag);
+    let server_index = code.server_index;
+    let message = format!(
+        "\
+From: qcf server {server_index} <{from}>
+To: <{to}>
+Subject: {SUBJECT_PREFIX} (attempt {attempt_prefix})
+Date: {date}
+Message-ID: <{attempt}.{server_index}@{domain}>
+In-Reply-To: <{attempt}@qcf.invalid>
+References: <{attempt}@qcf.invalid>
+Auto-Submitted: auto-generated
+X-Auto-Response-Suppress: All
+MIME-Version: 1.0
+Content-Type: text/plain; charset=utf-8
+
+{code}
+
+Someone asked to register this email address with qcf, a service that
+lets people contact you privately. Each of its {server_count} independent servers
+sends one code; this one is from server {server_index}.
+
+If it was you: give this whole thread to your qcf app in one step. Paste
+the text, save the mails as files, or let the app read your mailbox.
+
+If it was not you: delete these mails. Nothing happens without the codes.
+
+Never forward these mails or give the codes to another person. Whoever
+has them can read the contact requests that are sent to you.
+",
+        from = sender.as_str(),
+        to = recipient.as_str(),
+        attempt_prefix = &attempt[..6],
+        date = format_date(time),
+        domain = sender.get_domain(),
+        code = code.to_text(),
+    );
+    message.replace('\n', "\r\n").into_bytes()
+}

@@ -1,0 +1,184 @@
+//! Sending through an SMTP relay. Queued mail is held in memory only, so a restart loses it.
+
+mod client;
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+pub use client::{SendError, SmtpClient, SmtpConfigError};
+use qcf_protocol::address::Address;
+use serde::{Deserialize, Serialize};
+use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
+use zeroize::Zeroizing;
+
+use crate::TlsMode;
+
+/// The operator's SMTP relay, and the queue in front of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SmtpConfig {
+    pub host: String,
+    pub port: u16,
+    pub tls: TlsMode,
+    /// PEM certificates to trust in addition to the system's.
+    pub ca_file: Option<PathBuf>,
+    pub username: Option<String>,
+    /// A file whose first line is the password of `username`.
+    pub password_file: Option<PathBuf>,
+    pub max_connections: usize,
+    /// Mails that may be waiting or in flight. The default holds ten minutes of greylisting at 100
+    /// registrations a second.
+    pub queue_capacity: usize,
+    /// The delay before the first retry. It doubles with each failure, up to `max_retry_delay_ms`.
+    pub first_retry_delay_ms: u64,
+    pub max_retry_delay_ms: u64,
+    /// A mail is dropped when an attempt fails this long after it was queued.
+    pub max_queue_time_ms: u64,
+}
+
+impl Default for SmtpConfig {
+    fn default() -> Self {
+        Self {
+            host: "localhost".to_owned(),
+            port: 587,
+            tls: TlsMode::Starttls,
+            ca_file: None,
+            username: None,
+            password_file: None,
+            max_connections: 8,
+            queue_capacity: 65_536,
+            first_retry_delay_ms: 1_000,
+            max_retry_delay_ms: 120_000,
+            max_queue_time_ms: 3_600_000,
+        }
+    }
+}
+
+impl SmtpConfig {
+    /// Returns the configuration for an unencrypted server without authentication: the mail sink.
+    pub fn for_plaintext(address: std::net::SocketAddr) -> Self {
+        let (host, port) = (address.ip().to_string(), address.port());
+        Self { host, port, tls: TlsMode::None, ..Self::default() }
+    }
+
+    /// Returns a delay between a half of the backoff and all of it.
+    fn draw_retry_delay(&self, failure_count: u32) -> Duration {
+        let backoff_ms = self
+            .first_retry_delay_ms
+            .saturating_mul(2u64.saturating_pow(failure_count))
+            .min(self.max_retry_delay_ms);
+        Duration::from_millis(rand::random_range(backoff_ms / 2..=backoff_ms))
+    }
+}
+
+/// Counts of mails since the queue was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct QueueStatistics {
+    /// Waiting or in flight now.
+    pub pending: u64,
+    pub sent: u64,
+    pub retried: u64,
+    /// Refused permanently by the relay.
+    pub refused: u64,
+    /// Dropped after `max_queue_time_ms`.
+    pub expired: u64,
+    /// Not queued because the queue was full.
+    pub overflowed: u64,
+}
+
+/// A bounded queue that retries temporary failures. Clones share the queue.
+#[derive(Clone)]
+pub struct MailQueue(Arc<QueueState>);
+
+struct QueueState {
+    config: SmtpConfig,
+    client: SmtpClient,
+    sender: Address,
+    runtime: Handle,
+    slots: Arc<Semaphore>,
+    sent: AtomicU64,
+    retried: AtomicU64,
+    refused: AtomicU64,
+    expired: AtomicU64,
+    overflowed: AtomicU64,
+}
+
+impl MailQueue {
+    /// Creates a queue that sends on the current tokio runtime, with `sender` as envelope sender.
+    pub fn new(config: &SmtpConfig, sender: Address) -> Result<Self, SmtpConfigError> {
+        Ok(Self(Arc::new(QueueState {
+            client: SmtpClient::new(config, sender.get_domain())?,
+            config: config.clone(),
+            sender,
+            runtime: Handle::current(),
+            slots: Arc::new(Semaphore::new(config.queue_capacity)),
+            sent: AtomicU64::default(),
+            retried: AtomicU64::default(),
+            refused: AtomicU64::default(),
+            expired: AtomicU64::default(),
+            overflowed: AtomicU64::default(),
+        })))
+    }
+
+    pub fn get_sender(&self) -> &Address {
+        &self.0.sender
+    }
+
+    /// Queues `message` without waiting. Returns false if the queue is full.
+    pub fn enqueue(&self, recipient: Address, message: Vec<u8>) -> bool {
+        let message = Zeroizing::new(message);
+        let Ok(slot) = self.0.slots.clone().try_acquire_owned() else {
+            self.0.overflowed.fetch_add(1, Relaxed);
+            return false;
+        };
+        let state = self.0.clone();
+        self.0.runtime.spawn(async move {
+            state.deliver(&recipient, &message).await.fetch_add(1, Relaxed);
+            drop(slot);
+        });
+        true
+    }
+
+    pub fn get_statistics(&self) -> QueueStatistics {
+        let state = &self.0;
+        QueueStatistics {
+            pending: (state.config.queue_capacity - state.slots.available_permits()) as u64,
+            sent: state.sent.load(Relaxed),
+            retried: state.retried.load(Relaxed),
+            refused: state.refused.load(Relaxed),
+            expired: state.expired.load(Relaxed),
+            overflowed: state.overflowed.load(Relaxed),
+        }
+    }
+}
+
+impl QueueState {
+    /// Sends until the outcome is final, and returns the counter of that outcome.
+    async fn deliver(&self, recipient: &Address, message: &[u8]) -> &AtomicU64 {
+        let queued_at = Instant::now();
+        let max_queue_time = Duration::from_millis(self.config.max_queue_time_ms);
+        let mut failure_count = 0;
+        loop {
+            // Boxed so that a mail that waits for its retry does not hold the SMTP state's memory.
+            let error = match Box::pin(self.client.send(&self.sender, recipient, message)).await {
+                Ok(()) => return &self.sent,
+                Err(error) if !error.is_temporary() => return &self.refused,
+                Err(_) if queued_at.elapsed() >= max_queue_time => return &self.expired,
+                Err(error) => error,
+            };
+            // The time of each line would tell when someone registered, and an outage would write
+            // one line per mail, so only retries 1, 2, 4, 8 and so on are logged.
+            if (self.retried.fetch_add(1, Relaxed) + 1).is_power_of_two() {
+                tracing::warn!(%error, "sending mail failed and will be retried");
+            }
+            tokio::time::sleep(self.config.draw_retry_delay(failure_count)).await;
+            failure_count += 1;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Collection of challenge codes from saved mail.
+
+#[cfg(feature = "imap")]
+pub mod imap;
+mod maildir;
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io::{self, BufRead, BufReader, Read},
+    path::Path,
+};
+
+use mail_parser::{Message, MessageParser, PartType};
+pub use maildir::{MaildirReader, get_maildir_path};
+
+use crate::code::{Code, extract_codes};
+
+/// Bytes of one message or pasted text that are read. A thread of 100 challenge mails, forwarded
+/// as attachments with their transit headers, takes about 1 MB.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// Depth to which attached messages are opened.
+const MAX_NESTING_DEPTH: usize = 4;
+
+/// Returns the codes in a file: an `.eml` message, an mbox of any size, or plain text.
+pub fn read_codes_from_file(path: &Path) -> io::Result<BTreeSet<Code>> {
+    read_codes(BufReader::new(File::open(path)?))
+}
+
+/// Returns the codes in a stream that holds a message, an mbox or plain text. Memory use is
+/// bounded: what exceeds [`MAX_MESSAGE_BYTES`] in one message is skipped.
+pub fn read_codes(mut reader: impl BufRead) -> io::Result<BTreeSet<Code>> {
+    let mut codes = BTreeSet::new();
+    let (mut message, mut line) = (Vec::new(), Vec::new());
+    let mut is_mbox = None;
+    while (&mut reader).take(MAX_MESSAGE_BYTES as u64).read_until(b'\n', &mut line)? > 0 {
+        let is_separator = remove_byte_order_mark(&line).starts_with(b"From ");
+        if *is_mbox.get_or_insert(is_separator) && is_separator {
+            codes.extend(extract_codes_from_message(&message));
+            message.clear();
+        } else {
+            message.extend(line.iter().take(MAX_MESSAGE_BYTES - message.len()));
+        }
+        line.clear();
+    }
+    codes.extend(extract_codes_from_message(&message));
+    Ok(codes)
+}
+
+/// Returns the codes in one message, in any of its MIME parts, or in plain text.
+pub fn extract_codes_from_message(bytes: &[u8]) -> BTreeSet<Code> {
+    let bytes = remove_byte_order_mark(bytes);
+    // Extraction ignores the zero bytes of ASCII in UTF-16, which some editors save.
+    let mut codes = extract_codes(&String::from_utf8_lossy(bytes));
+    if let Some(message) = MessageParser::default().parse(bytes) {
+        extract_codes_from_parts(&message, MAX_NESTING_DEPTH, &mut codes);
+    }
+    codes
+}
+
+fn extract_codes_from_parts(message: &Message, depth: usize, codes: &mut BTreeSet<Code>) {
+    for part in &message.parts {
+        match &part.body {
+            PartType::Text(text) | PartType::Html(text) => codes.extend(extract_codes(text)),
+            // Some mail programs attach `.eml` files as application/octet-stream.
+            PartType::Binary(bytes) | PartType::InlineBinary(bytes) => {
+                codes.extend(extract_codes(&String::from_utf8_lossy(bytes)));
+            }
+            PartType::Message(attached) if depth > 0 => {
+                extract_codes_from_parts(attached, depth - 1, codes);
+            }
+            PartType::Message(_) | PartType::Multipart(_) => {}
+        }
+    }
+}
+
+fn remove_byte_order_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
+}
