@@ -53,7 +53,8 @@ impl SinkConfig {
     pub fn load(path: &Path) -> Result<Self, SinkError> {
         let describe = |cause: String| SinkError::Config { path: path.to_owned(), cause };
         let text = fs::read_to_string(path).map_err(|error| describe(error.to_string()))?;
-        let mut config: Self = toml::from_str(&text).map_err(|error| describe(error.to_string()))?;
+        let mut config: Self =
+            toml::from_str(&text).map_err(|error| describe(error.to_string()))?;
         config.maildir_root = path.parent().unwrap_or(path).join(&config.maildir_root);
         Ok(config)
     }

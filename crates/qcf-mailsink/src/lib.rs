@@ -95,7 +95,8 @@ impl Receiver for Router {
 
     async fn receive(&self, mut mail: Mail) -> Result<(), Refusal> {
         if let Some(provider) = &self.provider {
-            let intakes: Vec<_> = mail.recipients.extract_if(.., |r| provider.has_route(r)).collect();
+            let intakes: Vec<_> =
+                mail.recipients.extract_if(.., |r| provider.has_route(r)).collect();
             if !intakes.is_empty() {
                 provider.forward(mail.sender.as_ref(), &intakes, &mail.message).await?;
             }

@@ -18,6 +18,8 @@ const ROUND_TRIP_RANGE_MS: RangeInclusive<u64> = 1..=10_000;
 #[serde(deny_unknown_fields)]
 pub struct ServerConfig {
     pub network_file: PathBuf,
+    /// While `network_file` is absent, the server joins the founding ceremony in this file.
+    pub founding_file: Option<PathBuf>,
     /// Blocks and mailbox logs. A server recovers them from its peers.
     pub data_directory: PathBuf,
     /// The identity key, roster keys and vote journal.
@@ -76,9 +78,9 @@ impl ServerConfig {
             }
             _ => error.message().to_owned(),
         })?;
-        for path in
-            [&mut config.network_file, &mut config.data_directory, &mut config.key_directory]
-        {
+        let paths =
+            [&mut config.network_file, &mut config.data_directory, &mut config.key_directory];
+        for path in paths.into_iter().chain(&mut config.founding_file) {
             *path = base_directory.join(&*path);
         }
         config.validate()?;

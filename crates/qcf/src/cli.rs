@@ -39,6 +39,11 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
     })
 }
 
+/// Runs a command and returns its result unprinted. `arguments` excludes the program name.
+pub(crate) fn run_captured(arguments: Vec<OsString>) -> CommandResult {
+    Cli::try_parse_from(["qcf".into()].into_iter().chain(arguments))?.command.run(Format::Json)
+}
+
 /// Parses `arguments` as `P`, runs the command that `select_command` returns, and prints its
 /// result. An argument error and a panic are printed in the selected format too.
 pub fn run_parser<P: Parser, F: FnOnce() -> CommandResult>(

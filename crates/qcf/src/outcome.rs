@@ -44,9 +44,9 @@ impl Format {
 /// escaped when it is printed.
 #[derive(Debug)]
 pub struct Report {
-    json: Value,
-    text: String,
-    exit: Exit,
+    pub json: Value,
+    pub text: String,
+    pub exit: Exit,
 }
 
 impl Report {

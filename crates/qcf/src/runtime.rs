@@ -1,8 +1,11 @@
 //! The async runtime, signals and resource limits of a command.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::outcome::CommandError;
@@ -27,6 +30,25 @@ pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Records SIGINT and SIGTERM, so that blocking code can clean up before it exits.
+pub struct Interrupt(Arc<AtomicBool>);
+
+impl Interrupt {
+    pub fn install() -> io::Result<Self> {
+        let flag = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, flag.clone())?;
+        }
+        Ok(Self(flag))
+    }
+
+    /// Fails once a signal has arrived.
+    pub fn check(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.0.load(Ordering::Relaxed), "interrupted by a signal");
+        Ok(())
+    }
 }
 
 /// Raises the soft limit on open files to the hard limit. The common default of 1,024 is too low

@@ -21,6 +21,25 @@ pub fn quote_text(text: &str, prefix: &str) -> String {
     lines.join("\n")
 }
 
+/// Aligns `rows` in columns, and escapes each cell with [`escape_line`].
+pub fn format_table(rows: &[Vec<String>]) -> String {
+    let get_width = |column: usize| {
+        let cells = rows.iter().filter_map(|row| row.get(column));
+        cells.map(|cell| escape_line(cell).chars().count()).max().unwrap_or(0)
+    };
+    let widths: Vec<_> = (0..rows.iter().map(Vec::len).max().unwrap_or(0)).map(get_width).collect();
+    let format_row = |row: &Vec<String>| {
+        let pad_cell = |(cell, &width): (&String, _)| format!("{:width$}  ", escape_line(cell));
+        row.iter().zip(&widths).map(pad_cell).collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+/// Formats a missing value as a dash.
+pub fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
 /// Escapes the control characters that JSON permits inside a string. The value is unchanged.
 pub(crate) fn escape_json(compact_json: &str) -> String {
     let mut escaped = String::with_capacity(compact_json.len());

@@ -141,7 +141,8 @@ fn has_standard_preamble(message: &Message, part: &MessagePart) -> bool {
     let body = message.raw_message().get(part.offset_body as usize..).unwrap_or_default();
     let body = String::from_utf8_lossy(body);
     let preamble = body.split(&format!("--{boundary}")).next().unwrap_or_default();
-    let letters = preamble.to_lowercase().replace(|c: char| c.is_whitespace() || "-.".contains(c), "");
+    let letters =
+        preamble.to_lowercase().replace(|c: char| c.is_whitespace() || "-.".contains(c), "");
     // A boundary with a space could be a separator such as "-----Original Message-----".
     (letters.is_empty() || letters == MIME_PREAMBLE) && !boundary.contains(' ')
 }

@@ -140,9 +140,8 @@ impl SmtpClient {
         envelope: &Envelope,
         message: &[u8],
     ) -> Result<(), SendError> {
-        let send = async {
-            connection.send(envelope, message).await.map_err(SendError::from_transaction)
-        };
+        let send =
+            async { connection.send(envelope, message).await.map_err(SendError::from_transaction) };
         limit_duration(send).await?;
         self.idle_connections.lock().push(connection);
         Ok(())

@@ -1,6 +1,9 @@
 //! The commands, one module each.
 
+mod cluster;
 mod completions;
+mod demo;
+mod plan;
 mod relay;
 
 use clap::Subcommand;
@@ -11,6 +14,13 @@ use crate::outcome::{CommandResult, Format};
 pub enum Command {
     /// Run a relay
     Relay(relay::Arguments),
+    /// Start 40 local servers, deliver a request before and after killing 13, and clean up
+    Demo(demo::Arguments),
+    /// Run a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Estimate download, phone CPU, inbox wait, disk and egress for a deployment
+    Plan(plan::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -18,9 +28,11 @@ pub enum Command {
 impl Command {
     /// Runs the command. `format` is for commands that print lines before their report.
     pub fn run(self, format: Format) -> CommandResult {
-        let _ = format;
         match self {
             Self::Relay(arguments) => relay::run(arguments),
+            Self::Demo(arguments) => demo::run(arguments, format),
+            Self::Cluster(command) => cluster::run(command),
+            Self::Plan(arguments) => plan::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -1,0 +1,93 @@
+//! Writes the keys and configuration files of a new cluster.
+
+use std::fs;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use qcf_ceremony::{Addresses, Document, Founding, KeyDirectory, OperatorKey, SignedDescriptor};
+use qcf_protocol::Schedule;
+use qcf_protocol::constants::MAX_MAILBOX_BITS;
+use qcf_server::config::{LogLevel, ServerConfig};
+use serde::Serialize;
+
+use super::layout::{FOUNDING_FILE, Layout, NETWORK_FILE};
+use super::process::count_running;
+use super::spec::{ClusterSpec, estimate_round_trip_ms};
+use super::topology::Topology;
+
+const KEY_DIRECTORY: &str = "keys";
+
+/// Creates the cluster directory, or removes from it the remains of an unfinished founding.
+pub(super) fn clear_directory(layout: &Layout) -> Result<()> {
+    let root = layout.get_root();
+    fs::create_dir_all(root).with_context(|| format!("cannot create {}", root.display()))?;
+    let network_file = layout.get_network_file();
+    ensure!(!network_file.exists(), "{} already exists", network_file.display());
+    let processes = layout.list_processes();
+    ensure!(count_running(&processes)? == 0, "a cluster is starting in {}", root.display());
+    for process in &processes {
+        // Without a manifest, the directory is not ours. With a network file, it may hold data.
+        let directory = process.get_directory();
+        let is_unfinished = layout.has_manifest() && !directory.join(NETWORK_FILE).exists();
+        ensure!(is_unfinished, "{} already exists", directory.display());
+    }
+    processes.iter().try_for_each(|process| Ok(fs::remove_dir_all(process.get_directory())?))
+}
+
+pub(super) fn write_process_directories(
+    layout: &Layout,
+    spec: &ClusterSpec,
+    topology: &Topology,
+) -> Result<()> {
+    let write_server = |index| write_server(layout, spec, topology, index);
+    let servers = (0..topology.servers.len()).map(write_server).collect::<Result<_>>()?;
+    let founding = Founding {
+        max_mailbox_bits: MAX_MAILBOX_BITS,
+        schedule: Schedule {
+            start_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
+            period_ms: spec.period_ms,
+        },
+        parameters: spec.parameters.clone(),
+        relays: Vec::new(),
+        servers,
+    };
+    Ok(founding.save(&layout.get_founding_file())?)
+}
+
+pub(super) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    fs::write(path, toml::to_string(value)?)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn write_server(
+    layout: &Layout,
+    spec: &ClusterSpec,
+    topology: &Topology,
+    index: usize,
+) -> Result<SignedDescriptor> {
+    let (process, endpoints) = (layout.get_server(index), &topology.servers[index]);
+    let keys = KeyDirectory::create(&process.get_directory().join(KEY_DIRECTORY))?;
+    let operator_key = OperatorKey::load_or_create(&layout.get_operator_key_file(index))?;
+    let server_count = topology.servers.len();
+    let config = ServerConfig {
+        network_file: NETWORK_FILE.into(),
+        founding_file: Some(Path::new("..").join(FOUNDING_FILE)),
+        data_directory: "data".into(),
+        key_directory: KEY_DIRECTORY.into(),
+        peer_listen: endpoints.peer.listen,
+        gateway_listen: endpoints.gateway.listen,
+        ceremony_listen: endpoints.ceremony.listen,
+        admin_listen: endpoints.admin,
+        round_trip_ms: spec.round_trip_ms.unwrap_or_else(|| estimate_round_trip_ms(server_count)),
+        log_level: LogLevel::Info,
+    };
+    write_toml(&process.get_config_file(), &config)?;
+    let addresses = Addresses {
+        peer: endpoints.peer.advertised.clone(),
+        gateway: endpoints.gateway.advertised.clone(),
+        ceremony: endpoints.ceremony.advertised.clone(),
+    };
+    let name = format!("server-{index}");
+    Ok(SignedDescriptor::sign(&name, addresses, &keys.load_identity()?, &operator_key)?)
+}

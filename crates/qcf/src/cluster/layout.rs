@@ -1,0 +1,75 @@
+//! The paths inside a cluster directory.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use super::process::Process;
+
+/// A cluster directory, which need not exist.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    root: PathBuf,
+}
+
+impl Layout {
+    pub fn new(directory: &Path) -> io::Result<Self> {
+        Ok(Self { root: std::path::absolute(directory)? })
+    }
+
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
+    /// The clients' network file. It exists once the network has been founded.
+    pub fn get_network_file(&self) -> PathBuf {
+        self.root.join(NETWORK_FILE)
+    }
+
+    pub fn get_founding_file(&self) -> PathBuf {
+        self.root.join(FOUNDING_FILE)
+    }
+
+    pub fn get_maildir_root(&self) -> PathBuf {
+        self.root.join(MAILDIR_ROOT)
+    }
+
+    pub fn get_server(&self, index: usize) -> Process {
+        Process::new(format!("server {index}"), self.root.join(format!("server-{index}")))
+    }
+
+    pub fn get_operator_key_file(&self, index: usize) -> PathBuf {
+        self.get_server(index).get_directory().join("operator.key")
+    }
+
+    pub fn get_relay(&self, index: usize) -> Process {
+        Process::new(format!("relay {index}"), self.root.join(format!("relay-{index}")))
+    }
+
+    pub fn get_mail_sink(&self) -> Process {
+        Process::new("the mail sink".into(), self.root.join("mailsink"))
+    }
+
+    pub fn has_manifest(&self) -> bool {
+        self.get_manifest_file().exists()
+    }
+
+    pub(super) fn get_manifest_file(&self) -> PathBuf {
+        self.root.join("cluster.toml")
+    }
+
+    /// Returns every process that has a directory. It reads no file, so that a cluster with a
+    /// damaged manifest can still be stopped.
+    pub fn list_processes(&self) -> Vec<Process> {
+        let entries = std::fs::read_dir(&self.root).into_iter().flatten().flatten();
+        let find_process = |name: &str| match name.split_once('-') {
+            Some(("server", index)) => Some(self.get_server(index.parse().ok()?)),
+            Some(("relay", index)) => Some(self.get_relay(index.parse().ok()?)),
+            _ => (name == "mailsink").then(|| self.get_mail_sink()),
+        };
+        entries.filter_map(|entry| find_process(entry.file_name().to_str()?)).collect()
+    }
+}
+
+pub(super) const NETWORK_FILE: &str = "network.toml";
+pub(super) const FOUNDING_FILE: &str = "founding.toml";
+pub(super) const MAILDIR_ROOT: &str = "mail";

@@ -1,0 +1,143 @@
+//! Starting a cluster's processes and waiting until they serve.
+
+use std::fs;
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use super::poll::poll_until;
+use super::ports::check_port_is_free;
+use super::{Cluster, Process, Program, ServerState, count_running};
+
+/// For each phase. It allows for 128 servers on 2 cores; a process that exits is reported at once.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
+/// A process that was just killed may release its pid file before its ports.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Cluster {
+    /// Starts every stopped process, and returns when all servers are active and all relays listen.
+    /// On their first start, the servers found the network.
+    ///
+    /// `observe` is called several times a second with a progress message. Its error aborts the
+    /// wait and leaves the processes running.
+    pub fn start(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        for process in self.layout.list_processes() {
+            self.check_ports(&process)?;
+        }
+        let sink = self.layout.get_mail_sink();
+        self.start_process(&sink, &self.get_qcf_program()?.with_arguments(&["mailsink"]))?;
+        for index in 0..self.get_server_count() {
+            observe("Starting the servers")?;
+            self.start_server(index)?;
+        }
+        self.wait_for_founding(&mut observe)?;
+
+        let topology = self.get_topology();
+        (0..topology.relays.len()).try_for_each(|index| self.start_relay(index).map(drop))?;
+        let mut processes = self.list_relays();
+        processes.push(sink);
+        let endpoints = topology.relays.iter().chain([&topology.sink_smtp]);
+        let addresses: Vec<_> = endpoints.map(|endpoint| endpoint.listen).collect();
+        wait_for_all("Relays and mail sink listening", &processes, &mut observe, || {
+            Ok(addresses.iter().map(is_listening).collect())
+        })?;
+        self.wait_until_active(observe)
+    }
+
+    /// Spawns server `index` and returns `true`, unless it is running.
+    pub fn start_server(&self, index: usize) -> Result<bool> {
+        let program = match &self.get_spec().server_program {
+            Some(program) => program.clone(),
+            None => self.get_qcf_program()?.with_arguments(&["server", "run"]),
+        };
+        self.start_process(&self.get_server(index)?, &program)
+    }
+
+    /// Spawns relay `index` and returns `true`, unless it is running.
+    pub fn start_relay(&self, index: usize) -> Result<bool> {
+        let program = self.get_qcf_program()?.with_arguments(&["relay"]);
+        self.start_process(&self.layout.get_relay(index), &program)
+    }
+
+    /// Waits until every server is active and has finalized a block.
+    pub fn wait_until_active(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        wait_for_all("Servers active", &self.list_servers(), &mut observe, || {
+            let servers = self.get_status()?.servers.into_iter();
+            let is_ready = |state, height| state == ServerState::Active && height > Some(0);
+            Ok(servers.map(|server| is_ready(server.state, server.height)).collect())
+        })
+    }
+
+    /// Waits until every server has written its network file, and copies one for the clients.
+    pub fn wait_for_founding(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        let client_file = self.layout.get_network_file();
+        if client_file.exists() {
+            return Ok(());
+        }
+        let load_path = |index| Ok(self.load_server_config(index)?.network_file);
+        let paths = (0..self.get_server_count()).map(load_path).collect::<Result<Vec<_>>>()?;
+        wait_for_all("Generating the master key", &self.list_servers(), &mut observe, || {
+            Ok(paths.iter().map(|path| path.exists()).collect())
+        })?;
+        let partial_file = client_file.with_extension("partial");
+        fs::write(&partial_file, fs::read(&paths[0])?)
+            .and_then(|()| fs::rename(&partial_file, &client_file))
+            .with_context(|| format!("cannot write {}", client_file.display()))
+    }
+
+    /// Returns whether every process of the cluster is running.
+    pub fn is_running(&self) -> Result<bool> {
+        let processes = self.layout.list_processes();
+        Ok(count_running(&processes)? == processes.len())
+    }
+
+    fn start_process(&self, process: &Process, program: &Program) -> Result<bool> {
+        if process.is_running()? {
+            return Ok(false);
+        }
+        self.check_ports(process)?;
+        process.spawn(program)?;
+        Ok(true)
+    }
+
+    /// Fails if `process` is stopped and something else holds one of its ports.
+    fn check_ports(&self, process: &Process) -> Result<()> {
+        if process.is_running()? {
+            return Ok(());
+        }
+        let listeners = self.get_topology().list_listeners();
+        for (name, address) in listeners.iter().filter(|(name, _)| name == process.get_name()) {
+            poll_until(PORT_RELEASE_TIMEOUT, || Ok(check_port_is_free(*address, name).ok()))?;
+            check_port_is_free(*address, name)?;
+        }
+        Ok(())
+    }
+}
+
+/// Polls `probe`, which returns whether each of `processes` is ready, until all are.
+fn wait_for_all(
+    label: &str,
+    processes: &[Process],
+    observe: &mut impl FnMut(&str) -> Result<()>,
+    probe: impl Fn() -> Result<Vec<bool>>,
+) -> Result<()> {
+    let mut pending_names = Vec::new();
+    let outcome = poll_until(PHASE_TIMEOUT, || {
+        pending_names.clear();
+        for (process, _) in processes.iter().zip(probe()?).filter(|(_, is_ready)| !is_ready) {
+            process.ensure_running()?;
+            pending_names.push(process.get_name());
+        }
+        let ready_count = processes.len() - pending_names.len();
+        observe(&format!("{label}: {ready_count}/{}", processes.len()))?;
+        Ok(pending_names.is_empty().then_some(()))
+    })?;
+    outcome.with_context(|| {
+        format!("{label}: timed out after {PHASE_TIMEOUT:?} on {}", pending_names.join(", "))
+    })
+}
+
+fn is_listening(address: &SocketAddr) -> bool {
+    TcpStream::connect_timeout(address, Duration::from_secs(1)).is_ok()
+}

@@ -1,0 +1,121 @@
+//! The state of a cluster's processes, from their pid files and admin endpoints.
+
+use std::path::PathBuf;
+use std::thread;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use super::{Cluster, Process};
+use crate::admin_client::fetch_status;
+
+/// The output of `qcf cluster status --json`.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct ClusterStatus {
+    /// The current or next proposer, as the active server with the highest block sees it.
+    pub leader: Option<usize>,
+    pub servers: Vec<ServerStatus>,
+    pub relays: Vec<ProcessStatus>,
+    pub mail_sink: ProcessStatus,
+    pub network_file: PathBuf,
+    pub maildir_root: PathBuf,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct ServerStatus {
+    pub index: usize,
+    pub pid: Option<i32>,
+    pub state: ServerState,
+    /// `None` if the server did not answer.
+    pub height: Option<u64>,
+    pub data_directory: PathBuf,
+    pub key_directory: PathBuf,
+    pub log_file: PathBuf,
+    pub config_file: PathBuf,
+    pub admin_address: std::net::SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ServerState {
+    Active,
+    /// Running, but starting, catching up or not answering.
+    Recovering,
+    Down,
+}
+
+/// A relay or the mail sink.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct ProcessStatus {
+    pub pid: Option<i32>,
+    pub address: String,
+    pub log_file: PathBuf,
+}
+
+/// The fields of a server's `/status` that the launcher uses.
+#[derive(Deserialize)]
+struct ReplicaStatus {
+    state: ServerState,
+    height: u64,
+    leader: Option<usize>,
+}
+
+impl Cluster {
+    /// Queries all servers in parallel.
+    pub fn get_status(&self) -> Result<ClusterStatus> {
+        let answers = thread::scope(|scope| {
+            let spawn_query = |index| scope.spawn(move || self.query_server(index));
+            let queries: Vec<_> = (0..self.get_server_count()).map(spawn_query).collect();
+            let answers = queries.into_iter().map(|query| query.join().expect("a query panicked"));
+            answers.collect::<Result<Vec<_>>>()
+        })?;
+        let active = answers.iter().filter(|(server, _)| server.state == ServerState::Active);
+        let leader = active.max_by_key(|(server, _)| server.height).and_then(|(_, leader)| *leader);
+        let topology = self.get_topology();
+        let relays = self.list_relays().into_iter().zip(&topology.relays);
+        Ok(ClusterStatus {
+            leader,
+            servers: answers.into_iter().map(|(server, _)| server).collect(),
+            relays: relays
+                .map(|(relay, endpoint)| get_process_status(&relay, &endpoint.advertised))
+                .collect::<Result<_>>()?,
+            mail_sink: get_process_status(
+                &self.layout.get_mail_sink(),
+                &topology.sink_smtp.advertised,
+            )?,
+            network_file: self.layout.get_network_file(),
+            maildir_root: self.layout.get_maildir_root(),
+        })
+    }
+
+    /// Returns the status of server `index` and the leader that it reports.
+    fn query_server(&self, index: usize) -> Result<(ServerStatus, Option<usize>)> {
+        let process = self.get_server(index)?;
+        let config = self.load_server_config(index)?;
+        let answer = process.get_pid()?.and_then(|_| fetch_status(config.admin_listen).ok());
+        // Read again, because a server that was just killed holds its pid file until it has exited.
+        let pid = process.get_pid()?;
+        let answer: Option<ReplicaStatus> = answer.filter(|_| pid.is_some());
+        let unanswered_state = pid.map_or(ServerState::Down, |_| ServerState::Recovering);
+        let status = ServerStatus {
+            index,
+            pid,
+            state: answer.as_ref().map_or(unanswered_state, |answer| answer.state),
+            height: answer.as_ref().map(|answer| answer.height),
+            data_directory: config.data_directory,
+            key_directory: config.key_directory,
+            log_file: process.get_log_file(),
+            config_file: process.get_config_file(),
+            admin_address: config.admin_listen,
+        };
+        Ok((status, answer.and_then(|answer| answer.leader)))
+    }
+}
+
+fn get_process_status(process: &Process, address: &str) -> Result<ProcessStatus> {
+    Ok(ProcessStatus {
+        pid: process.get_pid()?,
+        address: address.to_owned(),
+        log_file: process.get_log_file(),
+    })
+}

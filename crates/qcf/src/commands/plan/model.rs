@@ -1,0 +1,160 @@
+//! The cost model behind `qcf plan`. `docs/capacity.md` states its formulas.
+
+use qcf_protocol::constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT, RECORD_SIZE, RESPONSE_SIZE};
+use qcf_protocol::roster::get_quorum;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde::Serialize;
+
+use super::Arguments;
+
+/// The fraction of sends that go to reporters, by Zipf(1). The rest are uniform.
+const REPORTER_FRACTION: f64 = 0.5;
+/// Assignments of reporters to mailboxes are drawn until this many mailboxes are sampled.
+const MIN_SAMPLE_COUNT: usize = 16_384;
+const MAX_DRAW_COUNT: usize = 64;
+/// Stored bytes for each byte of a record: indexes, checksums and Merkle nodes.
+const DISK_OVERHEAD: f64 = 1.3;
+const RETAINED_PERIOD_COUNT: f64 = 2.0;
+/// TCP and TLS to the relay.
+const CONNECT_ROUND_TRIPS: f64 = 2.0;
+/// From a nonce's arrival at a server to the finalization of its block.
+const COMMIT_ROUND_TRIPS: f64 = 3.0;
+
+/// The costs of one choice of `mailbox_bits`.
+#[derive(Debug, Serialize)]
+pub struct Estimate {
+    pub mailbox_bits: u8,
+    pub mailboxes: u32,
+    pub users_per_mailbox: u64,
+    pub download_bytes: Percentiles,
+    /// Summed over the phone's cores.
+    pub phone_cpu_ms: Percentiles,
+    pub inbox_wait_ms: Percentiles,
+    pub disk_bytes_per_server: u64,
+    /// While the phones reconnect, with only a quorum of servers running.
+    pub egress_bits_per_s_per_server: u64,
+}
+
+/// Percentiles over phones, which are uniform over mailboxes.
+#[derive(Debug, Serialize)]
+pub struct Percentiles {
+    pub p50: u64,
+    pub p99: u64,
+}
+
+pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
+    let mailbox_count = 1_u32 << mailbox_bits;
+    let backlogs = sample_backlogs(inputs, mailbox_count as usize);
+    let get_percentiles = |cost: &dyn Fn(f64) -> f64| {
+        let get_at = |percent: usize| cost(backlogs[backlogs.len() * percent / 100]).round() as u64;
+        Percentiles { p50: get_at(50), p99: get_at(99) }
+    };
+
+    let total_download: f64 = backlogs.iter().copied().map(compute_download_bytes).sum();
+    let fetches_per_s = inputs.get_reconnecting_count() / inputs.reconnect_s;
+    let read_bytes_per_s = fetches_per_s * total_download / backlogs.len() as f64;
+    // Leaders rotate, so each server sends every record to one peer on average.
+    let egress_bytes_per_s = read_bytes_per_s / get_quorum(inputs.servers.into()) as f64
+        + inputs.send_rate * RECORD_SIZE as f64;
+
+    let cover_per_s = inputs.cover_per_hour * f64::from(mailbox_count) / 3600.0;
+    let retention_s = RETAINED_PERIOD_COUNT * inputs.period_days * 86_400.0;
+    let stored_count = (inputs.get_mean_send_rate() + cover_per_s) * retention_s;
+
+    Estimate {
+        mailbox_bits,
+        mailboxes: mailbox_count,
+        users_per_mailbox: (inputs.users as f64 / f64::from(mailbox_count)).round() as u64,
+        download_bytes: get_percentiles(&compute_download_bytes),
+        phone_cpu_ms: get_percentiles(&|record_count| record_count * inputs.pairing_ms),
+        inbox_wait_ms: get_percentiles(&|record_count| compute_wait_ms(inputs, record_count)),
+        disk_bytes_per_server: (stored_count * RECORD_SIZE as f64 * DISK_OVERHEAD) as u64,
+        egress_bits_per_s_per_server: (egress_bytes_per_s * 8.0) as u64,
+    }
+}
+
+/// Returns the expected number of new records in each sampled mailbox, in ascending order.
+fn sample_backlogs(inputs: &Arguments, mailbox_count: usize) -> Vec<f64> {
+    let send_count = inputs.send_rate * inputs.offline_s;
+    let reporter_count = inputs.get_reporter_count();
+    let reporter_sends = if reporter_count == 0 { 0.0 } else { send_count * REPORTER_FRACTION };
+    let uniform_backlog = (send_count - reporter_sends) / mailbox_count as f64
+        + inputs.cover_per_hour * inputs.offline_s / 3600.0;
+    let harmonic_sum: f64 = (1..=reporter_count).map(|rank| 1.0 / f64::from(rank)).sum();
+
+    let draw_count = MIN_SAMPLE_COUNT.div_ceil(mailbox_count).min(MAX_DRAW_COUNT);
+    let mut backlogs = vec![uniform_backlog; draw_count * mailbox_count];
+    let mut rng = StdRng::seed_from_u64(0);
+    for draw in backlogs.chunks_mut(mailbox_count) {
+        for rank in 1..=reporter_count {
+            draw[rng.random_range(0..mailbox_count)] +=
+                reporter_sends / harmonic_sum / f64::from(rank);
+        }
+    }
+    backlogs.sort_by(f64::total_cmp);
+    backlogs
+}
+
+/// Counts the records, their alignment and padding, one proof for each page, and two heads.
+fn compute_download_bytes(record_count: f64) -> f64 {
+    let padded_count = record_count + CURSOR_ALIGNMENT as f64;
+    let response_count = 2.0 + (padded_count / PAGE_RECORD_COUNT as f64).ceil();
+    padded_count * RECORD_SIZE as f64 + response_count * RESPONSE_SIZE as f64
+}
+
+/// Download and decryption overlap each other and the wait for the fresh checkpoint.
+fn compute_wait_ms(inputs: &Arguments, record_count: f64) -> f64 {
+    let request_ms = inputs.round_trip_ms + 2.0 * inputs.relay_delay_ms;
+    let download_ms = compute_download_bytes(record_count) * 8.0 / (inputs.phone_mbit_s * 1000.0);
+    let decryption_ms = record_count * inputs.pairing_ms / f64::from(inputs.phone_cores);
+    let commit_ms = COMMIT_ROUND_TRIPS * inputs.round_trip_ms;
+    // One request returns a head and a second returns pages.
+    CONNECT_ROUND_TRIPS * inputs.round_trip_ms
+        + 2.0 * request_ms
+        + download_ms.max(decryption_ms).max(commit_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Wrapper {
+        #[command(flatten)]
+        arguments: Arguments,
+    }
+
+    fn parse_inputs(options: &str) -> Arguments {
+        Wrapper::parse_from(["plan"].into_iter().chain(options.split_whitespace())).arguments
+    }
+
+    #[test]
+    fn backlogs_sum_to_the_number_of_sends() {
+        let backlogs = sample_backlogs(&parse_inputs("--cover-per-hour 0"), MIN_SAMPLE_COUNT);
+        assert_eq!(backlogs.iter().sum::<f64>().round(), 1_800_000.0);
+    }
+
+    /// The 21st busiest mailbox holds the 21st reporter, 900,000 / (9.5 * 21) records, and more.
+    #[test]
+    fn reference_deployment_has_a_skewed_download() {
+        let estimate = estimate_costs(&parse_inputs(""), 11);
+        assert_eq!(estimate.users_per_mailbox, 977);
+        assert!((190_000..240_000).contains(&estimate.download_bytes.p50), "{estimate:?}");
+        assert!((1_700_000..2_000_000).contains(&estimate.download_bytes.p99), "{estimate:?}");
+    }
+
+    #[test]
+    fn uniform_traffic_matches_the_formulas() {
+        let inputs = parse_inputs(
+            "--reporters 0 --send-rate 1 --offline-s 4096 --cover-per-hour 0 --pairing-ms 2 \
+             --phone-cores 1 --relay-delay-ms 0 --mean-send-rate 1 --period-days 1",
+        );
+        let estimate = estimate_costs(&inputs, 2);
+        assert_eq!((estimate.phone_cpu_ms.p50, estimate.phone_cpu_ms.p99), (2048, 2048));
+        assert_eq!(estimate.inbox_wait_ms.p99, 400 + 2048);
+        assert_eq!(estimate.disk_bytes_per_server, (2.0 * 86_400.0 * 328.0 * 1.3) as u64);
+    }
+}

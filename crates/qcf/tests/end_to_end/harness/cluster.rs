@@ -1,0 +1,203 @@
+//! A cluster in a temporary directory, and clients of it.
+
+use std::fs::{self, File};
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use qcf::cluster::{
+    Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, ServerState, Topology,
+    kill_processes, poll_until,
+};
+use qcf_protocol::Parameters;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::command::QCF_PATH;
+use super::{Output, QcfCommand, wait_until};
+
+const RELAY_COUNT: usize = 2;
+const MAILBOX_BITS: u8 = 4;
+/// Long enough for every other test to finish first.
+const SLOT_TIMEOUT: Duration = Duration::from_secs(3600);
+const LOG_TAIL_LINE_COUNT: usize = 15;
+
+/// A directory, free ports and permission to run one cluster. Whatever runs in the directory is
+/// killed when this is dropped or the test process dies. A test holds at most one at a time.
+pub struct ClusterSlot {
+    // Fields drop in order: the processes end before their ports and lock are released.
+    _guard: Guard,
+    directory: TempDir,
+    ports: PortRange,
+    _lock: File,
+}
+
+/// A cluster with 2 relays without delay and 16 mailboxes. It dereferences to the launcher's
+/// [`Cluster`], and prints the end of its logs if the test fails.
+pub struct TestCluster {
+    cluster: Cluster,
+    slot: ClusterSlot,
+}
+
+/// A profile of a [`TestCluster`].
+#[derive(Clone)]
+pub struct TestClient {
+    pub profile: PathBuf,
+    pub network_file: PathBuf,
+    maildir_root: PathBuf,
+}
+
+impl ClusterSlot {
+    /// Blocks while the machine runs as many test clusters as its cores allow.
+    pub fn acquire(server_count: usize) -> Self {
+        let slot_count = (thread::available_parallelism().unwrap().get() / 2).clamp(2, 12);
+        let try_lock_slot = |index| {
+            let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{index}.lock"));
+            Some(File::create(path).unwrap()).filter(|file| file.try_lock().is_ok())
+        };
+        let lock = poll_until(SLOT_TIMEOUT, || Ok((0..slot_count).find_map(try_lock_slot)));
+        let lock = lock.unwrap().expect("no cluster slot became free");
+        let directory = tempfile::Builder::new().prefix("qcf-test-").tempdir().unwrap();
+        let qcf = Program::new(QCF_PATH, &[]);
+        Self {
+            _guard: Guard::spawn(&qcf, directory.path(), Cleanup::RemoveDirectory).unwrap(),
+            directory,
+            ports: PortRange::reserve(Topology::count_ports(server_count)).unwrap(),
+            _lock: lock,
+        }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn get_base_port(&self) -> u16 {
+        self.ports.get_base_port()
+    }
+
+    /// Runs `qcf cluster ARGUMENTS --dir DIRECTORY --json`.
+    pub fn run_cluster_command(&self, arguments: &[&str]) -> Output {
+        let command = QcfCommand::new(&[&["cluster"], arguments].concat());
+        command.with_option("--dir", self.get_directory()).run_json()
+    }
+}
+
+impl TestCluster {
+    /// Returns once the cluster serves.
+    pub fn launch(server_count: usize) -> Self {
+        Self::launch_with(server_count, |_| {})
+    }
+
+    pub fn launch_with(server_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
+        let cluster = Self::create(server_count, edit_spec);
+        cluster.start_all();
+        cluster
+    }
+
+    /// Starts nothing, so that the test can edit the configuration before [`Self::start_all`].
+    pub fn create(server_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
+        let slot = ClusterSlot::acquire(server_count);
+        let mut spec = ClusterSpec {
+            relay_delay_ms: 0,
+            qcf_program: Some(Program::new(QCF_PATH, &[])),
+            parameters: Parameters::new(MAILBOX_BITS),
+            ..ClusterSpec::default()
+        };
+        edit_spec(&mut spec);
+        let topology = Topology::on_loopback(slot.get_base_port(), server_count, RELAY_COUNT);
+        let cluster = Cluster::create(slot.get_directory(), spec, topology.unwrap()).unwrap();
+        Self { cluster, slot }
+    }
+
+    /// Starts every stopped process and waits until all servers are active.
+    pub fn start_all(&self) {
+        self.cluster.start(|_| Ok(())).unwrap();
+    }
+
+    /// Sends SIGKILL to the servers at once.
+    pub fn kill_servers(&self, indexes: &[usize]) {
+        let servers: Vec<_> = indexes.iter().map(|&i| self.get_server(i).unwrap()).collect();
+        kill_processes(&servers).unwrap();
+    }
+
+    pub fn wait_for_server(&self, index: usize, state: ServerState) {
+        wait_until(&format!("server {index} is {state:?}"), || {
+            self.get_status().unwrap().servers[index].state == state
+        });
+    }
+
+    pub fn run_cluster_command(&self, arguments: &[&str]) -> Output {
+        self.slot.run_cluster_command(arguments)
+    }
+
+    /// Returns a path for a file of the test, which is removed with the cluster.
+    pub fn get_path(&self, file_name: &str) -> PathBuf {
+        self.slot.get_directory().join(file_name)
+    }
+
+    pub fn create_client(&self, profile_name: &str) -> TestClient {
+        TestClient {
+            profile: self.get_path(&format!("profile-{profile_name}")),
+            network_file: self.get_layout().get_network_file(),
+            maildir_root: self.get_layout().get_maildir_root(),
+        }
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if !thread::panicking() {
+            return;
+        }
+        for process in self.get_layout().list_processes() {
+            let log = fs::read_to_string(process.get_log_file()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..];
+            eprintln!("--- log of {} ---\n{}", process.get_name(), tail.join("\n"));
+        }
+    }
+}
+
+impl TestClient {
+    pub fn build_command(&self, arguments: &[&str]) -> QcfCommand {
+        QcfCommand::new(arguments)
+            .with_variable("QCF_NETWORK", &self.network_file)
+            .with_variable("QCF_PROFILE", &self.profile)
+    }
+
+    /// Runs `qcf ARGUMENTS --json` with this profile.
+    pub fn run(&self, arguments: &[&str]) -> Output {
+        self.build_command(arguments).run_json()
+    }
+
+    /// Asserts that the registration succeeds.
+    #[track_caller]
+    pub fn register(&self, address: &str) -> Value {
+        let command = self.build_command(&["register", address]);
+        command.with_option("--maildir-root", &self.maildir_root).run_json().expect_json(0)
+    }
+
+    /// Asserts that the request is saved.
+    #[track_caller]
+    pub fn send(&self, address: &str, note: &str) -> Value {
+        self.run(&["send", address, "--note", note]).expect_json(0)
+    }
+
+    /// Asserts that the fetch is fresh, and returns the notes of the new requests and replies.
+    #[track_caller]
+    pub fn fetch_notes(&self) -> Vec<String> {
+        let fetch = self.run(&["fetch"]).expect_json(0);
+        let messages = fetch["messages"].as_array().unwrap().iter();
+        let messages = messages.filter(|message| message["kind"] != "notice");
+        messages.map(|message| message["note"].as_str().unwrap().to_owned()).collect()
+    }
+}

@@ -1,0 +1,19 @@
+//! Runs `qcf` and starts clusters that always clean up.
+
+mod cluster;
+mod command;
+
+use std::time::Duration;
+
+pub use self::cluster::{ClusterSlot, TestClient, TestCluster};
+pub use self::command::{Output, QcfCommand, run_qcf};
+
+/// Only a failing test waits this long.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Polls `condition` until it holds.
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let outcome = qcf::cluster::poll_until(WAIT_TIMEOUT, || Ok(condition().then_some(())));
+    assert!(outcome.unwrap().is_some(), "timed out waiting until {description}");
+}

@@ -1,0 +1,6 @@
+//! Tests of the `qcf` binary and of clusters of real processes. They share one executable, because
+//! each would otherwise link the whole workspace.
+
+pub mod harness;
+
+mod command_line;
