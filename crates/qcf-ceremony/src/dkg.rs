@@ -229,3 +229,6 @@ fn convert_roster(roster: &Roster) -> Result<engine::Output<MinPk, PublicKey>, E
     engine::Output::decode_cfg(encoded, &(size_limit, ModeVersion::v0()))
         .map_err(Error::wrap_internal)
 }
+
+#[cfg(test)]
+mod tests;

@@ -106,3 +106,20 @@ impl Plan {
         })
     }
 }
+
+/// Returns a founding plan and its members' identity keys.
+#[cfg(test)]
+pub(crate) fn create_test_plan(member_count: u8) -> (Plan, Vec<ed25519::SigningKey>) {
+    let identities: Vec<_> =
+        (0..member_count).map(|index| ed25519::SigningKey::from_bytes(&[index; 32])).collect();
+    let describe = |(identity, index): (&ed25519::SigningKey, u8)| Descriptor {
+        name: format!("server-{index}"),
+        identity_key: identity.get_public_key(),
+        operator_key: ed25519::SigningKey::from_bytes(&[!index; 32]).get_public_key(),
+        peer_address: format!("peer-{index}.invalid:1"),
+        gateway_address: format!("gateway-{index}.invalid:1"),
+        ceremony_address: format!("ceremony-{index}.invalid:1"),
+    };
+    let members = identities.iter().zip(0..).map(describe).collect();
+    (Plan { id: Digest([1; 32]), members, previous: None }, identities)
+}
