@@ -1,10 +1,10 @@
-//! The one email that a user sends as a DKIM proof, and the reasons for refusing it.
+//! The one email that a user sends as a DKIM proof.
 
 use std::time::SystemTime;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use qcf_protocol::address::Address;
+pub use qcf_protocol::registration::ProofError;
 
 use crate::{code::BASE32, format_date};
 
@@ -29,6 +29,14 @@ impl ProofText {
         let subject = remove_white_space(subject);
         let digits = subject.strip_prefix(&remove_white_space(SUBJECT_PREFIX))?;
         Some(Self { digest: BASE32.decode(digits.as_bytes()).ok()?.try_into().ok()? })
+    }
+
+    /// Returns the proof that the subject of `raw_message` ends in, whatever precedes it, such as
+    /// `Re:`. This tells whose proof a refused message was; it authenticates nothing.
+    pub fn find_in_subject(raw_message: &[u8]) -> Option<Self> {
+        let message = mail_parser::MessageParser::default().parse_headers(raw_message)?;
+        let subject = remove_white_space(message.subject()?);
+        Self::parse_subject(&subject[subject.rfind(&remove_white_space(SUBJECT_PREFIX))?..])
     }
 
     pub fn get_subject(&self) -> String {
@@ -63,63 +71,6 @@ impl ProofText {
             self.get_body()
         )
         .into_bytes()
-    }
-}
-
-/// Why a message proves nothing, and what its sender can do. Servers send this value to clients,
-/// so new variants go at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
-pub enum ProofError {
-    #[error("the message is too large; send it again without attachments or images")]
-    TooLarge,
-    #[error(
-        "the message has a malformed, missing or repeated header; send it again from another mail program, or use the challenge proof"
-    )]
-    MalformedMessage,
-    #[error("the sender's domain is not listed for one-email proofs; use the challenge proof")]
-    UnlistedDomain,
-    #[error(
-        "the message has no DKIM signature; send it through your organization's mail service, or use the challenge proof"
-    )]
-    MissingSignature,
-    #[error(
-        "the DKIM signature is from another domain than the From address; use the challenge proof"
-    )]
-    UnalignedSigner,
-    #[error("the DKIM signature covers only part of the body (l= tag); use the challenge proof")]
-    PartialSignature,
-    #[error("the DKIM signature does not cover From, To and Subject; use the challenge proof")]
-    UnsignedHeader,
-    #[error("the DKIM signature uses SHA-1 or a test key; use the challenge proof")]
-    WeakSignature,
-    #[error("the DKIM signature has expired; send the message again")]
-    ExpiredSignature,
-    #[error(
-        "the DKIM signature is invalid, so the message changed in transit; use the challenge proof"
-    )]
-    InvalidSignature,
-    #[error("the domain publishes no usable DKIM key for this signature; use the challenge proof")]
-    MissingKey,
-    #[error("the DNS lookup of the DKIM key failed; try again in a few minutes")]
-    DnsFailure,
-    #[error(
-        "the message is a reply, an automatic message or a mailing list copy; send the prefilled message yourself as a new message, without a Reply-To address"
-    )]
-    NotOriginal,
-    #[error(
-        "the message is addressed to others than the intake servers; send it again with the prefilled recipients only"
-    )]
-    WrongRecipient,
-    #[error(
-        "the subject or body differs from the prefilled text; send it again unchanged and without a footer, or use the challenge proof"
-    )]
-    AlteredText,
-}
-
-impl ProofError {
-    /// Whether the same message may verify later.
-    pub fn is_temporary(self) -> bool {
-        self == Self::DnsFailure
     }
 }
 

@@ -47,6 +47,8 @@ pub const ALLOWANCE_BURST_S: u64 = 10;
 pub const REQUEST_SIZE: usize = 384;
 /// The padded size of every registration request.
 pub const REGISTRATION_REQUEST_SIZE: usize = 4096;
+/// A registration request whose email does not fit that size is larger by this much.
+pub const EMAIL_PADDING_SIZE: usize = 32 * 1024;
 /// The padded size of heads, receipts and rejections, and the part of a page that holds its proof.
 pub const RESPONSE_SIZE: usize = 3072;
 /// The encoded size limit of a change, and so of a roster with its parameters.

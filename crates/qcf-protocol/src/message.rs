@@ -7,7 +7,7 @@ use crate::{
     PageRequest, ReceiptProof, Submission,
     codec::{check_size, encode, to_malformed},
     constants::{
-        CURSOR_ALIGNMENT, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
+        CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
         REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
     },
     registration::{RegistrationRequest, RegistrationResponse},
@@ -70,7 +70,10 @@ pub enum Rejection {
 impl Request {
     pub fn encode(&self) -> Vec<u8> {
         match self {
-            Self::Registration(_) | Self::SubmitChange(_) => {
+            Self::Registration(_) => {
+                encode_padded(self, REGISTRATION_REQUEST_SIZE, EMAIL_PADDING_SIZE)
+            }
+            Self::SubmitChange(_) => {
                 encode_padded(self, REGISTRATION_REQUEST_SIZE, REGISTRATION_REQUEST_SIZE)
             }
             _ => encode_padded(self, REQUEST_SIZE, REQUEST_SIZE),

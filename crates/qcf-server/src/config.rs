@@ -9,6 +9,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tracing::level_filters::LevelFilter;
 
+use crate::registration::MailConfig;
+
 /// The round trip between distant sites in the reference deployment.
 pub const DEFAULT_ROUND_TRIP_MS: u64 = 100;
 const ROUND_TRIP_RANGE_MS: RangeInclusive<u64> = 1..=10_000;
@@ -34,6 +36,8 @@ pub struct ServerConfig {
     pub round_trip_ms: u64,
     #[serde(default)]
     pub log_level: LogLevel,
+    #[serde(default)]
+    pub mail: MailConfig,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
@@ -83,6 +87,7 @@ impl ServerConfig {
         for path in paths.into_iter().chain(&mut config.founding_file) {
             *path = base_directory.join(&*path);
         }
+        config.mail.resolve_paths(base_directory);
         config.validate()?;
         Ok(config)
     }

@@ -2,5 +2,6 @@
 
 pub mod config;
 pub mod gateway;
+pub mod registration;
 
 pub use gateway::Handler;

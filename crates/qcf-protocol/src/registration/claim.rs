@@ -50,6 +50,12 @@ impl Claim {
         hash_labeled("qcf-v1-claim", &(network.get_id(), self))
     }
 
+    /// Returns the public part that the challenge codes of this claim have in common.
+    pub fn compute_attempt_tag(&self, network: &Network) -> [u8; 8] {
+        let digest = self.compute_digest(network);
+        std::array::from_fn(|index| digest.0[index])
+    }
+
     /// Returns the bytes that each server signs as its ownership token.
     pub fn encode_token_message(&self, network: &Network) -> Vec<u8> {
         let periods = self.get_periods(network).into_inner();

@@ -3,13 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, hash::encode_labeled, multisig, sealing::SealingKey};
 
-use super::{ChallengeWork, Claim, PostedNotice};
+use super::{ChallengeWork, Claim, PostedNotice, ProofError};
 use crate::{Network, ServerIndex};
 
 const SHARE_REQUEST_LABEL: &str = "qcf-v1-share-request";
 
-/// The secret part of a challenge code. 80 bits cannot be guessed online.
-pub type CodeMac = [u8; 10];
+/// The secret part of a challenge code. 96 bits cannot be guessed online.
+pub type CodeMac = [u8; 12];
 
 /// Every request repeats the claim, because servers keep no state between steps.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,10 @@ pub enum Step {
     Challenge(ChallengeWork),
     /// Answered with [`RegistrationResponse::Token`] if one of the candidates is this server's code.
     RedeemCode(Vec<CodeMac>),
+    /// Asks an intake server for the claim's email. Answered with [`RegistrationResponse::Email`].
+    CollectEmail,
+    /// Answered with [`RegistrationResponse::Token`] if this DKIM-signed message proves the claim.
+    RedeemEmail(Vec<u8>),
     /// Answered with [`RegistrationResponse::Shares`].
     CollectShares(Box<ShareRequest>),
 }
@@ -45,6 +49,8 @@ pub struct ShareRequest {
 pub enum RegistrationResponse {
     /// Says nothing about the delivery of the mail, or about earlier requests.
     Accepted,
+    /// The signed part of the message, or `None` while none has arrived.
+    Email(Option<Vec<u8>>),
     Token(multisig::Signature),
     /// One key share for each period of the claim, sealed to the request's key.
     Shares(Vec<u8>),
@@ -74,6 +80,10 @@ pub enum Refusal {
     InvalidNotice,
     #[error("the notice is more than an hour old or no longer retained")]
     NoticeExpired,
+    #[error("the server receives no mail")]
+    NotIntake,
+    #[error("{0}")]
+    Email(ProofError),
 }
 
 impl ShareRequest {

@@ -7,6 +7,7 @@ mod claim;
 mod message;
 mod named;
 mod notice;
+mod proof_error;
 
 pub use certificate::{OwnershipCertificate, VerifiedOwnership};
 pub use claim::{ChallengeWork, Claim};
@@ -15,6 +16,7 @@ pub use message::{
 };
 pub use named::{NamedRequest, NamedSender, NoteTooLong};
 pub use notice::{Notice, PostedNotice, verify_notice};
+pub use proof_error::ProofError;
 
 /// A registration yields the keys of this many periods after the current one.
 pub const FUTURE_PERIOD_COUNT: u32 = 5;
@@ -27,7 +29,7 @@ pub const NOTICE_LIFETIME_S: u32 = 3600 - 180;
 /// How far a client's time, which comes from a fresh checkpoint, may be ahead of a lagging server's.
 pub const MAX_TIME_LEAD_S: u32 = 60;
 /// Anyone can mail a false code, so a client may have several candidates for one server.
-pub const MAX_CODES_PER_REQUEST: usize = 16;
+pub const MAX_CODES_PER_REQUEST: usize = 256;
 
 /// Converts agreed time to the Unix seconds of claims and work.
 pub fn to_seconds(time_ms: u64) -> u32 {

@@ -1,0 +1,64 @@
+//! The one-email proof, which every server verifies for itself with its own DNS lookup.
+
+use std::sync::OnceLock;
+
+use qcf_mail::dkim::{ResolverSettings, VerifiedProof, Verifier};
+use qcf_protocol::{
+    Address, Network, Rejection,
+    registration::{Claim, ProofError, Refusal},
+};
+use tokio::sync::Semaphore;
+
+use super::Failure;
+
+/// Verifications wait for DNS, so they have their own limit and cannot hold up the other steps.
+const MAX_VERIFICATION_COUNT: usize = 256;
+
+pub(super) struct EmailVerifier {
+    settings: ResolverSettings,
+    /// Created on first use: a network that lists no DKIM domain needs no resolver.
+    verifier: OnceLock<Option<Verifier>>,
+    slots: Semaphore,
+}
+
+impl EmailVerifier {
+    pub fn new(settings: ResolverSettings) -> Self {
+        Self { settings, verifier: OnceLock::new(), slots: Semaphore::new(MAX_VERIFICATION_COUNT) }
+    }
+
+    /// Checks that the address of `claim` sent `message` and named this claim in it.
+    pub async fn check_claim(
+        &self,
+        claim: &Claim,
+        message: &[u8],
+        network: &Network,
+    ) -> Result<(), Failure> {
+        let _slot = self.slots.try_acquire().map_err(|_| Rejection::Overloaded)?;
+        let proof = self.verify_message(message, network).await.map_err(Refusal::Email)?;
+        if proof.digest != claim.compute_digest(network).0 {
+            return Err(Refusal::Email(ProofError::OtherRegistration).into());
+        }
+        if proof.address != claim.address {
+            return Err(Refusal::Email(ProofError::OtherSender).into());
+        }
+        Ok(())
+    }
+
+    /// Verifies `message` under the latest parameters of `network`.
+    pub async fn verify_message(
+        &self,
+        message: &[u8],
+        network: &Network,
+    ) -> Result<VerifiedProof, ProofError> {
+        let create_verifier = || {
+            let report = |error: &_| tracing::error!(%error, "one-email proofs cannot be verified; set mail.dns");
+            Verifier::new(&self.settings).inspect_err(report).ok()
+        };
+        let verifier =
+            self.verifier.get_or_init(create_verifier).as_ref().ok_or(ProofError::DnsFailure)?;
+        let parameters = &network.get_config().parameters;
+        let domains: Vec<_> = parameters.dkim_domains.iter().collect();
+        let intakes: Vec<_> = parameters.intake_addresses.iter().map(Address::as_str).collect();
+        verifier.verify(message, &domains, &intakes).await
+    }
+}

@@ -1,0 +1,215 @@
+//! Receives the emails of one-email proofs over SMTP, and holds them in memory for their clients.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    hash::Hash,
+    io,
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use qcf_mail::{
+    dkim::VerifiedProof,
+    inbound::{self, Mail, Receiver, ServerOptions, load_tls_acceptor},
+    proof::ProofText,
+};
+use qcf_protocol::{
+    Address, Network,
+    registration::{Claim, ProofError, Refusal, RegistrationResponse},
+};
+use tokio::{net::TcpListener, time::Instant};
+
+use super::{IntakeConfig, Registrar};
+
+/// How long a message waits for its client, which may be a phone that shows its mail app meanwhile.
+const RETENTION: Duration = Duration::from_secs(900);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
+/// 40 s of messages at 100 registrations a second: 12 MB at the usual size, and 131 MB at most.
+const MAX_ENTRY_COUNT: usize = 4096;
+
+/// The outcomes of recently received messages.
+#[derive(Default)]
+pub(super) struct ProofStore {
+    /// Only the latest message of each sender, so that one account cannot displace the others'.
+    proofs: Mutex<ExpiringMap<Address, VerifiedProof>>,
+    /// By the digest in the subject. Anyone can cause a refusal, so none displaces a proof.
+    refusals: Mutex<ExpiringMap<[u8; 32], ProofError>>,
+}
+
+/// Holds the [`MAX_ENTRY_COUNT`] latest entries.
+struct ExpiringMap<K, V> {
+    entries: HashMap<K, (u64, V)>,
+    /// The key and time of each entry, by its sequence number.
+    order: BTreeMap<u64, (K, Instant)>,
+}
+
+struct IntakeReceiver<F> {
+    registrar: Registrar,
+    get_network: F,
+}
+
+impl Registrar {
+    /// Binds the intake's SMTP listener, and returns the future that serves it until dropped.
+    ///
+    /// `get_network` returns the network at the server's latest checkpoint, if it has one.
+    pub async fn bind_intake<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static>(
+        &self,
+        config: &IntakeConfig,
+        get_network: F,
+    ) -> io::Result<impl Future<Output = ()> + use<F>> {
+        let tls = match (&config.certificate_file, &config.key_file) {
+            (Some(certificate_file), Some(key_file)) => {
+                Some(load_tls_acceptor(certificate_file, key_file)?)
+            }
+            (None, None) => None,
+            _ => {
+                return Err(io::Error::other(
+                    "mail.intake.certificate_file and key_file require each other",
+                ));
+            }
+        };
+        let listener = TcpListener::bind(config.listen).await.map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot listen on mail.intake.listen {}: {error}", config.listen),
+            )
+        })?;
+        let options =
+            ServerOptions { hostname: config.hostname.clone(), tls, ..ServerOptions::default() };
+        let receiver = Arc::new(IntakeReceiver { registrar: self.clone(), get_network });
+        let state = self.0.clone();
+        let expire_entries = async move {
+            while let Some(store) = &state.proof_store {
+                tokio::time::sleep(EXPIRY_INTERVAL).await;
+                store.proofs.lock().remove_expired();
+                store.refusals.lock().remove_expired();
+            }
+        };
+        Ok(
+            async move { tokio::join!(inbound::serve(listener, options, receiver), expire_entries).0 },
+        )
+    }
+}
+
+impl ProofStore {
+    /// Returns the message that proves `claim`, or else why the last one that named it does not.
+    pub fn collect(
+        &self,
+        claim: &Claim,
+        network: &Network,
+    ) -> Result<RegistrationResponse, Refusal> {
+        let digest = claim.compute_digest(network).0;
+        if let Some(proof) =
+            self.proofs.lock().get(&claim.address).filter(|proof| proof.digest == digest)
+        {
+            return Ok(RegistrationResponse::Email(Some(proof.message.clone())));
+        }
+        // A refusal is reported once, so that a resumed registration waits for the corrected message.
+        match self.refusals.lock().remove(&digest) {
+            Some(error) => Err(Refusal::Email(error)),
+            None => Ok(RegistrationResponse::Email(None)),
+        }
+    }
+}
+
+impl<F: Fn() -> Option<Arc<Network>>> IntakeReceiver<F> {
+    fn get_network(&self) -> Result<Arc<Network>, inbound::Refusal> {
+        (self.get_network)().ok_or_else(|| inbound::Refusal::temporary("The server is starting"))
+    }
+}
+
+impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for IntakeReceiver<F> {
+    fn check_recipient(&self, recipient: &Address) -> Result<(), inbound::Refusal> {
+        let is_intake =
+            self.get_network()?.get_config().parameters.intake_addresses.contains(recipient);
+        is_intake.then_some(()).ok_or_else(|| inbound::Refusal::permanent("No such intake address"))
+    }
+
+    async fn receive(&self, mail: Mail) -> Result<(), inbound::Refusal> {
+        let (state, network) = (&self.registrar.0, self.get_network()?);
+        let store = state
+            .proof_store
+            .as_ref()
+            .ok_or_else(|| inbound::Refusal::permanent("No intake is configured"))?;
+        match state.email_verifier.verify_message(&mail.message, &network).await {
+            Ok(proof) => {
+                // The digest hides the claimed address. A client that claims another one finds this.
+                store.refusals.lock().insert(proof.digest, ProofError::OtherSender);
+                store.proofs.lock().insert(proof.address.clone(), proof);
+                Ok(())
+            }
+            Err(error) => {
+                if let Some(text) =
+                    ProofText::find_in_subject(&mail.message).filter(|_| !error.is_temporary())
+                {
+                    store.refusals.lock().insert(text.digest, error);
+                }
+                Err(error.into())
+            }
+        }
+    }
+}
+
+impl<K, V> Default for ExpiringMap<K, V> {
+    fn default() -> Self {
+        Self { entries: HashMap::new(), order: BTreeMap::new() }
+    }
+}
+
+impl<K: Clone + Eq + Hash, V> ExpiringMap<K, V> {
+    fn get(&self, key: &K) -> Option<&V> {
+        self.entries.get(key).map(|(_, value)| value)
+    }
+
+    fn insert(&mut self, key: K, value: V) {
+        self.remove(&key);
+        if self.entries.len() == MAX_ENTRY_COUNT {
+            self.remove_oldest();
+        }
+        let sequence_number = self.order.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.order.insert(sequence_number, (key.clone(), Instant::now()));
+        self.entries.insert(key, (sequence_number, value));
+    }
+
+    fn remove(&mut self, key: &K) -> Option<V> {
+        let (sequence_number, value) = self.entries.remove(key)?;
+        self.order.remove(&sequence_number);
+        Some(value)
+    }
+
+    fn remove_expired(&mut self) {
+        while self.order.first_key_value().is_some_and(|(_, (_, time))| time.elapsed() >= RETENTION)
+        {
+            self.remove_oldest();
+        }
+    }
+
+    fn remove_oldest(&mut self) {
+        if let Some((_, (key, _))) = self.order.pop_first() {
+            self.entries.remove(&key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn map_is_bounded_in_size_and_time() {
+        let mut map = ExpiringMap::default();
+        map.insert(0, ());
+        (0..2 * MAX_ENTRY_COUNT).for_each(|_| map.insert(1, ()));
+        assert!(map.get(&0).is_some(), "one key displaced another");
+
+        (2..=MAX_ENTRY_COUNT).for_each(|key| map.insert(key, ()));
+        assert_eq!((map.get(&0), map.entries.len()), (None, MAX_ENTRY_COUNT));
+
+        tokio::time::advance(RETENTION / 2).await;
+        map.insert(2, ());
+        tokio::time::advance(RETENTION / 2).await;
+        map.remove_expired();
+        assert_eq!(map.entries.keys().collect::<Vec<_>>(), [&2]);
+    }
+}

@@ -1,0 +1,158 @@
+//! The server's side of registration: challenge mails, ownership tokens and key shares.
+//!
+//! Nothing here writes to disk or logs a request. `docs/registration.md` describes the exchange.
+
+mod challenge;
+mod config;
+mod email;
+mod intake;
+mod shares;
+
+use std::{num::NonZero, sync::Arc, thread::available_parallelism};
+
+use qcf_ceremony::RosterKeys;
+use qcf_crypto::{ed25519, multisig};
+use qcf_mail::outbound::{MailQueue, QueueStatistics, SmtpConfigError};
+use qcf_protocol::{
+    Network, Rejection, Response, ServerIndex,
+    registration::{Claim, Refusal, RegistrationRequest, RegistrationResponse, Step, to_seconds},
+};
+use tokio::sync::Semaphore;
+
+pub use self::config::{IntakeConfig, MailConfig};
+use self::{challenge::Challenger, email::EmailVerifier, intake::ProofStore};
+
+/// About a second of share requests on two cores. Further requests are shed.
+const MAX_QUEUED_REQUEST_COUNT: usize = 256;
+
+/// Answers registration requests. Clones share their state.
+#[derive(Clone)]
+pub struct Registrar(Arc<State>);
+
+/// What the server knows and holds at its latest checkpoint.
+#[derive(Clone)]
+pub struct Context {
+    pub network: Arc<Network>,
+    /// Agreed time.
+    pub time_ms: u64,
+    /// This server's index and keys in the latest roster of `network`.
+    pub index: ServerIndex,
+    pub keys: Arc<RosterKeys>,
+}
+
+struct State {
+    challenger: Challenger,
+    email_verifier: EmailVerifier,
+    /// `None` unless this server is an intake server.
+    proof_store: Option<ProofStore>,
+    queue_slots: Semaphore,
+    cores: Arc<Semaphore>,
+}
+
+/// Why a step gets no positive answer.
+enum Failure {
+    /// Repeating the request in this epoch gives the same answer.
+    Refused(Refusal),
+    Rejected(Rejection),
+}
+
+type StepResult = Result<RegistrationResponse, Failure>;
+
+impl Registrar {
+    /// Creates a registrar that sends its mail on the current tokio runtime.
+    pub fn new(
+        config: &MailConfig,
+        identity_key: &ed25519::SigningKey,
+    ) -> Result<Self, SmtpConfigError> {
+        let queue =
+            config.get_outbound()?.map(|(smtp, sender)| MailQueue::new(smtp, sender.clone()));
+        Ok(Self(Arc::new(State {
+            challenger: Challenger::new(identity_key, queue.transpose()?),
+            email_verifier: EmailVerifier::new(config.dns.clone()),
+            proof_store: config.intake.as_ref().map(|_| ProofStore::default()),
+            queue_slots: Semaphore::new(MAX_QUEUED_REQUEST_COUNT),
+            cores: Arc::new(Semaphore::new(available_parallelism().map_or(1, NonZero::get))),
+        })))
+    }
+
+    pub async fn handle(&self, request: RegistrationRequest, context: Context) -> Response {
+        match self.run_step(request, context).await {
+            Ok(response) => Response::Registration(response),
+            Err(Failure::Refused(refusal)) => {
+                Response::Registration(RegistrationResponse::Refused(refusal))
+            }
+            Err(Failure::Rejected(rejection)) => Response::Rejected(rejection),
+        }
+    }
+
+    /// Returns the counts of challenge mails, which are all zero if the server sends none.
+    pub fn get_mail_statistics(&self) -> QueueStatistics {
+        self.0.challenger.get_statistics()
+    }
+
+    async fn run_step(&self, request: RegistrationRequest, context: Context) -> StepResult {
+        let RegistrationRequest { epoch, claim, step } = request;
+        match epoch.cmp(&context.network.get_config().epoch) {
+            std::cmp::Ordering::Less => return Err(Refusal::OutdatedEpoch.into()),
+            std::cmp::Ordering::Greater => return Err(Rejection::Unavailable.into()),
+            std::cmp::Ordering::Equal => claim.check_time(context.get_time_s())?,
+        }
+        let state = self.0.clone();
+        match step {
+            Step::Challenge(work) => {
+                self.run_blocking(move || state.challenger.send_code(&claim, &work, &context)).await
+            }
+            Step::RedeemCode(candidates) => {
+                state.challenger.check_code(&claim, &candidates, &context)?;
+                self.issue_token(claim, context).await
+            }
+            Step::CollectEmail => {
+                let store = state.proof_store.as_ref().ok_or(Refusal::NotIntake)?;
+                Ok(store.collect(&claim, &context.network)?)
+            }
+            Step::RedeemEmail(message) => {
+                state.email_verifier.check_claim(&claim, &message, &context.network).await?;
+                self.issue_token(claim, context).await
+            }
+            Step::CollectShares(request) => {
+                self.run_blocking(move || shares::release_shares(&claim, &request, &context)).await
+            }
+        }
+    }
+
+    async fn issue_token(&self, claim: Claim, context: Context) -> StepResult {
+        self.run_blocking(move || Ok(RegistrationResponse::Token(context.sign_token(&claim)))).await
+    }
+
+    /// Runs `step` off the runtime's threads, on at most one thread for each core.
+    async fn run_blocking(&self, step: impl FnOnce() -> StepResult + Send + 'static) -> StepResult {
+        let _slot = self.0.queue_slots.try_acquire().map_err(|_| Rejection::Overloaded)?;
+        let core =
+            self.0.cores.clone().acquire_owned().await.map_err(|_| Rejection::Unavailable)?;
+        // The closure holds the permit, because it keeps running if the client cancels.
+        let task = tokio::task::spawn_blocking(move || (step(), core).0);
+        task.await.map_err(|_| Rejection::Unavailable)?
+    }
+}
+
+impl Context {
+    fn get_time_s(&self) -> u32 {
+        to_seconds(self.time_ms)
+    }
+
+    fn sign_token(&self, claim: &Claim) -> multisig::Signature {
+        self.keys.signing_key.sign(&claim.encode_token_message(&self.network))
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<Rejection> for Failure {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}

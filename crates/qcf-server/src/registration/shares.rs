@@ -1,0 +1,32 @@
+//! The only code that uses the master share.
+
+use qcf_crypto::threshold::MasterShare;
+use qcf_protocol::{
+    Rejection,
+    registration::{Claim, Refusal, RegistrationResponse, ShareRequest},
+};
+use subtle::ConstantTimeEq;
+
+use super::{Context, StepResult};
+
+/// Releases key shares for this server's own token and a saved notice. The cheap checks come first.
+pub(super) fn release_shares(
+    claim: &Claim,
+    request: &ShareRequest,
+    context: &Context,
+) -> StepResult {
+    let network = &context.network;
+    // A BLS signature is unique, and signing again takes a fifth of the time of verifying.
+    if !bool::from(context.sign_token(claim).0.ct_eq(&request.token.0)) {
+        return Err(Refusal::InvalidToken.into());
+    }
+    request.verify_sealing_key(network, claim)?;
+    request.notice.verify(claim, network, context.get_time_s())?;
+
+    let master_share =
+        MasterShare::from_bytes(&context.keys.share).map_err(|_| Rejection::Unavailable)?;
+    let shares = master_share.issue_key_shares(&claim.encode_identities(network));
+    let info = ShareRequest::encode_sealing_info(network, claim, context.index);
+    let sealed = request.sealing_key.seal(&info, &shares, &mut rand::rng());
+    sealed.map(RegistrationResponse::Shares).map_err(|_| Refusal::InvalidSealingKey.into())
+}
