@@ -1,3 +1,47 @@
 //! The qcf client library: send, fetch and register.
+//!
+//! An app needs [`Client`] and [`Profile`]:
+//!
+//! ```no_run
+//! use qcf_client::{Address, Client, FetchOptions, Network, Note, Outcome, Profile};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let network = Network::parse(&std::fs::read_to_string("network.toml")?)?;
+//! let client = Client::open(network, Profile::open("profile", None)?)?;
+//!
+//! let recipient = Address::parse("ada@news.example")?;
+//! match client.send(&recipient, &Note::new("I have the documents.")?).await?.outcome {
+//!     Outcome::Saved(receipt) => println!("saved at position {}", receipt.get_proof().position),
+//!     Outcome::Refused(reason) => println!("safe to send again: {reason}"),
+//!     Outcome::Unknown(_) | Outcome::Unresolvable => println!("call resolve_outbox later"),
+//! }
+//!
+//! let report = client.fetch(&FetchOptions::default()).await?;
+//! println!("{} new messages, {:?}", report.messages.len(), report.freshness);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! [`Core`] and [`Keyring`] are the same protocol without storage, for load generators and servers.
+//! Every async method needs a tokio runtime.
 
+mod client;
+pub mod core;
+mod decrypt;
+mod error;
+mod profile;
+pub mod retry;
 pub mod transport;
+
+pub use qcf_protocol::{Address, Digest, Network, Receipt, reply::SessionKey};
+
+pub use self::{
+    client::{Client, FetchOptions, FetchProgress, FetchReport, KeyStatus, SendReport, WatchEvent},
+    core::{Core, Freshness, Note, Outcome, Timing},
+    decrypt::{Content, Decryptor, Keyring},
+    error::{Error, InputError},
+    profile::{
+        Credential, Mailbox, Message, MessageKind, OutboxEntry, Profile, ProfileError,
+        ProfileErrorKind, SendStatus,
+    },
+};

@@ -16,6 +16,7 @@ pub mod parameters;
 pub mod receipt;
 pub mod record;
 pub mod registration;
+pub mod reply;
 pub mod roster;
 pub mod schedule;
 #[cfg(feature = "testing")]

@@ -1,0 +1,279 @@
+//! Downloads pages from several servers at once, and returns them verified and in order.
+//!
+//! A late page may mean a slow server or a slow link, and only the first justifies a second request.
+//! So a page is requested again when another server has delivered a page that was requested no
+//! earlier. While nothing arrives at all, a single page is requested again, at growing intervals.
+
+use std::{collections::VecDeque, ops::Range, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{AbortHandle, Aborted, BoxFuture, abortable},
+    stream::FuturesUnordered,
+};
+use qcf_protocol::{
+    Request, Response, ServerIndex, VerifiedHead, VerifiedPage, mailbox::split_into_pages,
+};
+use tokio::time::{Instant, sleep_until};
+
+use super::{Fault, Operation, Unanswered, race::READ_DELAY_ROUND_TRIPS, sources::Sources};
+
+/// The pages in flight: 0.7 MB at first and 2.7 MB at most, which is 215 Mbit/s at a 100 ms round trip.
+const INITIAL_WINDOW: usize = 8;
+const MIN_WINDOW: usize = 2;
+const MAX_WINDOW: usize = 32;
+/// The window shrinks while pages take more round trips than this: they are queueing on the link.
+const TARGET_LATENCY_ROUND_TRIPS: u32 = 10;
+/// Bounds the pages that wait in memory for an earlier one.
+const MAX_SLOT_COUNT: usize = 128;
+/// Extends the stall delay for each page in flight: the time of a page at 67 Mbit/s.
+const PAGE_TRANSFER_TIME: Duration = Duration::from_millis(10);
+
+pub(super) struct Download<'a> {
+    operation: &'a Operation,
+    sources: Sources<'a>,
+    /// The ranges that have no slot yet.
+    queue: VecDeque<(VerifiedHead, Range<u64>)>,
+    /// The pages that are in flight or wait for an earlier one. The first has `first_slot_id`.
+    slots: VecDeque<Slot>,
+    first_slot_id: usize,
+    calls: FuturesUnordered<BoxFuture<'a, Completion>>,
+    window: usize,
+    last_progress: Instant,
+    /// The second requests since the last delivery that had no evidence of a slow server.
+    probe_count: u32,
+}
+
+struct Slot {
+    head: VerifiedHead,
+    positions: Range<u64>,
+    attempts: Vec<Attempt>,
+    page: Option<VerifiedPage>,
+}
+
+struct Attempt {
+    server: ServerIndex,
+    start: Instant,
+    /// When this attempt counts as late, once there is evidence to tell.
+    deadline: Option<Instant>,
+    is_late: bool,
+    abort_handle: AbortHandle,
+}
+
+struct Completion {
+    slot_id: usize,
+    server: ServerIndex,
+    start: Instant,
+    result: Result<Result<VerifiedPage, Fault>, Aborted>,
+}
+
+impl Slot {
+    fn needs_attempt(&self) -> bool {
+        self.page.is_none() && self.attempts.iter().all(|attempt| attempt.is_late)
+    }
+}
+
+impl<'a> Download<'a> {
+    pub fn new(operation: &'a Operation) -> Self {
+        Self {
+            operation,
+            sources: Sources::new(operation),
+            queue: VecDeque::new(),
+            slots: VecDeque::new(),
+            first_slot_id: 0,
+            calls: FuturesUnordered::new(),
+            window: INITIAL_WINDOW,
+            last_progress: Instant::now(),
+            probe_count: 0,
+        }
+    }
+
+    /// Names a server that has just given a verified answer.
+    pub fn add_source(&mut self, server: ServerIndex) {
+        self.sources.add(server);
+    }
+
+    /// Adds `positions`, which end at or before the length of `head`.
+    pub fn enqueue(&mut self, head: &VerifiedHead, positions: Range<u64>) {
+        if self.is_idle() {
+            self.last_progress = Instant::now();
+        }
+        if !positions.is_empty() {
+            self.queue.push_back((head.clone(), positions));
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.slots.is_empty()
+    }
+
+    /// Returns the next page in the order of [`Self::enqueue`]. Cancelling it loses nothing.
+    pub async fn wait_for_page(&mut self) -> Result<VerifiedPage, Unanswered> {
+        loop {
+            if let Some(page) = self.slots.front_mut().and_then(|slot| slot.page.take()) {
+                self.slots.pop_front();
+                self.first_slot_id += 1;
+                return Ok(page);
+            }
+            // Twice the timeout leaves time to pass over every faulty server, one after another.
+            let timeout = 2 * self.operation.get_timing().timeout;
+            let timeout_time = self.last_progress + timeout;
+            self.mark_late_attempts();
+            self.start_attempts();
+            let wake_time = self.get_wake_time().min(timeout_time);
+            tokio::select! {
+                biased;
+                Some(completion) = self.calls.next() => self.handle_completion(completion),
+                () = sleep_until(wake_time) => {
+                    if wake_time == timeout_time {
+                        return Err(Unanswered { timeout, ..self.operation.describe_timeout("a page") });
+                    }
+                }
+            }
+        }
+    }
+
+    fn mark_late_attempts(&mut self) {
+        let now = Instant::now();
+        let mut needs_probe = now >= self.get_stall_time();
+        self.probe_count += u32::from(needs_probe);
+        for attempt in self
+            .slots
+            .iter_mut()
+            .flat_map(|slot| &mut slot.attempts)
+            .filter(|attempt| !attempt.is_late)
+        {
+            if std::mem::take(&mut needs_probe)
+                || attempt.deadline.is_some_and(|deadline| deadline <= now)
+            {
+                attempt.is_late = true;
+                self.sources.remove(attempt.server);
+            }
+        }
+    }
+
+    fn start_attempts(&mut self) {
+        for index in 0..self.slots.len() {
+            if self.slots[index].needs_attempt() {
+                let asked: Vec<_> =
+                    self.slots[index].attempts.iter().map(|attempt| attempt.server).collect();
+                if let Some(server) = self.sources.choose_for_retry(&asked) {
+                    self.start_attempt(index, server);
+                }
+            }
+        }
+        while self.count_missing_pages() < self.window && self.slots.len() < MAX_SLOT_COUNT {
+            let Some((head, range)) = self.queue.front_mut() else { break };
+            let Some(positions) = split_into_pages(range.clone()).next() else { break };
+            let Some(server) = self.sources.choose_for_new_page() else { break };
+            range.start = positions.end;
+            self.slots.push_back(Slot {
+                head: head.clone(),
+                positions,
+                attempts: Vec::new(),
+                page: None,
+            });
+            if range.is_empty() {
+                self.queue.pop_front();
+            }
+            self.start_attempt(self.slots.len() - 1, server);
+        }
+    }
+
+    fn start_attempt(&mut self, slot_index: usize, server: ServerIndex) {
+        let (slot_id, start) = (self.first_slot_id + slot_index, Instant::now());
+        let slot = &mut self.slots[slot_index];
+        let (call, abort_handle) = abortable(request_page(
+            self.operation,
+            server,
+            slot.head.clone(),
+            slot.positions.clone(),
+        ));
+        slot.attempts.push(Attempt { server, start, deadline: None, is_late: false, abort_handle });
+        self.sources.record_start(server);
+        self.calls
+            .push(call.map(move |result| Completion { slot_id, server, start, result }).boxed());
+    }
+
+    fn handle_completion(&mut self, Completion { slot_id, server, start, result }: Completion) {
+        self.sources.record_end(server);
+        let slot =
+            slot_id.checked_sub(self.first_slot_id).and_then(|index| self.slots.get_mut(index));
+        let (Some(slot), Ok(result)) = (slot, result) else { return };
+        match result {
+            Ok(page) => {
+                slot.page = Some(page);
+                slot.attempts.drain(..).for_each(|attempt| attempt.abort_handle.abort());
+                self.record_delivery(server, start);
+            }
+            Err(fault) => {
+                slot.attempts.retain(|attempt| attempt.server != server);
+                self.sources.remove(server);
+                self.operation.record_fault(server, fault);
+            }
+        }
+    }
+
+    fn record_delivery(&mut self, server: ServerIndex, start: Instant) {
+        let (now, round_trip) = (Instant::now(), self.operation.get_timing().round_trip);
+        let latency = now - start;
+        self.sources.record_delivery(server, latency);
+        self.last_progress = now;
+        self.probe_count = 0;
+        self.window = match latency > TARGET_LATENCY_ROUND_TRIPS * round_trip {
+            true => (self.window - 1).max(MIN_WINDOW),
+            false => (self.window + 1).min(MAX_WINDOW),
+        };
+        for attempt in self.slots.iter_mut().flat_map(|slot| &mut slot.attempts) {
+            if attempt.server == server {
+                // This server's pages are arriving one after another.
+                attempt.deadline =
+                    attempt.deadline.map(|deadline| deadline.max(now + 2 * round_trip));
+            } else if attempt.start <= start + round_trip / 2 {
+                attempt.deadline = Some(attempt.start + 2 * latency + 2 * round_trip);
+            }
+        }
+    }
+
+    fn get_stall_time(&self) -> Instant {
+        let delay = READ_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip
+            + PAGE_TRANSFER_TIME * self.count_missing_pages() as u32;
+        // The delay doubles twice, and then stays at 4 times its first value.
+        self.last_progress
+            + delay
+                * if self.probe_count < 2 {
+                    1 << self.probe_count
+                } else {
+                    4 * (self.probe_count - 1)
+                }
+    }
+
+    fn get_wake_time(&self) -> Instant {
+        let attempts =
+            self.slots.iter().flat_map(|slot| &slot.attempts).filter(|attempt| !attempt.is_late);
+        let retry_time = Some(self.sources.get_next_retry()).filter(|time| *time > Instant::now());
+        attempts
+            .filter_map(|attempt| attempt.deadline)
+            .chain(retry_time)
+            .fold(self.get_stall_time(), Instant::min)
+    }
+
+    fn count_missing_pages(&self) -> usize {
+        self.slots.iter().filter(|slot| slot.page.is_none()).count()
+    }
+}
+
+async fn request_page(
+    operation: &Operation,
+    server: ServerIndex,
+    head: VerifiedHead,
+    positions: Range<u64>,
+) -> Result<VerifiedPage, Fault> {
+    match operation
+        .call(server, &Request::Page(head.create_page_request(positions.clone())))
+        .await?
+    {
+        Response::Page(page) => Ok(head.verify_page(positions, page)?),
+        _ => Err(Fault::UNEXPECTED_RESPONSE),
+    }
+}

@@ -1,0 +1,160 @@
+//! Checkpoints with the heads of one mailbox, fresh or not.
+
+use std::sync::Arc;
+
+use qcf_protocol::{
+    Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Request,
+    Response, ServerIndex, VerifiedCheckpoint, VerifiedHead, mailbox::verify_heads,
+};
+use rand::RngExt;
+
+use super::{Fault, Operation, Unanswered, race::COMMIT_DELAY_ROUND_TRIPS};
+
+/// A verified checkpoint, and the heads of one mailbox under it.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub checkpoint: VerifiedCheckpoint,
+    /// One for each retained period, oldest first. Empty if no mailbox was asked for.
+    pub heads: Vec<VerifiedHead>,
+    /// The client's nonce and its verified proof, if the checkpoint is fresh.
+    pub nonce: Option<(Nonce, NonceProof)>,
+}
+
+/// A checkpoint that is provably newer than the call that asked for it. It is good for creating
+/// records for a few seconds.
+#[derive(Clone, Debug)]
+pub struct FreshCheckpoint {
+    snapshot: Snapshot,
+    network: Arc<Network>,
+}
+
+impl Snapshot {
+    /// Returns the agreed time in Unix milliseconds.
+    pub fn get_time_ms(&self) -> u64 {
+        self.checkpoint.get_header().time_ms
+    }
+}
+
+impl FreshCheckpoint {
+    /// Returns the checkpoint with its nonce and proof.
+    pub fn get_snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    /// Returns a network that knows the epoch of this checkpoint.
+    pub fn get_network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Returns the agreed time in Unix milliseconds.
+    pub fn get_time_ms(&self) -> u64 {
+        self.snapshot.get_time_ms()
+    }
+
+    pub fn get_period(&self) -> u32 {
+        self.network.get_schedule().get_period(self.get_time_ms())
+    }
+
+    /// Returns the expiry of a record that is created now.
+    pub fn choose_expiry_s(&self) -> u32 {
+        self.network.get_schedule().choose_expiry_s(self.get_time_ms())
+    }
+
+    /// Returns how addresses map to mailboxes in the current period.
+    pub fn get_layout(&self) -> &Layout {
+        self.network.get_config().parameters.get_layout(self.get_period())
+    }
+
+    /// Returns the log for a record to `selector` that is created now.
+    pub fn select_log(&self, selector: &MailboxSelector) -> LogId {
+        LogId { period: self.get_period(), mailbox: self.get_layout().get_mailbox(selector) }
+    }
+}
+
+impl Operation {
+    /// Gets a fresh checkpoint without naming a mailbox.
+    pub async fn get_fresh_checkpoint(&self) -> Result<FreshCheckpoint, Unanswered> {
+        let snapshot = self.get_fresh_snapshot(None).await?.1;
+        Ok(FreshCheckpoint { snapshot, network: self.get_network() })
+    }
+
+    pub(super) async fn get_fresh_snapshot(
+        &self,
+        selector: Option<&MailboxSelector>,
+    ) -> Result<(ServerIndex, Snapshot), Unanswered> {
+        self.run_race("a fresh checkpoint", COMMIT_DELAY_ROUND_TRIPS, |server| {
+            self.request_fresh(server, selector)
+        })
+        .await
+    }
+
+    pub(super) async fn request_fresh(
+        &self,
+        server: ServerIndex,
+        selector: Option<&MailboxSelector>,
+    ) -> Result<Snapshot, Fault> {
+        loop {
+            // Each call has its own nonce, so that servers cannot match the calls of one client by it.
+            let nonce = Nonce(rand::rng().random());
+            let query = self.create_query(selector);
+            let Response::Fresh(heads, proof) =
+                self.call(server, &Request::Fresh(nonce, query.clone())).await?
+            else {
+                return Err(Fault::UNEXPECTED_RESPONSE);
+            };
+            if let Some(snapshot) = self.verify_snapshot(server, selector, &query, heads).await? {
+                proof.verify(&nonce, &snapshot.checkpoint)?;
+                return Ok(Snapshot { nonce: Some((nonce, proof)), ..snapshot });
+            }
+        }
+    }
+
+    pub(super) async fn request_head(
+        &self,
+        server: ServerIndex,
+        selector: &MailboxSelector,
+    ) -> Result<Snapshot, Fault> {
+        loop {
+            let query = self.create_query(Some(selector));
+            let Response::Heads(heads) = self.call(server, &Request::Head(query.clone())).await?
+            else {
+                return Err(Fault::UNEXPECTED_RESPONSE);
+            };
+            if let Some(snapshot) =
+                self.verify_snapshot(server, Some(selector), &query, heads).await?
+            {
+                return Ok(snapshot);
+            }
+        }
+    }
+
+    /// Returns `None` if a new configuration has outdated `query`, which must then be repeated.
+    async fn verify_snapshot(
+        &self,
+        server: ServerIndex,
+        selector: Option<&MailboxSelector>,
+        query: &MailboxQuery,
+        answer: Heads,
+    ) -> Result<Option<Snapshot>, Fault> {
+        let checkpoint = self.verify_checkpoint(server, &answer.checkpoint).await?;
+        if self.create_query(selector) != *query {
+            return Ok(None);
+        }
+        let heads = match selector {
+            Some(selector) => {
+                verify_heads(&self.get_network(), &checkpoint, selector, answer.proofs)?
+            }
+            None => Vec::new(),
+        };
+        Ok(Some(Snapshot { checkpoint, heads, nonce: None }))
+    }
+
+    fn create_query(&self, selector: Option<&MailboxSelector>) -> MailboxQuery {
+        match selector {
+            Some(selector) => {
+                MailboxQuery::new(&self.get_network().get_config().parameters, selector)
+            }
+            None => MailboxQuery(Vec::new()),
+        }
+    }
+}

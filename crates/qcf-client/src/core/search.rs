@@ -1,0 +1,120 @@
+//! Finding a time, or a record, in a mailbox log.
+//!
+//! A block holds a record no later than its expiry, and no earlier than one maximum lifetime before
+//! it. The expiries in verified pages therefore bound the time of each position.
+
+use qcf_crypto::Digest;
+use qcf_protocol::{
+    LogId, MailboxSelector, Network, Submission, VerifiedHead,
+    constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT},
+};
+
+use super::{
+    Operation, Outcome, Refusal, Unanswered, download::Download, race::READ_DELAY_ROUND_TRIPS,
+};
+
+impl Operation {
+    /// Returns an aligned position in the log of `selector` in `period`, shortly before every record
+    /// that was agreed at `time_ms` or later. The calls reveal nothing finer than `time_ms`.
+    pub async fn find_position(
+        &self,
+        selector: &MailboxSelector,
+        period: u32,
+        time_ms: u64,
+    ) -> Result<u64, Unanswered> {
+        if time_ms <= self.get_network().get_schedule().get_period_start_ms(period) {
+            return Ok(0);
+        }
+        let attempt = |server| self.request_head(server, selector);
+        let (server, snapshot) =
+            self.run_race("a checkpoint", READ_DELAY_ROUND_TRIPS, attempt).await?;
+        let Some(head) = snapshot.heads.iter().find(|head| head.get_log().period == period) else {
+            return Ok(0);
+        };
+        let mut download = Download::new(self);
+        download.add_source(server);
+        bisect_log(&mut download, head, time_ms).await
+    }
+
+    /// Reads the part of the log that can hold the record. Returns `None` if it has not expired.
+    pub(super) async fn search_log(
+        &self,
+        submission: &Submission,
+    ) -> Result<Option<Outcome>, Unanswered> {
+        let record = &submission.record;
+        let selector = select_log(&self.get_network(), submission.log);
+        let (server, snapshot) = self.get_fresh_snapshot(Some(&selector)).await?;
+        if !record.is_expired(snapshot.get_time_ms()) {
+            return Ok(None);
+        }
+        let Some(head) = snapshot.heads.iter().find(|head| head.get_log() == submission.log) else {
+            return Ok(Some(Outcome::Unresolvable));
+        };
+
+        let network = self.get_network();
+        let lifetime_ms = network.get_schedule().get_max_lifetime_ms();
+        let expiry_ms = u64::from(record.get_expiry_s()) * 1000;
+        let mut download = Download::new(self);
+        download.add_source(server);
+        let start = bisect_log(&mut download, head, expiry_ms.saturating_sub(lifetime_ms)).await?;
+        download.enqueue(head, start..head.get_length());
+        while !download.is_idle() {
+            let page = download.wait_for_page().await?;
+            let receipt = page
+                .find_receipt(record)
+                .map(|proof| proof.verify_under(&network, snapshot.checkpoint.clone()));
+            match receipt {
+                Some(Ok(receipt)) => return Ok(Some(Outcome::Saved(Box::new(receipt)))),
+                Some(Err(_)) => return Err(self.describe_timeout("a receipt")),
+                None => {}
+            }
+            // Such a record was agreed after the expiry, and so was every record behind it.
+            if page.get_records().iter().any(|other| !other.is_expired(expiry_ms + lifetime_ms + 1))
+            {
+                break;
+            }
+        }
+        Ok(Some(Outcome::Refused(Refusal::Expired(Box::new(snapshot)))))
+    }
+}
+
+/// Returns 0, or an aligned position whose predecessor had expired by `time_ms`.
+async fn bisect_log(
+    download: &mut Download<'_>,
+    head: &VerifiedHead,
+    time_ms: u64,
+) -> Result<u64, Unanswered> {
+    let length = head.get_length();
+    if length <= PAGE_RECORD_COUNT {
+        return Ok(0);
+    }
+    let mut position = 0;
+    for step in (CURSOR_ALIGNMENT.ilog2()..=length.ilog2()).rev().map(|exponent| 1 << exponent) {
+        let candidate = position + step;
+        if candidate <= length {
+            download.enqueue(head, candidate - 1..candidate);
+            if download
+                .wait_for_page()
+                .await?
+                .get_records()
+                .iter()
+                .all(|record| record.is_expired(time_ms))
+            {
+                position = candidate;
+            }
+        }
+    }
+    Ok(position)
+}
+
+/// Returns a selector that maps to `log`, and that says nothing more about the recipient.
+fn select_log(network: &Network, log: LogId) -> MailboxSelector {
+    let layout = network.get_config().parameters.get_layout(log.period);
+    let mut hash = Digest([0; 32]);
+    hash.0[..4].copy_from_slice(
+        &log.mailbox.unbounded_shl(32 - u32::from(layout.mailbox_bits)).to_be_bytes(),
+    );
+    let address =
+        layout.desks.first().filter(|_| log.mailbox == layout.get_desk_mailbox()).cloned();
+    MailboxSelector { hash, address }
+}

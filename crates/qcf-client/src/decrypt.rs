@@ -1,0 +1,134 @@
+//! Trial decryption, without storage or network.
+
+use std::collections::BTreeMap;
+
+use qcf_crypto::ibe::{IdentityKey, PreparedKey};
+use qcf_protocol::{
+    Address, Digest, LogId, Network, Record, RecordKind,
+    registration::{NamedRequest, VerifiedOwnership, verify_notice},
+    reply::{ReplyKey, ReplyTicket, SessionKey},
+};
+use rayon::prelude::*;
+
+/// The keys to try on each record of a mailbox.
+pub struct Keyring {
+    network: Network,
+    identity_keys: BTreeMap<u32, (Address, PreparedKey)>,
+    reply_keys: Vec<(Digest, ReplyKey)>,
+}
+
+/// What a record says, with every claim in it verified. A note that is not UTF-8 has replacement characters.
+pub enum Content {
+    /// `sender` is the proven address of a named request.
+    Request {
+        note: String,
+        sender: Option<Address>,
+        ticket: ReplyTicket,
+    },
+    Reply {
+        note: String,
+        request_id: Digest,
+        session_key: SessionKey,
+    },
+    /// A device has registered the address.
+    Notice(VerifiedOwnership),
+}
+
+/// The threads that trial-decrypt.
+pub struct Decryptor(rayon::ThreadPool);
+
+impl Keyring {
+    /// Names and notices verify against the rosters that `network` knows.
+    pub fn new(network: &Network) -> Self {
+        Self { network: network.clone(), identity_keys: BTreeMap::new(), reply_keys: Vec::new() }
+    }
+
+    /// Precomputes the pairing lines of `key`, the key of `address` in `period`.
+    pub fn add_identity_key(&mut self, address: &Address, period: u32, key: &IdentityKey) {
+        let prepared = key.prepare(&self.network.encode_identity(period, address));
+        self.identity_keys.insert(period, (address.clone(), prepared));
+    }
+
+    pub fn add_reply_key(&mut self, request_id: Digest, key: ReplyKey) {
+        self.reply_keys.push((request_id, key));
+    }
+
+    /// Returns `None` for a record that is invalid, is meant for someone else, or holds a forged name or notice.
+    pub fn decrypt_record(&self, log: LogId, record: &Record) -> Option<Content> {
+        self.open_as_recipient(log, record).or_else(|| {
+            self.reply_keys.iter().find_map(|(request_id, key)| {
+                let (plaintext, session_key) = key.open_reply(record, log)?;
+                Some(Content::Reply {
+                    note: decode_note(plaintext.get_body()),
+                    request_id: *request_id,
+                    session_key,
+                })
+            })
+        })
+    }
+
+    fn open_as_recipient(&self, log: LogId, record: &Record) -> Option<Content> {
+        let (address, key) = self.identity_keys.get(&log.period)?;
+        let (plaintext, secret) = record.decrypt(key, log)?;
+        let body = plaintext.get_body();
+        let (note, sender) = match plaintext.get_kind() {
+            RecordKind::Request => (body, None),
+            RecordKind::NamedRequest => {
+                let request =
+                    NamedRequest::verify(&self.network, address, log, &record.get_point(), body)
+                        .ok()?;
+                (request.get_note(), Some(request.get_sender().clone()))
+            }
+            RecordKind::Notice => {
+                return verify_notice(&self.network, address, body).ok().map(Content::Notice);
+            }
+            // Anyone can encrypt to an address, but a real reply is sealed under its request's secret.
+            RecordKind::Reply => return None,
+        };
+        Some(Content::Request {
+            note: decode_note(note),
+            sender,
+            ticket: ReplyTicket::new(record, &secret),
+        })
+    }
+}
+
+impl Decryptor {
+    /// Starts `thread_count` threads, or one for each core if that is 0.
+    pub fn new(thread_count: usize) -> Result<Self, rayon::ThreadPoolBuildError> {
+        let builder =
+            rayon::ThreadPoolBuilder::new().thread_name(|index| format!("qcf-decrypt-{index}"));
+        builder.num_threads(thread_count).build().map(Self)
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.0.current_num_threads()
+    }
+
+    /// Returns the content of each of `records` that decrypts, with its index, in order. Blocks until done.
+    pub fn decrypt_records(
+        &self,
+        keyring: &Keyring,
+        log: LogId,
+        records: &[Record],
+    ) -> Vec<(usize, Content)> {
+        let decrypt = |(index, record)| Some((index, keyring.decrypt_record(log, record)?));
+        // Tasks of 3 ms keep every thread busy until the end, on cores of unequal speed too.
+        self.0.install(|| {
+            records.par_iter().enumerate().with_max_len(4).filter_map(decrypt).collect()
+        })
+    }
+
+    /// Applies `task` to `items` on the same threads, so that no thread waits at the end of a page.
+    pub(crate) fn map_in_parallel<I: Sync, O: Send>(
+        &self,
+        items: &[I],
+        task: impl Fn(&I) -> O + Sync,
+    ) -> Vec<O> {
+        self.0.install(|| items.par_iter().map(&task).collect())
+    }
+}
+
+fn decode_note(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into_owned()
+}

@@ -1,0 +1,56 @@
+//! Errors, by whose fault they are.
+
+use qcf_protocol::{constants::MAX_NOTE_SIZE, registration::NoteTooLong};
+
+use crate::{core::Unanswered, profile::ProfileError};
+
+/// Why a call of [`Client`](crate::Client) failed. A refused or unknown send and a stale fetch are
+/// results, not errors.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The caller's fault. No record was sent.
+    #[error(transparent)]
+    Input(#[from] InputError),
+    #[error(transparent)]
+    Profile(#[from] ProfileError),
+    /// The network is unreachable.
+    #[error(transparent)]
+    Unanswered(#[from] Unanswered),
+    #[error("the profile's disk is too slow for the download; fetch again to continue")]
+    StorageTooSlow,
+    #[error("cannot start the decryption threads: {0}")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+}
+
+/// What is wrong with the arguments of a call.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum InputError {
+    #[error(
+        "the note is too long: it has {size} bytes, and the limit is {MAX_NOTE_SIZE} bytes of UTF-8"
+    )]
+    NoteTooLong { size: usize },
+    #[error(transparent)]
+    NamedNoteTooLong(#[from] NoteTooLong),
+    #[error("the profile has no registered address; register one first")]
+    NotRegistered,
+    #[error("the profile's registration has run out; register the address again")]
+    RegistrationExpired,
+    #[error("the profile is registered to another address; use one profile for each address")]
+    OtherAddress,
+    #[error("the profile has no mailbox to fetch; register an address or send a request first")]
+    NoMailbox,
+    #[error("an id consists of 8 to 64 hexadecimal digits")]
+    MalformedId,
+    #[error("the profile has nothing with this id")]
+    UnknownId,
+    #[error("several ids start with these digits; give more of them")]
+    AmbiguousId,
+    #[error("the profile is not waiting for a reply to a request with this id")]
+    NotPolled,
+    #[error("only a request can be answered, not a reply or a notice")]
+    NotARequest,
+    #[error("the request is over 30 days old, and its sender no longer looks for replies")]
+    ReplyTooLate,
+}

@@ -1,0 +1,125 @@
+//! Encryption and authentication of profile rows.
+//!
+//! Every profile uses this code. Without a passphrase the key is derived from the header alone, so it
+//! hides nothing and serves as a checksum.
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{aead, hash::derive_key};
+use rand::RngExt;
+use unicode_normalization::UnicodeNormalization;
+use zeroize::Zeroizing;
+
+use super::ProfileErrorKind;
+
+/// The second recommended option of RFC 9106: 64 MiB, 3 passes, 4 lanes.
+const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
+const ARGON2_PASS_COUNT: u32 = 3;
+const ARGON2_LANE_COUNT: u32 = 4;
+
+const NONCE_SIZE: usize = 16;
+
+/// The unencrypted part of a profile.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Header {
+    pub has_passphrase: bool,
+    salt: [u8; 32],
+    key_check: [u8; 32],
+    /// Tells a damaged header from a wrong passphrase.
+    checksum: [u8; 32],
+}
+
+pub(super) struct Cipher {
+    pub header: Header,
+    key: Zeroizing<[u8; 32]>,
+}
+
+impl Header {
+    pub fn decode(bytes: &[u8]) -> Result<Self, ProfileErrorKind> {
+        let header = borsh::from_slice::<Self>(bytes)
+            .ok()
+            .filter(|header| header.checksum == header.get_checksum());
+        header.ok_or_else(|| ProfileErrorKind::Damaged("the header fails its checksum".into()))
+    }
+
+    fn get_checksum(&self) -> [u8; 32] {
+        qcf_crypto::hash::hash_labeled(
+            "qcf-v1-profile-header",
+            &(self.has_passphrase, self.salt, self.key_check),
+        )
+        .0
+    }
+}
+
+impl Cipher {
+    pub fn generate(passphrase: Option<&str>) -> Result<Self, ProfileErrorKind> {
+        if passphrase.is_some_and(str::is_empty) {
+            return Err(ProfileErrorKind::EmptyPassphrase);
+        }
+        let salt = rand::rng().random();
+        let key = derive_profile_key(&salt, passphrase);
+        let key_check = derive_key_check(&key);
+        let mut header =
+            Header { has_passphrase: passphrase.is_some(), salt, key_check, checksum: [0; 32] };
+        header.checksum = header.get_checksum();
+        Ok(Self { header, key })
+    }
+
+    /// Ignores `passphrase` if the profile has none.
+    pub fn unlock(header: Header, passphrase: Option<&str>) -> Result<Self, ProfileErrorKind> {
+        if header.has_passphrase && passphrase.is_none() {
+            return Err(ProfileErrorKind::PassphraseRequired);
+        }
+        let key = derive_profile_key(&header.salt, passphrase.filter(|_| header.has_passphrase));
+        if derive_key_check(&key) != header.key_check {
+            return Err(ProfileErrorKind::WrongPassphrase);
+        }
+        Ok(Self { header, key })
+    }
+
+    /// Returns the value under which a row is indexed, which reveals nothing about `row_key`.
+    pub fn derive_index(&self, table: &str, row_key: &[u8]) -> [u8; 32] {
+        *derive_key("qcf-v1-profile-index", self.key.as_slice(), &[table.as_bytes(), &[0], row_key])
+    }
+
+    /// Returns `nonce || ciphertext || tag`, bound to `table`.
+    pub fn seal(&self, table: &str, plaintext: &[u8]) -> Vec<u8> {
+        let nonce: [u8; NONCE_SIZE] = rand::rng().random();
+        let mut sealed = Vec::with_capacity(NONCE_SIZE + plaintext.len() + aead::TAG_SIZE);
+        sealed.extend(nonce);
+        sealed.extend(plaintext);
+        let tag =
+            aead::seal(&self.derive_row_key(&nonce), table.as_bytes(), &mut sealed[NONCE_SIZE..]);
+        sealed.extend(tag);
+        sealed
+    }
+
+    pub fn open(&self, table: &str, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        let (nonce, rest) = sealed.split_first_chunk()?;
+        let (ciphertext, tag) = rest.split_last_chunk()?;
+        let mut plaintext = Zeroizing::new(ciphertext.to_vec());
+        aead::open(&self.derive_row_key(nonce), table.as_bytes(), &mut plaintext, tag)
+            .then_some(plaintext)
+    }
+
+    fn derive_row_key(&self, nonce: &[u8; NONCE_SIZE]) -> Zeroizing<[u8; 32]> {
+        derive_key("qcf-v1-profile-row", self.key.as_slice(), &[nonce])
+    }
+}
+
+fn derive_profile_key(salt: &[u8; 32], passphrase: Option<&str>) -> Zeroizing<[u8; 32]> {
+    let Some(passphrase) = passphrase else { return Zeroizing::new(*salt) };
+    // Keyboards differ in whether they compose accents.
+    let passphrase = Zeroizing::new(passphrase.nfc().collect::<String>());
+    let params = Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, ARGON2_LANE_COUNT, Some(32))
+        .expect("the constants are valid Argon2 parameters");
+    let mut key = Zeroizing::new([0; 32]);
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+        .hash_password_into(passphrase.as_bytes(), salt, key.as_mut_slice())
+        .expect("the salt and the output have valid sizes");
+    key
+}
+
+fn derive_key_check(key: &[u8; 32]) -> [u8; 32] {
+    *derive_key("qcf-v1-profile-check", key, &[])
+}

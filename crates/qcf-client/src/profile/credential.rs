@@ -1,0 +1,139 @@
+//! The registered address of a profile, and its keys.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{ed25519, ibe::IdentityKey};
+use qcf_protocol::{Address, Network, registration::OwnershipCertificate};
+use zeroize::ZeroizeOnDrop;
+
+use super::{
+    Entry, Mailbox, Profile, ProfileError, ProfileErrorKind, StorageResult, Subscription,
+    Transaction,
+};
+use crate::{Error, InputError};
+
+/// The result of one registration.
+#[derive(Clone)]
+pub struct Credential {
+    pub address: Address,
+    pub device_key: ed25519::SigningKey,
+    pub certificate: OwnershipCertificate,
+    /// The identity key of each period.
+    pub keys: BTreeMap<u32, IdentityKey>,
+}
+
+/// The latest registration, with the keys of earlier ones that are still needed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Identity {
+    pub address: Address,
+    pub certificate: OwnershipCertificate,
+    /// The last period that any registration has covered.
+    pub last_period: u32,
+    device_key: Secret<32>,
+    keys: BTreeMap<u32, Secret<96>>,
+}
+
+/// A device key that this profile created. Each registration has a new one.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct OwnDevice(ed25519::PublicKey);
+
+#[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+struct Secret<const SIZE: usize>([u8; SIZE]);
+
+impl Entry for Identity {
+    const TABLE: &'static str = "identity";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for OwnDevice {
+    const TABLE: &'static str = "device";
+    type Key = ed25519::PublicKey;
+
+    fn get_key(&self) -> Self::Key {
+        self.0
+    }
+}
+
+impl Identity {
+    pub fn get_device_key(&self) -> ed25519::SigningKey {
+        ed25519::SigningKey::from_bytes(&self.device_key.0)
+    }
+
+    pub fn get_identity_key(&self, period: u32) -> StorageResult<Option<IdentityKey>> {
+        let key = self.keys.get(&period).map(|key| IdentityKey::from_bytes(&key.0)).transpose();
+        key.map_err(|error| {
+            ProfileErrorKind::Damaged(format!("the key of period {period} is invalid: {error}"))
+        })
+    }
+}
+
+impl Profile {
+    /// Returns the registered address.
+    pub fn get_address(&self) -> Result<Option<Address>, ProfileError> {
+        Ok(self
+            .read(|transaction| transaction.get::<Identity>(&()))?
+            .map(|identity| identity.address))
+    }
+
+    /// Returns the first and the last period whose key the profile holds.
+    pub fn get_key_periods(&self) -> Result<Option<RangeInclusive<u32>>, ProfileError> {
+        let identity = self.read(|transaction| transaction.get::<Identity>(&()))?;
+        Ok(identity.and_then(|identity| Some(*identity.keys.keys().next()?..=identity.last_period)))
+    }
+
+    /// Marks a device key as this profile's, so that its notice raises no warning.
+    pub fn add_device_key(&self, key: ed25519::PublicKey) -> Result<(), ProfileError> {
+        self.write(|transaction| transaction.put(&OwnDevice(key)))
+    }
+
+    /// Stores a registration on `network`. Keys, cursors and messages of earlier registrations remain.
+    pub fn store_credential(
+        &self,
+        network: &Network,
+        credential: &Credential,
+    ) -> Result<(), Error> {
+        let is_stored = self.write(|transaction| {
+            let previous = transaction.get::<Identity>(&())?;
+            if previous.as_ref().is_some_and(|previous| previous.address != credential.address) {
+                return Ok(false);
+            }
+            transaction.store_network(network)?;
+            let mut keys = previous.map(|previous| previous.keys).unwrap_or_default();
+            keys.extend(
+                credential.keys.iter().map(|(period, key)| (*period, Secret(*key.as_bytes()))),
+            );
+            if transaction.get::<Subscription>(&Mailbox::Own)?.is_none() {
+                transaction.put(&Subscription::new(
+                    Mailbox::Own,
+                    keys.keys().copied().min().unwrap_or_default(),
+                ))?;
+            }
+            transaction.put(&OwnDevice(credential.device_key.get_public_key()))?;
+            transaction.put(&Identity {
+                address: credential.address.clone(),
+                certificate: credential.certificate.clone(),
+                last_period: keys.keys().copied().max().unwrap_or_default(),
+                device_key: Secret(*credential.device_key.to_bytes()),
+                keys,
+            })?;
+            Ok(true)
+        })?;
+        if is_stored { Ok(()) } else { Err(InputError::OtherAddress.into()) }
+    }
+}
+
+impl Transaction<'_> {
+    pub(crate) fn is_own_device(&self, key: &ed25519::PublicKey) -> StorageResult<bool> {
+        Ok(self.get::<OwnDevice>(key)?.is_some())
+    }
+
+    pub(crate) fn erase_keys_before(&self, first_kept_period: u32) -> StorageResult<()> {
+        let Some(mut identity) = self.get::<Identity>(&())? else { return Ok(()) };
+        let key_count = identity.keys.len();
+        identity.keys.retain(|period, _| *period >= first_kept_period);
+        if identity.keys.len() < key_count { self.put(&identity) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,263 @@
+//! Typed, authenticated rows in one SQLite file.
+
+use std::{fs, io, path::Path, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
+use zeroize::Zeroizing;
+
+use super::{
+    ProfileErrorKind,
+    cipher::{Cipher, Header},
+};
+
+pub(super) const FILE_NAME: &str = "profile.db";
+const FORMAT_VERSION: u32 = 1;
+/// "qcfp" in ASCII.
+const APPLICATION_ID: u32 = 0x7163_6670;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
+
+const SCHEMA: &str = "
+    CREATE TABLE header (value BLOB NOT NULL);
+    CREATE TABLE entry (id INTEGER PRIMARY KEY, kind TEXT NOT NULL, key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
+    CREATE INDEX entry_by_kind ON entry (kind);";
+
+/// A write-ahead log would keep deleted rows in a second file, so the profile uses a rollback journal.
+const SETTINGS: &str = "
+    PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON;
+    PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON; PRAGMA trusted_schema = OFF;";
+
+pub(crate) type StorageResult<T> = Result<T, ProfileErrorKind>;
+
+/// A value that a profile stores.
+pub(crate) trait Entry: BorshSerialize + BorshDeserialize {
+    /// The name of this kind of entry in the stored format.
+    const TABLE: &'static str;
+    /// Identifies the entry in its table; `()` for a table of one entry.
+    type Key: BorshSerialize;
+
+    fn get_key(&self) -> Self::Key;
+}
+
+pub(super) struct Database {
+    connection: Connection,
+    cipher: Cipher,
+}
+
+/// An atomic, isolated view of the profile.
+pub(crate) struct Transaction<'a> {
+    inner: rusqlite::Transaction<'a>,
+    cipher: &'a Cipher,
+}
+
+impl Database {
+    /// Creates the file if it does not exist, encrypted if there is a `passphrase`.
+    pub fn open(directory: &Path, passphrase: Option<&str>) -> StorageResult<Self> {
+        let path = directory.join(FILE_NAME);
+        if !path.try_exists()? {
+            create_file(directory, &Cipher::generate(passphrase)?.header)?;
+        }
+        restrict_to_owner(&path)?;
+        let connection = connect(&path)?;
+        check_format(&connection)?;
+        let cipher = Cipher::unlock(read_header(&connection)?, passphrase)?;
+        Ok(Self { connection, cipher })
+    }
+
+    pub fn has_passphrase(&self) -> bool {
+        self.cipher.header.has_passphrase
+    }
+
+    /// Commits if `body` succeeds.
+    pub fn run_transaction<T>(
+        &mut self,
+        behavior: TransactionBehavior,
+        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+    ) -> StorageResult<T> {
+        let inner = self.connection.transaction_with_behavior(behavior)?;
+        if read_header(&inner)? != self.cipher.header {
+            return Err(ProfileErrorKind::PassphraseChanged);
+        }
+        let transaction = Transaction { inner, cipher: &self.cipher };
+        let result = body(&transaction)?;
+        transaction.inner.commit()?;
+        Ok(result)
+    }
+
+    /// Encrypts every row under a new key in one transaction.
+    pub fn set_passphrase(&mut self, passphrase: Option<&str>) -> StorageResult<()> {
+        let cipher = Cipher::generate(passphrase)?;
+        self.run_transaction(TransactionBehavior::Immediate, |transaction| {
+            transaction.reencrypt(&cipher)
+        })?;
+        self.cipher = cipher;
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    pub fn get<E: Entry>(&self, key: &E::Key) -> StorageResult<Option<E>> {
+        let mut statement = self.inner.prepare_cached("SELECT value FROM entry WHERE key = ?")?;
+        let sealed: Option<Vec<u8>> =
+            statement.query_row([self.get_index::<E>(key)], |row| row.get(0)).optional()?;
+        sealed.map(|sealed| self.decode(&sealed)).transpose()
+    }
+
+    /// Returns every entry of the table in the order of first insertion.
+    pub fn list<E: Entry>(&self) -> StorageResult<Vec<E>> {
+        self.list_first(u32::MAX)
+    }
+
+    pub fn list_first<E: Entry>(&self, max_count: u32) -> StorageResult<Vec<E>> {
+        let mut statement = self
+            .inner
+            .prepare_cached("SELECT value FROM entry WHERE kind = ? ORDER BY id LIMIT ?")?;
+        let rows =
+            statement.query_map(params![E::TABLE, max_count], |row| row.get::<_, Vec<u8>>(0))?;
+        rows.map(|sealed| self.decode(&sealed?)).collect()
+    }
+
+    /// Inserts `entry`, or replaces the one with the same key.
+    pub fn put<E: Entry>(&self, entry: &E) -> StorageResult<()> {
+        let key = entry.get_key();
+        let sealed = self.cipher.seal(E::TABLE, &encode(&(encode(&key).as_slice(), entry)));
+        let mut statement = self.inner.prepare_cached(
+            "INSERT INTO entry (kind, key, value) VALUES (?1, ?2, ?3) ON CONFLICT (key) DO UPDATE SET value = ?3",
+        )?;
+        statement.execute(params![E::TABLE, self.get_index::<E>(&key), sealed])?;
+        Ok(())
+    }
+
+    /// Overwrites the entry in the file, and returns whether it existed.
+    pub fn delete<E: Entry>(&self, key: &E::Key) -> StorageResult<bool> {
+        let mut statement = self.inner.prepare_cached("DELETE FROM entry WHERE key = ?")?;
+        Ok(statement.execute([self.get_index::<E>(key)])? > 0)
+    }
+
+    /// Checks the file's trees and indexes, where damage could hide an entry instead of altering it.
+    pub fn check_structure(&self) -> StorageResult<()> {
+        let verdict: String =
+            self.inner.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+        if verdict == "ok" {
+            Ok(())
+        } else {
+            Err(ProfileErrorKind::Damaged(verdict.replace('\n', " ")))
+        }
+    }
+
+    fn get_index<E: Entry>(&self, key: &E::Key) -> [u8; 32] {
+        self.cipher.derive_index(E::TABLE, &encode(key))
+    }
+
+    fn decode<E: Entry>(&self, sealed: &[u8]) -> StorageResult<E> {
+        let plaintext =
+            self.cipher.open(E::TABLE, sealed).ok_or_else(|| describe_damage(E::TABLE))?;
+        let (_, entry): (Vec<u8>, E) =
+            borsh::from_slice(&plaintext).map_err(|_| describe_damage(E::TABLE))?;
+        Ok(entry)
+    }
+
+    fn reencrypt(&self, cipher: &Cipher) -> StorageResult<()> {
+        let mut select = self
+            .inner
+            .prepare("SELECT id, kind, value FROM entry WHERE id > ? ORDER BY id LIMIT 1")?;
+        let mut update = self.inner.prepare("UPDATE entry SET key = ?, value = ? WHERE id = ?")?;
+        let mut last_id = 0;
+        while let Some((id, table, sealed)) =
+            select.query_row([last_id], |row| <(i64, String, Vec<u8>)>::try_from(row)).optional()?
+        {
+            let plaintext =
+                self.cipher.open(&table, &sealed).ok_or_else(|| describe_damage(&table))?;
+            let key = Vec::<u8>::deserialize(&mut plaintext.as_slice())
+                .map_err(|_| describe_damage(&table))?;
+            update.execute(params![
+                cipher.derive_index(&table, &key),
+                cipher.seal(&table, &plaintext),
+                id
+            ])?;
+            last_id = id;
+        }
+        self.inner.execute("UPDATE header SET value = ?", [encode(&cipher.header).as_slice()])?;
+        Ok(())
+    }
+}
+
+/// Builds the file under a temporary name, so that an empty or partial `profile.db` always means damage.
+fn create_file(directory: &Path, header: &Header) -> StorageResult<()> {
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(directory)?;
+    if fs::read_dir(directory)?.next().is_none() {
+        restrict_to_owner(directory)?;
+    }
+
+    let file = tempfile::Builder::new().prefix(".profile-").tempfile_in(directory)?;
+    let connection = connect(file.path())?;
+    connection.execute_batch(&format!(
+        "BEGIN; PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; {SCHEMA}"
+    ))?;
+    connection.execute("INSERT INTO header VALUES (?)", [encode(header).as_slice()])?;
+    connection.execute_batch("COMMIT")?;
+    drop(connection);
+    match file.persist_noclobber(directory.join(FILE_NAME)) {
+        // A concurrent command created the profile first.
+        Err(error) if error.error.kind() == io::ErrorKind::AlreadyExists => {}
+        result => drop(result.map_err(|error| error.error)?),
+    }
+    #[cfg(unix)]
+    fs::File::open(directory)?.sync_all()?;
+    Ok(())
+}
+
+fn restrict_to_owner(path: &Path) -> io::Result<()> {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::PermissionsExt;
+        let mode = fs::metadata(path)?.permissions().mode();
+        if mode & 0o077 != 0 {
+            fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700))?;
+        }
+    }
+    Ok(())
+}
+
+fn connect(path: &Path) -> StorageResult<Connection> {
+    // SQLite reads a relative path that starts with "file:" as a URI.
+    let path = std::path::absolute(path)?;
+    let connection = Connection::open_with_flags(
+        path,
+        OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX,
+    )?;
+    connection.busy_timeout(LOCK_TIMEOUT)?;
+    connection.execute_batch(SETTINGS)?;
+    Ok(connection)
+}
+
+fn check_format(connection: &Connection) -> StorageResult<()> {
+    let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+    if read_pragma("application_id")? != APPLICATION_ID {
+        return Err(ProfileErrorKind::Damaged("it is empty or is not a qcf profile".into()));
+    }
+    match read_pragma("user_version")? {
+        FORMAT_VERSION => Ok(()),
+        found => Err(ProfileErrorKind::UnsupportedVersion { found, supported: FORMAT_VERSION }),
+    }
+}
+
+fn read_header(connection: &Connection) -> StorageResult<Header> {
+    let mut statement = connection.prepare_cached("SELECT value FROM header")?;
+    Header::decode(&statement.query_row([], |row| row.get::<_, Vec<u8>>(0))?)
+}
+
+/// Allocates once, so that no reallocation leaves a copy of a secret.
+fn encode(value: &impl BorshSerialize) -> Zeroizing<Vec<u8>> {
+    let mut bytes =
+        Zeroizing::new(Vec::with_capacity(borsh::object_length(value).unwrap_or_default()));
+    value.serialize(&mut *bytes).expect("encoding into a vector cannot fail");
+    bytes
+}
+
+fn describe_damage(table: &str) -> ProfileErrorKind {
+    ProfileErrorKind::Damaged(format!("an entry of the table {table:?} fails its checksum"))
+}

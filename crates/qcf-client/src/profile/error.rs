@@ -1,0 +1,55 @@
+//! Why a profile cannot be used.
+
+use std::{io, path::PathBuf};
+
+use rusqlite::ErrorCode;
+
+/// A failure of the profile in `directory`.
+#[derive(Debug, thiserror::Error)]
+#[error("profile {}: {kind}", directory.display())]
+pub struct ProfileError {
+    pub directory: PathBuf,
+    pub kind: ProfileErrorKind,
+}
+
+/// The cause of a [`ProfileError`].
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ProfileErrorKind {
+    #[error("profile.db is damaged ({0}); restore it from a backup or use a new profile directory")]
+    Damaged(String),
+    #[error("format version {found} is not supported; this release reads version {supported}")]
+    UnsupportedVersion { found: u32, supported: u32 },
+    #[error("it is encrypted, and no passphrase was given")]
+    PassphraseRequired,
+    #[error("the passphrase is wrong")]
+    WrongPassphrase,
+    #[error("a passphrase must not be empty")]
+    EmptyPassphrase,
+    #[error("another process changed the passphrase; open the profile again")]
+    PassphraseChanged,
+    #[error("it belongs to another network than the one in the network file")]
+    WrongNetwork,
+    #[error("another process holds its lock")]
+    Locked,
+    #[error("{0}")]
+    Io(#[from] io::Error),
+}
+
+impl From<rusqlite::Error> for ProfileErrorKind {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseBusy | ErrorCode::DatabaseLocked) => Self::Locked,
+            Some(
+                ErrorCode::DiskFull
+                | ErrorCode::SystemIoFailure
+                | ErrorCode::CannotOpen
+                | ErrorCode::ReadOnly
+                | ErrorCode::PermissionDenied
+                | ErrorCode::OutOfMemory,
+            ) => Self::Io(io::Error::other(error)),
+            // The statements are constant, so any other failure means that the file has changed.
+            _ => Self::Damaged(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Fetched messages.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    Address, Digest, LogId, Record,
+    record::compute_record_id,
+    reply::{ReplyTicket, SessionKey},
+};
+
+use super::{Entry, Profile, ProfileError, StorageResult, Transaction};
+use crate::Content;
+
+/// A record that this profile has decrypted.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[non_exhaustive]
+pub struct Message {
+    /// The id of the record, which is also the id of its sender's outbox entry.
+    pub id: Digest,
+    pub log: LogId,
+    pub position: u64,
+    /// Text from a stranger: show it as text, never as markup. Empty for a notice.
+    pub note: String,
+    pub kind: MessageKind,
+}
+
+/// What a [`Message`] is, with the facts that were verified about it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MessageKind {
+    /// `sender` is the proven address of a named request, and `None` for an anonymous one.
+    Request { sender: Option<Address> },
+    /// An answer by the recipient of the request `request_id`, which this profile sent.
+    Reply { request_id: Digest, session_key: SessionKey },
+    /// A device registered the profile's address at agreed time `time_s`, and can read its requests
+    /// of `first_period..=last_period`. Warn the user unless `is_own_device`.
+    Notice { is_own_device: bool, time_s: u32, first_period: u32, last_period: u32 },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct InboxEntry {
+    pub message: Message,
+    /// Present for a request.
+    pub ticket: Option<ReplyTicket>,
+}
+
+impl Entry for InboxEntry {
+    const TABLE: &'static str = "inbox";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.message.id
+    }
+}
+
+impl Message {
+    /// Returns whether this is the notice of a registration that this profile did not make.
+    pub fn is_foreign_registration(&self) -> bool {
+        matches!(self.kind, MessageKind::Notice { is_own_device: false, .. })
+    }
+}
+
+impl fmt::Debug for Message {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("Message");
+        fields
+            .field("id", &self.id)
+            .field("position", &self.position)
+            .field("kind", &self.kind)
+            .finish_non_exhaustive()
+    }
+}
+
+impl Profile {
+    /// Returns every fetched message that has not been deleted, in the order of arrival.
+    pub fn list_messages(&self) -> Result<Vec<Message>, ProfileError> {
+        let entries = self.read(|transaction| {
+            transaction.check_structure()?;
+            transaction.list::<InboxEntry>()
+        })?;
+        Ok(entries.into_iter().map(|entry| entry.message).collect())
+    }
+
+    pub fn get_message(&self, id: &Digest) -> Result<Option<Message>, ProfileError> {
+        Ok(self.read(|transaction| transaction.get::<InboxEntry>(id))?.map(|entry| entry.message))
+    }
+}
+
+impl Transaction<'_> {
+    /// Stores the `content` of `record`, and returns it unless the inbox already holds it.
+    pub(crate) fn add_message(
+        &self,
+        log: LogId,
+        position: u64,
+        record: &Record,
+        content: Content,
+    ) -> StorageResult<Option<Message>> {
+        let id = compute_record_id(log, &record.hash_leaf());
+        if self.get::<InboxEntry>(&id)?.is_some() {
+            return Ok(None);
+        }
+        let (note, kind, ticket) = match content {
+            Content::Request { note, sender, ticket } => {
+                (note, MessageKind::Request { sender }, Some(ticket))
+            }
+            Content::Reply { note, request_id, session_key } => {
+                (note, MessageKind::Reply { request_id, session_key }, None)
+            }
+            Content::Notice(ownership) => {
+                let claim = ownership.get_claim();
+                let (first_period, last_period) = ownership.get_periods().into_inner();
+                let is_own_device = self.is_own_device(&claim.device_key)?;
+                (
+                    String::new(),
+                    MessageKind::Notice {
+                        is_own_device,
+                        time_s: claim.time_s,
+                        first_period,
+                        last_period,
+                    },
+                    None,
+                )
+            }
+        };
+        let entry = InboxEntry { message: Message { id, log, position, note, kind }, ticket };
+        self.put(&entry)?;
+        Ok(Some(entry.message))
+    }
+}

@@ -1,0 +1,43 @@
+//! The network that a profile belongs to, and the configurations that it has followed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{Digest, Link, Network};
+
+use super::{Entry, ProfileErrorKind, StorageResult, Transaction};
+use crate::Core;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredNetwork {
+    id: Digest,
+    links: Vec<Link>,
+}
+
+impl Entry for StoredNetwork {
+    const TABLE: &'static str = "network";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Transaction<'_> {
+    /// Passes the stored configurations to `core`.
+    pub(crate) fn load_network(&self, core: &Core) -> StorageResult<()> {
+        let Some(stored) = self.get::<StoredNetwork>(&())? else { return Ok(()) };
+        if stored.id != *core.get_network().get_id() {
+            return Err(ProfileErrorKind::WrongNetwork);
+        }
+        let result = stored.links.into_iter().try_for_each(|link| core.add_link(link));
+        result.map_err(|error| {
+            ProfileErrorKind::Damaged(format!("a stored configuration is invalid: {error}"))
+        })
+    }
+
+    /// Binds the profile to `network`, and stores the configurations that are new to it.
+    pub(crate) fn store_network(&self, network: &Network) -> StorageResult<()> {
+        match self.get::<StoredNetwork>(&())? {
+            Some(stored) if stored.id != *network.get_id() => Err(ProfileErrorKind::WrongNetwork),
+            Some(stored) if stored.links.len() as u64 >= network.get_config().epoch => Ok(()),
+            _ => self.put(&StoredNetwork { id: *network.get_id(), links: network.list_links() }),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Records that were sent, and the requests that may still get a reply.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    Address, Digest, LogId, Network, Receipt, ReceiptProof, Submission, VerifyError,
+    reply::{ReplyKey, SessionKey},
+};
+
+use super::{Entry, Mailbox, Profile, ProfileError, StorageResult, Subscription, Transaction};
+use crate::core::{Outcome, Refusal};
+
+/// A record that this profile has sent. The note is not kept.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OutboxEntry {
+    pub(crate) submission: Submission,
+    /// The recipient; `None` for the reply to an anonymous request.
+    pub address: Option<Address>,
+    /// Present for a reply.
+    pub session_key: Option<SessionKey>,
+    pub status: SendStatus,
+    /// Whether a call other than the original send may have submitted the record.
+    pub(crate) is_resubmitted: bool,
+}
+
+/// The stored outcome of a send. Only `Unknown` ever changes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SendStatus {
+    Unknown,
+    /// The proof verified before it was stored.
+    Saved(Box<ReceiptProof>),
+    Refused,
+    /// The record's period was deleted while its outcome was unknown.
+    Unresolvable,
+}
+
+/// A request whose replies this profile still looks for.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OpenRequest {
+    pub id: Digest,
+    /// Where the replies arrive.
+    pub mailbox: Mailbox,
+    pub key: ReplyKey,
+}
+
+impl Entry for OutboxEntry {
+    const TABLE: &'static str = "outbox";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.get_id()
+    }
+}
+
+impl Entry for OpenRequest {
+    const TABLE: &'static str = "request";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
+
+impl OutboxEntry {
+    pub(crate) fn new(
+        submission: Submission,
+        address: Option<Address>,
+        session_key: Option<SessionKey>,
+    ) -> Self {
+        Self {
+            submission,
+            address,
+            session_key,
+            status: SendStatus::Unknown,
+            is_resubmitted: false,
+        }
+    }
+
+    pub fn get_id(&self) -> Digest {
+        self.submission.compute_id()
+    }
+
+    pub fn get_log(&self) -> LogId {
+        self.submission.log
+    }
+
+    /// Returns the receipt of a saved record, verified again under `network`.
+    pub fn get_receipt(&self, network: &Network) -> Result<Option<Receipt>, VerifyError> {
+        let SendStatus::Saved(proof) = &self.status else { return Ok(None) };
+        proof.clone().verify(network).map(Some)
+    }
+}
+
+impl Profile {
+    /// Returns every outbox entry as it is stored, oldest first.
+    pub fn list_outbox(&self) -> Result<Vec<OutboxEntry>, ProfileError> {
+        self.read(|transaction| transaction.list())
+    }
+
+    pub fn get_outbox_entry(&self, id: &Digest) -> Result<Option<OutboxEntry>, ProfileError> {
+        self.read(|transaction| transaction.get(id))
+    }
+}
+
+impl Transaction<'_> {
+    /// Starts to look for replies to a request that was created in `period`.
+    pub(crate) fn open_request(&self, request: &OpenRequest, period: u32) -> StorageResult<()> {
+        if request.mailbox != Mailbox::Own {
+            self.put(&Subscription::new(request.mailbox, period))?;
+        }
+        self.put(request)
+    }
+
+    /// Stops looking for replies to request `id`, and erases the key that reads them.
+    pub(crate) fn close_request(&self, id: &Digest) -> StorageResult<()> {
+        self.delete::<OpenRequest>(id)?;
+        self.delete::<Subscription>(&Mailbox::Reply(*id)).map(drop)
+    }
+
+    /// Applies `outcome` to entry `id`, and returns whether it holds. A claim that the record never
+    /// left the device does not, once a concurrent call has taken it from the outbox.
+    pub(crate) fn record_outcome(&self, id: &Digest, outcome: &Outcome) -> StorageResult<bool> {
+        let Some(mut entry) = self.get::<OutboxEntry>(id)? else { return Ok(true) };
+        let status = match outcome {
+            Outcome::Refused(Refusal::NeverSent(_)) if entry.is_resubmitted => return Ok(false),
+            Outcome::Unknown(_) => return Ok(true),
+            Outcome::Saved(receipt) => SendStatus::Saved(Box::new(receipt.get_proof().clone())),
+            Outcome::Refused(_) => SendStatus::Refused,
+            Outcome::Unresolvable => SendStatus::Unresolvable,
+        };
+        if entry.status == SendStatus::Unknown {
+            if status == SendStatus::Refused {
+                self.close_request(id)?;
+                entry.session_key = None;
+            }
+            self.put(&OutboxEntry { status, ..entry })?;
+        }
+        Ok(true)
+    }
+}

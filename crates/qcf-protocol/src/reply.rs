@@ -1,0 +1,198 @@
+//! Replies, and the session key that a request and its reply establish.
+//!
+//! A reply is sealed under the request's secret and the Diffie-Hellman value of the two records' U.
+//! An identity key that is seized later yields the first but not the second, so both the reply and
+//! the session key are forward-secret once the source has erased its [`ReplyKey`].
+
+use std::{fmt, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{
+    CryptoError, Digest,
+    hash::{derive_key, hash_labeled},
+    ibe::{Ephemeral, G1Bytes},
+};
+use rand::CryptoRng;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::{
+    LogId, MailboxSelector, Plaintext, Record, RecordKind,
+    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS},
+};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+/// The day of the request and 30 more.
+const POLLING_DAY_COUNT: u64 = 31;
+/// One U in this many passes [`ReplyTicket::has_hint`].
+const HINT_MODULUS: u8 = 16;
+
+/// The key that both sides hand to their messenger.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct SessionKey([u8; 32]);
+
+/// What the recipient of a request needs to answer it.
+#[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct ReplyTicket {
+    secret: [u8; 32],
+    request_point: [u8; 48],
+    request_expiry_s: u32,
+}
+
+/// What the sender of a request needs to read its replies.
+#[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct ReplyKey {
+    ticket: ReplyTicket,
+    request_scalar: [u8; 32],
+}
+
+impl SessionKey {
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for SessionKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SessionKey(..)")
+    }
+}
+
+impl ReplyTicket {
+    /// `shared_secret` is the one that encrypting or decrypting `request` returned.
+    pub fn new(request: &Record, shared_secret: &[u8; 32]) -> Self {
+        Self {
+            secret: *derive_key("qcf-v1-reply-secret", shared_secret, &[]),
+            request_point: request.get_point().0,
+            request_expiry_s: request.get_expiry_s(),
+        }
+    }
+
+    /// Returns the mailbox of the replies to an anonymous request.
+    pub fn select_mailbox(&self) -> MailboxSelector {
+        let hash = Digest(*derive_key("qcf-v1-reply-mailbox", &self.secret, &[]));
+        MailboxSelector { hash, address: None }
+    }
+
+    /// Returns the agreed times, in Unix milliseconds, in which the source looks for replies. Both
+    /// ends are day boundaries, so that polling does not reveal when the request was sent.
+    pub fn get_polling_window(&self) -> Range<u64> {
+        let earliest_s =
+            u64::from(self.request_expiry_s).saturating_sub(MAX_EXPIRY_STEPS * MAX_EXPIRY_STEP_S);
+        let day = earliest_s * 1000 / DAY_MS;
+        day * DAY_MS..(day + POLLING_DAY_COUNT) * DAY_MS
+    }
+
+    /// Seals a [`RecordKind::Reply`] plaintext. Each reply has its own session key.
+    pub fn seal_reply(
+        &self,
+        log: LogId,
+        expiry_s: u32,
+        plaintext: &Plaintext,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(Record, SessionKey), CryptoError> {
+        loop {
+            let ephemeral = Ephemeral::generate(rng);
+            let point = ephemeral.get_point();
+            if self.has_hint(&point) {
+                let agreed = ephemeral.agree(&G1Bytes(self.request_point))?;
+                let (secret, session_key) = self.derive_keys(&agreed, &point);
+                return Ok((Record::seal(&secret, &point, log, expiry_s, plaintext), session_key));
+            }
+        }
+    }
+
+    /// A source tries each of its open requests on each record. This keyed test spares it 15 of 16
+    /// scalar multiplications, and without the secret the U of a reply still looks uniform.
+    fn has_hint(&self, point: &G1Bytes) -> bool {
+        hash_labeled("qcf-v1-reply-hint", &(self.secret, point)).0[0].is_multiple_of(HINT_MODULUS)
+    }
+
+    fn derive_keys(
+        &self,
+        agreed: &[u8; 48],
+        reply_point: &G1Bytes,
+    ) -> (Zeroizing<[u8; 32]>, SessionKey) {
+        let material = Zeroizing::new([&self.secret[..], agreed].concat());
+        let derive = |label| derive_key(label, &material, &[&self.request_point, &reply_point.0]);
+        (derive("qcf-v1-reply-key"), SessionKey(*derive("qcf-v1-session-key")))
+    }
+}
+
+impl ReplyKey {
+    /// `ephemeral` is the one that the request of `ticket` was encrypted with.
+    pub fn new(ticket: ReplyTicket, ephemeral: &Ephemeral) -> Self {
+        Self { ticket, request_scalar: *ephemeral.as_bytes() }
+    }
+
+    pub fn get_ticket(&self) -> &ReplyTicket {
+        &self.ticket
+    }
+
+    /// Trial-decrypts. Returns `None` for every record but a reply to this key's request.
+    pub fn open_reply(&self, record: &Record, log: LogId) -> Option<(Plaintext, SessionKey)> {
+        let point = Some(record.get_point()).filter(|point| self.ticket.has_hint(point))?;
+        let agreed = Ephemeral::from_bytes(&self.request_scalar).ok()?.agree(&point).ok()?;
+        let (secret, session_key) = self.ticket.derive_keys(&agreed, &point);
+        let plaintext = record
+            .open(&secret, log)
+            .filter(|plaintext| plaintext.get_kind() == RecordKind::Reply)?;
+        Some((plaintext, session_key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const LOG: LogId = LogId { period: 2, mailbox: 5 };
+    const EXPIRY_S: u32 = 1_800_000_030;
+
+    fn create_reply_key(shared_secret: [u8; 32], seed: u8) -> ReplyKey {
+        let ephemeral = Ephemeral::from_seed(&[seed; 32]);
+        let request =
+            Record::create_cover(&ephemeral.get_point(), EXPIRY_S, &mut StdRng::seed_from_u64(0));
+        ReplyKey::new(ReplyTicket::new(&request, &shared_secret), &ephemeral)
+    }
+
+    fn seal_answer(key: &ReplyKey, kind: RecordKind, seed: u64) -> (Record, SessionKey) {
+        let plaintext = Plaintext::new(kind, b"answer").unwrap();
+        key.get_ticket()
+            .seal_reply(LOG, EXPIRY_S, &plaintext, &mut StdRng::seed_from_u64(seed))
+            .unwrap()
+    }
+
+    #[test]
+    fn both_sides_derive_one_session_key_for_each_reply() {
+        let key = create_reply_key([1; 32], 1);
+        let (record, session_key) = seal_answer(&key, RecordKind::Reply, 1);
+        let (plaintext, opened_key) = key.open_reply(&record, LOG).unwrap();
+        assert_eq!(plaintext.get_body(), b"answer");
+        assert_eq!(opened_key, session_key);
+        assert_ne!(seal_answer(&key, RecordKind::Reply, 2).1, session_key);
+    }
+
+    #[test]
+    fn reply_needs_the_request_secret_and_the_request_scalar() {
+        let key = create_reply_key([1; 32], 1);
+        let (record, _) = seal_answer(&key, RecordKind::Reply, 1);
+        assert!(create_reply_key([2; 32], 1).open_reply(&record, LOG).is_none());
+        let seized_key = ReplyKey::new(key.get_ticket().clone(), &Ephemeral::from_seed(&[9; 32]));
+        assert!(seized_key.open_reply(&record, LOG).is_none());
+    }
+
+    #[test]
+    fn reply_is_bound_to_its_log_and_kind() {
+        let key = create_reply_key([1; 32], 1);
+        let (record, _) = seal_answer(&key, RecordKind::Reply, 1);
+        assert!(key.open_reply(&record, LogId { period: 3, ..LOG }).is_none());
+        assert!(key.open_reply(&seal_answer(&key, RecordKind::Notice, 1).0, LOG).is_none());
+    }
+
+    #[test]
+    fn polling_window_spans_whole_days_around_the_request() {
+        let window = create_reply_key([1; 32], 1).get_ticket().get_polling_window();
+        assert_eq!(window, 1_799_971_200_000..1_799_971_200_000 + 31 * DAY_MS);
+    }
+}
