@@ -74,14 +74,7 @@ impl ServerConfig {
     }
 
     fn parse(text: &str, base_directory: &Path) -> Result<Self, String> {
-        // The parser's own message quotes the line, which may hold the SMTP password.
-        let mut config: Self = toml::from_str(text).map_err(|error| match error.span() {
-            Some(span) if !span.is_empty() => {
-                let line_number = text.bytes().take(span.start).filter(|&b| b == b'\n').count() + 1;
-                format!("line {line_number}: {}", error.message())
-            }
-            _ => error.message().to_owned(),
-        })?;
+        let mut config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         let paths =
             [&mut config.network_file, &mut config.data_directory, &mut config.key_directory];
         for path in paths.into_iter().chain(&mut config.founding_file) {
@@ -143,4 +136,67 @@ impl From<LogLevel> for LevelFilter {
 
 fn get_default_round_trip_ms() -> u64 {
     DEFAULT_ROUND_TRIP_MS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../packaging/server.example.toml");
+
+    fn parse_table(text: &str) -> toml::Table {
+        toml::Table::try_from(ServerConfig::parse(text, Path::new("/etc/qcf")).unwrap()).unwrap()
+    }
+
+    /// Returns the dotted name and the value of every setting.
+    fn list_settings(table: &toml::Table) -> Vec<(String, toml::Value)> {
+        let list_entry = |(key, value): (&String, &toml::Value)| match value.as_table() {
+            Some(table) => (list_settings(table).into_iter())
+                .map(|(name, value)| (format!("{key}.{name}"), value))
+                .collect(),
+            None => vec![(key.clone(), value.clone())],
+        };
+        table.iter().flat_map(list_entry).collect()
+    }
+
+    #[test]
+    fn example_shows_every_setting_with_its_default() {
+        let uncomment = |line: &'static str| {
+            line.strip_prefix('#').filter(|setting| !setting.starts_with(' ')).unwrap_or(line)
+        };
+        let uncommented = EXAMPLE.lines().map(uncomment).collect::<Vec<_>>().join("\n");
+        parse_table(&uncommented);
+        let documented = list_settings(&uncommented.parse().unwrap());
+        for setting in list_settings(&parse_table(EXAMPLE)) {
+            assert!(documented.contains(&setting), "the example lacks {setting:?}");
+        }
+    }
+
+    #[test]
+    fn byte_order_mark_and_crlf_are_accepted() {
+        let saved_on_windows = format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"));
+        assert_eq!(parse_table(&saved_on_windows), parse_table(EXAMPLE));
+    }
+
+    #[test]
+    fn relative_paths_start_at_the_file() {
+        let table = parse_table(&EXAMPLE.replace("/var/lib/qcf/data", "data"));
+        assert_eq!(table["data_directory"].as_str(), Some("/etc/qcf/data"));
+    }
+
+    #[test]
+    fn error_names_the_setting() {
+        for (from, to, expected) in [
+            ("#round_trip_ms = 100", "round_trip = 100", "unknown field `round_trip`"),
+            ("#round_trip_ms = 100", "round_trip_ms = 0", "round_trip_ms 0"),
+            ("0.0.0.0:7400", "7400", "peer_listen"),
+            ("0.0.0.0:7401", "0.0.0.0:7400", "peer_listen and gateway_listen"),
+            ("127.0.0.1:7403", "0.0.0.0:7403", "admin_listen"),
+            ("/var/lib/qcf-keys", "/var/lib/qcf/data/keys", "key_directory is inside"),
+            ("\ndata_directory", "\n#data_directory", "missing field `data_directory`"),
+        ] {
+            let error = ServerConfig::parse(&EXAMPLE.replace(from, to), Path::new("/")).err();
+            assert!(error.as_ref().is_some_and(|error| error.contains(expected)), "{error:?}");
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! The qcf server process.
 
+pub mod admin;
 pub mod config;
 pub mod gateway;
 pub mod registration;

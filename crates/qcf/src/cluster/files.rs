@@ -6,17 +6,21 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use qcf_ceremony::{Addresses, Document, Founding, KeyDirectory, OperatorKey, SignedDescriptor};
-use qcf_protocol::Schedule;
+use qcf_protocol::{Address, RelayEntry, Schedule};
+use qcf_relay::RelayConfig;
+use qcf_mailsink::SinkConfig;
+use qcf_server::registration::MailConfig;
 use qcf_protocol::constants::MAX_MAILBOX_BITS;
 use qcf_server::config::{LogLevel, ServerConfig};
 use serde::Serialize;
 
-use super::layout::{FOUNDING_FILE, Layout, NETWORK_FILE};
+use super::layout::{FOUNDING_FILE, Layout, MAILDIR_ROOT, NETWORK_FILE};
 use super::process::count_running;
 use super::spec::{ClusterSpec, estimate_round_trip_ms};
 use super::topology::Topology;
 
 const KEY_DIRECTORY: &str = "keys";
+const RELAY_KEY_FILE: &str = "relay.key";
 
 /// Creates the cluster directory, or removes from it the remains of an unfinished founding.
 pub(super) fn clear_directory(layout: &Layout) -> Result<()> {
@@ -42,6 +46,9 @@ pub(super) fn write_process_directories(
 ) -> Result<()> {
     let write_server = |index| write_server(layout, spec, topology, index);
     let servers = (0..topology.servers.len()).map(write_server).collect::<Result<_>>()?;
+    let write_relay = |index| write_relay(layout, spec, topology, index);
+    let relays = (0..topology.relays.len()).map(write_relay).collect::<Result<_>>()?;
+    write_mail_sink(layout, topology)?;
     let founding = Founding {
         max_mailbox_bits: MAX_MAILBOX_BITS,
         schedule: Schedule {
@@ -49,7 +56,7 @@ pub(super) fn write_process_directories(
             period_ms: spec.period_ms,
         },
         parameters: spec.parameters.clone(),
-        relays: Vec::new(),
+        relays,
         servers,
     };
     Ok(founding.save(&layout.get_founding_file())?)
@@ -70,6 +77,8 @@ fn write_server(
     let keys = KeyDirectory::create(&process.get_directory().join(KEY_DIRECTORY))?;
     let operator_key = OperatorKey::load_or_create(&layout.get_operator_key_file(index))?;
     let server_count = topology.servers.len();
+    let sender = Address::parse(&format!("server-{index}@qcf.example"))?;
+    let sink_address = topology.sink_smtp.advertised.parse().context("invalid sink address")?;
     let config = ServerConfig {
         network_file: NETWORK_FILE.into(),
         founding_file: Some(Path::new("..").join(FOUNDING_FILE)),
@@ -81,6 +90,7 @@ fn write_server(
         admin_listen: endpoints.admin,
         round_trip_ms: spec.round_trip_ms.unwrap_or_else(|| estimate_round_trip_ms(server_count)),
         log_level: LogLevel::Info,
+        mail: MailConfig::for_sink(sender, sink_address),
     };
     write_toml(&process.get_config_file(), &config)?;
     let addresses = Addresses {
@@ -90,4 +100,30 @@ fn write_server(
     };
     let name = format!("server-{index}");
     Ok(SignedDescriptor::sign(&name, addresses, &keys.load_identity()?, &operator_key)?)
+}
+
+fn write_relay(
+    layout: &Layout,
+    spec: &ClusterSpec,
+    topology: &Topology,
+    index: usize,
+) -> Result<RelayEntry> {
+    let (process, endpoint) = (layout.get_relay(index), &topology.relays[index]);
+    fs::create_dir(process.get_directory())?;
+    let key = qcf_relay::create_key_file(&process.get_directory().join(RELAY_KEY_FILE))?;
+    let network_file = Path::new("..").join(NETWORK_FILE);
+    let config = RelayConfig {
+        delay_ms: spec.relay_delay_ms,
+        ..RelayConfig::new(endpoint.listen, network_file, RELAY_KEY_FILE.into())
+    };
+    write_toml(&process.get_config_file(), &config)?;
+    Ok(RelayEntry { address: endpoint.advertised.clone(), key })
+}
+
+fn write_mail_sink(layout: &Layout, topology: &Topology) -> Result<()> {
+    let process = layout.get_mail_sink();
+    fs::create_dir(process.get_directory())?;
+    fs::create_dir_all(layout.get_maildir_root())?;
+    let config = SinkConfig::new(topology.sink_smtp.listen, Path::new("..").join(MAILDIR_ROOT));
+    write_toml(&process.get_config_file(), &config)
 }

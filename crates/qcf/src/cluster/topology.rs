@@ -17,7 +17,6 @@ const RELAY_COUNT_RANGE: RangeInclusive<usize> = 1..=8;
 /// Offset 0 is the UDP reservation of `PortRange`, which the sink's DNS server must avoid.
 const SINK_SMTP_OFFSET: u16 = 0;
 const SINK_DNS_OFFSET: u16 = 1;
-const SINK_SUBMISSION_OFFSET: u16 = 2;
 const FIRST_INTAKE_OFFSET: u16 = 4;
 const INTAKE_COUNT: usize = 4;
 const FIRST_RELAY_OFFSET: u16 = 8;
@@ -32,7 +31,6 @@ pub struct Topology {
     pub relays: Vec<Endpoint>,
     pub sink_smtp: Endpoint,
     pub sink_dns: Endpoint,
-    pub sink_submission: Endpoint,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -105,7 +103,6 @@ impl Topology {
             relays: (FIRST_RELAY_OFFSET..).take(relay_count).map(get_endpoint).collect(),
             sink_smtp: get_endpoint(SINK_SMTP_OFFSET),
             sink_dns: get_endpoint(SINK_DNS_OFFSET),
-            sink_submission: get_endpoint(SINK_SUBMISSION_OFFSET),
         })
     }
 
@@ -117,7 +114,7 @@ impl Topology {
 
     /// Returns every listening address with the name of its process.
     pub fn list_listeners(&self) -> Vec<(String, SocketAddr)> {
-        let sink = [&self.sink_smtp, &self.sink_dns, &self.sink_submission];
+        let sink = [&self.sink_smtp, &self.sink_dns];
         let mut listeners = Vec::from(sink.map(|sink| ("the mail sink".to_owned(), sink.listen)));
         for (index, relay) in self.relays.iter().enumerate() {
             listeners.push((format!("relay {index}"), relay.listen));

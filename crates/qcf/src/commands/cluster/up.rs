@@ -32,7 +32,7 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// The mean delay that a relay adds in each direction [default: 50]
-    #[arg(long, value_name = "MEAN", value_parser = value_parser!(u64).range(..=10_000))]
+    #[arg(long, value_name = "MEAN", value_parser = value_parser!(u64).range(..=2000))]
     relay_delay_ms: Option<u64>,
     /// The length of a period [default: 30 days]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=MAX_PERIOD_S))]

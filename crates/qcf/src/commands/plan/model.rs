@@ -13,8 +13,8 @@ const REPORTER_FRACTION: f64 = 0.5;
 /// Assignments of reporters to mailboxes are drawn until this many mailboxes are sampled.
 const MIN_SAMPLE_COUNT: usize = 16_384;
 const MAX_DRAW_COUNT: usize = 64;
-/// Stored bytes for each byte of a record: indexes, checksums and Merkle nodes.
-const DISK_OVERHEAD: f64 = 1.3;
+/// Stored bytes for each byte of a record: see `docs/storage.md`.
+const DISK_OVERHEAD: f64 = 1.02;
 const RETAINED_PERIOD_COUNT: f64 = 2.0;
 /// TCP and TLS to the relay.
 const CONNECT_ROUND_TRIPS: f64 = 2.0;
@@ -155,6 +155,6 @@ mod tests {
         let estimate = estimate_costs(&inputs, 2);
         assert_eq!((estimate.phone_cpu_ms.p50, estimate.phone_cpu_ms.p99), (2048, 2048));
         assert_eq!(estimate.inbox_wait_ms.p99, 400 + 2048);
-        assert_eq!(estimate.disk_bytes_per_server, (2.0 * 86_400.0 * 328.0 * 1.3) as u64);
+        assert_eq!(estimate.disk_bytes_per_server, (2.0 * 86_400.0 * 328.0 * 1.02) as u64);
     }
 }

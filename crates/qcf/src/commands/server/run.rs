@@ -1,0 +1,28 @@
+//! `qcf server run`.
+
+use std::path::Path;
+
+use anyhow::anyhow;
+use qcf_ceremony::found_network;
+use qcf_server::config::ServerConfig;
+
+use crate::logging::initialize_logging;
+use crate::outcome::{CommandError, OrBadInput};
+
+/// Loads the configuration and starts logging. If the server has no network file yet, it joins the
+/// founding ceremony and blocks until that ends.
+pub fn prepare_server(config_file: &Path) -> Result<ServerConfig, CommandError> {
+    let config = ServerConfig::load(config_file).or_bad_input()?;
+    initialize_logging(config.log_level);
+    if !config.network_file.try_exists()? {
+        let founding_file = config.founding_file.as_ref().ok_or_else(|| {
+            let path = config.network_file.display();
+            CommandError::bad_input(anyhow!(
+                "network_file {path} does not exist, and founding_file is not set"
+            ))
+        })?;
+        let ServerConfig { key_directory, ceremony_listen, network_file, .. } = &config;
+        found_network(founding_file, key_directory, *ceremony_listen, network_file)?;
+    }
+    Ok(config)
+}
