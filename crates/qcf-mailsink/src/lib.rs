@@ -2,7 +2,7 @@
 //! world's mail system in local clusters and tests. It can also play a provider that signs.
 
 mod config;
-mod dns;
+pub mod dns;
 mod maildir;
 mod provider;
 

@@ -3,6 +3,7 @@
 mod cluster;
 mod completions;
 mod demo;
+mod mailsink;
 mod plan;
 mod relay;
 
@@ -21,6 +22,8 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Estimate download, phone CPU, inbox wait, disk and egress for a deployment
     Plan(plan::Arguments),
+    /// Run the mail sink, an SMTP server that keeps a Maildir for each recipient
+    Mailsink(mailsink::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -33,6 +36,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments, format),
             Self::Cluster(command) => cluster::run(command),
             Self::Plan(arguments) => plan::run(arguments),
+            Self::Mailsink(arguments) => mailsink::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }
