@@ -1,0 +1,194 @@
+//! The handshake, the limits and the shedding of a listener, over loopback sockets.
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use qcf_channel::{
+    Answer, ChannelError, Connection, ConnectionOptions, Limits, Reservation, Service, StatusCode,
+};
+use qcf_crypto::ed25519::SigningKey;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+const LIMITS: Limits = Limits {
+    max_connections: 64,
+    max_request_bytes: 1 << 10,
+    memory_budget_bytes: 256 << 20,
+    stall_timeout: Duration::from_secs(30),
+};
+const OPTIONS: ConnectionOptions =
+    ConnectionOptions { max_response_bytes: 1 << 20, silence_timeout: Duration::from_secs(600) };
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Each `/large` response shares this buffer, so its reference count shows how many are queued.
+struct TestService(Arc<[u8]>);
+
+#[async_trait]
+impl Service for TestService {
+    fn get_greeting(&self) -> Bytes {
+        "greeting".into()
+    }
+
+    async fn answer_request(
+        &self,
+        path: &str,
+        body: Bytes,
+        _reservation: &mut Reservation,
+    ) -> Answer {
+        match path {
+            "/large" => Answer::from_body(Bytes::from_owner(self.0.clone())),
+            "/pending" => std::future::pending().await,
+            _ => Answer::from_body(body),
+        }
+    }
+}
+
+fn get_key() -> SigningKey {
+    SigningKey::from_bytes(&[1; 32])
+}
+
+fn start_listener(limits: Limits) -> (SocketAddr, Weak<[u8]>) {
+    let listener = qcf_channel::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let service = TestService(vec![0; 1 << 20].into());
+    let handles = (listener.local_addr().unwrap(), Arc::downgrade(&service.0));
+    tokio::spawn(async move {
+        qcf_channel::serve(listener, &get_key(), limits, Arc::new(service)).await
+    });
+    handles
+}
+
+async fn connect(
+    address: SocketAddr,
+    options: ConnectionOptions,
+) -> Result<Connection, ChannelError> {
+    Connection::establish(TcpStream::connect(address).await?, &get_key().get_public_key(), options)
+        .await
+}
+
+/// Connects through a link that carries the dialer's first `upload_writes` writes and the
+/// listener's first `download_bytes`, and then stays open.
+async fn connect_with_quota(
+    address: SocketAddr,
+    mut upload_writes: usize,
+    download_bytes: u64,
+) -> Connection {
+    let (near_end, far_end) = duplex(1 << 16);
+    let (mut from_dialer, mut to_dialer) = split(far_end);
+    let (from_listener, mut to_listener) = TcpStream::connect(address).await.unwrap().into_split();
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 1 << 16];
+        while upload_writes > 0 {
+            let byte_count = from_dialer.read(&mut buffer).await.unwrap();
+            if byte_count == 0 || to_listener.write_all(&buffer[..byte_count]).await.is_err() {
+                break;
+            }
+            upload_writes -= 1;
+        }
+        std::future::pending::<()>().await;
+    });
+    tokio::spawn(async move {
+        let mut from_listener = from_listener.take(download_bytes);
+        let _ = copy(&mut from_listener, &mut to_dialer).await;
+        std::future::pending::<()>().await;
+    });
+    let key = get_key().get_public_key();
+    timeout(TEST_TIMEOUT, Connection::establish(near_end, &key, OPTIONS)).await.unwrap().unwrap()
+}
+
+#[tokio::test]
+async fn greeting_arrives_in_answer_to_the_first_flight() {
+    let (address, _) = start_listener(LIMITS);
+    assert_eq!(connect_with_quota(address, 1, u64::MAX).await.get_greeting(), "greeting");
+}
+
+#[tokio::test]
+async fn listener_with_another_key_is_refused() {
+    let (address, _) = start_listener(LIMITS);
+    let other_key = SigningKey::from_bytes(&[2; 32]).get_public_key();
+    assert!(
+        Connection::establish(TcpStream::connect(address).await.unwrap(), &other_key, OPTIONS)
+            .await
+            .is_err()
+    );
+}
+
+#[tokio::test]
+async fn oversized_bodies_fail_only_their_own_request() {
+    let (address, _) = start_listener(LIMITS);
+    let connection = connect(address, ConnectionOptions { max_response_bytes: 100_000, ..OPTIONS })
+        .await
+        .unwrap();
+    let answer =
+        connection.post("/echo", vec![0; LIMITS.max_request_bytes + 1].into()).await.unwrap();
+    assert_eq!(answer.status, StatusCode::PAYLOAD_TOO_LARGE);
+    assert!(matches!(
+        connection.post("/large", Bytes::new()).await,
+        Err(ChannelError::TooLarge { .. })
+    ));
+    assert_eq!(connection.post("/echo", "text".into()).await.unwrap(), Answer::from_body("text"));
+}
+
+#[tokio::test]
+async fn noise_closes_only_its_own_connection() {
+    let (address, _) = start_listener(LIMITS);
+    let connection = connect(address, OPTIONS).await.unwrap();
+    let mut rng = StdRng::seed_from_u64(1);
+    for size in 0..200 {
+        let mut noise = vec![0x16, 3, 1, 0, size];
+        noise.extend((0..size).map(|_| rng.random::<u8>()));
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.write_all(&noise).await.unwrap();
+        let _ = socket.shutdown().await;
+        let _ = timeout(TEST_TIMEOUT, socket.read_to_end(&mut noise)).await.unwrap();
+    }
+    assert_eq!(connection.post("/echo", "text".into()).await.unwrap(), Answer::from_body("text"));
+}
+
+#[tokio::test]
+async fn flooding_connection_is_shed_and_others_are_served() {
+    let (address, _) = start_listener(Limits { memory_budget_bytes: 4 << 20, ..LIMITS });
+    let flooder = connect(address, OPTIONS).await.unwrap();
+    let mut flood: FuturesUnordered<_> =
+        (0..1000).map(|_| flooder.post("/pending", Bytes::new())).collect();
+    for _ in 0..500 {
+        assert_eq!(flood.next().await.unwrap().unwrap().status, StatusCode::TOO_MANY_REQUESTS);
+    }
+    let connection = connect(address, OPTIONS).await.unwrap();
+    assert_eq!(connection.post("/echo", "text".into()).await.unwrap(), Answer::from_body("text"));
+}
+
+#[tokio::test]
+async fn connection_beyond_the_limit_is_closed() {
+    let (address, _) = start_listener(Limits { max_connections: 1, ..LIMITS });
+    let _first = connect(address, OPTIONS).await.unwrap();
+    assert!(connect(address, OPTIONS).await.is_err());
+}
+
+#[tokio::test]
+async fn responses_of_a_stalled_reader_are_released() {
+    let (address, buffer) =
+        start_listener(Limits { stall_timeout: Duration::from_secs(2), ..LIMITS });
+    let connection = connect_with_quota(address, usize::MAX, 4096).await;
+    let watch_queue = async {
+        while buffer.strong_count() < 16 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        while buffer.strong_count() > 1 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..64).map(|_| connection.post("/large", Bytes::new()))) => panic!("the requests ended"),
+        result = timeout(TEST_TIMEOUT, watch_queue) => result.unwrap(),
+    }
+}

@@ -1,0 +1,116 @@
+//! Dead, paused and isolated relays and servers.
+
+use std::{fs, sync::atomic::Ordering::SeqCst};
+
+use futures::future::try_join_all;
+use qcf_client::transport::{ErrorKind, LinkId, Pooling, RelayTransport, Transport};
+use qcf_protocol::Network;
+
+use crate::{
+    harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until},
+    node::Node,
+};
+
+/// Enough links that each of three relays is some link's first choice.
+fn generate_links() -> [LinkId; 48] {
+    [(); 48].map(|()| LinkId::generate())
+}
+
+async fn fetch_on_links(cluster: &Cluster, transport: &RelayTransport, links: &[LinkId]) {
+    let server = cluster.get_server(0);
+    try_join_all(links.iter().map(|&link| fetch_page(transport, &server, link, 1))).await.unwrap();
+}
+
+#[tokio::test]
+async fn dead_and_paused_relays_stop_neither_new_nor_open_connections() {
+    for pooling in [Pooling::PerLink, Pooling::Shared { connections_per_relay: 2 }] {
+        let mut cluster = Cluster::start(3);
+        let (transport, links) = (cluster.create_transport(pooling), generate_links());
+        fetch_on_links(&cluster, &transport, &links).await;
+        cluster.relays[0].kill();
+        let pause = cluster.relays[1].pause().await;
+        fetch_on_links(&cluster, &transport, &links).await;
+        fetch_on_links(&cluster, &cluster.create_transport(pooling), &links).await;
+
+        drop(pause);
+        cluster.relays[2].kill();
+        fetch_on_links(&cluster, &transport, &links).await;
+    }
+}
+
+#[tokio::test]
+async fn only_relay_is_used_again_after_its_restart() {
+    let mut cluster = Cluster::start(1);
+    let (transport, links) = (cluster.create_transport(Pooling::PerLink), generate_links());
+    fetch_on_links(&cluster, &transport, &links).await;
+    cluster.start_relay(0);
+    fetch_on_links(&cluster, &transport, &links).await;
+}
+
+#[tokio::test]
+async fn relay_that_reaches_no_server_is_passed_over() {
+    let mut cluster = Cluster::prepare(2);
+    let closed_port = Node::reserve_port();
+    let mut genesis = cluster.keys.network.get_genesis().clone();
+    for member in &mut genesis.config.roster.members {
+        member.descriptor.gateway_address = closed_port.get_address().to_string();
+    }
+    let network_file = &mut cluster.relay_configs[0].network_file;
+    network_file.set_file_name("isolated.toml");
+    fs::write(network_file, Network::new(genesis, Vec::new()).unwrap().to_toml()).unwrap();
+    cluster.start_all();
+    fetch_on_links(&cluster, &cluster.create_transport(Pooling::PerLink), &generate_links()).await;
+}
+
+#[tokio::test]
+async fn request_is_unsent_if_no_relay_connects() {
+    let mut cluster = Cluster::start(2);
+    cluster.relays[0].kill();
+    cluster.relay_entries[1].key = cluster.relay_entries[0].key;
+    for entries in [&cluster.relay_entries[..], &[]] {
+        let transport = RelayTransport::new(entries, Pooling::PerLink);
+        let error = fetch_page(&transport, &cluster.get_server(0), LinkId::generate(), 1)
+            .await
+            .unwrap_err();
+        assert!(
+            matches!(error.kind, ErrorKind::RelayUnavailable(_)) && !error.was_sent,
+            "{error:?}"
+        );
+    }
+    assert_eq!(cluster.script.page_request_count.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn request_is_sent_if_the_relay_dies_while_it_waits() {
+    let mut cluster = Cluster::start(1);
+    let (transport, server) = (cluster.create_transport(Pooling::PerLink), cluster.get_server(0));
+    let kill_relay = async {
+        wait_until("the request arrives", async || cluster.script.get_withheld_count() == 1).await;
+        cluster.relays[0].kill();
+    };
+    let (result, ()) =
+        tokio::join!(transport.call(&server, &WITHHELD_REQUEST, LinkId::generate()), kill_relay);
+    assert!(result.unwrap_err().was_sent);
+}
+
+#[tokio::test]
+async fn dead_or_paused_server_is_reported_and_used_again_when_it_returns() {
+    let mut cluster = Cluster::start(1);
+    let (transport, server) = (cluster.create_transport(Pooling::PerLink), cluster.get_server(0));
+    let link = LinkId::generate();
+    let fetch = async || fetch_page(&transport, &server, link, 1).await;
+    for index in 0..cluster.gateways.len() {
+        fetch_page(&transport, &cluster.get_server(index), link, 1).await.unwrap();
+    }
+
+    let pause = cluster.gateways[0].pause().await;
+    assert_eq!(fetch().await.unwrap_err().kind, ErrorKind::ServerUnreachable);
+    drop(pause);
+    wait_until("the resumed server answers", async || fetch().await.is_ok()).await;
+
+    cluster.gateways[0].kill();
+    assert_eq!(fetch().await.unwrap_err().kind, ErrorKind::ServerUnreachable);
+    cluster.start_gateway(0);
+    wait_until("the restarted server answers under its new key", async || fetch().await.is_ok())
+        .await;
+}

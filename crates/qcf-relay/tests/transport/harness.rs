@@ -1,0 +1,186 @@
+//! Four gateways with a scripted handler, and relays in front of them.
+
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use qcf_channel::{Connection, ConnectionOptions};
+use qcf_client::transport::{LinkId, Pooling, RelayTransport, Reply, Transport, TransportError};
+use qcf_protocol::{
+    Descriptor, Link, LogId, Network, Page, PageRequest, Record, RelayEntry, Request, Response,
+    constants::RECORD_SIZE, oblivious::MAX_SEALED_SIZE, testing::TestNetwork,
+};
+use qcf_relay::{Relay, RelayConfig};
+use qcf_server::{Handler, gateway};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+
+pub const SERVER_COUNT: usize = 4;
+/// The handler never answers this request.
+pub const WITHHELD_REQUEST: Request = Request::Link(u64::MAX);
+
+pub struct Cluster {
+    pub keys: TestNetwork,
+    pub script: Arc<Script>,
+    pub gateways: Vec<Node>,
+    pub relays: Vec<Node>,
+    pub relay_configs: Vec<RelayConfig>,
+    pub relay_entries: Vec<RelayEntry>,
+    pub key_lifetime: Duration,
+    _directory: TempDir,
+}
+
+/// The handler of every gateway.
+#[derive(Default)]
+pub struct Script {
+    pub link: Mutex<Option<Link>>,
+    pub link_request_count: AtomicUsize,
+    pub page_request_count: AtomicUsize,
+    /// Each withheld request holds a clone until it is canceled.
+    withheld: Arc<()>,
+}
+
+impl Cluster {
+    pub fn start(relay_count: usize) -> Self {
+        let mut cluster = Self::prepare(relay_count);
+        cluster.start_all();
+        cluster
+    }
+
+    /// Writes the files and reserves the ports. The relays have no delay.
+    pub fn prepare(relay_count: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let gateways: Vec<_> = (0..SERVER_COUNT).map(|_| Node::reserve_port()).collect();
+        let mut keys = TestNetwork::new(SERVER_COUNT, 0, 1);
+        let mut genesis = keys.network.get_genesis().clone();
+        for (member, gateway) in genesis.config.roster.members.iter_mut().zip(&gateways) {
+            member.descriptor.gateway_address = gateway.get_address().to_string();
+        }
+        keys.network = Network::new(genesis, Vec::new()).unwrap();
+        let network_file = directory.path().join("network.toml");
+        fs::write(&network_file, keys.network.to_toml()).unwrap();
+
+        let relays: Vec<_> = (0..relay_count).map(|_| Node::reserve_port()).collect();
+        let configure_relay = |(index, relay): (usize, &Node)| {
+            let key_file = directory.path().join(format!("relay-{index}.key"));
+            let key = qcf_relay::create_key_file(&key_file).unwrap();
+            let config = RelayConfig::new(relay.get_address(), network_file.clone(), key_file);
+            (
+                RelayConfig { delay_ms: 0, ..config },
+                RelayEntry { address: relay.get_address().to_string(), key },
+            )
+        };
+        let (relay_configs, relay_entries) = relays.iter().enumerate().map(configure_relay).unzip();
+        let (script, key_lifetime) = (Arc::default(), gateway::KEY_LIFETIME);
+        Self {
+            keys,
+            script,
+            gateways,
+            relays,
+            relay_configs,
+            relay_entries,
+            key_lifetime,
+            _directory: directory,
+        }
+    }
+
+    pub fn start_all(&mut self) {
+        (0..SERVER_COUNT).for_each(|index| self.start_gateway(index));
+        (0..self.relays.len()).for_each(|index| self.start_relay(index));
+    }
+
+    pub fn start_gateway(&mut self, index: usize) {
+        let (key, handler) = (self.keys.servers[index].identity_key.clone(), self.script.clone());
+        let key_lifetime = self.key_lifetime;
+        self.gateways[index].start(|listener| {
+            gateway::serve_with_key_lifetime(listener, key, handler, key_lifetime)
+        });
+    }
+
+    pub fn start_relay(&mut self, index: usize) {
+        let relay = Relay::open(self.relay_configs[index].clone()).unwrap();
+        self.relays[index].start(|listener| relay.serve(listener));
+    }
+
+    pub fn get_server(&self, index: usize) -> Descriptor {
+        self.keys.network.get_config().roster.members[index].descriptor.clone()
+    }
+
+    pub fn create_transport(&self, pooling: Pooling) -> RelayTransport {
+        RelayTransport::new(&self.relay_entries, pooling)
+    }
+
+    /// Opens a connection to relay 0, for requests that the client would not send.
+    pub async fn connect_relay(&self) -> Connection {
+        let RelayEntry { address, key } = &self.relay_entries[0];
+        let options = ConnectionOptions {
+            max_response_bytes: MAX_SEALED_SIZE,
+            silence_timeout: Duration::from_secs(60),
+        };
+        Connection::establish(qcf_channel::connect_tcp(address).await.unwrap(), key, options)
+            .await
+            .unwrap()
+    }
+}
+
+impl Script {
+    pub fn get_withheld_count(&self) -> usize {
+        Arc::strong_count(&self.withheld) - 1
+    }
+}
+
+#[async_trait]
+impl Handler for Script {
+    async fn handle(&self, request: Request) -> Response {
+        match request {
+            Request::Page(request) => {
+                self.page_request_count.fetch_add(1, SeqCst);
+                create_page(&request)
+            }
+            request if request == WITHHELD_REQUEST => {
+                let _withheld = self.withheld.clone();
+                std::future::pending().await
+            }
+            _ => {
+                self.link_request_count.fetch_add(1, SeqCst);
+                Response::Link(self.link.lock().clone().map(Box::new))
+            }
+        }
+    }
+}
+
+/// Fetches `record_count` records whose content is random for each call, and checks them.
+pub async fn fetch_page(
+    transport: &dyn Transport,
+    server: &Descriptor,
+    link: LinkId,
+    record_count: u64,
+) -> Result<Reply, TransportError> {
+    let log = LogId { period: 0, mailbox: rand::random() };
+    let request = PageRequest { log, length: record_count, start: 0, end: record_count };
+    let reply = transport.call(server, &Request::Page(request), link).await?;
+    assert!(reply.response == create_page(&request), "the response is for another request");
+    Ok(reply)
+}
+
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition().await {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn create_page(request: &PageRequest) -> Response {
+    let record = Record([request.log.mailbox as u8; RECORD_SIZE]);
+    Response::Page(Page { proof: Vec::new(), records: vec![record; request.end as usize] })
+}

@@ -1,0 +1,54 @@
+//! Rotation and distribution of gateway keys.
+
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+
+use qcf_channel::{MAX_GREETING_BYTES, StatusCode};
+use qcf_client::transport::{LinkId, Pooling};
+use qcf_protocol::{
+    codec,
+    oblivious::{KEY_PATH, KeyList, REQUEST_PATH, Route, VerifiedGatewayKey},
+};
+
+use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_REQUEST, fetch_page, wait_until};
+
+#[tokio::test]
+async fn greeting_lists_the_key_of_every_server() {
+    let cluster = Cluster::start(1);
+    wait_until("the greeting is complete", async || {
+        let keys: KeyList =
+            codec::decode(cluster.connect_relay().await.get_greeting(), MAX_GREETING_BYTES)
+                .unwrap();
+        (0..SERVER_COUNT)
+            .all(|index| keys.find_key(&cluster.get_server(index).identity_key).is_some())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.key_lifetime = Duration::from_secs(4);
+    cluster.start_all();
+    let (server, link) = (cluster.get_server(0), LinkId::generate());
+    let transport = cluster.create_transport(Pooling::PerLink);
+    let first_reply = fetch_page(&transport, &server, link, 1).await.unwrap();
+
+    let connection = cluster.connect_relay().await;
+    let fetch_key = async || {
+        let answer =
+            connection.post(KEY_PATH, server.identity_key.0.to_vec().into()).await.unwrap();
+        VerifiedGatewayKey::decode(&answer.body, &server.identity_key).unwrap()
+    };
+    let old_key = fetch_key().await;
+    wait_until("the relay has a new key", async || fetch_key().await != old_key).await;
+
+    // The gateway still holds the old key, and would not answer this request.
+    let (sealed, _) = old_key.seal_request(&WITHHELD_REQUEST).unwrap();
+    let route = Route { server: server.identity_key, key: old_key.get_signed_key().key };
+    let answer = connection.post(REQUEST_PATH, route.prepend_to(&sealed).into()).await.unwrap();
+    assert_eq!(answer.status, StatusCode::CONFLICT);
+
+    let second_reply = fetch_page(&transport, &server, link, 1).await.unwrap();
+    assert!(second_reply.bytes_sent > first_reply.bytes_sent, "the request is sealed twice");
+    assert_eq!(cluster.script.page_request_count.load(SeqCst), 2);
+}

@@ -1,0 +1,9 @@
+//! Real clients, relays and gateways over loopback sockets.
+
+mod failover;
+mod forwarding;
+mod harness;
+mod keys;
+mod node;
+mod roster;
+mod socks5;
