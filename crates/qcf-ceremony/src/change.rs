@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use qcf_crypto::{Digest, ed25519};
 use qcf_protocol::change::APPROVAL_LABEL;
-use qcf_protocol::{Change, Handover, Link, Network, Proposal, Roster, ServerIndex};
+use qcf_protocol::{
+    Change, Descriptor, Handover, Link, Network, Parameters, Proposal, Roster, ServerIndex,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptor::validate_members;
@@ -45,12 +47,21 @@ struct CeremonyResult {
 }
 
 impl ChangeFile {
-    /// Wraps `proposal`, which must follow the latest epoch of `network`.
-    pub fn new(
+    /// Proposes the epoch after the latest one of `network`. With `descriptors`, it needs a
+    /// reshare, and `new_servers` must hold those of them that the current roster lacks.
+    pub fn propose(
         network: &Network,
-        proposal: Proposal,
+        parameters: Parameters,
+        descriptors: Option<Vec<Descriptor>>,
         new_servers: Vec<SignedDescriptor>,
     ) -> Result<Self, Error> {
+        let proposal = Proposal {
+            network_id: *network.get_id(),
+            epoch: network.get_config().epoch + 1,
+            attempt: Digest(rand::random()),
+            parameters,
+            descriptors,
+        };
         let links = network.list_links();
         let file = Self { proposal, new_servers, approvals: Vec::new(), result: None, links };
         file.verify_proposal(network)?;

@@ -28,11 +28,9 @@ pub trait Document: Serialize + DeserializeOwned {
     fn validate(&self) -> Result<(), Error>;
 
     fn load(path: &Path) -> Result<Self, Error> {
-        let bytes = read_file(path).map_err(Error::wrap_io(path))?;
         let invalid = |reason: String| Error::InvalidFile { path: path.into(), reason };
-        let text = str::from_utf8(&bytes).map_err(|error| invalid(error.to_string()))?;
-        let mut table: toml::Table = toml::from_str(text.trim_start_matches('\u{feff}'))
-            .map_err(|error| invalid(error.to_string()))?;
+        let mut table: toml::Table =
+            toml::from_str(&read_text(path)?).map_err(|error| invalid(error.to_string()))?;
         let format = table.remove("format");
         if format.as_ref().and_then(toml::Value::as_str) != Some(Self::FORMAT) {
             let found = format.map_or("no format field".into(), |format| format.to_string());
@@ -48,6 +46,11 @@ pub trait Document: Serialize + DeserializeOwned {
         let text = format!("format = \"{}\"\n{body}", Self::FORMAT);
         write_atomically(path, text.as_bytes(), 0o644).map_err(Error::wrap_io(path))
     }
+}
+
+pub fn load_network(path: &Path) -> Result<Network, Error> {
+    Network::parse(&read_text(path)?)
+        .map_err(|error| Error::InvalidFile { path: path.into(), reason: error.to_string() })
 }
 
 /// Writes the network file durably and atomically.
@@ -133,6 +136,13 @@ fn erase_existing_path(path: &Path) -> io::Result<()> {
         fs::remove_file(path)?;
     }
     sync_parent(path)
+}
+
+fn read_text(path: &Path) -> Result<String, Error> {
+    let bytes = read_file(path).map_err(Error::wrap_io(path))?;
+    let text = str::from_utf8(&bytes)
+        .map_err(|error| Error::InvalidFile { path: path.into(), reason: error.to_string() })?;
+    Ok(text.trim_start_matches('\u{feff}').into())
 }
 
 fn read_file(path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {

@@ -26,7 +26,7 @@ pub use descriptor::{Addresses, OperatorKey, SignedDescriptor};
 pub use digest::ShortDigest;
 pub use driver::{JoinOptions, Linger};
 pub use error::Error;
-pub use files::{Document, save_network};
+pub use files::{Document, load_network, save_network};
 pub use founding::{Founding, found_network};
 pub use key_directory::{KeyDirectory, RosterKeys};
 pub use message::Step;

@@ -5,6 +5,7 @@ pub mod cli;
 pub mod cluster;
 pub mod commands;
 pub mod logging;
+pub mod operator;
 pub mod outcome;
 pub mod progress;
 pub mod runtime;

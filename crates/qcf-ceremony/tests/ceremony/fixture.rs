@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, process, thread};
 
 use qcf_ceremony::*;
-use qcf_protocol::{Digest, Network, Parameters, Proposal, Schedule};
+use qcf_protocol::{Network, Parameters, Schedule};
 use tempfile::TempDir;
 
 /// Reached only by a ceremony that is stuck.
@@ -95,20 +95,10 @@ pub fn run_founding(servers: &[Server]) -> Network {
 }
 
 /// Proposes `servers` as the next roster.
-pub fn propose_roster(
-    network: &Network,
-    servers: &[Server],
-    attempt: u8,
-) -> Result<ChangeFile, Error> {
+pub fn propose_roster(network: &Network, servers: &[Server]) -> Result<ChangeFile, Error> {
     let signed: Vec<_> = servers.iter().map(|server| server.descriptor.clone()).collect();
-    let proposal = Proposal {
-        network_id: *network.get_id(),
-        epoch: 1,
-        attempt: Digest([attempt; 32]),
-        parameters: network.get_config().parameters.clone(),
-        descriptors: Some(signed.iter().map(|signed| signed.descriptor.clone()).collect()),
-    };
-    ChangeFile::new(network, proposal, signed)
+    let descriptors = signed.iter().map(|signed| signed.descriptor.clone()).collect();
+    ChangeFile::propose(network, network.get_config().parameters.clone(), Some(descriptors), signed)
 }
 
 pub fn add_approvals(file: &mut ChangeFile, network: &Network, approvers: &[Server]) {

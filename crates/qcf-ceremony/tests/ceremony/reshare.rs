@@ -58,7 +58,7 @@ fn replacing_13_of_40_keeps_the_master_key_and_makes_old_shares_useless() {
     for (index, server) in servers[..13].iter_mut().enumerate() {
         *server = Server::create(&format!("replacement-{index}"));
     }
-    let mut file = propose_roster(&network, &servers, 0).unwrap();
+    let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers[13..]);
     let start_time = Instant::now();
     let roster = run_reshare(&network, &file, &servers);
@@ -88,8 +88,8 @@ fn replacing_13_of_40_keeps_the_master_key_and_makes_old_shares_useless() {
 fn handover_erases_retired_keys_and_abandoned_attempts() {
     let servers = create_servers(4);
     let network = run_founding(&servers);
-    let [abandoned, current] = [0, 1].map(|attempt| {
-        let mut file = propose_roster(&network, &servers, attempt).unwrap();
+    let [abandoned, current] = [(); 2].map(|()| {
+        let mut file = propose_roster(&network, &servers).unwrap();
         add_approvals(&mut file, &network, &servers[..3]);
         run_reshare(&network, &file, &servers)
     });
@@ -122,13 +122,13 @@ fn reshare_repairs_lost_and_damaged_shares_up_to_the_fault_limit() {
         servers[1].list_key_files().into_iter().find(|path| path.ends_with("roster.key"));
     fs::write(key_file.unwrap(), [7; 100]).unwrap();
     assert_error(servers[1].keys.load_roster_keys(&network.get_config().roster), "checksum");
-    let mut file = propose_roster(&network, &servers, 0).unwrap();
+    let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers[..5]);
     let roster = run_reshare(&network, &file, &servers);
     assert!(derives_master_key(&roster, &load_shares(&servers, &roster)[..5]));
 
     fs::remove_dir_all(servers[2].get_path("keys/rosters")).unwrap();
-    let mut file = propose_roster(&network, &servers, 1).unwrap();
+    let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers[..5]);
     // A member that misses an announcement when the first one exits waits until its timeout.
     let messages = run_concurrently(&servers, |server| {
@@ -146,31 +146,33 @@ fn reshare_repairs_lost_and_damaged_shares_up_to_the_fault_limit() {
 fn reshare_can_change_the_threshold() {
     let mut servers = create_servers(7);
     let network = run_founding(&servers[..4]);
-    let mut file = propose_roster(&network, &servers, 0).unwrap();
+    let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers[..3]);
     let roster = run_reshare(&network, &file, &servers);
     let shares = load_shares(&servers, &roster);
     assert!(derives_master_key(&roster, &shares[2..]));
     assert!(!derives_master_key(&roster, &shares[3..]));
     servers.drain(..2);
-    assert_error(propose_roster(&network, &servers, 1), "only 2 current servers stay");
+    assert_error(propose_roster(&network, &servers), "only 2 current servers stay");
 }
 
 #[test]
 fn nothing_is_dealt_without_a_quorum_of_current_operators() {
     let servers = create_servers(5);
     let network = run_founding(&servers[..4]);
-    let mut file = propose_roster(&network, &servers, 0).unwrap();
+    let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers[..2]);
     add_approvals(&mut file, &network, &servers[..2]);
     assert_error(file.approve(&network, &servers[4].operator), "does not list the operator key");
-    let other = propose_roster(&network, &servers, 1).unwrap();
+    let other = propose_roster(&network, &servers).unwrap();
     let misplaced = other.approve(&network, &servers[2].operator).unwrap();
     assert_error(file.add_approval(&network, misplaced), "for another proposal");
     let result = file.join(&network, &servers[0].keys, servers[0].get_options());
     assert_error(result, "2 of the 3 approvals");
     add_approvals(&mut file, &network, &servers[2..3]);
     assert_error(file.build_change(&network), "no result");
-    let unproven = ChangeFile::new(&network, file.get_proposal().clone(), Vec::new());
+    let proposal = file.get_proposal().clone();
+    let unproven =
+        ChangeFile::propose(&network, proposal.parameters, proposal.descriptors, Vec::new());
     assert_error(unproven, "server-4 has no proofs of possession");
 }

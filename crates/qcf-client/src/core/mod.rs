@@ -5,6 +5,7 @@
 //! remembered that would be recognizable by its choice of servers.
 
 mod certificates;
+mod change;
 mod download;
 mod fetch;
 mod heads;

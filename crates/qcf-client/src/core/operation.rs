@@ -15,7 +15,7 @@ const MAX_FAULT_COUNT: usize = 256;
 
 /// The calls of one send, fetch or registration. Dropping a method's future cancels its calls.
 pub struct Operation {
-    core: Core,
+    pub(super) core: Core,
     link: LinkId,
     traffic: Mutex<Traffic>,
 }

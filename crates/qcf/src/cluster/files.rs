@@ -6,20 +6,20 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use qcf_ceremony::{Addresses, Document, Founding, KeyDirectory, OperatorKey, SignedDescriptor};
+use qcf_mailsink::SinkConfig;
+use qcf_protocol::constants::MAX_MAILBOX_BITS;
 use qcf_protocol::{Address, RelayEntry, Schedule};
 use qcf_relay::RelayConfig;
-use qcf_mailsink::SinkConfig;
-use qcf_server::registration::MailConfig;
-use qcf_protocol::constants::MAX_MAILBOX_BITS;
 use qcf_server::config::{LogLevel, ServerConfig};
+use qcf_server::registration::MailConfig;
 use serde::Serialize;
 
-use super::layout::{FOUNDING_FILE, Layout, MAILDIR_ROOT, NETWORK_FILE};
+use super::layout::{FOUNDING_FILE, Layout, MAILDIR_ROOT, NETWORK_FILE, OPERATOR_KEY_FILE};
 use super::process::count_running;
 use super::spec::{ClusterSpec, estimate_round_trip_ms};
-use super::topology::Topology;
+use super::topology::{ServerEndpoints, Topology};
 
-const KEY_DIRECTORY: &str = "keys";
+pub(super) const KEY_DIRECTORY: &str = "keys";
 const RELAY_KEY_FILE: &str = "relay.key";
 
 /// Creates the cluster directory, or removes from it the remains of an unfinished founding.
@@ -74,8 +74,7 @@ fn write_server(
     index: usize,
 ) -> Result<SignedDescriptor> {
     let (process, endpoints) = (layout.get_server(index), &topology.servers[index]);
-    let keys = KeyDirectory::create(&process.get_directory().join(KEY_DIRECTORY))?;
-    let operator_key = OperatorKey::load_or_create(&layout.get_operator_key_file(index))?;
+    let descriptor = create_server_keys(process.get_directory(), endpoints, index)?;
     let server_count = topology.servers.len();
     let sender = Address::parse(&format!("server-{index}@qcf.example"))?;
     let sink_address = topology.sink_smtp.advertised.parse().context("invalid sink address")?;
@@ -93,6 +92,17 @@ fn write_server(
         mail: MailConfig::for_sink(sender, sink_address),
     };
     write_toml(&process.get_config_file(), &config)?;
+    Ok(descriptor)
+}
+
+/// Creates the key directory and the operator key in `directory`.
+pub(super) fn create_server_keys(
+    directory: &Path,
+    endpoints: &ServerEndpoints,
+    index: usize,
+) -> Result<SignedDescriptor> {
+    let keys = KeyDirectory::create(&directory.join(KEY_DIRECTORY))?;
+    let operator_key = OperatorKey::load_or_create(&directory.join(OPERATOR_KEY_FILE))?;
     let addresses = Addresses {
         peer: endpoints.peer.advertised.clone(),
         gateway: endpoints.gateway.advertised.clone(),

@@ -38,7 +38,7 @@ impl Layout {
     }
 
     pub fn get_operator_key_file(&self, index: usize) -> PathBuf {
-        self.get_server(index).get_directory().join("operator.key")
+        self.get_server(index).get_directory().join(OPERATOR_KEY_FILE)
     }
 
     pub fn get_relay(&self, index: usize) -> Process {
@@ -70,6 +70,7 @@ impl Layout {
     }
 }
 
+pub(super) const OPERATOR_KEY_FILE: &str = "operator.key";
 pub(super) const NETWORK_FILE: &str = "network.toml";
 pub(super) const FOUNDING_FILE: &str = "founding.toml";
 pub(super) const MAILDIR_ROOT: &str = "mail";

@@ -12,6 +12,7 @@
 //! # }
 //! ```
 
+mod change;
 mod files;
 mod guard;
 mod layout;

@@ -61,9 +61,21 @@ impl Cluster {
     }
 
     /// Waits until every server is active and has finalized a block.
-    pub fn wait_until_active(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
-        wait_for_all("Servers active", &self.list_servers(), &mut observe, || {
-            let servers = self.get_status()?.servers.into_iter();
+    pub fn wait_until_active(&self, observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        self.wait_for_servers(&Vec::from_iter(0..self.get_server_count()), observe)
+    }
+
+    /// Like [`Self::wait_until_active`], for the servers at `indexes` only.
+    pub fn wait_for_servers(
+        &self,
+        indexes: &[usize],
+        mut observe: impl FnMut(&str) -> Result<()>,
+    ) -> Result<()> {
+        let processes: Vec<_> =
+            indexes.iter().map(|&index| self.get_server(index)).collect::<Result<_>>()?;
+        wait_for_all("Servers active", &processes, &mut observe, || {
+            let status = self.get_status()?;
+            let servers = indexes.iter().map(|&index| &status.servers[index]);
             let is_ready = |state, height| state == ServerState::Active && height > Some(0);
             Ok(servers.map(|server| is_ready(server.state, server.height)).collect())
         })

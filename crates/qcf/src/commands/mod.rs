@@ -1,11 +1,14 @@
 //! The commands, one module each.
 
+mod ceremony;
+mod change;
 mod cluster;
 mod completions;
 mod demo;
 mod mailsink;
 mod plan;
 mod relay;
+mod server;
 
 use clap::Subcommand;
 
@@ -13,6 +16,15 @@ use crate::outcome::{CommandResult, Format};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Set up and run a server
+    #[command(subcommand)]
+    Server(server::Command),
+    /// Found a network with the other operators
+    #[command(subcommand)]
+    Ceremony(ceremony::Command),
+    /// Change the roster or the parameters of a network
+    #[command(subcommand)]
+    Change(change::Command),
     /// Run a relay
     Relay(relay::Arguments),
     /// Start 40 local servers, deliver a request before and after killing 13, and clean up
@@ -32,6 +44,9 @@ impl Command {
     /// Runs the command. `format` is for commands that print lines before their report.
     pub fn run(self, format: Format) -> CommandResult {
         match self {
+            Self::Server(command) => server::run(command),
+            Self::Ceremony(command) => ceremony::run(command),
+            Self::Change(command) => change::run(command),
             Self::Relay(arguments) => relay::run(arguments),
             Self::Demo(arguments) => demo::run(arguments, format),
             Self::Cluster(command) => cluster::run(command),

@@ -1,5 +1,6 @@
 //! `qcf cluster`.
 
+mod replace;
 mod status;
 mod up;
 
@@ -27,6 +28,14 @@ pub enum Command {
         #[arg(required = true, value_name = "INDEX", value_delimiter = ',')]
         indexes: Vec<usize>,
     },
+    /// Give servers new keys and empty disks, by resharing the master key
+    Replace {
+        #[command(flatten)]
+        directory: Directory,
+        /// The servers' indexes, at most a third of all
+        #[arg(required = true, value_name = "INDEX", value_delimiter = ',')]
+        indexes: Vec<usize>,
+    },
     /// Stop every process and keep the directory
     Down(Directory),
     /// Clean up the cluster when standard input ends without data
@@ -51,6 +60,7 @@ pub fn run(command: Command) -> CommandResult {
         Command::Up(arguments) => up::run(arguments),
         Command::Status(directory) => status::run(&directory.open()?),
         Command::Start { directory, indexes } => start_servers(&directory.open()?, &indexes),
+        Command::Replace { directory, indexes } => replace::run(&directory.open()?, &indexes),
         Command::Down(directory) => stop_cluster(&directory),
         Command::Guard { directory, cleanup } => {
             run_guard(&directory.path, cleanup)?;

@@ -1,0 +1,128 @@
+//! The options that set network parameters, at the founding and in a change.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use qcf_protocol::address::canonicalize_domain;
+use qcf_protocol::{Address, Layout, Parameters};
+
+#[derive(Args)]
+#[command(next_help_heading = "Parameters")]
+pub struct ParameterArguments {
+    /// There are 2^BITS mailboxes
+    #[arg(long, value_name = "BITS")]
+    mailbox_bits: Option<u8>,
+    /// List a public tip desk
+    #[arg(long, value_name = "ADDRESS")]
+    desk: Vec<Address>,
+    /// Remove a tip desk from the list
+    #[arg(long, value_name = "ADDRESS")]
+    remove_desk: Vec<Address>,
+    /// Let this domain's users register with one DKIM-signed email
+    #[arg(long, value_name = "DOMAIN", value_parser = canonicalize_domain)]
+    dkim_domain: Vec<String>,
+    /// Remove a DKIM domain
+    #[arg(long, value_name = "DOMAIN", value_parser = canonicalize_domain)]
+    remove_dkim_domain: Vec<String>,
+    /// Add an address to which users send that email
+    #[arg(long, value_name = "ADDRESS")]
+    intake_address: Vec<Address>,
+    /// Remove an intake address
+    #[arg(long, value_name = "ADDRESS")]
+    remove_intake_address: Vec<Address>,
+    /// Records a second that need no proof of work, in all mailboxes together
+    #[arg(long, value_name = "N")]
+    overall_allowance_per_s: Option<u32>,
+    /// Records a second that need no proof of work, in one mailbox
+    #[arg(long, value_name = "N")]
+    mailbox_allowance_per_s: Option<u32>,
+    /// The mean number of hash evaluations for a record past the allowance
+    #[arg(long, value_name = "N")]
+    record_difficulty: Option<u32>,
+    /// The mean number of hash evaluations for the challenge mails of one registration
+    #[arg(long, value_name = "N")]
+    challenge_difficulty: Option<u32>,
+}
+
+impl ParameterArguments {
+    pub fn get_mailbox_bits(&self) -> Option<u8> {
+        self.mailbox_bits
+    }
+
+    /// Edits `parameters`. Mailbox bits and desks change in `first_period` and all later periods.
+    pub fn apply(&self, parameters: &mut Parameters, first_period: u32) -> Result<()> {
+        for (field, value) in [
+            (&mut parameters.overall_allowance_per_s, self.overall_allowance_per_s),
+            (&mut parameters.mailbox_allowance_per_s, self.mailbox_allowance_per_s),
+            (&mut parameters.record_difficulty, self.record_difficulty),
+            (&mut parameters.challenge_difficulty, self.challenge_difficulty),
+        ] {
+            *field = value.unwrap_or(*field);
+        }
+        let domains = &mut parameters.dkim_domains;
+        edit_set(domains, &self.dkim_domain, &self.remove_dkim_domain, String::as_str)?;
+        if !self.intake_address.is_empty() || !self.remove_intake_address.is_empty() {
+            let mut intakes = parameters.intake_addresses.drain(..).collect();
+            let (added, removed) = (&self.intake_address, &self.remove_intake_address);
+            edit_set(&mut intakes, added, removed, Address::as_str)?;
+            parameters.intake_addresses.extend(intakes);
+        }
+        if self.mailbox_bits.is_some() || !self.desk.is_empty() || !self.remove_desk.is_empty() {
+            self.edit_layouts(parameters, first_period)?;
+        }
+        Ok(())
+    }
+
+    fn edit_layouts(&self, parameters: &mut Parameters, first_period: u32) -> Result<()> {
+        let inherited = Layout { first_period, ..parameters.get_layout(first_period).clone() };
+        let layouts = &mut parameters.layouts;
+        let start = layouts.binary_search_by_key(&first_period, |layout| layout.first_period);
+        let start = start.inspect_err(|&index| layouts.insert(index, inherited));
+        for layout in &mut layouts[start.unwrap_or_else(|index| index)..] {
+            layout.mailbox_bits = self.mailbox_bits.unwrap_or(layout.mailbox_bits);
+            edit_set(&mut layout.desks, &self.desk, &self.remove_desk, Address::as_str)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns one line for each setting and each list entry, so that two lists can be compared.
+pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
+    let Parameters {
+        overall_allowance_per_s,
+        mailbox_allowance_per_s,
+        record_difficulty,
+        challenge_difficulty,
+        dkim_domains,
+        intake_addresses,
+        layouts,
+    } = parameters;
+    let mut lines = vec![
+        format!("overall allowance: {overall_allowance_per_s} records/s"),
+        format!("mailbox allowance: {mailbox_allowance_per_s} records/s"),
+        format!("record difficulty: {record_difficulty}"),
+        format!("challenge difficulty: {challenge_difficulty}"),
+    ];
+    lines.extend(dkim_domains.iter().map(|domain| format!("DKIM domain: {domain}")));
+    lines.extend(intake_addresses.iter().map(|intake| format!("intake: {}", intake.as_str())));
+    for Layout { first_period, mailbox_bits, desks } in layouts {
+        let prefix = format!("from period {first_period}");
+        lines.push(format!("{prefix}, mailbox bits: {mailbox_bits}"));
+        lines.extend(desks.iter().map(|desk| format!("{prefix}, desk: {}", desk.as_str())));
+    }
+    lines
+}
+
+fn edit_set<T: Ord + Clone>(
+    set: &mut BTreeSet<T>,
+    added: &[T],
+    removed: &[T],
+    get_text: impl Fn(&T) -> &str,
+) -> Result<()> {
+    for entry in removed {
+        ensure!(set.remove(entry), "cannot remove {}: it is not listed", get_text(entry));
+    }
+    set.extend(added.iter().cloned());
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! Shows how a proposal differs from the current configuration, and what it still needs.
+
+use qcf_ceremony::ChangeFile;
+use qcf_protocol::{Descriptor, Network};
+use serde_json::json;
+
+use crate::commands::ceremony::describe_server;
+use crate::commands::ceremony::parameters::describe_parameters;
+use crate::outcome::{CommandResult, OrBadInput, Report};
+
+pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
+    let network = file.verify_proposal(trusted).or_bad_input()?;
+    let approvals = file.verify_approvals(&network).or_bad_input()?;
+    let (current, proposal) = (network.get_config(), file.get_proposal());
+    let old_servers: Vec<_> =
+        current.roster.members.iter().map(|member| member.descriptor.clone()).collect();
+    let new_servers = proposal.descriptors.as_ref().unwrap_or(&old_servers);
+    let (old_lines, new_lines) =
+        (describe_parameters(&current.parameters), describe_parameters(&proposal.parameters));
+    let removed = [
+        list_servers_missing_from(&old_servers, new_servers),
+        list_missing_from(&old_lines, &new_lines),
+    ]
+    .concat();
+    let added = [
+        list_servers_missing_from(new_servers, &old_servers),
+        list_missing_from(&new_lines, &old_lines),
+    ]
+    .concat();
+
+    let quorum = current.roster.get_quorum();
+    let next_step = match (approvals.len() >= quorum, file.needs_ceremony()) {
+        (false, _) => "approve",
+        (true, true) => "join",
+        (true, false) => {
+            file.build_change(trusted).or_bad_input()?;
+            "submit"
+        }
+    };
+    let mut lines =
+        vec![format!("Proposal for epoch {} of network {}", proposal.epoch, network.get_id())];
+    lines.extend(removed.iter().map(|line| format!("- {line}")));
+    lines.extend(added.iter().map(|line| format!("+ {line}")));
+    if let Some(servers) = &proposal.descriptors {
+        lines.push(format!("A ceremony reshares the master key to {} servers.", servers.len()));
+    }
+    lines.push(format!("Approvals: {} of the {quorum} needed", approvals.len()));
+    if approvals.len() < quorum {
+        let pending =
+            old_servers.iter().zip(0..).filter(|(_, index)| !approvals.contains_key(index));
+        let names: Vec<_> = pending.map(|(server, _)| server.name.as_str()).collect();
+        lines.push(format!("Not approved by: {}", names.join(", ")));
+    }
+    let digest = file.compute_short_digest().to_string();
+    lines.push(format!("Next step: qcf change {next_step}\n\nDigest: {digest}"));
+    let json = json!({
+        "digest": digest, "epoch": proposal.epoch, "removed": removed, "added": added,
+        "reshare": proposal.descriptors.is_some(), "approvers": Vec::from_iter(approvals.keys()),
+        "quorum": quorum, "next_step": next_step,
+    });
+    Ok(Report::new(json, lines.join("\n")))
+}
+
+fn list_servers_missing_from(servers: &[Descriptor], others: &[Descriptor]) -> Vec<String> {
+    let missing = servers.iter().enumerate().filter(|(_, server)| !others.contains(server));
+    missing.map(|(index, server)| format!("server {index}: {}", describe_server(server))).collect()
+}
+
+fn list_missing_from(lines: &[String], others: &[String]) -> Vec<String> {
+    lines.iter().filter(|line| !others.contains(line)).cloned().collect()
+}

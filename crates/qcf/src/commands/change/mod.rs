@@ -1,0 +1,175 @@
+//! `qcf change`: changes of the roster and the parameters.
+
+mod inspect;
+mod propose;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use qcf_ceremony::{Approval, ChangeFile, Document, OperatorKey, ShortDigest, load_network};
+use qcf_client::core::Core;
+use qcf_protocol::Network;
+use serde_json::json;
+
+use self::inspect::describe_change;
+use super::ceremony::member::{MemberArguments, classify_error};
+use crate::operator::{connect_to_network, submit_change};
+use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
+use crate::progress::Progress;
+use crate::runtime::block_on;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a change file with a proposal for the next epoch
+    Propose(Box<propose::Arguments>),
+    /// Verify a change file, and show what it changes and who approved it (offline)
+    Inspect(FileArguments),
+    /// Sign a proposal as an operator (offline)
+    Approve {
+        #[command(flatten)]
+        file: FileArguments,
+        /// The digest of the proposal that you inspected
+        #[arg(long)]
+        digest: ShortDigest,
+        /// The key that `qcf server init` created
+        #[arg(long, value_name = "FILE")]
+        operator_key: PathBuf,
+        /// The approval to write
+        #[arg(long, value_name = "FILE", default_value = "approval.toml")]
+        output: PathBuf,
+    },
+    /// Add approvals to a change file (offline)
+    Collect {
+        #[command(flatten)]
+        file: FileArguments,
+        /// The files that `qcf change approve` wrote
+        #[arg(required = true, value_name = "APPROVAL")]
+        approvals: Vec<PathBuf>,
+    },
+    /// Take part in the reshare, on each server of the new roster
+    Join {
+        /// The change file, with a quorum of approvals
+        file: PathBuf,
+        #[command(flatten)]
+        member: MemberArguments,
+        /// Where to write the change file with the ceremony's result [default: FILE]
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// Submit a complete change, and return when its epoch has started
+    Submit {
+        /// The change file
+        file: PathBuf,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+#[derive(Args)]
+pub struct FileArguments {
+    /// The change file
+    file: PathBuf,
+    /// Your own copy of the network file, of any epoch
+    #[arg(long, env = "QCF_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+}
+
+#[derive(Args)]
+pub struct ConnectionArguments {
+    /// The network file, of any epoch
+    #[arg(long, env = "QCF_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+    /// Reach the servers through this SOCKS5 proxy instead of the relays
+    #[arg(long, value_name = "HOST:PORT")]
+    socks5: Option<String>,
+}
+
+pub fn run(command: Command) -> CommandResult {
+    match command {
+        Command::Propose(arguments) => propose::run(*arguments),
+        Command::Inspect(arguments) => {
+            let (file, network) = arguments.load()?;
+            describe_change(&file, &network)
+        }
+        Command::Approve { file, digest, operator_key, output } => {
+            approve_change(&file, &digest, &operator_key, &output)
+        }
+        Command::Collect { file, approvals } => collect_approvals(&file, &approvals),
+        Command::Join { file, member, output } => {
+            join_reshare(&file, &member, output.as_ref().unwrap_or(&file))
+        }
+        Command::Submit { file, connection } => submit_file(&file, &connection),
+    }
+}
+
+impl FileArguments {
+    fn load(&self) -> Result<(ChangeFile, Network), CommandError> {
+        let file = ChangeFile::load(&self.file).or_bad_input()?;
+        Ok((file, load_network(&self.network).or_bad_input()?))
+    }
+}
+
+impl ConnectionArguments {
+    fn connect(&self) -> Result<Core, CommandError> {
+        let network = load_network(&self.network).or_bad_input()?;
+        connect_to_network(network, self.socks5.clone()).or_bad_input()
+    }
+}
+
+fn approve_change(
+    arguments: &FileArguments,
+    digest: &ShortDigest,
+    operator_key_file: &Path,
+    output: &Path,
+) -> CommandResult {
+    let (file, network) = arguments.load()?;
+    file.compute_short_digest().confirm(digest).or_bad_input()?;
+    let operator = OperatorKey::load(operator_key_file).or_bad_input()?;
+    file.approve(&network, &operator).or_bad_input()?.save(output)?;
+    let text =
+        format!("Approved {digest}.\nSend {} to whoever collects the approvals.", output.display());
+    Ok(Report::new(json!({ "digest": digest.to_string(), "approval_file": output }), text))
+}
+
+fn collect_approvals(arguments: &FileArguments, paths: &[PathBuf]) -> CommandResult {
+    let (mut file, trusted) = arguments.load()?;
+    let network = file.verify_proposal(&trusted).or_bad_input()?;
+    for path in paths {
+        let approval = Approval::load(path).or_bad_input()?;
+        file.add_approval(&network, approval)
+            .with_context(|| path.display().to_string())
+            .or_bad_input()?;
+    }
+    file.save(&arguments.file)?;
+    describe_change(&file, &network)
+}
+
+fn join_reshare(path: &Path, arguments: &MemberArguments, output: &Path) -> CommandResult {
+    let mut file = ChangeFile::load(path).or_bad_input()?;
+    let member = arguments.open()?;
+    let network = load_network(&member.config.network_file).or_bad_input()?;
+    let linger =
+        file.join(&network, &member.keys, member.build_options()).map_err(classify_error)?;
+    file.save(output)?;
+    member.finish(linger);
+    let text = format!(
+        "Every member has stored its new keys. Anyone can now run: qcf change submit {}",
+        output.display()
+    );
+    let digest = file.compute_short_digest().to_string();
+    Ok(Report::new(json!({ "digest": digest, "change_file": output }), text))
+}
+
+fn submit_file(path: &Path, connection: &ConnectionArguments) -> CommandResult {
+    let file = ChangeFile::load(path).or_bad_input()?;
+    let core = connection.connect()?;
+    let network = file.verify_proposal(&core.get_network()).or_bad_input()?;
+    let change = file.build_change(&network).or_bad_input()?;
+    network.list_links().into_iter().try_for_each(|link| core.add_link(link))?;
+    let _progress = Progress::start("Submitting the change");
+    let config = block_on(async { Ok(submit_change(&core, &change).await?) })?;
+    let (epoch, version) = (config.epoch, config.roster.version);
+    let text = format!("Epoch {epoch} has started, with roster version {version}.");
+    Ok(Report::new(json!({ "epoch": epoch, "roster_version": version }), text))
+}

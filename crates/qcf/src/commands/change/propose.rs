@@ -1,0 +1,112 @@
+//! `qcf change propose`.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use qcf_ceremony::{ChangeFile, Document, SignedDescriptor};
+use qcf_protocol::{Descriptor, Network, Parameters};
+
+use super::{ConnectionArguments, describe_change};
+use crate::commands::ceremony::parameters::ParameterArguments;
+use crate::outcome::{CommandResult, OrBadInput};
+use crate::progress::Progress;
+use crate::runtime::block_on;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The change file to write
+    #[arg(long, value_name = "FILE", default_value = "change.toml")]
+    output: PathBuf,
+    /// Put another server, or the same one with new addresses, at INDEX
+    #[arg(long, value_name = "INDEX=DESCRIPTOR", value_parser = parse_replacement)]
+    replace: Vec<(usize, PathBuf)>,
+    /// Append a server to the roster
+    #[arg(long, value_name = "DESCRIPTOR")]
+    add: Vec<PathBuf>,
+    /// Remove a server; later servers move down one index
+    #[arg(long, value_name = "INDEX")]
+    remove: Vec<usize>,
+    /// Renew every share and signing key, and repair lost ones, even if no server changes
+    #[arg(long)]
+    reshare: bool,
+    /// The first period with the new mailbox bits and desks [default: the next one]
+    #[arg(long, value_name = "PERIOD")]
+    from_period: Option<u32>,
+    #[command(flatten)]
+    parameters: ParameterArguments,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let paths = arguments.replace.iter().map(|(_, path)| path).chain(&arguments.add);
+    let new_servers: Vec<_> =
+        paths.map(|path| SignedDescriptor::load(path)).collect::<Result<_, _>>().or_bad_input()?;
+    let operation = arguments.connection.connect()?.start_operation();
+    let _progress = Progress::start("Reading the current configuration");
+    let checkpoint = block_on(async { Ok(operation.get_fresh_checkpoint().await?) })?;
+    let network = checkpoint.get_network();
+    let file =
+        arguments.build_file(network, checkpoint.get_time_ms(), new_servers).or_bad_input()?;
+    file.save(&arguments.output)?;
+    describe_change(&file, network)
+}
+
+impl Arguments {
+    fn build_file(
+        &self,
+        network: &Network,
+        time_ms: u64,
+        new_servers: Vec<SignedDescriptor>,
+    ) -> Result<ChangeFile> {
+        let retained_periods = network.get_schedule().get_retained_periods(time_ms);
+        let current = &network.get_config().parameters;
+        let mut parameters = current.clone();
+        self.parameters
+            .apply(&mut parameters, self.from_period.unwrap_or(retained_periods.end() + 1))?;
+        let descriptors = self.edit_roster(network, &new_servers)?;
+        ensure!(descriptors.is_some() || parameters != *current, "the options change nothing");
+        remove_expired_layouts(&mut parameters, *retained_periods.start());
+        let file = ChangeFile::propose(network, parameters, descriptors, new_servers)?;
+        file.get_proposal().check_layouts(network, time_ms)?;
+        Ok(file)
+    }
+
+    /// `new_servers` holds the descriptors of `--replace` and then those of `--add`.
+    fn edit_roster(
+        &self,
+        network: &Network,
+        new_servers: &[SignedDescriptor],
+    ) -> Result<Option<Vec<Descriptor>>> {
+        if !self.reshare && new_servers.is_empty() && self.remove.is_empty() {
+            return Ok(None);
+        }
+        let members = &network.get_config().roster.members;
+        let mut slots: Vec<_> = members.iter().map(|member| Some(&member.descriptor)).collect();
+        let mut new_descriptors = new_servers.iter().map(|server| &server.descriptor);
+        let replacements = self.replace.iter().map(|(index, _)| (*index, new_descriptors.next()));
+        let mut edited_indexes = BTreeSet::new();
+        for (index, descriptor) in
+            replacements.chain(self.remove.iter().map(|&index| (index, None)))
+        {
+            ensure!(edited_indexes.insert(index), "server index {index} is given twice");
+            *slots.get_mut(index).with_context(|| {
+                format!("server index {index} is out of range: there are {} servers", members.len())
+            })? = descriptor;
+        }
+        Ok(Some(slots.into_iter().flatten().chain(new_descriptors).cloned().collect()))
+    }
+}
+
+/// The number of layouts is limited, so those that only deleted periods used must go.
+fn remove_expired_layouts(parameters: &mut Parameters, first_retained_period: u32) {
+    let oldest_needed = parameters.get_layout(first_retained_period).first_period;
+    parameters.layouts.retain(|layout| layout.first_period >= oldest_needed);
+}
+
+fn parse_replacement(text: &str) -> Result<(usize, PathBuf)> {
+    let (index, path) = text.split_once('=').context("expected INDEX=DESCRIPTOR")?;
+    Ok((index.trim().parse().context("INDEX is not a number")?, path.into()))
+}
