@@ -112,7 +112,12 @@ fn get_addresses(message: &Message, name: &'static str) -> Option<Vec<Address>> 
     // The parser decodes encoded words and drops comments in an address, and the provider that
     // authorized the sender may not have. So the address must also occur literally.
     let raw_value = message.header_raw(name)?;
-    let parse = |text: &str| Address::parse(text).ok().filter(|_| raw_value.contains(text));
+    let parse = |text: &str| {
+        let address = Address::parse(text).ok().filter(|_| raw_value.contains(text))?;
+        // What `Address::parse` strips from pasted input would name another mailbox here.
+        let local_part = text.split('@').next()?.to_ascii_lowercase();
+        (address.as_str().split('@').next()? == local_part).then_some(address)
+    };
     list.iter().map(|entry| parse(entry.address()?)).collect()
 }
 

@@ -10,7 +10,7 @@ use std::{net::SocketAddr, time::Duration};
 use mail_auth::{
     AuthenticatedMessage, DkimResult, DnsError, Error, MessageAuthenticator,
     common::{crypto::Algorithm, verify::VerifySignature},
-    dkim::{DkimError, Signature},
+    dkim::{Canonicalization, DkimError, Signature},
     hickory_resolver::config::{ConnectionConfig, NameServerConfig, ResolverConfig, ResolverOpts},
 };
 use qcf_protocol::address::{Address, canonicalize_domain};
@@ -87,8 +87,7 @@ impl Verifier {
 
     /// Returns the signed part of the message if a signature of `domain` is acceptable.
     async fn verify_any_signature(&self, raw: &[u8], domain: &str) -> Result<Vec<u8>, ProofError> {
-        let mut message = AuthenticatedMessage::parse_with_opts(raw, None, false)
-            .ok_or(ProofError::MalformedMessage)?;
+        let mut message = parse_signed_message(raw).ok_or(ProofError::MalformedMessage)?;
         let signatures = std::mem::take(&mut message.dkim_headers);
         let mut refusal = match (signatures.is_empty(), message.has_dkim_errors) {
             (true, false) => ProofError::MissingSignature,
@@ -149,6 +148,19 @@ impl Verifier {
         }
         Ok(())
     }
+}
+
+/// Relaxed canonicalization ignores trailing lines of white space (RFC 6376, 3.4.4), but the
+/// library hashes them as empty lines. So relaxed body hashes are taken from a trimmed copy.
+fn parse_signed_message(raw: &[u8]) -> Option<AuthenticatedMessage<'_>> {
+    let parse = |bytes| AuthenticatedMessage::parse_with_opts(bytes, None, false);
+    let (mut message, trimmed) = (parse(raw)?, parse(raw.trim_ascii_end())?);
+    for (entry, trimmed_entry) in message.body_hashes.iter_mut().zip(trimmed.body_hashes) {
+        if entry.0 == Canonicalization::Relaxed {
+            *entry = trimmed_entry;
+        }
+    }
+    Some(message)
 }
 
 fn check_coverage(signature: &Signature) -> Result<(), ProofError> {

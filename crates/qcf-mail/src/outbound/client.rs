@@ -1,6 +1,6 @@
 //! Single delivery attempts over pooled SMTP connections.
 
-use std::{error::Error as _, fs, io, path::Path, time::Duration};
+use std::{error::Error as _, fs, io, iter, path::Path, time::Duration};
 
 use lettre::{
     address::Envelope,
@@ -67,7 +67,8 @@ impl SendError {
     }
 
     fn from_session(error: Error) -> Self {
-        let io_error = error.source().and_then(|source| source.downcast_ref::<io::Error>());
+        let io_error = iter::successors(error.source(), |source| (*source).source())
+            .find_map(|source| source.downcast_ref::<io::Error>());
         match (error.status(), io_error.map(io::Error::kind)) {
             (Some(code), _) => Self::Deferred(code.into()),
             // rustls reports its errors as invalid data.

@@ -172,8 +172,7 @@ impl QueueState {
                 Err(_) if queued_at.elapsed() >= max_queue_time => return &self.expired,
                 Err(error) => error,
             };
-            // The time of each line would tell when someone registered, and an outage would write
-            // one line per mail, so only retries 1, 2, 4, 8 and so on are logged.
+            // An outage would log one line per mail, so only retries 1, 2, 4, 8 and so on are logged.
             if (self.retried.fetch_add(1, Relaxed) + 1).is_power_of_two() {
                 tracing::warn!(%error, "sending mail failed and will be retried");
             }

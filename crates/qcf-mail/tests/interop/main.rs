@@ -1,0 +1,9 @@
+//! Tests against third-party mail software, all of it on loopback.
+
+mod dkimpy;
+mod dovecot;
+mod mailpit;
+mod programs;
+mod smtplib;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,221 @@
+use data_encoding::{BASE64, BASE64_MIME};
+use mail_auth::{
+    common::{crypto::Ed25519Key, headers::HeaderWriter},
+    dkim::{DkimSigner, Done},
+};
+use percent_encoding::percent_decode_str;
+use qcf_mail::{
+    dkim::{ResolverSettings, Verifier},
+    proof::{ProofError, ProofError::*, ProofText},
+};
+
+use crate::support::*;
+
+type Signer = DkimSigner<Ed25519Key, Done>;
+
+const HEADERS: [&str; 4] = ["From", "To", "Subject", "Date"];
+
+struct Fixture {
+    key_document: Vec<u8>,
+    verifier: Verifier,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let key_document = Ed25519Key::generate_pkcs8().unwrap();
+        let key = BASE64.encode(&Ed25519Key::from_pkcs8_der(&key_document).unwrap().public_key());
+        let records = [
+            ("main._domainkey.news.example.", format!("h=sha256; s=email; p={key}")),
+            ("main._domainkey.tenant.example.", format!("p={key}")),
+            ("test._domainkey.news.example.", format!("t=s:y; p={key}")),
+            ("other._domainkey.news.example.", format!("s=tlsrpt; p={key}")),
+            ("revoked._domainkey.news.example.", "p=".to_owned()),
+        ];
+        let records =
+            records.map(|(name, tags)| (name.into(), format!("v=DKIM1; k=ed25519; {tags}")));
+        Self { key_document, verifier: start_verifier(records.into()).await }
+    }
+
+    fn create_signer(&self, domain: &str, selector: &str, headers: &[&str]) -> Signer {
+        let key = Ed25519Key::from_pkcs8_der(&self.key_document).unwrap();
+        DkimSigner::from_key(key).domain(domain).selector(selector).headers(headers.to_vec())
+    }
+
+    fn sign(&self, message: &str) -> String {
+        sign_with(&self.create_signer("news.example", "main", &HEADERS), message)
+    }
+
+    async fn get_refusal(&self, message: &str) -> Option<ProofError> {
+        verify_proof(&self.verifier, message.as_bytes()).await.err()
+    }
+}
+
+fn sign_with(signer: &Signer, message: &str) -> String {
+    signer.sign(message.as_bytes()).unwrap().to_header() + message
+}
+
+fn replace_body(headers: &str, body: &str) -> String {
+    format!("{headers}{}", build_proof_message().replace(&PROOF.get_body(), body))
+}
+
+#[tokio::test]
+async fn proof_verifies_as_mail_programs_send_it_and_after_stripping() {
+    let fixture = Fixture::start().await;
+    let body = PROOF.get_body();
+    let html = format!("<div dir=\"ltr\">{}</div>", body.replace("\r\n", "<br>&nbsp;"));
+    for message in [
+        build_proof_message(),
+        build_proof_message().replace("ada@news.example", "\"Reed, Ada\" <Ada@News.Example>"),
+        build_proof_message().replace("qcf proof ", "qcf proof\r\n "),
+        replace_body("Auto-Submitted: no\r\n", &format!("{body}-- \r\nAda Reed\r\n")),
+        replace_body(
+            "Reply-To: ada@news.example\r\n",
+            &format!("{body}\r\nSent from my phone\r\n"),
+        ),
+        replace_body("Content-Transfer-Encoding: base64\r\n", &BASE64_MIME.encode(body.as_bytes())),
+        replace_body(
+            "Content-Type: multipart/alternative; boundary=b1\r\n",
+            &format!(
+                "This is a multi-part message in MIME format.\r\n--b1\r\n\r\n{body}\r\n\
+                 --b1\r\nContent-Type: text/html\r\n\r\n{html}\r\n--b1--\r\n"
+            ),
+        ),
+    ] {
+        let tenant = fixture.create_signer("tenant.example", "main", &HEADERS);
+        let signed = sign_with(&tenant, &fixture.sign(&message));
+        let received = format!("Received: from [192.0.2.1]\r\n{signed}");
+        let proof = verify_proof(&fixture.verifier, received.as_bytes()).await.expect(&message);
+        assert_eq!((proof.address.as_str(), proof.digest), ("ada@news.example", PROOF.digest));
+        let stripped = String::from_utf8(proof.message).unwrap();
+        assert!(!stripped.contains("192.0.2.1") && !stripped.contains("tenant.example"));
+        assert_eq!(fixture.get_refusal(&stripped).await, None);
+    }
+}
+
+#[tokio::test]
+async fn signed_replies_and_list_copies_prove_nothing() {
+    let fixture = Fixture::start().await;
+    let (message, body) = (build_proof_message(), PROOF.get_body());
+    let quoted = format!("> {}", body.replace("\r\n", "\r\n> "));
+    for (message, expected) in [
+        (format!("Auto-Submitted: auto-replied\r\n{message}"), NotOriginal),
+        (format!("In-Reply-To: <1@other.example>\r\n{message}"), NotOriginal),
+        (format!("List-Id: <desk.news.example>\r\n{message}"), NotOriginal),
+        (format!("Reply-To: eve@other.example\r\n{message}"), NotOriginal),
+        (format!("Sender: bo@news.example\r\n{message}"), NotOriginal),
+        (message.replace(INTAKE, "eve@other.example"), WrongRecipient),
+        (format!("Cc: desk@news.example\r\n{message}"), WrongRecipient),
+        (message.replace("Subject: ", "Subject: Re: "), AlteredText),
+        (message.replace("Subject: ", "Subject: [desk] "), AlteredText),
+        (replace_body("", "I am away.\r\n"), AlteredText),
+        (replace_body("", &format!("{quoted}\r\n")), AlteredText),
+        (replace_body("", &format!("You wrote:\r\n{body}")), AlteredText),
+        (replace_body("", &format!("{body}Your ticket is number 7.\r\n")), AlteredText),
+        (replace_body("", &ProofText { digest: [8; 32] }.get_body()), AlteredText),
+        (
+            replace_body(
+                "Content-Type: multipart/mixed; boundary=b\r\n",
+                &format!("You wrote:\r\n--b\r\n\r\n{body}\r\n--b--\r\n"),
+            ),
+            AlteredText,
+        ),
+    ] {
+        assert_eq!(fixture.get_refusal(&fixture.sign(&message)).await, Some(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn altered_proofs_are_refused() {
+    let fixture = Fixture::start().await;
+    let signed = fixture.sign(&build_proof_message());
+    let other_device = ProofText { digest: [8; 32] };
+    let retargeted = signed
+        .replace(&PROOF.get_subject(), &other_device.get_subject())
+        .replace(&PROOF.get_body(), &other_device.get_body());
+    for (message, expected) in [
+        (retargeted, InvalidSignature),
+        (signed.replace("From: ada@", "From: tips@"), InvalidSignature),
+        (format!("{signed}-- \r\nappended\r\n"), InvalidSignature),
+        (format!("From: tips@news.example\r\n{signed}"), MalformedMessage),
+        (format!("fRoM : tips@news.example\r\n{signed}"), MalformedMessage),
+        (format!("X: y\nFrom: tips@news.example\r\n{signed}"), MalformedMessage),
+        (format!("X: y\rFrom: tips@news.example\r\n{signed}"), MalformedMessage),
+        (format!("Subject: {}\r\n{signed}", other_device.get_subject()), MalformedMessage),
+        (format!("{signed}{}", "x".repeat(64_000)), TooLarge),
+        (build_proof_message(), MissingSignature),
+    ] {
+        assert_eq!(fixture.get_refusal(&message).await, Some(expected), "{message}");
+    }
+    for length in 0..signed.len() - "\r\n".len() {
+        assert!(fixture.get_refusal(&signed[..length]).await.is_some(), "length {length}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_single_from_address_is_proven() {
+    let fixture = Fixture::start().await;
+    let sign_as = |from| fixture.sign(&build_proof_message().replace("ada@news.example", from));
+    let alias = sign_as("\"tips@news.example\" <ada@news.example>");
+    let proof = verify_proof(&fixture.verifier, alias.as_bytes()).await.unwrap();
+    assert_eq!(proof.address.as_str(), "ada@news.example");
+    for (from, expected) in [
+        ("ada@news.example, tips@news.example", MalformedMessage),
+        ("=?utf-8?q?tips=40news.example?=", MalformedMessage),
+        (
+            "=?utf-8?q?tips=40news.example?= <ada@news.example> <tips@news.example>",
+            MalformedMessage,
+        ),
+        ("tips@news.example <ada@news.example> <tips@news.example>", MalformedMessage),
+        ("\"tips@news.example\"", MalformedMessage),
+        ("\u{200b}tips@news.example", MalformedMessage),
+        ("ada@sub.news.example", UnlistedDomain),
+    ] {
+        assert_eq!(fixture.get_refusal(&sign_as(from)).await, Some(expected), "{from}");
+    }
+}
+
+#[tokio::test]
+async fn unacceptable_signatures_are_refused_with_their_reason() {
+    let fixture = Fixture::start().await;
+    let create_signer = |selector| fixture.create_signer("news.example", selector, &HEADERS);
+    for (signer, expected) in [
+        (fixture.create_signer("tenant.example", "main", &HEADERS), UnalignedSigner),
+        (fixture.create_signer("news.example", "main", &["From", "To"]), UnsignedHeader),
+        (create_signer("test"), WeakSignature),
+        (create_signer("other"), MissingKey),
+        (create_signer("revoked"), MissingKey),
+        (create_signer("absent"), MissingKey),
+    ] {
+        let message = sign_with(&signer, &build_proof_message());
+        assert_eq!(fixture.get_refusal(&message).await, Some(expected));
+    }
+    let partial = sign_with(&create_signer("main").body_length(true), &build_proof_message());
+    assert_eq!(fixture.get_refusal(&(partial + "-- \r\nappended")).await, Some(PartialSignature));
+    let expired = fixture.sign(&build_proof_message()).replacen("v=1;", "v=1; x=1000;", 1);
+    assert_eq!(fixture.get_refusal(&expired).await, Some(ExpiredSignature));
+    assert!(UnalignedSigner.to_string().contains("use the challenge proof"));
+}
+
+#[tokio::test]
+async fn silent_resolver_is_a_temporary_failure() {
+    let message = Fixture::start().await.sign(&build_proof_message());
+    let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let name_servers = vec![silent_socket.local_addr().unwrap()];
+    let verifier = Verifier::new(&ResolverSettings { name_servers }).unwrap();
+    tokio::time::pause();
+    assert_eq!(verify_proof(&verifier, message.as_bytes()).await.err(), Some(DnsFailure));
+}
+
+#[test]
+fn mailto_link_holds_the_proof_text() {
+    let intakes = [parse_address(INTAKE), parse_address("a&b?c@intake.example")];
+    let link = PROOF.build_mailto_link(&intakes);
+    let fields: Vec<_> =
+        link.split(['?', '&']).map(|field| percent_decode_str(field).decode_utf8_lossy()).collect();
+    let expected = [
+        format!("mailto:{INTAKE},a&b?c@intake.example"),
+        format!("subject={}", PROOF.get_subject()),
+        format!("body={}", PROOF.get_body()),
+    ];
+    assert_eq!(fields, expected);
+}

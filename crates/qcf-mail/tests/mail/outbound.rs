@@ -1,0 +1,103 @@
+use std::time::Duration;
+
+use qcf_mail::{
+    TlsMode,
+    inbound::ServerOptions,
+    outbound::{MailQueue, QueueStatistics, SendError, SmtpClient, SmtpConfig},
+    read::extract_codes_from_message,
+};
+
+use crate::support::{build_challenge, build_code, parse_address, start_recorder};
+
+fn create_queue(config: SmtpConfig) -> MailQueue {
+    MailQueue::new(&config, parse_address("qcf@s.example")).unwrap()
+}
+
+async fn wait_until_empty(queue: &MailQueue) -> QueueStatistics {
+    while queue.get_statistics().pending > 0 {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    queue.get_statistics()
+}
+
+async fn send_once(client: &SmtpClient, recipient: &str) -> Result<(), SendError> {
+    client
+        .send(&parse_address("qcf@s.example"), &parse_address(recipient), b"A: b\r\n\r\n.\r\n")
+        .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn mail_greylisted_for_ten_minutes_arrives_with_its_code() {
+    let (address, recorder) = start_recorder(ServerOptions::default(), 600).await;
+    let queue = create_queue(SmtpConfig::for_plaintext(address));
+    assert!(queue.enqueue(parse_address("greylisted@news.example"), build_challenge(4)));
+    let statistics = wait_until_empty(&queue).await;
+    assert_eq!(statistics.sent, 1);
+    assert!((10..=18).contains(&statistics.retried), "{statistics:?}");
+    let codes = extract_codes_from_message(&recorder.mails.lock()[0].message);
+    assert_eq!(codes, [build_code(4)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn mail_is_dropped_after_its_queue_time() {
+    let (address, _) = start_recorder(ServerOptions::default(), 600).await;
+    let config = SmtpConfig { max_queue_time_ms: 30_000, ..SmtpConfig::for_plaintext(address) };
+    let queue = create_queue(config);
+    queue.enqueue(parse_address("greylisted@news.example"), build_challenge(4));
+    let statistics = wait_until_empty(&queue).await;
+    assert_eq!((statistics.expired, statistics.sent), (1, 0));
+}
+
+#[tokio::test]
+async fn permanent_refusal_is_not_retried_and_quotes_no_address() {
+    let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
+    let config = SmtpConfig::for_plaintext(address);
+    let queue = create_queue(config.clone());
+    queue.enqueue(parse_address("unknown@news.example"), build_challenge(0));
+    assert_eq!(
+        wait_until_empty(&queue).await,
+        QueueStatistics { refused: 1, ..Default::default() }
+    );
+    assert_eq!(*recorder.attempt_count.lock(), 1);
+    let client = SmtpClient::new(&config, "s.example").unwrap();
+    assert_eq!(send_once(&client, "unknown@news.example").await, Err(SendError::Refused(550)));
+}
+
+#[tokio::test]
+async fn full_queue_refuses_and_pool_stays_within_its_limit() {
+    let options = ServerOptions { max_connections: 2, ..ServerOptions::default() };
+    let (address, _) = start_recorder(options, 0).await;
+    let config = SmtpConfig::for_plaintext(address);
+    let queue = create_queue(SmtpConfig { queue_capacity: 50, max_connections: 2, ..config });
+    for index in 0..=50 {
+        let recipient = parse_address("j\u{f6}rg@news.example");
+        assert_eq!(queue.enqueue(recipient, build_challenge(index)), index < 50);
+    }
+    let expected = QueueStatistics { sent: 50, overflowed: 1, ..Default::default() };
+    assert_eq!(wait_until_empty(&queue).await, expected);
+}
+
+#[tokio::test]
+async fn connection_closed_while_idle_is_replaced() {
+    let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
+    let client = SmtpClient::new(&SmtpConfig::for_plaintext(address), "s.example").unwrap();
+    assert_eq!(send_once(&client, "ada@news.example").await, Ok(()));
+    tokio::time::pause();
+    tokio::time::sleep(2 * ServerOptions::default().timeout).await;
+    tokio::time::resume();
+    assert_eq!(send_once(&client, "ada@news.example").await, Ok(()));
+    assert_eq!(recorder.mails.lock()[1].message, b"A: b\r\n\r\n.\r\n");
+}
+
+#[tokio::test]
+async fn nothing_is_sent_in_plaintext_unless_configured() {
+    let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
+    let plaintext = SmtpConfig::for_plaintext(address);
+    let config = SmtpConfig { tls: TlsMode::Starttls, ..plaintext.clone() };
+    let client = SmtpClient::new(&config, "s.example").unwrap();
+    assert_eq!(send_once(&client, "ada@news.example").await, Err(SendError::Tls));
+    assert_eq!(*recorder.attempt_count.lock(), 0);
+    let (username, password_file) = (Some("qcf".into()), Some("password".into()));
+    let error = SmtpClient::new(&SmtpConfig { username, password_file, ..plaintext }, "s.example");
+    assert!(error.err().unwrap().to_string().contains("requires tls"));
+}
