@@ -2,7 +2,7 @@
 
 use qcf_protocol::{constants::MAX_NOTE_SIZE, registration::NoteTooLong};
 
-use crate::{core::Unanswered, profile::ProfileError};
+use crate::{core::Unanswered, profile::ProfileError, register::RegisterError};
 
 /// Why a call of [`Client`](crate::Client) failed. A refused or unknown send and a stale fetch are
 /// results, not errors.
@@ -17,6 +17,8 @@ pub enum Error {
     /// The network is unreachable.
     #[error(transparent)]
     Unanswered(#[from] Unanswered),
+    #[error(transparent)]
+    Register(#[from] RegisterError),
     #[error("the profile's disk is too slow for the download; fetch again to continue")]
     StorageTooSlow,
     #[error("cannot start the decryption threads: {0}")]

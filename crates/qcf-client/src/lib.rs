@@ -25,11 +25,13 @@
 //! [`Core`] and [`Keyring`] are the same protocol without storage, for load generators and servers.
 //! Every async method needs a tokio runtime.
 
+mod blocking;
 mod client;
 pub mod core;
 mod decrypt;
 mod error;
 mod profile;
+pub mod register;
 pub mod retry;
 pub mod transport;
 

@@ -127,12 +127,7 @@ impl Profile {
         task: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let profile = self.clone();
-        match tokio::task::spawn_blocking(move || task(&profile)).await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down, and is about to drop this future.
-            Err(_) => std::future::pending().await,
-        }
+        crate::blocking::run_blocking(move || task(&profile)).await
     }
 
     fn describe_error(&self, kind: ProfileErrorKind) -> ProfileError {

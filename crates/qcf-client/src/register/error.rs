@@ -1,0 +1,53 @@
+//! Why a registration did not finish.
+
+use qcf_protocol::{
+    ServerIndex, VerifyError,
+    registration::{ProofError, Refusal},
+};
+
+use super::{Progress, SourceError};
+use crate::{ProfileError, core::Unanswered};
+
+/// With a profile, the registration can be resumed after each of these.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum RegisterError {
+    /// No request named the address.
+    #[error(
+        "the network does not list the domain {0} for one-email proofs; use the challenge proof"
+    )]
+    UnlistedDomain(String),
+    #[error("no quorum: {0}")]
+    Unanswered(#[from] Unanswered),
+    #[error(
+        "no quorum: at most {fault_limit} servers may fail, but servers {unresponsive_servers:?} do not \
+         answer, {refusing_servers:?} refuse, and {rejected_servers:?} sent an invalid token or share"
+    )]
+    NoQuorum {
+        fault_limit: usize,
+        unresponsive_servers: Vec<ServerIndex>,
+        refusing_servers: Vec<ServerIndex>,
+        rejected_servers: Vec<ServerIndex>,
+    },
+    /// More servers than can lie give this reason.
+    #[error("the servers refuse the registration: {0}")]
+    Refused(Refusal),
+    /// The challenge mails are requested, and the source has ended or the proof timeout has passed.
+    #[error("{}", .0.describe_missing_codes())]
+    CodesMissing(Progress),
+    #[error("the registration email has not reached an intake server")]
+    EmailMissing,
+    #[error("the registration email was refused: {0}")]
+    EmailRefused(ProofError),
+    #[error("no intake server answers; try again later, or use the challenge proof")]
+    NoIntake,
+    #[error("the notice or the network's configuration was outdated {0} times in a row")]
+    Outdated(usize),
+    /// The fault of the network file or of a quorum, never of a single server.
+    #[error("the roster is invalid: {0}")]
+    InvalidRoster(#[from] VerifyError),
+    #[error("cannot read the codes: {0}")]
+    Source(SourceError),
+    #[error(transparent)]
+    Profile(#[from] ProfileError),
+}

@@ -1,0 +1,202 @@
+//! The calls to one server: its challenge, its token and its shares.
+
+use qcf_crypto::multisig;
+use qcf_protocol::{
+    Request, Response, ServerIndex,
+    registration::{
+        ChallengeWork, Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step,
+        to_seconds,
+    },
+    roster::get_quorum,
+};
+use tokio::{
+    sync::mpsc::UnboundedSender,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    session::{Challenges, Session},
+    state::{Status, wait_until},
+};
+use crate::{core::solve_work, retry::Backoff};
+
+/// How long a resumed registration reads its source before it asks for a missing code again.
+const RESEND_DELAY_ROUND_TRIPS: u32 = 10;
+/// Dead servers are called for as long as the user waits for mail.
+const RETRY_CAP_ROUND_TRIPS: u32 = 50;
+/// How often a server is shown an email again after its DNS lookup has failed.
+const MAX_DNS_RETRY_COUNT: usize = 4;
+
+impl Session<'_> {
+    /// Passes on the token and then the sealed shares of the server at `index`, both unverified.
+    pub async fn run_exchange(
+        &self,
+        index: ServerIndex,
+        tokens: &UnboundedSender<(ServerIndex, multisig::Signature)>,
+        shares: &UnboundedSender<(ServerIndex, Vec<u8>)>,
+    ) {
+        let Some(token) = self.obtain_token(index).await else { return };
+        self.edit_server(index, |server| server.has_token = true);
+        // A receiver is dropped only with the session.
+        let _ = tokens.send((index, token));
+
+        wait_until(self.state, |state| state.attempt.notice.is_some()).await;
+        let Some(notice) = self.state.borrow().attempt.notice.clone() else { return };
+        let sealing_key = self.opening_key.get_sealing_key();
+        let signature = ShareRequest::sign_sealing_key(
+            &self.network,
+            &self.claim,
+            &self.device_key,
+            &sealing_key,
+        );
+        let request = ShareRequest { token, notice, sealing_key, signature };
+        match self.call_until_answered(index, Step::CollectShares(Box::new(request))).await {
+            RegistrationResponse::Shares(sealed) => drop(shares.send((index, sealed))),
+            response => self.record_failure(index, &response),
+        }
+    }
+
+    /// Calls once. Returns `None` unless the server answers, in time, in a way that a retry would not change.
+    pub async fn call_once(&self, index: ServerIndex, step: Step) -> Option<RegistrationResponse> {
+        let request = RegistrationRequest {
+            epoch: self.network.get_config().epoch,
+            claim: self.claim.clone(),
+            step,
+        };
+        let request = Request::Registration(Box::new(request));
+        match timeout(self.operation.get_timing().timeout / 2, self.operation.call(index, &request))
+            .await
+        {
+            // If the first or the last is true, a fresh checkpoint soon ends this session.
+            Ok(Ok(Response::Registration(RegistrationResponse::Refused(
+                Refusal::OutdatedEpoch | Refusal::FutureTime | Refusal::NoticeExpired,
+            )))) => None,
+            Ok(Ok(Response::Registration(response))) => Some(response),
+            _ => None,
+        }
+    }
+
+    pub fn create_backoff(&self) -> Backoff {
+        let round_trip = self.operation.get_timing().round_trip;
+        Backoff::new(2 * round_trip, RETRY_CAP_ROUND_TRIPS * round_trip)
+    }
+
+    /// Shows the server each code or email that arrives, until it accepts one or fails.
+    async fn obtain_token(&self, index: ServerIndex) -> Option<multisig::Signature> {
+        let mut needs_challenge = self.challenges != Challenges::None;
+        let mut dns_retry_count = 0;
+        loop {
+            let step = self.wait_for_proof(index, &mut needs_challenge).await;
+            let response = self.call_until_answered(index, step.clone()).await;
+            match (response, step) {
+                (RegistrationResponse::Token(token), _) => return Some(token),
+                // Anyone can mail a false code, so this is not the server's fault.
+                (RegistrationResponse::Refused(Refusal::WrongCode), Step::RedeemCode(refused)) => {
+                    self.state.send_modify(|state| {
+                        let candidates = state.edit_attempt().codes.entry(index).or_default();
+                        candidates.retain(|candidate| !refused.contains(candidate));
+                    });
+                }
+                (RegistrationResponse::Refused(Refusal::Email(reason)), Step::RedeemEmail(_)) => {
+                    self.state.send_modify(|state| state.email_refusal = Some(reason));
+                    if reason.is_temporary() && dns_retry_count < MAX_DNS_RETRY_COUNT {
+                        dns_retry_count += 1;
+                        self.edit_server(index, |server| server.emails.rotate_left(1));
+                        sleep(RESEND_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip)
+                            .await;
+                    } else {
+                        self.edit_server(index, |server| drop(server.emails.pop_front()));
+                    }
+                }
+                (response, _) => {
+                    self.record_failure(index, &response);
+                    return None;
+                }
+            }
+        }
+    }
+
+    /// Returns the step for the next proof. Asks for the challenge mail meanwhile, once, if `needs_challenge`.
+    async fn wait_for_proof(&self, index: ServerIndex, needs_challenge: &mut bool) -> Step {
+        let receive_proof = async {
+            loop {
+                wait_until(self.state, |state| state.has_proof(index)).await;
+                if let Some(step) = self.state.borrow().get_next_proof(index) {
+                    return step;
+                }
+            }
+        };
+        let prompt_server = async {
+            if *needs_challenge {
+                self.request_challenge(index).await;
+                *needs_challenge = false;
+            } else {
+                self.edit_server(index, |server| server.status = Status::AwaitingProof);
+            }
+            std::future::pending().await
+        };
+        // The mail may arrive before the answer, which a slow server can withhold.
+        tokio::select! {
+            biased;
+            step = receive_proof => step,
+            step = prompt_server => step,
+        }
+    }
+
+    async fn request_challenge(&self, index: ServerIndex) {
+        self.edit_server(index, |server| server.status = Status::Preparing);
+        if self.challenges == Challenges::IfMissing {
+            sleep(RESEND_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip).await;
+        }
+        let Some(work) = *self.work.get_or_init(|| self.solve_challenge_work()).await else {
+            return;
+        };
+        match self.call_until_answered(index, Step::Challenge(work)).await {
+            RegistrationResponse::Accepted => self.state.send_modify(|state| {
+                let server = &mut state.servers[usize::from(index)];
+                (server.status, server.is_challenged) = (Status::AwaitingProof, true);
+                let challenged_count =
+                    state.servers.iter().filter(|server| server.is_challenged).count();
+                if !state.attempt.is_challenged
+                    && challenged_count >= get_quorum(state.servers.len())
+                {
+                    state.edit_attempt().is_challenged = true;
+                }
+            }),
+            response => self.record_failure(index, &response),
+        }
+    }
+
+    /// Returns `None` only while the runtime shuts down.
+    async fn solve_challenge_work(&self) -> Option<ChallengeWork> {
+        let time_s = to_seconds(self.state.borrow().fresh.get_time_ms());
+        let puzzle = self.claim.compute_work_challenge(&self.network, time_s);
+        let work =
+            solve_work(puzzle, self.network.get_config().parameters.challenge_difficulty).await?;
+        Some(ChallengeWork { time_s, work })
+    }
+
+    /// Retries without limit. The supervisor ends the registration if too many servers stay silent.
+    async fn call_until_answered(&self, index: ServerIndex, step: Step) -> RegistrationResponse {
+        self.edit_server(index, |server| server.status = Status::Calling(Instant::now()));
+        let mut backoff = self.create_backoff();
+        loop {
+            if let Some(response) = self.call_once(index, step.clone()).await {
+                self.edit_server(index, |server| server.status = Status::Answered);
+                return response;
+            }
+            let delay = backoff.draw_delay(&mut rand::rng());
+            sleep(delay).await;
+        }
+    }
+
+    /// Records a refusal, or an answer to another kind of step.
+    fn record_failure(&self, index: ServerIndex, response: &RegistrationResponse) {
+        match *response {
+            RegistrationResponse::Refused(refusal) => {
+                self.edit_server(index, |server| server.status = Status::Refused(refusal))
+            }
+            _ => self.reject_server(index),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Registration: proving an address to each server, posting its notice, and collecting key shares.
+//!
+//! [`Client::register`] resumes from the profile and stores the keys there. [`Operation::register`]
+//! does the same without storage. `docs/registration.md` describes the exchange.
+
+mod attempt;
+mod error;
+mod exchange;
+mod intake;
+mod run;
+mod session;
+mod source;
+mod state;
+
+use std::time::Duration;
+
+pub use qcf_mail::code::Code;
+use qcf_mail::proof::ProofText;
+use qcf_protocol::{Address, ServerIndex};
+
+use self::attempt::Attempt;
+pub use self::{
+    error::RegisterError,
+    source::{CodeSource, FixedCodes, MaildirCodes, SourceError},
+    state::Progress,
+};
+use crate::{Client, Credential, Error, InputError, core::Operation};
+
+/// How the user proves that the address is theirs.
+pub enum Proof<'a> {
+    /// Each server mails a code, and the source supplies the codes that have arrived.
+    Challenge(&'a mut dyn CodeSource),
+    /// The user sends the one message of [`Event::SendEmail`]. The network must list the domain.
+    Email,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RegisterOptions {
+    /// How long to wait for codes or for the email. Losing the quorum ends the wait earlier.
+    pub proof_timeout: Duration,
+    /// On resuming, asks the servers whose code is missing to mail it again.
+    pub resend: bool,
+    /// Discards the unfinished registration, whose codes then no longer work.
+    pub restart: bool,
+}
+
+/// What a registration tells its user while it runs.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The user must send this message from the address. It is the same on resuming.
+    SendEmail(ProofEmail),
+    Progress(Progress),
+}
+
+/// The prefilled message of a one-email proof.
+#[derive(Clone, Debug)]
+pub struct ProofEmail {
+    pub recipients: Vec<Address>,
+    pub text: ProofText,
+}
+
+/// A finished registration.
+pub struct Registered {
+    pub credential: Credential,
+    /// The number of servers whose shares were verified and combined.
+    pub valid_share_count: usize,
+    /// The servers that sent an invalid token or share, in ascending order.
+    pub rejected_servers: Vec<ServerIndex>,
+}
+
+impl Default for RegisterOptions {
+    fn default() -> Self {
+        // Greylisting delays mail by up to ten minutes.
+        Self { proof_timeout: Duration::from_secs(900), resend: false, restart: false }
+    }
+}
+
+impl ProofEmail {
+    pub fn build_mailto_link(&self) -> String {
+        self.text.build_mailto_link(&self.recipients)
+    }
+}
+
+impl Operation {
+    /// Registers `address` under a new device key, and returns the keys without storing them.
+    pub async fn register(
+        &self,
+        address: &Address,
+        proof: Proof<'_>,
+        options: &RegisterOptions,
+        on_event: impl FnMut(Event) + Send,
+    ) -> Result<Registered, RegisterError> {
+        run::run_registration(self, None, address, proof, options, on_event).await
+    }
+}
+
+impl Client {
+    /// Registers `address`, or renews its keys, and stores them in the profile.
+    ///
+    /// After an error, a cancellation or a kill, a call within a day continues with the codes that
+    /// were collected. So an app may call it with no codes to have them mailed, and again with the
+    /// text that the user pastes.
+    pub async fn register(
+        &self,
+        address: &Address,
+        proof: Proof<'_>,
+        options: &RegisterOptions,
+        on_event: impl FnMut(Event) + Send,
+    ) -> Result<Registered, Error> {
+        let profile = self.get_profile();
+        let registered_address = profile.run_blocking(|profile| profile.get_address()).await?;
+        if registered_address.is_some_and(|registered| registered != *address) {
+            return Err(InputError::OtherAddress.into());
+        }
+        let operation = self.get_core().start_operation();
+        let registered =
+            run::run_registration(&operation, Some(profile), address, proof, options, on_event)
+                .await?;
+        let (network, credential) = (operation.get_network(), registered.credential.clone());
+        profile
+            .run_blocking(move |profile| profile.store_credential(&network, &credential))
+            .await?;
+        Attempt::delete(profile).await?;
+        Ok(registered)
+    }
+}
