@@ -2,6 +2,7 @@
 
 mod ceremony;
 mod change;
+pub(crate) mod client;
 mod cluster;
 mod completions;
 mod demo;
@@ -16,6 +17,8 @@ use crate::outcome::{CommandResult, Format};
 
 #[derive(Subcommand)]
 pub enum Command {
+    #[command(flatten)]
+    Client(client::Command),
     /// Set up and run a server
     #[command(subcommand)]
     Server(server::Command),
@@ -44,6 +47,7 @@ impl Command {
     /// Runs the command. `format` is for commands that print lines before their report.
     pub fn run(self, format: Format) -> CommandResult {
         match self {
+            Self::Client(command) => command.run(format),
             Self::Server(command) => server::run(command),
             Self::Ceremony(command) => ceremony::run(command),
             Self::Change(command) => change::run(command),

@@ -1,0 +1,186 @@
+//! The options that the client commands share, and the network, profile and client that they name.
+
+use std::{
+    fs::File,
+    io::{self, IsTerminal, Read},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow};
+use clap::Args;
+use qcf_client::{
+    Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind, Timing,
+    transport::{Pooling, RelayTransport, Socks5Transport, Transport},
+};
+use zeroize::Zeroizing;
+
+use crate::outcome::{CommandError, Exit, OrBadInput, print_diagnostic};
+
+const PASSPHRASE_VARIABLE: &str = "QCF_PASSPHRASE";
+const MAX_PASSPHRASE_FILE_SIZE: usize = 4096;
+/// A typical round trip to a server over Tor.
+const SOCKS5_ROUND_TRIP: Duration = Duration::from_millis(600);
+
+/// The options of every client command. A command reads only those that it needs.
+#[derive(Args)]
+pub struct ProfileArguments {
+    /// The network file
+    #[arg(long, env = "QCF_NETWORK", value_name = "FILE")]
+    pub network: Option<PathBuf>,
+    /// The directory for keys and messages; created if it does not exist
+    #[arg(long, env = "QCF_PROFILE", value_name = "DIR")]
+    profile: Option<PathBuf>,
+    /// Read the profile's passphrase from FILE [default: QCF_PASSPHRASE, or else a prompt]
+    #[arg(long, env = "QCF_PASSPHRASE_FILE", value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
+}
+
+/// The options of a command that calls servers.
+#[derive(Args)]
+pub struct ClientArguments {
+    #[command(flatten)]
+    pub profile: ProfileArguments,
+    /// Use this SOCKS5 proxy, such as Tor, instead of the network's relays
+    #[arg(long, env = "QCF_SOCKS5", value_name = "HOST:PORT")]
+    socks5: Option<String>,
+    /// The expected round trip to a server, which sets the hedging delays [default: 100; 600 with --socks5]
+    #[arg(long, env = "QCF_ROUND_TRIP_MS", value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    round_trip_ms: Option<u64>,
+    /// The number of threads that decrypt [default: one for each core]
+    #[arg(long, env = "QCF_THREADS", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+}
+
+impl ProfileArguments {
+    pub fn load_network(&self) -> Result<Network, CommandError> {
+        let path = self
+            .network
+            .as_ref()
+            .context("no network file: pass --network FILE or set QCF_NETWORK");
+        qcf_ceremony::load_network(path.or_bad_input()?)
+            .context("cannot use the network file")
+            .or_bad_input()
+    }
+
+    pub fn open_profile(&self) -> Result<Profile, CommandError> {
+        let directory = self.get_directory()?;
+        let passphrase = read_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_VARIABLE)?;
+        let profile = match Profile::open(directory, passphrase.as_deref().map(String::as_str)) {
+            Err(error @ ProfileError { kind: ProfileErrorKind::PassphraseRequired, .. }) => {
+                let hint =
+                    format!("{error}; pass --passphrase-file FILE or set {PASSPHRASE_VARIABLE}");
+                Profile::open(directory, Some(&prompt_passphrase("Passphrase: ", &hint)?))
+            }
+            result => result,
+        };
+        let profile = profile.map_err(convert_error)?;
+        if passphrase.is_some() && !profile.has_passphrase() {
+            print_diagnostic("warning: the profile is not encrypted; `qcf passphrase` encrypts it");
+        }
+        Ok(profile)
+    }
+
+    fn get_directory(&self) -> Result<&Path, CommandError> {
+        let directory =
+            self.profile.as_deref().context("no profile: pass --profile DIR or set QCF_PROFILE");
+        let directory = directory.or_bad_input()?;
+        if directory.exists() && !directory.is_dir() {
+            return Err(CommandError::bad_input(anyhow!(
+                "profile {} is not a directory",
+                directory.display()
+            )));
+        }
+        Ok(directory)
+    }
+}
+
+impl ClientArguments {
+    /// Returns a core without a profile.
+    pub fn create_core(&self) -> Result<Core, CommandError> {
+        let network = self.profile.load_network()?;
+        let mut timing = Timing::default();
+        let transport: Arc<dyn Transport> = match &self.socks5 {
+            Some(proxy_address) => {
+                timing.round_trip = SOCKS5_ROUND_TRIP;
+                Arc::new(Socks5Transport::new(proxy_address.clone()))
+            }
+            None => Arc::new(RelayTransport::new(network.get_relays(), Pooling::PerLink)),
+        };
+        timing.round_trip = self.round_trip_ms.map_or(timing.round_trip, Duration::from_millis);
+        Ok(Core::new(network, transport, timing))
+    }
+
+    pub fn open_client(&self) -> Result<Client, CommandError> {
+        let client = Client::new(self.create_core()?, self.profile.open_profile()?)
+            .map_err(convert_error)?;
+        Ok(client.with_thread_count(self.threads.unwrap_or_default().into()))
+    }
+}
+
+/// Gives a client error the exit code of whoever is at fault.
+pub fn convert_error(error: impl Into<Error>) -> CommandError {
+    let error = error.into();
+    let exit = match &error {
+        Error::Profile(ProfileError {
+            kind: ProfileErrorKind::Io(_) | ProfileErrorKind::Locked,
+            ..
+        }) => Exit::Failed,
+        Error::Input(_) | Error::Profile(_) => Exit::BadInput,
+        _ => Exit::Failed,
+    };
+    CommandError::new(exit, error)
+}
+
+pub fn parse_address(input: &str) -> Result<Address, CommandError> {
+    Address::parse(input).context("invalid address").or_bad_input()
+}
+
+/// Returns the content of `file`, or else of the environment `variable`.
+pub fn read_passphrase(
+    file: Option<&Path>,
+    variable: &str,
+) -> Result<Option<Zeroizing<String>>, CommandError> {
+    let Some(path) = file else {
+        return match std::env::var(variable) {
+            Err(std::env::VarError::NotUnicode(_)) => {
+                Err(CommandError::bad_input(anyhow!("{variable} is not UTF-8")))
+            }
+            value => Ok(value.ok().map(Zeroizing::new)),
+        };
+    };
+    let passphrase = read_text(File::open(path), MAX_PASSPHRASE_FILE_SIZE);
+    passphrase
+        .map(Some)
+        .with_context(|| format!("cannot read the passphrase file {}", path.display()))
+        .or_bad_input()
+}
+
+/// Asks on the terminal without echo. Fails with `hint` if there is no terminal.
+pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, CommandError> {
+    if !io::stderr().is_terminal() {
+        return Err(CommandError::bad_input(anyhow!("{hint}")));
+    }
+    rpassword::prompt_password(prompt).map(Zeroizing::new).context(hint.to_owned()).or_bad_input()
+}
+
+/// Reads at most `limit` bytes.
+pub fn read_bytes(
+    source: io::Result<impl Read>,
+    limit: usize,
+) -> anyhow::Result<Zeroizing<Vec<u8>>> {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(limit.min(64 * 1024)));
+    source?.take(limit as u64 + 1).read_to_end(&mut bytes)?;
+    anyhow::ensure!(bytes.len() <= limit, "it is too long: it has more than {limit} bytes");
+    Ok(bytes)
+}
+
+/// Reads UTF-8, without the byte order mark and the final line break that an editor or `echo` adds.
+pub fn read_text(source: io::Result<impl Read>, limit: usize) -> anyhow::Result<Zeroizing<String>> {
+    let bytes = read_bytes(source, limit)?;
+    let text = str::from_utf8(&bytes).context("it is not UTF-8 text")?;
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(text);
+    Ok(Zeroizing::new(text.to_owned()))
+}

@@ -1,0 +1,58 @@
+//! The commands of a source or a reporter.
+
+mod address;
+pub(crate) mod context;
+mod fetch;
+mod inbox;
+mod outbox;
+mod passphrase;
+mod receipt;
+mod render;
+mod send;
+mod watch;
+
+use clap::Subcommand;
+
+use crate::outcome::{CommandResult, Format};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Send a contact request; it needs no registration
+    Send(send::SendArguments),
+    /// Download, verify and decrypt what is new in one mailbox
+    Fetch(fetch::Arguments),
+    /// Keep fetching every mailbox of the profile, each on its own random schedule
+    Watch(watch::Arguments),
+    /// List every fetched message (offline)
+    Inbox(inbox::ListArguments),
+    /// Answer a request, and print the session key that both sides get
+    Reply(send::ReplyArguments),
+    /// List the sent records, and resolve unknown outcomes
+    Outbox(outbox::Arguments),
+    /// Overwrite fetched messages or outbox entries in the profile (offline)
+    Delete(inbox::DeleteArguments),
+    /// Verify or export a receipt (offline)
+    #[command(subcommand)]
+    Receipt(receipt::Command),
+    /// Show the canonical form and the mailbox of an address (offline)
+    Address(address::Arguments),
+    /// Set, change or remove the passphrase of a profile (offline)
+    Passphrase(passphrase::Arguments),
+}
+
+impl Command {
+    pub fn run(self, format: Format) -> CommandResult {
+        match self {
+            Self::Send(arguments) => send::run_send(arguments),
+            Self::Fetch(arguments) => fetch::run(arguments, format),
+            Self::Watch(arguments) => watch::run(arguments, format),
+            Self::Inbox(arguments) => inbox::run_list(arguments, format),
+            Self::Reply(arguments) => send::run_reply(arguments),
+            Self::Outbox(arguments) => outbox::run(arguments),
+            Self::Delete(arguments) => inbox::run_delete(arguments),
+            Self::Receipt(command) => receipt::run(command),
+            Self::Address(arguments) => address::run(arguments),
+            Self::Passphrase(arguments) => passphrase::run(arguments),
+        }
+    }
+}

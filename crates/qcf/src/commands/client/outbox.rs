@@ -1,0 +1,70 @@
+//! `qcf outbox`.
+
+use clap::Args;
+use qcf_client::{Address, OutboxEntry, SendStatus};
+use serde_json::{Value, json};
+
+use super::{
+    context::{ClientArguments, convert_error},
+    render::encode_session_key,
+};
+use crate::{
+    outcome::{CommandResult, Report},
+    progress::Progress,
+    runtime::block_on,
+};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let client = arguments.client.open_client()?;
+    let entries = block_on(async {
+        let _progress = Progress::start("resolving unknown outcomes");
+        client.resolve_outbox().await.map_err(convert_error)
+    })?;
+    let (json, lines): (Vec<_>, String) = entries.iter().map(render_entry).unzip();
+    let text = if entries.is_empty() { "The outbox is empty.".to_owned() } else { lines };
+    Ok(Report::new(json!({ "entries": json }), text))
+}
+
+fn render_entry(entry: &OutboxEntry) -> (Value, String) {
+    let (id, log) = (entry.get_id(), entry.get_log());
+    let (outcome, position, detail) = match &entry.status {
+        SendStatus::Saved(proof) => {
+            let detail = format!(
+                "period {}, mailbox {}, position {}",
+                log.period, log.mailbox, proof.position
+            );
+            ("saved", Some(proof.position), detail)
+        }
+        SendStatus::Refused => ("refused", None, "it will never appear".to_owned()),
+        SendStatus::Unknown => {
+            ("unknown", None, "no quorum answered; run `qcf outbox` again later".to_owned())
+        }
+        SendStatus::Unresolvable => {
+            ("unknown", None, "its period has been deleted, so this is final".to_owned())
+        }
+    };
+    let kind =
+        if entry.session_key.is_some() || entry.address.is_none() { "reply" } else { "request" };
+    let session_key = entry.session_key.as_ref().map(encode_session_key);
+    let recipient = entry.address.as_ref().map_or("an anonymous source", Address::as_str);
+    let key_line =
+        session_key.as_ref().map(|key| format!("  session key {key}\n")).unwrap_or_default();
+    let text = format!("{id}\n  {kind} to {recipient}: {outcome} ({detail})\n{key_line}");
+    let json = json!({
+        "id": id,
+        "outcome": outcome,
+        "final": entry.status != SendStatus::Unknown,
+        "address": entry.address,
+        "period": log.period,
+        "mailbox": log.mailbox,
+        "position": position,
+        "session_key": session_key,
+    });
+    (json, text)
+}

@@ -1,0 +1,52 @@
+//! `qcf passphrase`.
+
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use clap::Args;
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use super::context::{ProfileArguments, convert_error, prompt_passphrase, read_passphrase};
+use crate::outcome::{CommandError, CommandResult, Report};
+
+const NEW_PASSPHRASE_VARIABLE: &str = "QCF_NEW_PASSPHRASE";
+
+#[derive(Args)]
+pub struct Arguments {
+    /// Read the new passphrase from FILE [default: QCF_NEW_PASSPHRASE, or else a prompt]
+    #[arg(long, value_name = "FILE")]
+    new_passphrase_file: Option<PathBuf>,
+    /// Store the profile unencrypted
+    #[arg(long, conflicts_with = "new_passphrase_file")]
+    remove: bool,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let profile = arguments.profile.open_profile()?;
+    let passphrase = if arguments.remove { None } else { Some(read_new_passphrase(&arguments)?) };
+    profile.set_passphrase(passphrase.as_deref().map(String::as_str)).map_err(convert_error)?;
+    let text = match passphrase {
+        Some(_) => "The profile is encrypted. Nothing can recover it without the passphrase.",
+        None => "The profile is not encrypted.",
+    };
+    Ok(Report::new(json!({ "encrypted": passphrase.is_some() }), text))
+}
+
+fn read_new_passphrase(arguments: &Arguments) -> Result<Zeroizing<String>, CommandError> {
+    if let Some(passphrase) =
+        read_passphrase(arguments.new_passphrase_file.as_deref(), NEW_PASSPHRASE_VARIABLE)?
+    {
+        return Ok(passphrase);
+    }
+    let hint = format!(
+        "no new passphrase: pass --new-passphrase-file FILE or set {NEW_PASSPHRASE_VARIABLE}"
+    );
+    let passphrase = prompt_passphrase("New passphrase: ", &hint)?;
+    if prompt_passphrase("Repeat it: ", &hint)? != passphrase {
+        return Err(CommandError::bad_input(anyhow!("the two passphrases differ")));
+    }
+    Ok(passphrase)
+}

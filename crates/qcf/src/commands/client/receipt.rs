@@ -1,0 +1,146 @@
+//! `qcf receipt`, and receipt files.
+
+use std::{
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow};
+use clap::Subcommand;
+use qcf_client::{InputError, Network, Receipt};
+use qcf_protocol::{ReceiptFile, constants::MAX_FILE_SIZE};
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use super::{
+    context::{ClientArguments, ProfileArguments, convert_error, read_bytes},
+    render::format_time,
+};
+use crate::outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Check that a quorum of the network's servers saved a record
+    Verify {
+        file: PathBuf,
+        #[command(flatten)]
+        profile: ProfileArguments,
+    },
+    /// Write the receipt of a saved outbox entry to a file
+    Export {
+        /// The id of the entry, or its first 8 digits or more
+        id: String,
+        file: PathBuf,
+        #[command(flatten)]
+        client: ClientArguments,
+    },
+}
+
+pub fn run(command: Command) -> CommandResult {
+    match command {
+        Command::Verify { file, profile } => verify_file(&file, &profile.load_network()?),
+        Command::Export { id, file, client } => export_receipt(&id, &file, &client),
+    }
+}
+
+/// Checks that [`write_receipt`] can create `path`, and creates nothing.
+pub fn check_receipt_path(path: &Path) -> Result<(), CommandError> {
+    create_temporary_file(path)
+        .map(drop)
+        .with_context(|| describe_write_failure(path))
+        .or_bad_input()
+}
+
+/// Replaces `path` atomically, with a file that only its owner can read.
+pub fn write_receipt(path: &Path, receipt: &Receipt, network: &Network) -> anyhow::Result<()> {
+    let write = || {
+        let mut file = create_temporary_file(path)?;
+        file.write_all(&receipt.to_file(network).encode())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        anyhow::Ok(())
+    };
+    write().with_context(|| describe_write_failure(path))
+}
+
+pub fn list_signers(receipt: &Receipt) -> Vec<u16> {
+    receipt.get_checkpoint().get_signers().iter().collect()
+}
+
+pub fn describe_receipt(receipt: &Receipt) -> String {
+    let proof = receipt.get_proof();
+    let (period, mailbox, signer_count) =
+        (proof.log.period, proof.log.mailbox, list_signers(receipt).len());
+    format!(
+        "period {period}, mailbox {mailbox}, position {}, signed by {signer_count} servers",
+        proof.position
+    )
+}
+
+fn verify_file(path: &Path, network: &Network) -> CommandResult {
+    let file = File::open(path)
+        .with_context(|| format!("cannot read the receipt {}", path.display()))
+        .or_bad_input()?;
+    let receipt = read_bytes(Ok(file), MAX_FILE_SIZE)
+        .and_then(|bytes| Ok(ReceiptFile::decode(&bytes)?.verify(network)?));
+    match receipt {
+        Ok(receipt) => Ok(create_report(&receipt, "Valid")),
+        Err(cause) => {
+            let error = format!("the receipt {} is not valid: {cause}", path.display());
+            print_diagnostic(&format!("error: {error}"));
+            let json = json!({ "valid": false, "error": error, "period": null, "mailbox": null, "position": null, "signers": null });
+            Ok(Report::new(json, "").with_exit(Exit::Failed))
+        }
+    }
+}
+
+fn export_receipt(prefix: &str, path: &Path, arguments: &ClientArguments) -> CommandResult {
+    check_receipt_path(path)?;
+    let client = arguments.open_client()?;
+    let (profile, network) = (client.get_profile(), client.get_core().get_network());
+    let entry = profile
+        .get_outbox_entry(&profile.find_id(prefix).map_err(convert_error)?)
+        .map_err(convert_error)?;
+    let receipt = entry.ok_or(InputError::UnknownId).or_bad_input()?.get_receipt(&network)?;
+    let receipt = receipt.ok_or_else(|| {
+        anyhow!("the record is not saved, so it has no receipt; `qcf outbox` shows its outcome")
+    })?;
+    write_receipt(path, &receipt, &network)?;
+    Ok(create_report(&receipt, &format!("Wrote {}", path.display())))
+}
+
+fn create_report(receipt: &Receipt, title: &str) -> Report {
+    let (proof, id) = (receipt.get_proof(), receipt.compute_record_id());
+    let time_ms = proof.checkpoint.header.time_ms;
+    let json = json!({
+        "valid": true,
+        "id": id,
+        "period": proof.log.period,
+        "mailbox": proof.log.mailbox,
+        "position": proof.position,
+        "signers": list_signers(receipt),
+        "time_ms": time_ms,
+    });
+    Report::new(
+        json,
+        format!(
+            "{title}: {}\n  id {id}\n  saved by {}",
+            describe_receipt(receipt),
+            format_time(time_ms)
+        ),
+    )
+}
+
+fn create_temporary_file(path: &Path) -> anyhow::Result<NamedTempFile> {
+    anyhow::ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
+    let path = std::path::absolute(path)?;
+    Ok(NamedTempFile::with_prefix_in(
+        ".receipt-",
+        path.parent().context("it has no parent directory")?,
+    )?)
+}
+
+fn describe_write_failure(path: &Path) -> String {
+    format!("cannot write the receipt {}", path.display())
+}

@@ -1,0 +1,153 @@
+//! `qcf send` and `qcf reply`.
+
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+};
+
+use anyhow::Context;
+use clap::Args;
+use qcf_client::{Address, Client, Error, Note, Outcome, SendReport};
+use qcf_protocol::constants::MAX_NOTE_SIZE;
+use serde_json::json;
+
+use super::{
+    context::{ClientArguments, convert_error, parse_address, read_text},
+    receipt::{check_receipt_path, describe_receipt, list_signers, write_receipt},
+    render::encode_session_key,
+};
+use crate::{
+    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
+    progress::Progress,
+    runtime::block_on,
+};
+
+/// Enough to tell the exact size of most notes that are too long.
+const MAX_INPUT_SIZE: usize = 64 * 1024;
+
+#[derive(Args)]
+pub struct SendArguments {
+    /// The recipient's email address
+    #[arg(allow_hyphen_values = true)]
+    address: String,
+    /// Prove this profile's registered address to the recipient; the note must be shorter
+    #[arg(long)]
+    named: bool,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(Args)]
+pub struct ReplyArguments {
+    /// The id of a fetched request, or its first 8 digits or more
+    id: String,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(Args)]
+struct CommonArguments {
+    /// At most 256 bytes [default: standard input, which other users of this machine cannot see]
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    note: Option<String>,
+    /// Write the receipt to FILE
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub fn run_send(arguments: SendArguments) -> CommandResult {
+    let address = parse_address(&arguments.address)?;
+    arguments.common.run(async |client, note| match arguments.named {
+        true => client.send_named(&address, note).await,
+        false => client.send(&address, note).await,
+    })
+}
+
+pub fn run_reply(arguments: ReplyArguments) -> CommandResult {
+    arguments.common.run(async |client, note| {
+        client.reply(&client.get_profile().find_id(&arguments.id)?, note).await
+    })
+}
+
+impl CommonArguments {
+    fn run(
+        &self,
+        send: impl AsyncFnOnce(&Client, &Note) -> Result<SendReport, Error>,
+    ) -> CommandResult {
+        let given_note = self.note.as_deref().map(Note::new).transpose().or_bad_input()?;
+        self.receipt.as_deref().map(check_receipt_path).transpose()?;
+        let client = self.client.open_client()?;
+        let note = given_note.map_or_else(read_note, Ok)?;
+        let report = block_on(async {
+            let _progress = Progress::start("waiting for a receipt");
+            send(&client, &note).await.map_err(convert_error)
+        })?;
+        if let (Some(path), Outcome::Saved(receipt)) = (&self.receipt, &report.outcome)
+            && let Err(error) = write_receipt(path, receipt, &client.get_core().get_network())
+        {
+            // The record is saved, and a failure code would make a script send it again.
+            print_diagnostic(&format!(
+                "warning: {error:#}; `qcf receipt export` writes it from the outbox"
+            ));
+        }
+        Ok(create_report(&report))
+    }
+}
+
+fn read_note() -> Result<Note, CommandError> {
+    if io::stdin().is_terminal() {
+        print_diagnostic(&format!(
+            "Type the note ({MAX_NOTE_SIZE} bytes at most), then Ctrl-D on an empty line."
+        ));
+    }
+    let text = read_text(Ok(io::stdin().lock()), MAX_INPUT_SIZE);
+    let text = text
+        .with_context(|| format!("the note must be text of at most {MAX_NOTE_SIZE} bytes"))
+        .or_bad_input()?;
+    Note::new(text.as_str()).or_bad_input()
+}
+
+fn create_report(report: &SendReport) -> Report {
+    let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
+    let describe_unknown = |reason: &str| {
+        format!(
+            "Unknown: the record for {recipient} may or may not arrive ({reason}).\nDo not send it again: `qcf outbox` tells later."
+        )
+    };
+    let (outcome, exit, receipt, reason) = match &report.outcome {
+        Outcome::Saved(receipt) => ("saved", Exit::Done, Some(receipt), None),
+        Outcome::Refused(refusal) => ("refused", Exit::Refused, None, Some(refusal.to_string())),
+        Outcome::Unknown(unanswered) => {
+            ("unknown", Exit::Unknown, None, Some(unanswered.to_string()))
+        }
+        Outcome::Unresolvable => {
+            ("unknown", Exit::Unknown, None, Some("its period has been deleted".to_owned()))
+        }
+    };
+    let mut text = match (receipt, reason.as_deref().unwrap_or_default()) {
+        (Some(receipt), _) => format!("Saved for {recipient}: {}", describe_receipt(receipt)),
+        (None, reason) if exit == Exit::Refused => format!(
+            "Refused: {reason}.\nNothing will reach {recipient}, so it is safe to send again."
+        ),
+        (None, reason) => describe_unknown(reason),
+    };
+    let session_key = report.session_key.as_ref().map(encode_session_key);
+    text.extend(report.id.map(|id| format!("\n  id {id}")));
+    text.extend(session_key.as_ref().map(|key| format!("\n  session key {key}")));
+    let json = json!({
+        "outcome": outcome,
+        "reason": reason,
+        "id": report.id,
+        "address": report.address,
+        "period": report.log.map(|log| log.period),
+        "mailbox": report.log.map(|log| log.mailbox),
+        "position": receipt.map(|receipt| receipt.get_proof().position),
+        "signers": receipt.map(|receipt| list_signers(receipt)),
+        "session_key": session_key,
+        "bytes_sent": report.traffic.bytes_sent,
+        "bytes_received": report.traffic.bytes_received,
+    });
+    Report::new(json, text).with_exit(exit)
+}
