@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub use qcf_mail::code::Code;
 use qcf_mail::proof::ProofText;
-use qcf_protocol::{Address, ServerIndex};
+use qcf_protocol::{Address, ReceiptProof, ServerIndex};
 
 use self::attempt::Attempt;
 pub use self::{
@@ -66,6 +66,8 @@ pub struct Registered {
     pub valid_share_count: usize,
     /// The servers that sent an invalid token or share, in ascending order.
     pub rejected_servers: Vec<ServerIndex>,
+    /// Proves that the notice of this registration is in the address's mailbox.
+    pub notice_receipt: ReceiptProof,
 }
 
 impl Default for RegisterOptions {

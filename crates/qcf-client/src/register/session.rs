@@ -140,7 +140,9 @@ impl<'a> Session<'a> {
             keys: self.claim.get_periods(&self.network).zip(keys).collect(),
         };
         let rejected_servers = self.state.borrow().get_progress().rejected_servers;
-        Ok(Some(Registered { credential, valid_share_count, rejected_servers }))
+        let notice = self.state.borrow().attempt.notice.clone();
+        let notice_receipt = notice.expect("only a new session clears the notice").receipt;
+        Ok(Some(Registered { credential, valid_share_count, rejected_servers, notice_receipt }))
     }
 
     async fn build_certificate(
