@@ -3,5 +3,7 @@
 pub mod commands;
 pub mod generate;
 pub mod history;
+pub mod replay;
 pub mod report;
+pub mod serve;
 pub mod trace;

@@ -1,6 +1,11 @@
 //! The `qcf-lab` command line.
 
 mod generate;
+mod host;
+mod options;
+mod prepare;
+mod replay;
+mod report;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -23,10 +28,23 @@ struct Cli {
 enum Command {
     /// Write the trace of a benchmark profile to standard output
     Generate(generate::Arguments),
+    /// Replay a trace on a new cluster on this machine, and write its history and report
+    Replay(replay::Arguments),
+    /// Write the keys and configuration for a replay on several hosts
+    Prepare(prepare::Arguments),
+    /// Run this host's part of a replay on several hosts
+    Host(host::Arguments),
+    /// Write the report of a history again
+    Report(report::Arguments),
 }
 
 /// Runs the command line. `arguments` starts with the program name.
+///
+/// `qcf-lab qcf ...` is the `qcf` command line, so that a host needs only this executable.
 pub fn run(arguments: Vec<OsString>) -> ExitCode {
+    if arguments.get(1).is_some_and(|argument| argument == "qcf") {
+        return qcf::cli::run(arguments.into_iter().skip(1));
+    }
     qcf::cli::run_parser(arguments, |cli: Cli| {
         // The output of `generate` is JSON Lines already, and nothing may follow it.
         let is_json = cli.json && !matches!(cli.command, Command::Generate(_));
@@ -38,6 +56,10 @@ impl Command {
     fn run(self) -> CommandResult {
         match self {
             Self::Generate(arguments) => generate::run(arguments),
+            Self::Replay(arguments) => replay::run(arguments),
+            Self::Prepare(arguments) => prepare::run(arguments),
+            Self::Host(arguments) => host::run(arguments),
+            Self::Report(arguments) => report::run(arguments),
         }
     }
 }

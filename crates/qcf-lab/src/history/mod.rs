@@ -6,6 +6,7 @@
 mod encoded;
 mod operations;
 mod servers;
+mod writer;
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::encoded::Encoded;
 pub use self::operations::*;
 pub use self::servers::*;
+pub use self::writer::HistoryWriter;
 use crate::trace;
 
 pub const HISTORY_VERSION: u32 = 1;
@@ -56,6 +58,9 @@ pub struct Run {
     pub start_unix_ms: u64,
     /// When the lab began to undo the faults that the trace left in force.
     pub restore_us: i64,
+    /// Why no quorum answered even after that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore_error: Option<String>,
     /// The height that every server was given time to reach before its logs were dumped.
     pub final_height: u64,
     /// The round trip that the lab added to the links.

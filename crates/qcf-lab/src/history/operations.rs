@@ -136,7 +136,7 @@ pub struct DecryptedMessage {
     pub log: LogId,
     pub position: u64,
     pub is_notice: bool,
-    /// The SHA-256 of the record's body.
+    /// The SHA-256 of the note, which is empty for a notice.
     pub note_digest: Digest,
 }
 

@@ -1,0 +1,20 @@
+//! `qcf-lab report`: the report of an existing history.
+
+use std::path::PathBuf;
+
+use qcf::outcome::{CommandResult, OrBadInput, Report};
+
+use super::replay::{get_exit, write_report};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    history: PathBuf,
+    /// Where to write the report
+    #[arg(long, value_name = "FILE")]
+    report: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let report = write_report(&arguments.history, &arguments.report).or_bad_input()?;
+    Ok(Report::new(&report, report.to_string()).with_exit(get_exit(&report)))
+}

@@ -1,0 +1,38 @@
+//! Trace time.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tokio::time::Instant;
+
+/// Counts microseconds from time 0. It reads the wall clock once and is monotonic after that.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    created: Instant,
+    created_us: i64,
+}
+
+impl Clock {
+    pub fn new(start_unix_ms: u64) -> Self {
+        let created_us = get_unix_time().as_micros() as i64 - start_unix_ms as i64 * 1000;
+        Self { created: Instant::now(), created_us }
+    }
+
+    pub fn get_time_us(&self) -> i64 {
+        self.created_us + self.created.elapsed().as_micros() as i64
+    }
+
+    pub async fn sleep_until_us(&self, time_us: i64) {
+        if time_us > self.get_time_us() {
+            let offset = Duration::from_micros((time_us - self.created_us) as u64);
+            tokio::time::sleep_until(self.created + offset).await;
+        }
+    }
+}
+
+pub fn get_unix_time() -> Duration {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+pub fn convert_ms_to_us(time_ms: u64) -> i64 {
+    time_ms.saturating_mul(1000).try_into().unwrap_or(i64::MAX)
+}

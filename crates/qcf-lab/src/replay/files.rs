@@ -1,0 +1,37 @@
+//! Operations on directory trees.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+/// Copies the tree at `source` to `destination`, readable by its owner only.
+pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(destination)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let target = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &target)?;
+        } else {
+            fs::copy(entry.path(), &target)?;
+            fs::set_permissions(&target, Permissions::from_mode(0o600))?;
+        }
+    }
+    Ok(())
+}
+
+/// Removes the tree at `path` if it exists.
+pub fn remove_directory(path: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Returns the disk space of the tree at `path`. Files that vanish meanwhile count as empty.
+pub fn measure_disk_bytes(path: &Path) -> u64 {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    let own_bytes = fs::symlink_metadata(path).map_or(0, |metadata| metadata.blocks() * 512);
+    own_bytes + entries.map(|entry| measure_disk_bytes(&entry.path())).sum::<u64>()
+}

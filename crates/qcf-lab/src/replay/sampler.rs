@@ -1,0 +1,93 @@
+//! Samples the CPU time, memory and status of a process.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Result;
+use qcf::cluster::Process;
+use serde::Deserialize;
+use tokio::time::MissedTickBehavior;
+
+use super::clock::Clock;
+use crate::history::{Entry, HistoryWriter, ProcessKind, SampleEntry, StatusSample};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
+
+/// The fields of a server's `/status` that the lab uses.
+#[derive(Deserialize)]
+pub struct Status {
+    state: String,
+    pub height: u64,
+    pub leader: Option<usize>,
+    peer_messages_sent_total: u64,
+    peer_bytes_sent_total: u64,
+}
+
+/// Reads one server's admin endpoint.
+pub struct StatusClient {
+    http: reqwest::Client,
+    url: String,
+}
+
+impl Status {
+    pub fn is_active(&self) -> bool {
+        self.state == "active"
+    }
+}
+
+impl StatusClient {
+    pub fn new(address: SocketAddr) -> Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().timeout(STATUS_TIMEOUT).build()?;
+        Ok(Self { http, url: format!("http://{address}/status") })
+    }
+
+    /// Returns `None` if the server does not answer.
+    pub async fn fetch_status(&self) -> Option<Status> {
+        let body = self.http.get(&self.url).send().await.ok()?.bytes().await.ok()?;
+        serde_json::from_slice(&body).ok()
+    }
+}
+
+/// Writes a sample of `process` every second from time 0, while it exists. Never returns.
+pub async fn sample_process(
+    process: &Process,
+    (kind, index): (ProcessKind, usize),
+    status_client: Option<&StatusClient>,
+    clock: Clock,
+    writer: &HistoryWriter,
+) -> std::convert::Infallible {
+    clock.sleep_until_us(0).await;
+    let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        interval.tick().await;
+        let Ok(Some(pid)) = process.get_pid() else { continue };
+        let status = match status_client {
+            Some(client) => client.fetch_status().await,
+            None => None,
+        };
+        let status = status.map(|status| StatusSample {
+            is_active: status.is_active(),
+            height: status.height,
+            peer_messages_sent: status.peer_messages_sent_total,
+            peer_bytes_sent: status.peer_bytes_sent_total,
+        });
+        let Some((cpu_ms, memory_bytes)) = read_usage(pid) else { continue };
+        let at_us = clock.get_time_us();
+        let sample = SampleEntry { process: kind, index, at_us, pid, cpu_ms, memory_bytes, status };
+        writer.write_entry(&Entry::Sample(sample));
+    }
+}
+
+/// Returns the CPU time in milliseconds and the resident bytes of `pid`, where /proc tells them.
+pub fn read_usage(pid: i32) -> Option<(u64, u64)> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // Field 2 is the command in parentheses, and may hold spaces.
+    let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
+    let get_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    let (user_ticks, system_ticks, resident_pages) =
+        (get_field(14)?, get_field(15)?, get_field(24)?);
+    let cpu_ms = (user_ticks + system_ticks) * 1000 / rustix::param::clock_ticks_per_second();
+    Some((cpu_ms, resident_pages * rustix::param::page_size() as u64))
+}

@@ -1,0 +1,209 @@
+//! The role that plays the sources and phones of every mailbox whose index is its own modulo the
+//! shard count.
+
+mod cover;
+mod fetch;
+mod positions;
+mod preload;
+mod ramp;
+mod register;
+mod send;
+mod workload;
+
+use std::collections::HashMap;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::future::{BoxFuture, Shared, ready};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use qcf_client::Credential;
+use qcf_client::core::{Core, Fault, Operation};
+use qcf_protocol::{Address, Network};
+use tokio::task::JoinSet;
+
+use self::cover::CoverPool;
+use self::positions::Positions;
+use self::preload::Preloader;
+use self::ramp::RampGovernor;
+use self::workload::{Task, TaskKind, Workload};
+use super::clock::Clock;
+use super::exchange::{Exchange, Topic};
+use super::sampler::read_usage;
+use super::{Host, Job};
+use crate::history::{Call, Entry, HistoryWriter, InvalidAnswer, SendEntry, ShardEntry};
+
+/// How long after the faults have ended the shard tries to resolve unknown outcomes.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(60);
+const RESOLUTION_CONCURRENCY: usize = 512;
+
+/// What the operations of one trace share.
+struct Shard {
+    index: usize,
+    core: Core,
+    clock: Clock,
+    exchange: Exchange,
+    writer: Arc<HistoryWriter>,
+    positions: Positions,
+    /// Present for a `ramp` trace, whose sends are cover so that encryption does not limit the rate.
+    ramp: Option<(RampGovernor, Arc<CoverPool>)>,
+    /// Written once they are resolved.
+    unknown_sends: Mutex<Vec<SendEntry>>,
+}
+
+/// The keys of a phone, once its latest registration has ended.
+type PendingCredential = Shared<BoxFuture<'static, Option<Arc<Credential>>>>;
+
+pub(super) async fn run_shard(host: Arc<Host>, exchange: Exchange, index: usize) -> Result<()> {
+    let network = host.wait_for_network(&exchange).await?;
+    let cover = Arc::new(CoverPool::generate());
+    for (job, exchange) in host.list_pending_jobs(&exchange).await? {
+        run_job(&host, job, &network, exchange, index, cover.clone()).await?;
+    }
+    Ok(())
+}
+
+async fn run_job(
+    host: &Host,
+    job: &Job,
+    network: &Network,
+    exchange: Exchange,
+    index: usize,
+    cover: Arc<CoverPool>,
+) -> Result<()> {
+    let (header, shard_count) = (&job.trace.header, host.plan.hosts.shards.len());
+    let workload =
+        tokio::task::block_in_place(|| Workload::new(&job.trace, network, (index, shard_count)))?;
+    let path = host.get_part_path(Topic::ShardHistory(index));
+    let writer = Arc::new(HistoryWriter::create(&path)?);
+    let needs_preload: bool = exchange.wait_for(Topic::Open).await?;
+
+    let preloader = Preloader::start(host, network, index, &exchange, &writer, &cover).await?;
+    let credentials = preloader.register_phones(&workload.sampled_phones).await?;
+    let backlog = if needs_preload { workload.backlog.as_slice() } else { &[] };
+    let preload_start = Instant::now();
+    preloader.save_backlog(backlog).await?;
+    let preload_ms = preload_start.elapsed().as_millis() as u64;
+    let initial_lengths = preloader.read_lengths(&workload.tasks).await?;
+    let positions =
+        Positions::new(&initial_lengths, &workload.backlog, preloader.get_period(), !needs_preload);
+    drop(preloader);
+    exchange.publish(Topic::Ready(index), &()).await?;
+
+    let sends = workload.tasks.iter().filter(|task| matches!(task.kind, TaskKind::Send { .. }));
+    let create_governor =
+        |ramp| RampGovernor::new(ramp, sends.map(|task| task.at_us), workload.share);
+    let shard = Arc::new(Shard {
+        index,
+        ramp: header.ramp.map(create_governor).map(|governor| (governor, cover)),
+        core: host.create_phone_core(network),
+        clock: Clock::new(exchange.wait_for(Topic::Start).await?),
+        exchange: exchange.clone(),
+        writer,
+        positions,
+        unknown_sends: Mutex::default(),
+    });
+    shard.warm_up().await;
+    let read_cpu_ms = || read_usage(std::process::id() as i32).map_or(0, |(cpu_ms, _)| cpu_ms);
+    let start_cpu_ms = read_cpu_ms();
+    shard.dispatch_tasks(workload.tasks, credentials).await?;
+    shard.writer.write_entry(&Entry::Shard(ShardEntry {
+        shard: index,
+        initial_lengths,
+        preloaded_record_count: backlog.len() as u64,
+        preload_ms,
+        phone_count: workload.phone_count,
+        sampled_phone_count: workload.sampled_phones.len(),
+        cpu_ms: read_cpu_ms() - start_cpu_ms,
+        core_count: std::thread::available_parallelism().map_or(1, NonZero::get),
+    }));
+    exchange.publish(Topic::Drained(index), &()).await?;
+
+    exchange.wait_for::<()>(Topic::Restore).await?;
+    let deadline = tokio::time::Instant::now() + RESOLUTION_TIMEOUT;
+    let unknown_sends = futures::stream::iter(std::mem::take(&mut *shard.unknown_sends.lock()));
+    let resolve = |entry| shard.resolve_send(entry, deadline);
+    unknown_sends.for_each_concurrent(RESOLUTION_CONCURRENCY, resolve).await;
+    shard.writer.flush()?;
+    exchange.upload_file(Topic::ShardHistory(index), &path).await?;
+    Ok(std::fs::remove_file(path)?)
+}
+
+impl Shard {
+    /// Opens the shared connections and learns the current epoch, until time 0.
+    async fn warm_up(&self) {
+        let get_checkpoint = |_| async { self.core.start_operation().get_fresh_checkpoint().await };
+        let server_count = self.core.get_network().get_config().roster.members.len();
+        let calls = futures::future::join_all((0..2 * server_count).map(get_checkpoint));
+        self.clock.sleep_until_us(-1_500_000).await;
+        tokio::select! {
+            _ = calls => self.clock.sleep_until_us(0).await,
+            () = self.clock.sleep_until_us(0) => {}
+        }
+    }
+
+    /// Starts each task at its time, however many are still running, and waits for all of them.
+    async fn dispatch_tasks(
+        self: &Arc<Self>,
+        tasks: Vec<Task>,
+        credentials: Vec<Credential>,
+    ) -> Result<()> {
+        let wrap = |credential: Credential| {
+            (credential.address.clone(), ready(Some(Arc::new(credential))).boxed().shared())
+        };
+        let mut phones: HashMap<Address, PendingCredential> =
+            credentials.into_iter().map(wrap).collect();
+        let mut running = JoinSet::new();
+        for task in tasks {
+            self.clock.sleep_until_us(task.at_us).await;
+            match task.kind {
+                TaskKind::Send { body_size } => {
+                    let ramp = self.ramp.as_ref();
+                    for _ in 0..ramp.map_or(1, |(governor, _)| governor.count_repeats(task.at_us)) {
+                        running.spawn(self.clone().run_send(task.clone(), body_size));
+                    }
+                }
+                TaskKind::Fetch { since_us } => {
+                    let credential = phones.get(&task.address).cloned();
+                    running.spawn(self.clone().run_fetch(task, since_us, credential));
+                }
+                TaskKind::Register => {
+                    let (address, previous) = (task.address.clone(), phones.remove(&task.address));
+                    let pending = self.clone().run_register(task, previous).boxed().shared();
+                    running.spawn(pending.clone().map(drop));
+                    phones.insert(address, pending);
+                }
+            }
+            while let Some(result) = running.try_join_next() {
+                result?;
+            }
+        }
+        while let Some(result) = running.join_next().await {
+            result?;
+        }
+        Ok(())
+    }
+
+    fn start_call(&self, task: &Task) -> Call {
+        Call {
+            shard: self.index,
+            scheduled_us: task.at_us,
+            start_us: self.clock.get_time_us(),
+            address: task.address.as_str().to_owned(),
+            ..Call::default()
+        }
+    }
+
+    /// Records the end time, and the answers that `operation` found invalid.
+    fn end_call(&self, call: &mut Call, operation: &Operation) {
+        call.end_us = self.clock.get_time_us();
+        let describe_invalid = |(server, fault)| match fault {
+            Fault::Invalid(error) => Some(InvalidAnswer { server, reason: error.to_string() }),
+            Fault::Transport(_) | Fault::Rejected(_) => None,
+        };
+        call.invalid_answers =
+            operation.get_traffic().faults.into_iter().filter_map(describe_invalid).collect();
+    }
+}

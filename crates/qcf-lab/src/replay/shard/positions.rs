@@ -1,0 +1,76 @@
+//! The length that each mailbox log had at each time, from which a fetch takes its cursor.
+
+use std::collections::{BTreeMap, HashMap};
+
+use parking_lot::Mutex;
+use qcf_protocol::LogId;
+
+use super::workload::BacklogRecord;
+
+/// Keyed by mailbox and period.
+pub struct Positions(Mutex<BTreeMap<(u32, u32), Steps>>);
+
+/// Pairs of a time and the length from then on. Both increase.
+type Steps = Vec<(i64, u64)>;
+
+impl Positions {
+    /// Treats the last records of each log of `period` as those of `backlog`. What precedes them is
+    /// older than any fetch if `is_reused`, and as old as the backlog otherwise.
+    pub fn new(
+        initial_lengths: &[(LogId, u64)],
+        backlog: &[BacklogRecord],
+        period: u32,
+        is_reused: bool,
+    ) -> Self {
+        let mut times = HashMap::<LogId, Vec<i64>>::new();
+        for record in backlog {
+            times.entry(LogId { period, mailbox: record.mailbox }).or_default().push(record.at_us);
+        }
+        let origin_us = if is_reused { i64::MIN } else { backlog.first().map_or(-1, |r| r.at_us) };
+        let build_steps = |&(log, length): &(LogId, u64)| {
+            let times = times.remove(&log).unwrap_or_default();
+            let lengths = (0..=times.len() as u64).rev().map(|later| length.saturating_sub(later));
+            ((log.mailbox, log.period), [origin_us].into_iter().chain(times).zip(lengths).collect())
+        };
+        Self(Mutex::new(initial_lengths.iter().map(build_steps).collect()))
+    }
+
+    /// Notes that a verified head gave `log` at least `length` records at `time_us`.
+    pub fn observe_length(&self, log: LogId, time_us: i64, length: u64) {
+        let mut logs = self.0.lock();
+        let steps = logs.entry((log.mailbox, log.period)).or_default();
+        let (last_us, last_length) = steps.last().copied().unwrap_or((time_us, 0));
+        if length > last_length {
+            steps.push((time_us.max(last_us), length));
+        }
+    }
+
+    /// Returns the length of each period's log of `mailbox` just before `time_us`.
+    pub fn get_cursors(&self, mailbox: u32, time_us: i64) -> BTreeMap<u32, u64> {
+        let get_cursor = |(&(_, period), steps): (&(u32, u32), &Steps)| {
+            let earlier = &steps[..steps.partition_point(|(step_us, _)| *step_us < time_us)];
+            (period, earlier.last().map_or(0, |(_, length)| *length))
+        };
+        self.0.lock().range((mailbox, 0)..=(mailbox, u32::MAX)).map(get_cursor).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursor_follows_the_backlog_and_then_the_observed_heads() {
+        let log = LogId { period: 0, mailbox: 1 };
+        let backlog =
+            [-30, -20, -10].map(|at_us| BacklogRecord { at_us, mailbox: 1, recipient: None });
+        for (is_reused, oldest_length) in [(false, 0), (true, 7)] {
+            let positions = Positions::new(&[(log, 10)], &backlog, 0, is_reused);
+            positions.observe_length(log, 5, 12);
+            positions.observe_length(log, 6, 11);
+            let lengths =
+                [-99, -25, -10, 0, 7].map(|time_us| positions.get_cursors(1, time_us)[&0]);
+            assert_eq!(lengths, [oldest_length, 8, 9, 10, 12]);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! One shard's part of a trace: the operations and backlog of its mailboxes, and its sampled phones.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::Result;
+use qcf_protocol::{Address, Network};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::generate::recipients::{RecipientModel, format_user_address};
+use crate::replay::clock::convert_ms_to_us;
+use crate::trace::{Operation, Trace};
+
+/// At least one phone in this many is sampled.
+const SAMPLE_INTERVAL: usize = 300;
+/// A trace with this many phones or fewer samples all of them.
+const MIN_SAMPLE_SIZE: usize = 32;
+/// Backlog records are encrypted for the addresses in this lowest fraction of ranks at least, which
+/// covers the sampled phones of the large traces that may follow on the same cluster.
+const MIN_ENCRYPTED_RANK: u64 = u64::MAX / 200;
+
+pub struct Workload {
+    pub tasks: Vec<Task>,
+    /// In order of time.
+    pub backlog: Vec<BacklogRecord>,
+    pub phone_count: usize,
+    /// The fraction of the trace's operations that this shard runs.
+    pub share: f64,
+    /// The sampled phones that count as registered before time 0.
+    pub sampled_phones: Vec<Address>,
+}
+
+#[derive(Clone)]
+pub struct Task {
+    pub at_us: i64,
+    pub address: Address,
+    pub mailbox: u32,
+    pub kind: TaskKind,
+}
+
+#[derive(Clone, Copy)]
+pub enum TaskKind {
+    Send { body_size: usize },
+    Fetch { since_us: i64 },
+    Register,
+}
+
+#[derive(Clone)]
+pub struct BacklogRecord {
+    /// When the record would have arrived, before time 0.
+    pub at_us: i64,
+    pub mailbox: u32,
+    /// `None` if no sampled phone could read the record, so that cover can stand in for it.
+    pub recipient: Option<Address>,
+}
+
+/// Assigns each address a mailbox, a shard, and a rank that orders the phones for sampling.
+struct Placement<'a> {
+    network: &'a Network,
+    shard: usize,
+    shard_count: usize,
+}
+
+impl Workload {
+    pub fn new(
+        trace: &Trace,
+        network: &Network,
+        (shard, shard_count): (usize, usize),
+    ) -> Result<Self> {
+        let placement = Placement { network, shard, shard_count };
+        let mut tasks = Vec::new();
+        let mut phones = HashMap::new();
+        let mut registered = HashSet::new();
+        for event in &trace.events {
+            let at_us = convert_ms_to_us(event.at_ms);
+            let (text, kind) = match &event.operation {
+                Operation::Send { to, body_bytes } => {
+                    (to, TaskKind::Send { body_size: *body_bytes })
+                }
+                Operation::Register { address } => (address, TaskKind::Register),
+                Operation::Fetch { address, offline_s } => {
+                    let offline_us = convert_ms_to_us(offline_s.saturating_mul(1000));
+                    (address, TaskKind::Fetch { since_us: at_us - offline_us })
+                }
+                Operation::Fault(_) => continue,
+            };
+            let address = Address::parse(text)?;
+            let (mailbox, rank) = placement.locate_address(&address);
+            match kind {
+                TaskKind::Register => drop(registered.insert(text)),
+                // An address that registers before it fetches gets its keys within the trace.
+                TaskKind::Fetch { .. } if !registered.contains(text) => {
+                    phones.insert(address.clone(), (mailbox, rank));
+                }
+                _ => {}
+            }
+            tasks.extend(mailbox.map(|mailbox| Task { at_us, address, mailbox, kind }));
+        }
+
+        let phone_count = phones.values().filter(|(mailbox, _)| mailbox.is_some()).count();
+        let mut sample = Vec::from_iter(phones);
+        sample.sort_unstable_by_key(|(_, (_, rank))| *rank);
+        sample.truncate(sample.len().div_ceil(SAMPLE_INTERVAL).max(MIN_SAMPLE_SIZE));
+        let sampled: HashSet<&str> = (sample.iter().map(|(address, _)| address.as_str()))
+            .chain(registered.iter().map(|text| text.as_str()))
+            .collect();
+        let backlog = draw_backlog(trace, &placement, &sampled)?;
+        let is_local =
+            |(address, (mailbox, _)): (Address, (Option<u32>, u64))| mailbox.map(|_| address);
+        let sampled_phones = sample.into_iter().filter_map(is_local).collect();
+        let share = tasks.len() as f64 / trace.events.len().max(1) as f64;
+        Ok(Self { tasks, backlog, phone_count, share, sampled_phones })
+    }
+}
+
+impl Placement<'_> {
+    /// Returns the mailbox of `address` if it belongs to this shard, and its rank. The rank comes
+    /// from other bits of the address's hash, so it is random and independent of the mailbox.
+    fn locate_address(&self, address: &Address) -> (Option<u32>, u64) {
+        let selector = self.network.select_mailbox(address);
+        let layout = self.network.get_config().parameters.get_layout(0);
+        let mailbox = layout.get_mailbox(&selector);
+        let rank = u64::from_be_bytes(std::array::from_fn(|index| selector.hash.0[24 + index]));
+        ((mailbox as usize % self.shard_count == self.shard).then_some(mailbox), rank)
+    }
+}
+
+/// Every shard draws the same whole backlog and keeps its own part.
+fn draw_backlog(
+    trace: &Trace,
+    placement: &Placement,
+    sampled: &HashSet<&str>,
+) -> Result<Vec<BacklogRecord>> {
+    let header = &trace.header;
+    // The trace's own generator started from the same seed.
+    let mut rng = StdRng::seed_from_u64(!header.seed);
+    let model = header.reporters.map(|count| RecipientModel::new(header.users, count));
+    let recipients: Vec<&String> = (trace.events.iter())
+        .filter_map(|event| match &event.operation {
+            Operation::Send { to, .. } => Some(to),
+            _ => None,
+        })
+        .collect();
+    let record_count = header.count_backlog_records();
+    let mut backlog = Vec::new();
+    for index in 0..record_count {
+        let text = match (header.history_skewed, &model, recipients.choose(&mut rng)) {
+            (true, Some(model), _) => model.draw_address(&mut rng),
+            (true, None, Some(recipient)) => String::clone(recipient),
+            _ => format_user_address(rng.random_range(0..header.users)),
+        };
+        let address = Address::parse(&text)?;
+        if let (Some(mailbox), rank) = placement.locate_address(&address) {
+            let age_s = (record_count - index) as f64 / header.history_rate;
+            let is_encrypted = rank < MIN_ENCRYPTED_RANK || sampled.contains(text.as_str());
+            let recipient = is_encrypted.then_some(address);
+            backlog.push(BacklogRecord { at_us: (-age_s * 1e6) as i64, mailbox, recipient });
+        }
+    }
+    Ok(backlog)
+}

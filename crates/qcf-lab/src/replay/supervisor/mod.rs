@@ -1,0 +1,154 @@
+//! The role that runs one server, applies the trace's faults to it, and hands in its logs.
+
+mod faults;
+mod schedule;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use qcf::cluster::Process;
+use qcf_server::config::ServerConfig;
+
+use self::schedule::Schedule;
+use super::clock::Clock;
+use super::exchange::{Exchange, Reference, Topic};
+use super::files::measure_disk_bytes;
+use super::sampler::{StatusClient, sample_process};
+use super::{Host, Job, wait_for_exit};
+use crate::history::{HistoryWriter, ProcessKind, ServerEntry};
+use crate::serve::control::{
+    ControlFiles, DumpRequest, DumpResult, Settings, read_json, write_json,
+};
+
+/// How long a server gets to catch up and dump its logs after the faults have ended.
+pub(super) const DUMP_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+struct Supervisor {
+    host: Arc<Host>,
+    index: usize,
+    process: Process,
+    config: ServerConfig,
+    files: ControlFiles,
+    status_client: StatusClient,
+}
+
+pub(super) async fn run_supervisor(
+    host: Arc<Host>,
+    exchange: Exchange,
+    index: usize,
+) -> Result<()> {
+    let round_trip_ms = host.plan.estimate_round_trip_ms(&host.options.delays);
+    host.cluster.edit_server_config(index, |config| config.round_trip_ms = round_trip_ms)?;
+    let (process, config) =
+        (host.cluster.get_server(index)?, host.cluster.load_server_config(index)?);
+    let files = ControlFiles::new(process.get_directory());
+    let status_client = StatusClient::new(config.admin_listen)?;
+    let supervisor = Supervisor { host, index, process, config, files, status_client };
+    supervisor.write_settings(Settings::default())?;
+    supervisor.start_server().await?;
+    supervisor.watch_process(supervisor.publish_network(&exchange)).await?;
+    for (job, exchange) in supervisor.host.list_pending_jobs(&exchange).await? {
+        supervisor.run_job(job, &exchange).await?;
+    }
+    Ok(())
+}
+
+impl Supervisor {
+    async fn publish_network(&self, exchange: &Exchange) -> Result<()> {
+        while !self.config.network_file.exists() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        exchange.publish(Topic::Network, &std::fs::read_to_string(&self.config.network_file)?).await
+    }
+
+    async fn run_job(&self, job: &Job, exchange: &Exchange) -> Result<()> {
+        write_json(&self.files.lie_counts, &serde_json::json!({}))?;
+        self.start_server().await?;
+        let clock = self.watch_process(self.wait_for_start(exchange)).await?;
+        let path = self.host.get_part_path(Topic::ServerHistory(self.index));
+        let writer = HistoryWriter::create(&path)?;
+        let mut schedule = Schedule::new(self, &job.trace, exchange, clock, &writer);
+        let identity = (ProcessKind::Server, self.index);
+        tokio::select! {
+            result = schedule.run_until_restore() => result?,
+            never = sample_process(&self.process, identity, Some(&self.status_client), clock, &writer) => match never {},
+        }
+        let is_honest = schedule.restore().await?;
+
+        let result = self.dump_logs(exchange.wait_for(Topic::FinalHeight).await?, false).await;
+        if result.is_ok() {
+            exchange.upload_file(Topic::ServerLogs(self.index), &self.files.dump).await?;
+        }
+        let entry = ServerEntry {
+            server: self.index,
+            is_honest,
+            lie_counts: read_json(&self.files.lie_counts).unwrap_or_default(),
+            disk_bytes: measure_disk_bytes(&self.config.data_directory),
+            height: result.as_ref().ok().copied(),
+            error: result.err().map(|error| format!("{error:#}")),
+        };
+        writer.flush()?;
+        exchange.upload_file(Topic::ServerHistory(self.index), &path).await?;
+        exchange.publish(Topic::ServerState(self.index), &entry).await?;
+
+        let reference: Option<Reference> = exchange.wait_for(Topic::Reference).await?;
+        if let Some(reference) = reference.filter(|reference| reference.server == self.index) {
+            self.dump_logs(reference.height, true).await?;
+            exchange.upload_file(Topic::ReferenceLogs, &self.files.dump).await?;
+            std::fs::remove_file(&self.files.dump)?;
+        }
+        exchange.wait_for(Topic::Done).await
+    }
+
+    async fn wait_for_start(&self, exchange: &Exchange) -> Result<Clock> {
+        // A host that restarts during the trace must apply its faults even if its server lags.
+        if !exchange.is_published(Topic::Start).await? {
+            self.wait_for_height(1).await;
+            exchange.publish(Topic::Active(self.index), &()).await?;
+        }
+        Ok(Clock::new(exchange.wait_for(Topic::Start).await?))
+    }
+
+    /// Has the server dump its logs once it is active at `min_height`. Returns the dump's height.
+    async fn dump_logs(&self, min_height: u64, has_leaves: bool) -> Result<u64> {
+        let dump = async {
+            self.wait_for_height(min_height).await;
+            write_json(&self.files.dump_request, &DumpRequest { server: self.index, has_leaves })?;
+            while self.files.dump_request.exists() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            let result: Option<DumpResult> = read_json(&self.files.dump_result);
+            result.ok_or(anyhow!("the dump left no result"))?.map_err(|reason| anyhow!(reason))
+        };
+        let result = tokio::time::timeout(DUMP_TIMEOUT, self.watch_process(dump)).await;
+        result.map_err(|_| anyhow!("no dump at height {min_height} within {DUMP_TIMEOUT:?}"))?
+    }
+
+    async fn wait_for_height(&self, height: u64) {
+        loop {
+            match self.status_client.fetch_status().await {
+                Some(status) if status.is_active() && status.height >= height => return,
+                _ => tokio::time::sleep(POLL_INTERVAL * 2).await,
+            }
+        }
+    }
+
+    /// Runs `future`, but fails if the server exits first.
+    async fn watch_process<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            result = future => result,
+            error = wait_for_exit(&self.process) => Err(error),
+        }
+    }
+
+    async fn start_server(&self) -> Result<()> {
+        self.host.start_process(&self.process, &["serve"]).await
+    }
+
+    fn write_settings(&self, settings: Settings) -> Result<()> {
+        let link_delay_us = self.host.options.delays.added_round_trip_ms * 1000 / 2;
+        write_json(&self.files.settings, &Settings { link_delay_us, ..settings })
+    }
+}

@@ -1,0 +1,67 @@
+//! The clients of the lab: the real relay transport, behind a simulated link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use qcf_client::core::{Core, Timing};
+use qcf_client::transport::{LinkId, Pooling, RelayTransport, Reply, Transport, TransportError};
+use qcf_protocol::{Descriptor, Network, Request};
+
+use super::Host;
+
+/// One connection is served by one task at each end, so a busy shard needs several.
+const CONNECTIONS_PER_RELAY: usize = 8;
+
+/// Adds half of a round trip before each call and half after it.
+struct DelayedTransport {
+    inner: RelayTransport,
+    one_way_delay: Duration,
+}
+
+#[async_trait]
+impl Transport for DelayedTransport {
+    async fn call(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        link: LinkId,
+    ) -> Result<Reply, TransportError> {
+        tokio::time::sleep(self.one_way_delay).await;
+        let result = self.inner.call(server, request, link).await;
+        tokio::time::sleep(self.one_way_delay).await;
+        result
+    }
+}
+
+impl Host {
+    /// Returns the core that the simulated phones of a shard share.
+    pub(super) fn create_phone_core(&self, network: &Network) -> Core {
+        let inner = create_relay_transport(network);
+        let transport: Arc<dyn Transport> = match self.options.delays.added_round_trip_ms {
+            0 => Arc::new(inner),
+            ms => {
+                Arc::new(DelayedTransport { inner, one_way_delay: Duration::from_millis(ms) / 2 })
+            }
+        };
+        Core::new(network.clone(), transport, self.get_timing())
+    }
+
+    /// Returns a core for the lab's own calls, which has no added delay and hedges late.
+    pub(super) fn create_setup_core(&self, network: &Network) -> Core {
+        let timing = self.get_timing();
+        let timing = Timing { hedge_width: 1, round_trip: timing.round_trip * 4, ..timing };
+        Core::new(network.clone(), Arc::new(create_relay_transport(network)), timing)
+    }
+
+    fn get_timing(&self) -> Timing {
+        let round_trip =
+            Duration::from_millis(self.plan.estimate_round_trip_ms(&self.options.delays));
+        Timing { round_trip, ..Timing::default() }
+    }
+}
+
+fn create_relay_transport(network: &Network) -> RelayTransport {
+    let pooling = Pooling::Shared { connections_per_relay: CONNECTIONS_PER_RELAY };
+    RelayTransport::new(network.get_relays(), pooling)
+}
