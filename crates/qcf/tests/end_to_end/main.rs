@@ -4,3 +4,4 @@
 pub mod harness;
 
 mod command_line;
+mod founding;
