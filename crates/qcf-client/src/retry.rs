@@ -27,7 +27,7 @@ impl Backoff {
 }
 
 /// Draws the interval to the next event of a Poisson process with the given `mean` interval.
-pub(crate) fn draw_poisson_interval(mean: Duration, rng: &mut impl Rng) -> Duration {
+pub fn draw_poisson_interval(mean: Duration, rng: &mut impl Rng) -> Duration {
     mean.mul_f64(-(1.0 - rng.random::<f64>()).ln())
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tracing::level_filters::LevelFilter;
 
+use crate::cover::CoverConfig;
 use crate::registration::MailConfig;
 
 /// The round trip between distant sites in the reference deployment.
@@ -38,6 +39,8 @@ pub struct ServerConfig {
     pub log_level: LogLevel,
     #[serde(default)]
     pub mail: MailConfig,
+    #[serde(default)]
+    pub cover: CoverConfig,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]

@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod config;
+pub mod cover;
 pub mod gateway;
 pub mod registration;
 

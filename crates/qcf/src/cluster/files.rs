@@ -90,6 +90,7 @@ fn write_server(
         round_trip_ms: spec.round_trip_ms.unwrap_or_else(|| estimate_round_trip_ms(server_count)),
         log_level: LogLevel::Info,
         mail: MailConfig::for_sink(sender, sink_address),
+        cover: Default::default(),
     };
     write_toml(&process.get_config_file(), &config)?;
     Ok(descriptor)

@@ -1,0 +1,175 @@
+//! Cover traffic: records that nobody can decrypt, sent to uniform mailboxes at Poisson times.
+//!
+//! Each goes through a relay by the client's own send path, so another server cannot tell it from a
+//! real request. Nothing about a cover record is logged: a seized log would let it be subtracted.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use qcf_client::{
+    core::{Core, Timing},
+    retry::draw_poisson_interval,
+    transport::{Pooling, RelayTransport, Transport},
+};
+use qcf_protocol::{Layout, Network};
+use rand::{Rng, RngExt, rngs::StdRng};
+use serde::{Deserialize, Serialize};
+use tokio::{task::JoinSet, time::sleep};
+
+/// The rate is recomputed at least this often. The process is memoryless, so that adds no bias.
+const RATE_UPDATE_INTERVAL: Duration = Duration::from_secs(10);
+/// Bounds the sends that wait without a quorum, and the threads that compute proof of work.
+const MAX_PENDING_SEND_COUNT: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CoverConfig {
+    /// The mean for all servers together; this server sends its even share. 0 disables cover.
+    pub records_per_mailbox_per_hour: u32,
+}
+
+impl Default for CoverConfig {
+    fn default() -> Self {
+        Self { records_per_mailbox_per_hour: 30 }
+    }
+}
+
+/// Sends this server's share of the cover until the future is dropped. `get_network` returns the
+/// latest network, or `None` while the server has no state.
+pub async fn run(
+    config: CoverConfig,
+    get_network: impl Fn() -> Option<Arc<Network>>,
+) -> Infallible {
+    let mut transport: Option<Arc<dyn Transport>> = None;
+    let start_send = |network: &Network| {
+        let transport = transport.get_or_insert_with(|| {
+            if network.get_relays().is_empty() {
+                tracing::warn!("cannot send cover: the network file lists no relay");
+            }
+            // A relay knows a server by its address, so separate connections would hide nothing.
+            Arc::new(RelayTransport::new(
+                network.get_relays(),
+                Pooling::Shared { connections_per_relay: 1 },
+            ))
+        });
+        send_cover(Core::new(network.clone(), transport.clone(), Timing::default()))
+    };
+    schedule_sends(config, get_network, rand::make_rng(), start_send).await
+}
+
+/// Starts each send at its own time, whether or not the earlier ones have ended.
+async fn schedule_sends<F: Future<Output = ()> + Send + 'static>(
+    config: CoverConfig,
+    get_network: impl Fn() -> Option<Arc<Network>>,
+    mut rng: StdRng,
+    mut start_send: impl FnMut(&Network) -> F,
+) -> Infallible {
+    let mut sends = JoinSet::new();
+    loop {
+        let next_send = get_network().and_then(|network| {
+            let interval =
+                draw_poisson_interval(compute_mean_interval(config, &network)?, &mut rng);
+            (interval < RATE_UPDATE_INTERVAL).then_some((interval, network))
+        });
+        let Some((interval, network)) = next_send else {
+            sleep(RATE_UPDATE_INTERVAL).await;
+            continue;
+        };
+        sleep(interval).await;
+        while sends.try_join_next().is_some() {}
+        if sends.len() < MAX_PENDING_SEND_COUNT {
+            sends.spawn(start_send(&network));
+        }
+    }
+}
+
+/// Returns `None` if cover is disabled.
+fn compute_mean_interval(config: CoverConfig, network: &Network) -> Option<Duration> {
+    let epoch = network.get_config();
+    // Around a change of layout, the largest one keeps every mailbox at the configured rate or above.
+    let mailbox_count = epoch.parameters.layouts.iter().map(count_used_mailboxes).max()?;
+    let records_per_hour =
+        f64::from(config.records_per_mailbox_per_hour) * f64::from(mailbox_count);
+    Duration::try_from_secs_f64(3600.0 * epoch.roster.members.len() as f64 / records_per_hour).ok()
+}
+
+/// Leaves out the desk mailbox, which has the last index, while no address maps to it.
+fn count_used_mailboxes(layout: &Layout) -> u32 {
+    layout.get_mailbox_count() - u32::from(layout.desks.is_empty())
+}
+
+fn choose_mailbox(layout: &Layout, rng: &mut impl Rng) -> u32 {
+    rng.random_range(0..count_used_mailboxes(layout))
+}
+
+async fn send_cover(core: Core) {
+    let operation = core.start_operation();
+    if let Ok(checkpoint) = operation.get_fresh_checkpoint().await {
+        let mailbox = choose_mailbox(checkpoint.get_layout(), &mut rand::rng());
+        operation.submit(&checkpoint.create_cover(mailbox)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, future};
+
+    use qcf_protocol::{Address, testing::TestNetwork};
+    use rand::SeedableRng;
+    use tokio::time::{Instant, timeout};
+
+    use super::*;
+
+    /// Returns the start times of one of 4 servers' sends to 16 mailboxes, over 100 hours.
+    async fn record_send_times<F: Future<Output = ()> + Send + 'static>(
+        records_per_mailbox_per_hour: u32,
+        send: impl Fn() -> F,
+    ) -> Vec<Instant> {
+        let network = Arc::new(TestNetwork::new(4, 4, 1).network);
+        let mut times = Vec::new();
+        let config = CoverConfig { records_per_mailbox_per_hour };
+        let schedule = schedule_sends(
+            config,
+            || Some(network.clone()),
+            StdRng::seed_from_u64(1),
+            |_| {
+                times.push(Instant::now());
+                send()
+            },
+        );
+        timeout(Duration::from_secs(100 * 3600), schedule).await.unwrap_err();
+        times
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sends_are_poisson_at_the_servers_share_of_the_rate() {
+        let times = record_send_times(30, || sleep(Duration::from_secs(20))).await;
+        assert!(times.len().abs_diff(100 * 30 * 16 / 4) < 400, "{} sends", times.len());
+        for multiple in [0.1, 1.0, 3.0] {
+            let threshold = Duration::from_secs(30).mul_f64(multiple);
+            let count = times.windows(2).filter(|pair| pair[1] - pair[0] > threshold).count();
+            let fraction = count as f64 / times.len() as f64;
+            assert!(
+                (fraction - f64::exp(-multiple)).abs() < 0.02,
+                "{fraction} above {multiple} means"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rate_zero_sends_nothing_and_pending_sends_are_bounded() {
+        assert!(record_send_times(0, || future::ready(())).await.is_empty());
+        assert_eq!(record_send_times(30, future::pending).await.len(), MAX_PENDING_SEND_COUNT);
+    }
+
+    #[test]
+    fn desk_mailbox_gets_cover_only_while_it_has_addresses() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut list_mailboxes = |layout: &Layout| {
+            (0..200).map(|_| choose_mailbox(layout, &mut rng)).collect::<BTreeSet<_>>()
+        };
+        let mut layout = Layout { first_period: 0, mailbox_bits: 2, desks: BTreeSet::new() };
+        assert_eq!(list_mailboxes(&layout), (0..4).collect());
+        layout.desks.insert("tips@example.org".parse::<Address>().unwrap());
+        assert_eq!(list_mailboxes(&layout), (0..5).collect());
+    }
+}
