@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::UNIX_EPOCH;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -49,6 +50,11 @@ impl Interrupt {
         anyhow::ensure!(!self.0.load(Ordering::Relaxed), "interrupted by a signal");
         Ok(())
     }
+}
+
+/// Returns the local clock in Unix milliseconds, or 0 if it is set before 1970.
+pub fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
 /// Raises the soft limit on open files to the hard limit. The common default of 1,024 is too low

@@ -9,6 +9,7 @@ mod change;
 mod download;
 mod fetch;
 mod heads;
+mod health;
 mod operation;
 mod race;
 mod records;
@@ -25,6 +26,7 @@ use self::certificates::CertificateCache;
 pub use self::{
     fetch::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     heads::{FreshCheckpoint, Snapshot},
+    health::{HealthState, NetworkHealth, ServerHealth},
     operation::{Fault, Operation, Traffic, Unanswered},
     records::Note,
     submit::{Outcome, Refusal, solve_work},

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use qcf_ceremony::{Addresses, Document, Founding, KeyDirectory, OperatorKey, SignedDescriptor};
@@ -18,6 +17,7 @@ use super::layout::{FOUNDING_FILE, Layout, MAILDIR_ROOT, NETWORK_FILE, OPERATOR_
 use super::process::count_running;
 use super::spec::{ClusterSpec, estimate_round_trip_ms};
 use super::topology::{ServerEndpoints, Topology};
+use crate::runtime::get_unix_time_ms;
 
 pub(super) const KEY_DIRECTORY: &str = "keys";
 const RELAY_KEY_FILE: &str = "relay.key";
@@ -51,10 +51,7 @@ pub(super) fn write_process_directories(
     write_mail_sink(layout, topology)?;
     let founding = Founding {
         max_mailbox_bits: MAX_MAILBOX_BITS,
-        schedule: Schedule {
-            start_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
-            period_ms: spec.period_ms,
-        },
+        schedule: Schedule { start_ms: get_unix_time_ms(), period_ms: spec.period_ms },
         parameters: spec.parameters.clone(),
         relays,
         servers,

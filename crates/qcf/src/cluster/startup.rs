@@ -22,9 +22,7 @@ impl Cluster {
     /// `observe` is called several times a second with a progress message. Its error aborts the
     /// wait and leaves the processes running.
     pub fn start(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
-        for process in self.layout.list_processes() {
-            self.check_ports(&process)?;
-        }
+        self.check_all_ports()?;
         let sink = self.layout.get_mail_sink();
         self.start_process(&sink, &self.get_qcf_program()?.with_arguments(&["mailsink"]))?;
         for index in 0..self.get_server_count() {
@@ -96,6 +94,11 @@ impl Cluster {
         fs::write(&partial_file, fs::read(&paths[0])?)
             .and_then(|()| fs::rename(&partial_file, &client_file))
             .with_context(|| format!("cannot write {}", client_file.display()))
+    }
+
+    /// Fails if something holds a port of a stopped process.
+    pub fn check_all_ports(&self) -> Result<()> {
+        self.layout.list_processes().iter().try_for_each(|process| self.check_ports(process))
     }
 
     /// Returns whether every process of the cluster is running.

@@ -53,6 +53,7 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let _guard =
         Guard::spawn(&Program::find_current()?, directory.path(), Cleanup::RemoveDirectory)?;
     let cluster = Cluster::create(directory.path(), ClusterSpec::default(), topology)?;
+    cluster.check_all_ports().or_bad_input()?;
     Ok(Demo { cluster, interrupt, format, start_time }.run_steps()?)
 }
 

@@ -9,7 +9,8 @@ mod demo;
 mod mailsink;
 mod plan;
 mod relay;
-mod server;
+pub mod server;
+mod status;
 
 use clap::Subcommand;
 
@@ -17,8 +18,12 @@ use crate::outcome::{CommandResult, Format};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Start 40 local servers, deliver a request before and after killing 13, and clean up
+    Demo(demo::Arguments),
     #[command(flatten)]
     Client(client::Command),
+    /// Show each server's health, and how many more failures the network can take
+    Status(status::Arguments),
     /// Set up and run a server
     #[command(subcommand)]
     Server(server::Command),
@@ -30,8 +35,6 @@ pub enum Command {
     Change(change::Command),
     /// Run a relay
     Relay(relay::Arguments),
-    /// Start 40 local servers, deliver a request before and after killing 13, and clean up
-    Demo(demo::Arguments),
     /// Run a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -48,6 +51,7 @@ impl Command {
     pub fn run(self, format: Format) -> CommandResult {
         match self {
             Self::Client(command) => command.run(format),
+            Self::Status(arguments) => status::run(arguments),
             Self::Server(command) => server::run(command),
             Self::Ceremony(command) => ceremony::run(command),
             Self::Change(command) => change::run(command),

@@ -69,6 +69,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let message = anyhow!("the cluster in {} is already running", directory.display());
         return Err(CommandError::bad_input(message));
     }
+    cluster.check_all_ports().or_bad_input()?;
 
     // A failed start stops the processes, unless some of them were serving before.
     let guard = (count_running(&layout.list_processes())? == 0)

@@ -1,19 +1,34 @@
 //! `qcf server`.
 
+mod check;
 mod init;
+mod run;
 
-use clap::Subcommand;
+use std::path::PathBuf;
 
+use clap::{Args, Subcommand};
+
+pub use self::run::prepare_server;
 use crate::outcome::CommandResult;
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Create a server's keys and write its descriptor
     Init(init::Arguments),
+    /// Check a server's configuration, keys, file permissions, disk and clock
+    Check(ConfigArguments),
+}
+
+#[derive(Args)]
+pub struct ConfigArguments {
+    /// The server's TOML configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
 }
 
 pub fn run(command: Command) -> CommandResult {
     match command {
         Command::Init(arguments) => init::run(arguments),
+        Command::Check(arguments) => check::run(&arguments.config),
     }
 }

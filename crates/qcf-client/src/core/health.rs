@@ -1,0 +1,123 @@
+//! The health of every server, from answers that the client verifies.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use qcf_protocol::{MailboxQuery, Rejection, Request, Response, ServerIndex};
+use serde::Serialize;
+use tokio::time::{Instant, timeout};
+
+use super::{Core, Fault, Operation};
+
+/// The result of [`Core::check_health`].
+#[derive(Clone, Debug, Serialize)]
+pub struct NetworkHealth {
+    pub epoch: u64,
+    pub quorum: usize,
+    pub active_count: usize,
+    /// How many more servers may fail before writes stop. `None` if no server is active.
+    ///
+    /// It is an upper bound, because a lying server can answer a probe correctly.
+    pub tolerated_failures: Option<usize>,
+    pub servers: Vec<ServerHealth>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ServerHealth {
+    pub index: ServerIndex,
+    /// Chosen by the server's operator.
+    pub name: String,
+    pub state: HealthState,
+    /// The height of the highest valid checkpoint that the server showed.
+    pub height: Option<u64>,
+    /// The time to a fresh checkpoint.
+    pub latency_ms: Option<u64>,
+    /// Why the server is not active.
+    pub cause: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum HealthState {
+    /// It proved a fresh checkpoint.
+    Active,
+    /// It shows a valid checkpoint but no fresh one: it lags, is overloaded or has no quorum.
+    Stale,
+    /// It says that it is catching up.
+    Recovering,
+    Unreachable,
+    /// Its answer does not verify.
+    Invalid,
+}
+
+impl Core {
+    /// Asks every server of the latest roster for a fresh checkpoint, and waits at most
+    /// `probe_timeout` for each. The requests name no mailbox.
+    pub async fn check_health(&self, probe_timeout: Duration) -> NetworkHealth {
+        let operation = self.start_operation();
+        loop {
+            let network = self.get_network();
+            let (epoch, roster) = (network.get_config().epoch, &network.get_config().roster);
+            let probes = (0..).zip(&roster.members).map(|(index, member)| {
+                operation.probe_server(index, member.descriptor.name.clone(), probe_timeout)
+            });
+            let servers = join_all(probes).await;
+            if self.get_network().get_config().epoch != epoch {
+                continue;
+            }
+            let quorum = roster.get_quorum();
+            let active_count = servers.iter().filter(|s| s.state == HealthState::Active).count();
+            // One fresh checkpoint proves that a quorum votes, even if this client cannot reach it.
+            let tolerated_failures =
+                (active_count > 0).then(|| active_count.saturating_sub(quorum));
+            return NetworkHealth { epoch, quorum, active_count, tolerated_failures, servers };
+        }
+    }
+}
+
+impl Operation {
+    async fn probe_server(
+        &self,
+        index: ServerIndex,
+        name: String,
+        probe_timeout: Duration,
+    ) -> ServerHealth {
+        let start_time = Instant::now();
+        let measure_fresh = async {
+            let snapshot = self.request_fresh(index, None).await?;
+            Ok((snapshot.checkpoint.get_header().height, start_time.elapsed()))
+        };
+        let (fresh, head) = tokio::join!(
+            timeout(probe_timeout, measure_fresh),
+            timeout(probe_timeout, self.request_height(index)),
+        );
+        let head_height = head.ok().and_then(Result::ok);
+        let fault: Option<Fault> = match fresh {
+            Ok(Ok((height, latency))) => {
+                let (height, latency_ms) = (Some(height), Some(latency.as_millis() as u64));
+                let state = HealthState::Active;
+                return ServerHealth { index, name, state, height, latency_ms, cause: None };
+            }
+            Ok(Err(fault)) => Some(fault),
+            Err(_) => None,
+        };
+        let state = match fault {
+            Some(Fault::Invalid(_)) => HealthState::Invalid,
+            Some(Fault::Rejected(Rejection::Unavailable)) => HealthState::Recovering,
+            Some(Fault::Rejected(_)) => HealthState::Stale,
+            _ if head_height.is_some() => HealthState::Stale,
+            _ => HealthState::Unreachable,
+        };
+        let describe_timeout = || format!("no fresh checkpoint within {probe_timeout:?}");
+        let cause = Some(fault.map_or_else(describe_timeout, |fault| fault.to_string()));
+        ServerHealth { index, name, state, height: head_height, latency_ms: None, cause }
+    }
+
+    async fn request_height(&self, server: ServerIndex) -> Result<u64, Fault> {
+        let request = Request::Head(MailboxQuery(Vec::new()));
+        let Response::Heads(heads) = self.call(server, &request).await? else {
+            return Err(Fault::UNEXPECTED_RESPONSE);
+        };
+        Ok(self.verify_checkpoint(server, &heads.checkpoint).await?.get_header().height)
+    }
+}

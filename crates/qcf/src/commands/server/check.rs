@@ -1,0 +1,233 @@
+//! `qcf server check`: finds what would stop a server or expose its keys. It changes nothing, so it
+//! may run beside the server.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use indicatif::DecimalBytes;
+use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
+use qcf_client::Core;
+use qcf_protocol::Network;
+use qcf_server::config::ServerConfig;
+use qcf_server::registration::Registrar;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::operator::connect_to_network;
+use crate::outcome::{CommandResult, Exit, OrBadInput, Report};
+use crate::progress::Progress;
+use crate::runtime::{block_on, get_unix_time_ms};
+
+/// A third of the lead at which other servers stop voting for this server's blocks.
+const MAX_CLOCK_SKEW_MS: u64 = qcf_protocol::constants::MAX_CLOCK_LEAD_MS / 3;
+/// Each block carries one leader's clock, so the check takes the median of several.
+const CLOCK_SAMPLE_COUNT: usize = 5;
+const LOW_DISK_BYTES: u64 = 1 << 30;
+/// The permission bits that a key, a password and a configuration must not have.
+const KEY_MODE_MASK: u32 = 0o077;
+const PASSWORD_MODE_MASK: u32 = 0o027;
+const CONFIG_MODE_MASK: u32 = 0o022;
+
+#[derive(Serialize)]
+struct Check {
+    name: &'static str,
+    result: Verdict,
+    detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Verdict {
+    Ok,
+    Warning,
+    Failed,
+}
+
+/// An error is [`Verdict::Failed`].
+type Finding = Result<(Verdict, String)>;
+
+pub fn run(config_file: &Path) -> CommandResult {
+    let config = ServerConfig::load(config_file).or_bad_input()?;
+    let _progress = Progress::start("Checking the server");
+    let checks = block_on(async { Ok(run_checks(config_file, &config).await) })?;
+
+    let format_check = |check: &Check| {
+        let verdict = format!("{:?}", check.result).to_lowercase();
+        format!("{verdict:8} {:12} {}", check.name, check.detail)
+    };
+    let text = checks.iter().map(format_check).collect::<Vec<_>>().join("\n");
+    let failure = checks.iter().find(|check| check.result == Verdict::Failed);
+    let error = failure.map(|check| &check.detail);
+    let report =
+        Report::new(json!({ "ok": error.is_none(), "error": error, "checks": checks }), text);
+    Ok(report.with_exit(if error.is_none() { Exit::Done } else { Exit::Failed }))
+}
+
+async fn run_checks(config_file: &Path, config: &ServerConfig) -> Vec<Check> {
+    let mut findings = vec![
+        ("permissions", check_permissions(config_file, config)),
+        ("disk", check_disk(&config.data_directory)),
+        ("mail", check_mail(config)),
+    ];
+    match &config.founding_file {
+        Some(founding_file) if !config.network_file.exists() => {
+            findings.push(("keys", check_founding(founding_file, config)));
+        }
+        _ => findings.extend(check_membership(config).await),
+    }
+    let to_check = |(name, finding): (_, Finding)| {
+        let (result, detail) =
+            finding.unwrap_or_else(|error| (Verdict::Failed, format!("{error:#}")));
+        Check { name, result, detail }
+    };
+    findings.into_iter().map(to_check).collect()
+}
+
+async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, Finding)> {
+    let network = match load_network(&config.network_file) {
+        Ok(network) => network,
+        Err(error) => return vec![("network", Err(error.into()))],
+    };
+    // The clock check follows roster changes, so that the keys are checked against the latest.
+    let (clock, network) = match connect_to_network(network.clone(), None) {
+        Ok(core) => (check_clock(&core).await, Network::clone(&core.get_network())),
+        Err(error) => (Ok((Verdict::Warning, format!("not checked: {error}"))), network),
+    };
+    vec![("clock", clock), ("keys", check_keys(&config.key_directory, &network))]
+}
+
+fn check_permissions(config_file: &Path, config: &ServerConfig) -> Finding {
+    check_mode(config_file, CONFIG_MODE_MASK)?;
+    let password_file = config.mail.smtp.as_ref().and_then(|smtp| smtp.password_file.as_ref());
+    let tls_key_file = config.mail.intake.as_ref().and_then(|intake| intake.key_file.as_ref());
+    for path in password_file.into_iter().chain(tls_key_file) {
+        check_mode(path, PASSWORD_MODE_MASK)?;
+    }
+    let keys = KeyDirectory::open(&config.key_directory)?;
+    check_key_modes(&config.key_directory, &keys.get_vote_directory())?;
+    Ok((Verdict::Ok, "only the owner can read the keys".into()))
+}
+
+/// Checks `path` and everything under it but the vote journal, which holds no secret.
+fn check_key_modes(path: &Path, vote_directory: &Path) -> Result<()> {
+    if path == vote_directory {
+        return Ok(());
+    }
+    check_mode(path, KEY_MODE_MASK)?;
+    if path.is_dir() {
+        for entry in fs::read_dir(path)? {
+            check_key_modes(&entry?.path(), vote_directory)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_mode(path: &Path, forbidden_bits: u32) -> Result<()> {
+    let name = path.display();
+    let mode = fs::metadata(path).with_context(|| format!("cannot read {name}"))?.mode() & 0o777;
+    let expected_mode = mode & !forbidden_bits;
+    ensure!(
+        mode == expected_mode,
+        "{name} has the loose permissions {mode:03o}; run `chmod {expected_mode:03o} {name}`"
+    );
+    Ok(())
+}
+
+fn check_disk(data_directory: &Path) -> Finding {
+    let existing = data_directory.ancestors().find(|path| path.exists()).unwrap_or(data_directory);
+    let describe = || format!("cannot write data_directory {}", data_directory.display());
+    ensure!(existing.is_dir(), "{} is not a directory", existing.display());
+    rustix::fs::access(existing, rustix::fs::Access::WRITE_OK).with_context(describe)?;
+    let statistics = rustix::fs::statvfs(existing).with_context(describe)?;
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let verdict = if free_bytes < LOW_DISK_BYTES { Verdict::Warning } else { Verdict::Ok };
+    Ok((verdict, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
+}
+
+/// Reads the password and certificate files. It connects to no mail server.
+fn check_mail(config: &ServerConfig) -> Finding {
+    Registrar::new(&config.mail, &KeyDirectory::open(&config.key_directory)?.load_identity()?)?;
+    Ok(match &config.mail.smtp {
+        Some(smtp) => (Verdict::Ok, format!("challenge mails go to {}:{}", smtp.host, smtp.port)),
+        None => (Verdict::Warning, "mail.smtp is not set, so no challenge mail is sent".into()),
+    })
+}
+
+fn check_founding(founding_file: &Path, config: &ServerConfig) -> Finding {
+    let founding = Founding::load(founding_file)?;
+    let identity = KeyDirectory::open(&config.key_directory)?.load_identity()?.get_public_key();
+    let is_member =
+        founding.list_descriptors().iter().any(|server| server.identity_key == identity);
+    ensure!(is_member, "the identity key {identity} is not in {}", founding_file.display());
+    let digest = founding.compute_short_digest();
+    Ok((Verdict::Warning, format!("no share yet; the server will join the founding {digest}")))
+}
+
+fn check_keys(key_directory: &Path, network: &Network) -> Finding {
+    let keys = KeyDirectory::open(key_directory)?;
+    let identity = keys.load_identity()?.get_public_key();
+    let roster = &network.get_config().roster;
+    let (directory, version) = (key_directory.display(), roster.version);
+    let index = roster.find_index(&identity).ok_or_else(|| {
+        anyhow!("the identity key {identity} in {directory} is not in roster version {version}")
+    })?;
+    ensure!(
+        keys.load_roster_keys(roster)?.is_some(),
+        "{directory} holds no share or signing key for roster version {version}; a reshare \
+         repairs that"
+    );
+    Ok((Verdict::Ok, format!("the keys are those of server {index} in roster version {version}")))
+}
+
+async fn check_clock(core: &Core) -> Finding {
+    let operation = core.start_operation();
+    let mut skews_ms = Vec::new();
+    for _ in 0..CLOCK_SAMPLE_COUNT {
+        let start_ms = get_unix_time_ms();
+        let agreed_ms = match operation.get_fresh_checkpoint().await {
+            Ok(checkpoint) => checkpoint.get_time_ms(),
+            Err(error) => return Ok((Verdict::Warning, format!("not checked: {error}"))),
+        };
+        skews_ms.push(compute_skew_ms(start_ms, agreed_ms, get_unix_time_ms()));
+    }
+    judge_skews(skews_ms)
+}
+
+/// Returns how far the local clock is provably ahead, given that the block with `agreed_ms` was
+/// proposed between the local times `start_ms` and `end_ms`.
+fn compute_skew_ms(start_ms: u64, agreed_ms: u64, end_ms: u64) -> i64 {
+    agreed_ms.max(start_ms).min(end_ms) as i64 - agreed_ms as i64
+}
+
+fn judge_skews(mut skews_ms: Vec<i64>) -> Finding {
+    skews_ms.sort_unstable();
+    let skew_ms = skews_ms[skews_ms.len() / 2];
+    ensure!(
+        skew_ms.unsigned_abs() <= MAX_CLOCK_SKEW_MS,
+        "the clock is skewed: it is at least {:.1} s {} agreed time; synchronize it with NTP",
+        skew_ms.unsigned_abs() as f64 / 1000.0,
+        if skew_ms > 0 { "ahead of" } else { "behind" },
+    );
+    Ok((Verdict::Ok, format!("no skew of {MAX_CLOCK_SKEW_MS} ms or more from agreed time")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn latency_is_not_skew() {
+        assert_eq!(compute_skew_ms(1000, 4000, 9000), 0);
+        assert_eq!(compute_skew_ms(6000, 4000, 9000), 2000);
+        assert_eq!(compute_skew_ms(1000, 4000, 1500), -2500);
+    }
+
+    #[test]
+    fn skew_is_named_unless_only_a_minority_of_leaders_shows_it() {
+        assert!(judge_skews(vec![-2900, 0, 0, -2900, 0]).is_ok());
+        let message = judge_skews(vec![-2500, 0, -2500]).unwrap_err().to_string();
+        assert!(message.contains("2.5 s behind"), "{message}");
+    }
+}
