@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub use qcf_mail::code::Code;
 use qcf_mail::proof::ProofText;
-use qcf_protocol::{Address, ReceiptProof, ServerIndex};
+use qcf_protocol::{Address, Network, ReceiptProof, ServerIndex};
 
 use self::attempt::Attempt;
 pub use self::{
@@ -68,6 +68,13 @@ pub struct Registered {
     pub rejected_servers: Vec<ServerIndex>,
     /// Proves that the notice of this registration is in the address's mailbox.
     pub notice_receipt: ReceiptProof,
+}
+
+/// Returns whether `network` accepts [`Proof::Email`] for the domain of `address`.
+pub fn is_email_proof_available(network: &Network, address: &Address) -> bool {
+    let parameters = &network.get_config().parameters;
+    parameters.dkim_domains.contains(address.get_domain())
+        && !parameters.intake_addresses.is_empty()
 }
 
 impl Default for RegisterOptions {

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, future::pending, time::Duration};
 
 use qcf_mail::proof::ProofText;
-use qcf_protocol::{Address, Network};
+use qcf_protocol::Address;
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -11,6 +11,7 @@ use tokio::{
 
 use super::{
     Attempt, CodeSource, Event, Proof, ProofEmail, RegisterError, RegisterOptions, Registered,
+    is_email_proof_available,
     session::{Challenges, Session},
     state::{State, wait_until},
 };
@@ -34,8 +35,8 @@ pub(super) async fn run_registration(
 ) -> Result<Registered, RegisterError> {
     let fresh = operation.get_fresh_checkpoint().await?;
     let uses_email = matches!(proof, Proof::Email);
-    if uses_email {
-        check_domain(fresh.get_network(), address)?;
+    if uses_email && !is_email_proof_available(fresh.get_network(), address) {
+        return Err(RegisterError::UnlistedDomain(address.get_domain().to_owned()));
     }
     let attempt = prepare_attempt(profile, address, &fresh, options).await?;
     if uses_email {
@@ -70,13 +71,6 @@ pub(super) async fn run_registration(
     };
     // The last save ends before this call does, so that none follows the deletion of the attempt.
     tokio::try_join!(register, save_changes(profile, &state))?.0
-}
-
-fn check_domain(network: &Network, address: &Address) -> Result<(), RegisterError> {
-    let (parameters, domain) = (&network.get_config().parameters, address.get_domain());
-    let is_listed =
-        parameters.dkim_domains.contains(domain) && !parameters.intake_addresses.is_empty();
-    is_listed.then_some(()).ok_or_else(|| RegisterError::UnlistedDomain(domain.to_owned()))
 }
 
 /// Returns the attempt to resume, or a new one that is on disk before any server hears of it.

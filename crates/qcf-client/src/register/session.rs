@@ -120,15 +120,12 @@ impl<'a> Session<'a> {
         shares: Answers<Vec<u8>>,
     ) -> Result<Option<Registered>, RegisterError> {
         let stored_notice = self.state.borrow().attempt.notice.clone();
-        let certificate = match stored_notice {
-            Some(posted) => posted.notice.certificate.clone(),
-            None => {
-                let certificate = self.build_certificate(&mut tokens).await?;
-                if !self.post_notice(certificate.clone()).await? {
-                    return Ok(None);
-                }
-                certificate
-            }
+        let posted = match stored_notice {
+            Some(posted) => Some(posted),
+            None => self.post_notice(self.build_certificate(&mut tokens).await?).await?,
+        };
+        let Some(PostedNotice { notice, receipt: notice_receipt }) = posted else {
+            return Ok(None);
         };
         let (keys, valid_share_count) = self.collect_keys(shares).await?;
         // The certificate did not need these, but their senders are named all the same.
@@ -136,12 +133,10 @@ impl<'a> Session<'a> {
         let credential = Credential {
             address: self.claim.address.clone(),
             device_key: self.device_key.clone(),
-            certificate,
+            certificate: notice.certificate.clone(),
             keys: self.claim.get_periods(&self.network).zip(keys).collect(),
         };
         let rejected_servers = self.state.borrow().get_progress().rejected_servers;
-        let notice = self.state.borrow().attempt.notice.clone();
-        let notice_receipt = notice.expect("only a new session clears the notice").receipt;
         Ok(Some(Registered { credential, valid_share_count, rejected_servers, notice_receipt }))
     }
 
@@ -187,8 +182,11 @@ impl<'a> Session<'a> {
         Ok(valid)
     }
 
-    /// Returns false if the record expired before a block held it.
-    async fn post_notice(&self, certificate: OwnershipCertificate) -> Result<bool, RegisterError> {
+    /// Returns `None` if the record expired before a block held it.
+    async fn post_notice(
+        &self,
+        certificate: OwnershipCertificate,
+    ) -> Result<Option<PostedNotice>, RegisterError> {
         let (fresh, address) = (self.state.borrow().fresh.clone(), &self.claim.address);
         let notice = Notice { certificate, seed: rand::random() };
         let submission = notice.create_submission(
@@ -200,13 +198,13 @@ impl<'a> Session<'a> {
         match self.operation.submit(&submission).await {
             Outcome::Saved(receipt) => {
                 let posted = PostedNotice { notice, receipt: receipt.get_proof().clone() };
-                self.state.send_modify(|state| state.edit_attempt().notice = Some(posted));
-                Ok(true)
+                self.state.send_modify(|state| state.edit_attempt().notice = Some(posted.clone()));
+                Ok(Some(posted))
             }
             Outcome::Unknown(unanswered) | Outcome::Refused(Refusal::NeverSent(unanswered)) => {
                 Err(unanswered.into())
             }
-            Outcome::Refused(Refusal::Expired(_)) | Outcome::Unresolvable => Ok(false),
+            Outcome::Refused(Refusal::Expired(_)) | Outcome::Unresolvable => Ok(None),
         }
     }
 

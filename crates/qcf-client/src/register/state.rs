@@ -1,6 +1,11 @@
 //! What the concurrent parts of a registration share, and the rule that ends a stalled one.
 
-use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
 
 use qcf_protocol::{
     ServerIndex,
@@ -50,7 +55,8 @@ pub(super) struct State {
     pub servers: Vec<Server>,
     pub uses_email: bool,
     pub is_source_exhausted: bool,
-    pub foreign_code_count: usize,
+    /// Codes of other registrations; [`MAX_CANDIDATE_COUNT`] at most.
+    foreign_codes: BTreeSet<Code>,
     pub valid_share_count: usize,
     pub email_refusal: Option<ProofError>,
 }
@@ -107,7 +113,7 @@ impl State {
             fresh,
             uses_email,
             is_source_exhausted: false,
-            foreign_code_count: 0,
+            foreign_codes: BTreeSet::new(),
             valid_share_count: 0,
             email_refusal: None,
         }
@@ -123,7 +129,9 @@ impl State {
         let tag = self.attempt.claim.compute_attempt_tag(self.fresh.get_network());
         for code in codes {
             if code.tag != tag || usize::from(code.server_index) >= self.servers.len() {
-                self.foreign_code_count += 1;
+                if self.foreign_codes.len() < MAX_CANDIDATE_COUNT {
+                    self.foreign_codes.insert(code);
+                }
                 continue;
             }
             let candidates = self.attempt.codes.entry(code.server_index).or_default();
@@ -154,7 +162,7 @@ impl State {
             quorum: get_quorum(self.servers.len()),
             challenged_count: self.list_servers(|_, server| server.is_challenged).len(),
             code_count: self.list_servers(|index, _| self.has_code(index)).len(),
-            foreign_code_count: self.foreign_code_count,
+            foreign_code_count: self.foreign_codes.len(),
             token_count: self
                 .list_servers(|_, server| server.has_token && !server.is_rejected)
                 .len(),
@@ -295,9 +303,6 @@ impl fmt::Display for Progress {
         if *challenged_count > 0 {
             write!(formatter, "; {challenged_count} are mailing a code")?;
         }
-        match self.email_refusal {
-            Some(reason) => write!(formatter, "; a server refused the email: {reason}"),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }

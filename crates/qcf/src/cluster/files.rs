@@ -5,15 +5,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use qcf_ceremony::{Addresses, Document, Founding, KeyDirectory, OperatorKey, SignedDescriptor};
-use qcf_mailsink::SinkConfig;
 use qcf_protocol::constants::MAX_MAILBOX_BITS;
-use qcf_protocol::{Address, RelayEntry, Schedule};
+use qcf_protocol::{RelayEntry, Schedule};
 use qcf_relay::RelayConfig;
 use qcf_server::config::{LogLevel, ServerConfig};
-use qcf_server::registration::MailConfig;
 use serde::Serialize;
 
 use super::layout::{FOUNDING_FILE, Layout, MAILDIR_ROOT, NETWORK_FILE, OPERATOR_KEY_FILE};
+use super::mail::{configure_server_mail, configure_sink};
 use super::process::count_running;
 use super::spec::{ClusterSpec, estimate_round_trip_ms};
 use super::topology::{ServerEndpoints, Topology};
@@ -48,7 +47,7 @@ pub(super) fn write_process_directories(
     let servers = (0..topology.servers.len()).map(write_server).collect::<Result<_>>()?;
     let write_relay = |index| write_relay(layout, spec, topology, index);
     let relays = (0..topology.relays.len()).map(write_relay).collect::<Result<_>>()?;
-    write_mail_sink(layout, topology)?;
+    write_mail_sink(layout, spec, topology)?;
     let founding = Founding {
         max_mailbox_bits: MAX_MAILBOX_BITS,
         schedule: Schedule { start_ms: get_unix_time_ms(), period_ms: spec.period_ms },
@@ -73,8 +72,6 @@ fn write_server(
     let (process, endpoints) = (layout.get_server(index), &topology.servers[index]);
     let descriptor = create_server_keys(process.get_directory(), endpoints, index)?;
     let server_count = topology.servers.len();
-    let sender = Address::parse(&format!("server-{index}@qcf.example"))?;
-    let sink_address = topology.sink_smtp.advertised.parse().context("invalid sink address")?;
     let config = ServerConfig {
         network_file: NETWORK_FILE.into(),
         founding_file: Some(Path::new("..").join(FOUNDING_FILE)),
@@ -86,7 +83,7 @@ fn write_server(
         admin_listen: endpoints.admin,
         round_trip_ms: spec.round_trip_ms.unwrap_or_else(|| estimate_round_trip_ms(server_count)),
         log_level: LogLevel::Info,
-        mail: MailConfig::for_sink(sender, sink_address),
+        mail: configure_server_mail(spec, topology, index)?,
         cover: Default::default(),
     };
     write_toml(&process.get_config_file(), &config)?;
@@ -128,10 +125,10 @@ fn write_relay(
     Ok(RelayEntry { address: endpoint.advertised.clone(), key })
 }
 
-fn write_mail_sink(layout: &Layout, topology: &Topology) -> Result<()> {
+fn write_mail_sink(layout: &Layout, spec: &ClusterSpec, topology: &Topology) -> Result<()> {
     let process = layout.get_mail_sink();
     fs::create_dir(process.get_directory())?;
     fs::create_dir_all(layout.get_maildir_root())?;
-    let config = SinkConfig::new(topology.sink_smtp.listen, Path::new("..").join(MAILDIR_ROOT));
+    let config = configure_sink(spec, topology, Path::new("..").join(MAILDIR_ROOT))?;
     write_toml(&process.get_config_file(), &config)
 }

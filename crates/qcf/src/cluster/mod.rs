@@ -16,6 +16,7 @@ mod change;
 mod files;
 mod guard;
 mod layout;
+mod mail;
 mod poll;
 mod ports;
 mod process;
@@ -63,9 +64,10 @@ impl Cluster {
     /// Writes the identity keys and configuration files, and starts nothing. The paths in those
     /// files are relative, so the directory can be copied. A cluster in `directory` that has not
     /// finished its founding is replaced.
-    pub fn create(directory: &Path, spec: ClusterSpec, topology: Topology) -> Result<Self> {
+    pub fn create(directory: &Path, mut spec: ClusterSpec, topology: Topology) -> Result<Self> {
         let layout = Layout::new(directory)?;
         files::clear_directory(&layout)?;
+        mail::add_intake_addresses(&mut spec, &topology)?;
         let manifest = Manifest { version: MANIFEST_VERSION, spec, topology };
         files::write_toml(&layout.get_manifest_file(), &manifest)?;
         files::write_process_directories(&layout, &manifest.spec, &manifest.topology)?;

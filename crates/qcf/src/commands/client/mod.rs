@@ -7,6 +7,7 @@ mod inbox;
 mod outbox;
 mod passphrase;
 mod receipt;
+mod register;
 mod render;
 mod send;
 mod watch;
@@ -17,6 +18,8 @@ use crate::outcome::{CommandResult, Format};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Prove that an email address is yours, and get the keys that read its requests
+    Register(Box<register::Arguments>),
     /// Send a contact request; it needs no registration
     Send(send::SendArguments),
     /// Download, verify and decrypt what is new in one mailbox
@@ -43,6 +46,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, format: Format) -> CommandResult {
         match self {
+            Self::Register(arguments) => register::run(*arguments),
             Self::Send(arguments) => send::run_send(arguments),
             Self::Fetch(arguments) => fetch::run(arguments, format),
             Self::Watch(arguments) => watch::run(arguments, format),

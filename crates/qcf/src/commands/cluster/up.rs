@@ -5,6 +5,7 @@ use std::time::Instant;
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, value_parser};
 use qcf_protocol::Parameters;
+use qcf_protocol::address::canonicalize_domain;
 use qcf_protocol::parameters::get_default_mailbox_bits;
 
 use super::Directory;
@@ -43,6 +44,9 @@ pub struct Arguments {
     /// The round trip that consensus timeouts derive from [default: 100, more on few cores]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=10_000))]
     round_trip_ms: Option<u64>,
+    /// Accept one-email proofs from this domain, for which the mail sink signs; may be repeated
+    #[arg(long, value_name = "DOMAIN", value_parser = canonicalize_domain)]
+    dkim_domain: Vec<String>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
@@ -95,11 +99,13 @@ pub fn run(arguments: Arguments) -> CommandResult {
 impl Arguments {
     fn override_spec(&self, spec: ClusterSpec) -> ClusterSpec {
         let mailbox_bits = self.users.map(get_default_mailbox_bits);
+        let mut parameters = mailbox_bits.map_or(spec.parameters, Parameters::new);
+        parameters.dkim_domains.extend(self.dkim_domain.iter().cloned());
         ClusterSpec {
             period_ms: self.period_s.map_or(spec.period_ms, |period_s| period_s * 1000),
             relay_delay_ms: self.relay_delay_ms.unwrap_or(spec.relay_delay_ms),
             round_trip_ms: self.round_trip_ms.or(spec.round_trip_ms),
-            parameters: mailbox_bits.map_or(spec.parameters, Parameters::new),
+            parameters,
             ..spec
         }
     }
@@ -114,6 +120,10 @@ impl Arguments {
             ("--relays", self.relays.is_none_or(|count| count == topology.relays.len())),
             ("--base-port", self.base_port.is_none_or(|port| port == base_port)),
             ("--users", requested.parameters.layouts == spec.parameters.layouts),
+            (
+                "--dkim-domain",
+                requested.parameters.dkim_domains.is_subset(&spec.parameters.dkim_domains),
+            ),
             ("--period-s", requested.period_ms == spec.period_ms),
             ("--relay-delay-ms", requested.relay_delay_ms == spec.relay_delay_ms),
             ("--round-trip-ms", requested.round_trip_ms == spec.round_trip_ms),

@@ -1,0 +1,58 @@
+//! Shows the prefilled message of the one-email proof.
+
+use std::{
+    fs,
+    io::{self, IsTerminal},
+    path::Path,
+    time::SystemTime,
+};
+
+use qcf_client::{Address, register::ProofEmail};
+use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
+
+use crate::outcome::print_diagnostic;
+
+/// Prints the message as text, as a link and, on a terminal, as a QR code. Also writes it to `file`.
+pub fn show_email(email: &ProofEmail, sender: &Address, file: Option<&Path>) {
+    let link = email.build_mailto_link();
+    let recipients: Vec<_> = email.recipients.iter().map(Address::as_str).collect();
+    print_diagnostic(&format!(
+        "Send this email from {}, unchanged and as a new message:\n\nTo: {}\nSubject: {}\n\n{}\nThis link opens it:\n{link}\n",
+        sender.as_str(),
+        recipients.join(", "),
+        email.text.get_subject(),
+        email.text.get_body(),
+    ));
+    if let Some(qr_code) = io::stderr().is_terminal().then(|| render_qr_code(&link)).flatten() {
+        print_diagnostic(&format!("Or scan it with your phone:\n{qr_code}"));
+    }
+    if let Some(path) = file
+        && let Err(error) =
+            fs::write(path, email.text.build_message(sender, &email.recipients, SystemTime::now()))
+    {
+        print_diagnostic(&format!("warning: cannot write {}: {error}", path.display()));
+    }
+}
+
+/// Draws the light modules, as suits a dark terminal. Returns `None` if `text` exceeds a QR code.
+fn render_qr_code(text: &str) -> Option<String> {
+    let code = QrCode::with_error_correction_level(text, EcLevel::L).ok()?;
+    Some(code.render().dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build())
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_mail::proof::ProofText;
+
+    use super::*;
+
+    #[test]
+    fn qr_code_for_four_intakes_fits_80_columns() {
+        let recipients = (0..4)
+            .map(|index| Address::parse(&format!("register@server-{index}.example")).unwrap());
+        let email =
+            ProofEmail { recipients: recipients.collect(), text: ProofText { digest: [7; 32] } };
+        let qr_code = render_qr_code(&email.build_mailto_link()).unwrap();
+        assert!(qr_code.lines().all(|line| line.chars().count() <= 80));
+    }
+}

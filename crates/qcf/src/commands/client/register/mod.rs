@@ -1,0 +1,135 @@
+//! `qcf register`.
+
+mod email;
+mod imap;
+mod sources;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::anyhow;
+use clap::Args;
+use qcf_client::{
+    Error, Network,
+    register::{Event, Proof, RegisterError, RegisterOptions, Registered},
+};
+use serde_json::json;
+
+use self::sources::ProofArguments;
+use super::{
+    context::{ClientArguments, convert_error, parse_address},
+    render::format_time,
+};
+use crate::{
+    outcome::{CommandError, CommandResult, Exit, Report, print_diagnostic},
+    progress::Progress,
+    runtime::block_on,
+};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// Your email address
+    #[arg(allow_hyphen_values = true)]
+    address: String,
+    /// Also save the one email as FILE, to send it with another program
+    #[arg(long, value_name = "FILE", requires = "email")]
+    email_file: Option<PathBuf>,
+    /// Have the missing codes of an unfinished registration mailed again [default with a Maildir or IMAP]
+    #[arg(long)]
+    resend: bool,
+    /// Discard an unfinished registration; its codes stop working
+    #[arg(long)]
+    restart: bool,
+    /// Stop waiting for mail after this long; the same command continues from there
+    #[arg(long, value_name = "SECONDS", default_value_t = RegisterOptions::default().proof_timeout.as_secs())]
+    timeout_s: u64,
+    #[command(flatten)]
+    client: ClientArguments,
+    #[command(flatten)]
+    proof: ProofArguments,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let address = parse_address(&arguments.address)?;
+    let client = arguments.client.open_client()?;
+    let options = RegisterOptions {
+        proof_timeout: Duration::from_secs(arguments.timeout_s),
+        resend: arguments.resend || arguments.proof.reads_whole_mailbox(),
+        restart: arguments.restart,
+    };
+    block_on(async {
+        let mut source =
+            arguments.proof.open_source(&address, &client.get_core().get_network()).await?;
+        let proof =
+            source.as_mut().map_or(Proof::Email, |source| Proof::Challenge(source.as_mut()));
+        let progress = Progress::start("waiting for a checkpoint");
+        let mut warned_refusal = None;
+        let on_event = |event| match event {
+            Event::SendEmail(email) => progress
+                .suspend(|| email::show_email(&email, &address, arguments.email_file.as_deref())),
+            Event::Progress(counts) => {
+                if let Some(reason) = counts
+                    .email_refusal
+                    .filter(|reason| warned_refusal.replace(*reason) != Some(*reason))
+                {
+                    progress.suspend(|| {
+                        print_diagnostic(&format!("warning: a server refused the email: {reason}"))
+                    });
+                }
+                progress.set_message(&counts.to_string());
+            }
+        };
+        let registered =
+            client.register(&address, proof, &options, on_event).await.map_err(add_advice)?;
+        Ok(create_report(&registered, &client.get_core().get_network()))
+    })
+}
+
+fn create_report(registered: &Registered, network: &Network) -> Report {
+    let Registered { credential, valid_share_count, rejected_servers, .. } = registered;
+    let (first_period, last_period) =
+        credential.certificate.get_claim(&credential.address).get_periods(network).into_inner();
+    let keys_end_ms = network.get_schedule().get_period_start_ms(last_period.saturating_add(1));
+    let mut text = format!(
+        "Registered {} with {valid_share_count} verified key shares.\nThe keys run out at {}; register again before then.",
+        credential.address.as_str(),
+        format_time(keys_end_ms),
+    );
+    if !rejected_servers.is_empty() {
+        text += &format!(
+            "\nServers {rejected_servers:?} sent an invalid token or share, which was not used."
+        );
+    }
+    let json = json!({
+        "address": credential.address,
+        "valid_shares": valid_share_count,
+        "rejected_servers": rejected_servers,
+        "first_period": first_period,
+        "last_period": last_period,
+        "keys_end_ms": keys_end_ms,
+    });
+    Report::new(json, text)
+}
+
+/// Adds the command-line options with which the user can continue.
+fn add_advice(error: Error) -> CommandError {
+    let (error, exit, advice) = match error {
+        Error::Register(RegisterError::Profile(error)) => return convert_error(error),
+        Error::Register(error @ RegisterError::UnlistedDomain(_)) => {
+            (error, Exit::BadInput, CHALLENGE_ADVICE)
+        }
+        Error::Register(error @ (RegisterError::EmailRefused(_) | RegisterError::NoIntake)) => {
+            (error, Exit::Failed, CHALLENGE_ADVICE)
+        }
+        Error::Register(error @ RegisterError::CodesMissing(_)) => {
+            (error, Exit::Failed, MORE_CODES_ADVICE)
+        }
+        Error::Register(error) => (error, Exit::Failed, "Run the command again to continue."),
+        error => return convert_error(error),
+    };
+    CommandError::new(exit, anyhow!("{error}. {advice}"))
+}
+
+const CHALLENGE_ADVICE: &str =
+    "The challenge proof is selected by --paste, --codes, --maildir or --imap.";
+const MORE_CODES_ADVICE: &str = "The codes so far are saved. Look in the junk folder too, and run the command again \
+    within a day with --paste, --codes, --maildir or --imap; add --resend if mails were lost.";
