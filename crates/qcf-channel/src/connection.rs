@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{
     Answer, ChannelError, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
-    MAX_STREAMS_PER_CONNECTION, body::read_body, socket::ObservedStream, tls,
+    MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, socket::ObservedStream, tls,
 };
 
 /// 160 MB/s at a 100 ms round trip, so TCP limits a connection before HTTP/2 does.
@@ -85,7 +85,6 @@ impl Connection {
             .initial_max_send_streams(MAX_STREAMS_PER_CONNECTION as usize)
             // Responses to canceled requests are routine. By default, 1,024 late ones close the
             // connection.
-            .max_concurrent_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
             .max_local_error_reset_streams(None)
             .handshake(stream)
             .await?;
@@ -125,6 +124,16 @@ impl Connection {
 
     /// Sends a POST request and reads the whole response. Dropping the future cancels the request.
     pub async fn post(&self, path: &str, body: Bytes) -> Result<Answer, ChannelError> {
+        self.post_with_reservation(path, body, None).await
+    }
+
+    /// Like [`Self::post`], and adds the response body to `reservation` as it arrives.
+    pub async fn post_with_reservation(
+        &self,
+        path: &str,
+        body: Bytes,
+        reservation: Option<&mut Reservation>,
+    ) -> Result<Answer, ChannelError> {
         let _pending = PendingRequest::new(&self.activity);
         let uri =
             http::Uri::builder().scheme("https").authority("qcf").path_and_query(path).build()?;
@@ -137,7 +146,7 @@ impl Connection {
             let (head, stream) = response.await?.into_parts();
             Ok(Answer {
                 status: head.status,
-                body: read_body(stream, self.max_response_bytes, None).await?,
+                body: read_body(stream, self.max_response_bytes, reservation).await?,
             })
         })
         .await?

@@ -154,10 +154,9 @@ impl Endpoint {
             .initial_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_send_buffer_size(MAX_FRAME_BYTES as usize)
-            // Hedging cancels requests in bursts. The default limits would close a pooled
+            // Hedging cancels requests in bursts. The default limit would close a pooled
             // connection for that, and the memory budget already bounds the cost of a reset flood.
             .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
-            .max_concurrent_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
             .handshake(handshake.await?)
             .await?)
     }

@@ -8,7 +8,11 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use qcf_channel::{
     Answer, ChannelError, Connection, ConnectionOptions, Limits, Reservation, Service, StatusCode,
 };
@@ -191,4 +195,28 @@ async fn responses_of_a_stalled_reader_are_released() {
         _ = join_all((0..64).map(|_| connection.post("/large", Bytes::new()))) => panic!("the requests ended"),
         result = timeout(TEST_TIMEOUT, watch_queue) => result.unwrap(),
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sustained_cancellation_and_shedding_keep_the_connection_open() {
+    let (address, _) = start_listener(Limits { memory_budget_bytes: 32 << 20, ..LIMITS });
+    let connection = connect(address, OPTIONS).await.unwrap();
+    let mut rng = StdRng::seed_from_u64(1);
+    stream::iter(0..60_000)
+        .map(|index| {
+            let path = if index % 100 == 0 { "/large" } else { ["/echo", "/pending"][index % 2] };
+            let lifetime = Duration::from_millis(rng.random_range(0..100));
+            timeout(lifetime, connection.post(path, vec![0; 500].into()))
+        })
+        .buffer_unordered(6000)
+        .for_each(async |result| assert!(!matches!(result, Ok(Err(_))), "{result:?}"))
+        .await;
+    // The flow-control windows of the canceled requests have been returned.
+    while timeout(TEST_TIMEOUT, connection.post("/large", "text".into()))
+        .await
+        .unwrap()
+        .unwrap()
+        .status
+        != StatusCode::OK
+    {}
 }

@@ -2,6 +2,7 @@
 //! The client's and the gateway's figures include building or comparing the page.
 //!
 //! Usage: `cargo bench -p qcf-relay --bench transport`. `CALLS_IN_FLIGHT` sets the concurrency.
+//! `ROUND_TRIP_MS` delays both hops in a proxy, which models neither TCP's handshake nor its window.
 
 // The tests use the rest of these modules.
 #![allow(dead_code)]
@@ -11,19 +12,39 @@ mod harness;
 #[path = "../tests/transport/node.rs"]
 mod node;
 
-use std::time::{Duration, Instant};
+use std::{io, net::SocketAddr, time::Duration};
 
 use futures::{StreamExt, stream};
 use harness::{Cluster, SERVER_COUNT, fetch_page};
 use node::Node;
 use qcf_client::transport::{LinkId, Pooling};
 use rustix::time::{ClockId, clock_gettime};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    let calls_in_flight =
-        std::env::var("CALLS_IN_FLIGHT").map_or(64, |value| value.parse().unwrap());
-    let cluster = Cluster::start(1);
+    let read_variable = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().unwrap());
+    let calls_in_flight = read_variable("CALLS_IN_FLIGHT").unwrap_or(64) as usize;
+    let mut cluster = Cluster::prepare(1);
+    let mut proxies = Vec::new();
+    if let Some(round_trip) = read_variable("ROUND_TRIP_MS").map(Duration::from_millis) {
+        for target in cluster.gateways.iter().chain(&cluster.relays) {
+            let mut proxy = Node::reserve_port();
+            proxy.start(|listener| serve_proxy(listener, target.get_address(), round_trip / 2));
+            proxies.push(proxy);
+        }
+        cluster.redirect_gateways(|index| proxies[index].get_address());
+        cluster.relay_entries[0].address = proxies[SERVER_COUNT].get_address().to_string();
+    }
+    cluster.start_all();
     let servers: Vec<_> = (0..SERVER_COUNT).map(|index| cluster.get_server(index)).collect();
     let shared = Pooling::Shared { connections_per_relay: 8 };
     println!(
@@ -54,6 +75,43 @@ async fn main() {
             "{name:<22} {call_rate:>8.0} {megabyte_rate:>6.0} {client_us:>10} {relay_us:>9} {gateway_us:>11}"
         );
     }
+
+    let (transport, link) = (cluster.create_transport(Pooling::PerLink), LinkId::generate());
+    for name in ["first", "second"] {
+        let start = Instant::now();
+        fetch_page(&transport, &servers[0], link, 256).await.unwrap();
+        println!("{name} page on a new connection: {:.1?}", start.elapsed());
+    }
+}
+
+async fn serve_proxy(listener: TcpListener, target: SocketAddr, delay: Duration) -> io::Result<()> {
+    loop {
+        let (near, far) = (listener.accept().await?.0, TcpStream::connect(target).await?);
+        near.set_nodelay(true).and(far.set_nodelay(true))?;
+        let ((near_reader, near_writer), (far_reader, far_writer)) =
+            (near.into_split(), far.into_split());
+        tokio::spawn(copy_with_delay(near_reader, far_writer, delay));
+        tokio::spawn(copy_with_delay(far_reader, near_writer, delay));
+    }
+}
+
+async fn copy_with_delay(
+    mut reader: OwnedReadHalf,
+    mut writer: OwnedWriteHalf,
+    delay: Duration,
+) -> io::Result<()> {
+    let (sender, mut chunks) = mpsc::channel(1 << 14);
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 1 << 18];
+        while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
+            let _ = sender.send((Instant::now() + delay, buffer[..byte_count].to_vec())).await;
+        }
+    });
+    while let Some((due, chunk)) = chunks.recv().await {
+        sleep_until(due).await;
+        writer.write_all(&chunk).await?;
+    }
+    Ok(())
 }
 
 /// Returns the CPU time so far of the client, the relay and all gateways.

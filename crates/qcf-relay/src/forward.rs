@@ -40,12 +40,9 @@ impl Forwarder {
             return Ok(Answer { status: StatusCode::CONFLICT, body: codec::encode(&key).into() });
         }
         self.wait_for_delay().await;
-        let response = session.send_request(body.slice(Route::SIZE..)).await;
-        if let Some(response) = &response {
-            reservation.reserve_bytes(response.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
-        }
+        let response = session.send_request(body.slice(Route::SIZE..), Some(reservation)).await;
         self.wait_for_delay().await;
-        response.map(Answer::from_body).ok_or(StatusCode::BAD_GATEWAY)
+        response.map(Answer::from_body)
     }
 
     async fn look_up_key(&self, body: &[u8]) -> Result<Answer, StatusCode> {

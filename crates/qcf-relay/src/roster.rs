@@ -101,7 +101,7 @@ impl RosterFollower {
             .filter_map(|upstream| upstream.get_session())
             .choose(&mut rand::rng())?;
         let (sealed, opener) = session.get_key().seal_request(&Request::Link(epoch)).ok()?;
-        match opener.open_response(&session.send_request(sealed.into()).await?).ok()? {
+        match opener.open_response(&session.send_request(sealed.into(), None).await.ok()?).ok()? {
             Response::Link(Some(link)) if link.config.epoch == epoch => Some(*link),
             _ => None,
         }

@@ -13,7 +13,9 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use futures::future::{select_all, try_join_all};
 use parking_lot::Mutex;
-use qcf_channel::{Connection, ConnectionOptions, StatusCode, connect_tcp};
+use qcf_channel::{
+    ChannelError, Connection, ConnectionOptions, Reservation, StatusCode, connect_tcp,
+};
 use qcf_protocol::{
     Descriptor,
     oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH, SignedGatewayKey, VerifiedGatewayKey},
@@ -105,19 +107,31 @@ impl Session {
         *self.key.lock()
     }
 
-    /// Returns the sealed response. Every failure is `None`, so that a server cannot signal to a
-    /// client through the relay's answer.
-    pub async fn send_request(&self, sealed_request: Bytes) -> Option<Bytes> {
-        let _permit = self.pending_requests.try_acquire().ok()?;
+    /// Returns the sealed response, or the status for the client. Every failure of the server has
+    /// one status, so that the server cannot make a client change relays.
+    pub async fn send_request(
+        &self,
+        sealed_request: Bytes,
+        reservation: Option<&mut Reservation>,
+    ) -> Result<Bytes, StatusCode> {
+        let _permit = self.pending_requests.try_acquire().map_err(|_| StatusCode::BAD_GATEWAY)?;
+        let connection = self.choose_connection().ok_or(StatusCode::BAD_GATEWAY)?;
+        let result = tokio::select! {
+            result = connection.post_with_reservation(REQUEST_PATH, sealed_request, reservation) => result,
+            () = connection.wait_until_silent() => Err(ChannelError::TimedOut),
+        };
+        match result {
+            Ok(answer) if answer.status == StatusCode::OK => Ok(answer.body),
+            Err(ChannelError::Overloaded) => Err(StatusCode::TOO_MANY_REQUESTS),
+            _ => Err(StatusCode::BAD_GATEWAY),
+        }
+    }
+
+    /// Takes the responsive connections in turn, so that the choice says nothing about the client.
+    fn choose_connection(&self) -> Option<&Connection> {
         let first_index = self.next_index.fetch_add(1, Ordering::Relaxed) % self.connections.len();
         let (before, after) = self.connections.split_at(first_index);
-        let connection =
-            after.iter().chain(before).find(|connection| connection.is_responsive())?;
-        let answer = tokio::select! {
-            answer = connection.post(REQUEST_PATH, sealed_request) => answer.ok()?,
-            () = connection.wait_until_silent() => return None,
-        };
-        (answer.status == StatusCode::OK).then_some(answer.body)
+        after.iter().chain(before).find(|connection| connection.is_responsive())
     }
 
     async fn open(server: &Descriptor, connection_count: usize) -> anyhow::Result<Arc<Self>> {

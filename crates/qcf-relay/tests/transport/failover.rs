@@ -1,10 +1,9 @@
 //! Dead, paused and isolated relays and servers.
 
-use std::{fs, sync::atomic::Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::try_join_all;
 use qcf_client::transport::{ErrorKind, LinkId, Pooling, RelayTransport, Transport};
-use qcf_protocol::Network;
 
 use crate::{
     harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until},
@@ -51,13 +50,7 @@ async fn only_relay_is_used_again_after_its_restart() {
 async fn relay_that_reaches_no_server_is_passed_over() {
     let mut cluster = Cluster::prepare(2);
     let closed_port = Node::reserve_port();
-    let mut genesis = cluster.keys.network.get_genesis().clone();
-    for member in &mut genesis.config.roster.members {
-        member.descriptor.gateway_address = closed_port.get_address().to_string();
-    }
-    let network_file = &mut cluster.relay_configs[0].network_file;
-    network_file.set_file_name("isolated.toml");
-    fs::write(network_file, Network::new(genesis, Vec::new()).unwrap().to_toml()).unwrap();
+    cluster.redirect_gateways(|_| closed_port.get_address());
     cluster.start_all();
     fetch_on_links(&cluster, &cluster.create_transport(Pooling::PerLink), &generate_links()).await;
 }

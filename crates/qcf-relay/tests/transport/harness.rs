@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -109,6 +110,17 @@ impl Cluster {
     pub fn start_relay(&mut self, index: usize) {
         let relay = Relay::open(self.relay_configs[index].clone()).unwrap();
         self.relays[index].start(|listener| relay.serve(listener));
+    }
+
+    /// Makes relay 0, from its next start, dial `get_address(index)` for each server.
+    pub fn redirect_gateways(&mut self, get_address: impl Fn(usize) -> SocketAddr) {
+        let mut genesis = self.keys.network.get_genesis().clone();
+        for (index, member) in genesis.config.roster.members.iter_mut().enumerate() {
+            member.descriptor.gateway_address = get_address(index).to_string();
+        }
+        let network_file = &mut self.relay_configs[0].network_file;
+        network_file.set_file_name("redirected.toml");
+        fs::write(network_file, Network::new(genesis, Vec::new()).unwrap().to_toml()).unwrap();
     }
 
     pub fn get_server(&self, index: usize) -> Descriptor {
