@@ -136,3 +136,55 @@ async fn read_fixed<T: Read<Cfg = ()> + FixedSize>(
     stream.read_exact(&mut bytes).await?;
     T::decode(Copying(&bytes)).map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Member 0 listens and admits members 0 and 1. The keys are given by their seeds.
+    async fn connect(dialer: u64, expected_listener: u64) -> io::Result<(Channel, Channel)> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let stream = TcpStream::connect(listener.local_addr()?).await?;
+        let members = [0, 1].map(|seed| PrivateKey::from_seed(seed).public_key());
+        let [dialer, expected, identity] =
+            [dialer, expected_listener, 0].map(PrivateKey::from_seed);
+        let (accepted, _) = listener.accept().await?;
+        let expected_key = expected.public_key();
+        let (dialed, (index, accepted)) = tokio::try_join!(
+            Channel::dial(stream, &dialer, &expected_key),
+            Channel::accept(accepted, &identity, &members)
+        )?;
+        assert_eq!(index, 1);
+        Ok((dialed, accepted))
+    }
+
+    #[tokio::test]
+    async fn both_sides_are_authenticated() {
+        assert!(connect(1, 0).await.is_ok());
+        assert!(connect(2, 0).await.is_err());
+        assert!(connect(1, 2).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn frames_are_encrypted_and_cannot_be_reflected() {
+        let (mut dialed, mut accepted) = connect(1, 0).await.unwrap();
+        dialed.sender.send_frame(&[7; 32]).await.unwrap();
+        let mut frame = [0; 4 + 32 + 16];
+        accepted.receiver.stream.read_exact(&mut frame).await.unwrap();
+        assert_ne!(frame[4..36], [7; 32]);
+        dialed.sender.stream.write_all(&frame).await.unwrap();
+        assert_eq!(*accepted.receiver.receive_frame().await.unwrap(), [7; 32]);
+        accepted.sender.stream.write_all(&frame).await.unwrap();
+        assert!(dialed.receiver.receive_frame().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn oversized_frame_is_refused_before_it_is_read() {
+        let (mut dialed, mut accepted) = connect(1, 0).await.unwrap();
+        dialed.sender.stream.write_u32(u32::MAX).await.unwrap();
+        let error = accepted.receiver.receive_frame().await.unwrap_err();
+        assert!(error.to_string().contains("exceeds the limit"), "{error}");
+    }
+}
