@@ -13,8 +13,8 @@ pub const MIN_SERVER_COUNT: usize = 4;
 /// A signer set is a 128-bit map.
 pub const MAX_SERVER_COUNT: usize = 128;
 
-/// 65,536 mailboxes hold 59 million users at the default anonymity set.
-pub const MAX_MAILBOX_BITS: u8 = 16;
+/// 32,768 mailboxes serve up to 59 million users, and their heads fit one peer message.
+pub const MAX_MAILBOX_BITS: u8 = 15;
 /// The default `mailbox_bits` leaves at least this mean number of users in a mailbox.
 pub const MIN_USERS_PER_MAILBOX: u64 = 900;
 /// The mailbox layouts that the parameters may list at once.

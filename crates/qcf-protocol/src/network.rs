@@ -97,7 +97,7 @@ impl Config {
 impl Network {
     /// Trusts `genesis`, and checks only what later code relies on. Its founders ran [`Roster::validate`].
     pub fn new(genesis: Genesis, relays: Vec<RelayEntry>) -> Result<Self, VerifyError> {
-        require(genesis.max_mailbox_bits <= MAX_MAILBOX_BITS, "max_mailbox_bits exceeds 16")?;
+        require(genesis.max_mailbox_bits <= MAX_MAILBOX_BITS, "max_mailbox_bits exceeds 15")?;
         require(genesis.schedule.period_ms >= MIN_PERIOD_MS, "a period must last 1 s or more")?;
         let master_key_bytes = genesis
             .config

@@ -1,0 +1,238 @@
+//! The traits that the engine calls, implemented on channels to the replica and on the router.
+
+use std::{num::NonZeroUsize, sync::Arc, time::SystemTime};
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
+    simplex::{
+        Plan, elector,
+        types::{Activity, Context, Vote},
+    },
+    types::Round,
+};
+use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey, sha256};
+use commonware_p2p::{
+    BlockedSubscription, Blocker, CheckedSender, LimitedSender, Message, Receiver, Recipients,
+};
+use commonware_runtime::IoBufs;
+use commonware_utils::{
+    Participant,
+    channel::{oneshot, ring},
+    ordered::Set,
+};
+use parking_lot::Mutex;
+use qcf_protocol::Digest;
+use tokio::sync::mpsc;
+
+use crate::{
+    Channel, EngineEvent, Outbox,
+    engine::{BlockReply, Slot},
+    p2p::to_peer_key,
+    router::Router,
+    scheme::Scheme,
+    votes::{get_signer, prefix_epoch, summarize_vote, to_certificate},
+};
+
+/// Everything that the engine calls, except its network channels.
+#[derive(Clone)]
+pub(crate) struct Application {
+    pub(crate) scheme: Scheme,
+    pub(crate) router: Arc<Mutex<Router>>,
+    pub(crate) outbox: Arc<dyn Outbox>,
+    pub(crate) events: mpsc::Sender<EngineEvent>,
+    pub(crate) clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    /// Keeps the engine's subscriptions to the list of blocked peers open.
+    pub(crate) subscriptions: Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct ChannelSender {
+    pub(crate) application: Application,
+    pub(crate) channel: Channel,
+}
+
+pub(crate) struct AddressedSender<'a> {
+    sender: &'a ChannelSender,
+    recipients: Recipients<PublicKey>,
+}
+
+#[derive(Debug)]
+pub(crate) struct ChannelReceiver(pub(crate) mpsc::Receiver<Message<PublicKey>>);
+
+impl Application {
+    /// An event that finds the queue full is lost, which costs a view or delays a commit until the next one.
+    fn emit(&self, event: EngineEvent) -> Feedback {
+        let _ = self.events.try_send(event);
+        Feedback::Ok
+    }
+}
+
+fn to_slot(context: &Context<sha256::Digest, PublicKey>) -> Slot {
+    Slot {
+        view: context.view().get(),
+        leader: to_peer_key(&context.leader),
+        parent: Digest(context.parent.1.0),
+    }
+}
+
+impl Automaton for Application {
+    type Context = Context<sha256::Digest, PublicKey>;
+    type Digest = sha256::Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<sha256::Digest> {
+        let (reply, receiver) = oneshot::channel();
+        if self.scheme.can_sign(context.view().get()) {
+            self.emit(EngineEvent::Propose { slot: to_slot(&context), reply: BlockReply(reply) });
+        }
+        receiver
+    }
+
+    async fn verify(
+        &mut self,
+        context: Self::Context,
+        payload: sha256::Digest,
+    ) -> oneshot::Receiver<bool> {
+        let (reply, receiver) = oneshot::channel();
+        self.emit(EngineEvent::Verify { slot: to_slot(&context), block: Digest(payload.0), reply });
+        receiver
+    }
+}
+
+/// A notarized block is valid and on the disks of a quorum, so certification has nothing to add.
+impl CertifiableAutomaton for Application {}
+
+/// The replica sends a block as soon as it has built it, before the engine asks.
+impl Relay for Application {
+    type Digest = sha256::Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    fn broadcast(&mut self, _payload: sha256::Digest, _plan: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Application {
+    type Activity = Activity<Scheme, sha256::Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let vote = match activity {
+            Activity::Finalization(finalization) => {
+                let block = Digest(finalization.proposal.payload.0);
+                return self.emit(EngineEvent::Finalized {
+                    block,
+                    certificate: to_certificate(&finalization),
+                });
+            }
+            Activity::Notarization(notarization) => {
+                return self.emit(EngineEvent::Entered { view: notarization.view().get() + 1 });
+            }
+            Activity::Nullification(nullification) => {
+                return self.emit(EngineEvent::Entered { view: nullification.view().get() + 1 });
+            }
+            Activity::Notarize(vote) => Vote::Notarize(vote),
+            Activity::Nullify(vote) => Vote::Nullify(vote),
+            Activity::Finalize(vote) => Vote::Finalize(vote),
+            _ => return Feedback::Ok,
+        };
+        if self.scheme.me().is_some_and(|me| me.index() == get_signer(&vote)) {
+            self.router.lock().record_own_vote(summarize_vote(self.scheme.get_epoch(), &vote));
+        }
+        Feedback::Ok
+    }
+}
+
+impl Blocker for Application {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        self.outbox.block_peer(&to_peer_key(&peer));
+        Feedback::Ok
+    }
+
+    /// The list stays empty: to the engine, a blocked peer is one that does not answer.
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        let (sender, receiver) = ring::channel(NonZeroUsize::MIN);
+        sender.send_lossy(Set::default());
+        self.subscriptions.lock().push(sender);
+        receiver
+    }
+}
+
+impl elector::Config<Scheme> for Application {
+    type Elector = Self;
+
+    fn build(self, _participants: &Set<PublicKey>) -> Self {
+        self
+    }
+}
+
+impl elector::Elector<Scheme> for Application {
+    /// The penalties change, so a leader is chosen as late as possible.
+    type Mode = elector::Dynamic;
+
+    fn terms(&self) -> elector::Terms {
+        elector::Terms::rotating()
+    }
+
+    fn elect(&self, round: Round, _certificate: elector::Input<'_, Scheme, Self>) -> Participant {
+        self.scheme.get_participant(self.router.lock().get_leader(round.view().get()))
+    }
+}
+
+impl LimitedSender for ChannelSender {
+    type PublicKey = PublicKey;
+    type Checked<'a> = AddressedSender<'a>;
+
+    fn check(
+        &mut self,
+        recipients: Recipients<PublicKey>,
+    ) -> Result<AddressedSender<'_>, SystemTime> {
+        Ok(AddressedSender { sender: self, recipients })
+    }
+}
+
+impl CheckedSender for AddressedSender<'_> {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        match &self.recipients {
+            Recipients::All => {
+                self.sender.application.scheme.participants().iter().cloned().collect()
+            }
+            Recipients::Some(keys) => keys.clone(),
+            Recipients::One(key) => vec![key.clone()],
+        }
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
+        let ChannelSender { application, channel } = self.sender;
+        let content = Bytes::from(message.into().coalesce());
+        if matches!(self.recipients, Recipients::All) {
+            application.router.lock().broadcast(*channel, content, (application.clock)());
+        } else {
+            let recipients: Vec<_> = self.recipients().iter().map(to_peer_key).collect();
+            application.outbox.send(
+                *channel,
+                &recipients,
+                prefix_epoch(application.scheme.get_epoch(), &content),
+            );
+        }
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+impl Receiver for ChannelReceiver {
+    type Error = std::io::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
+        self.0.recv().await.ok_or(std::io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        NonZeroUsize::new(self.0.max_capacity()).unwrap_or(NonZeroUsize::MIN)
+    }
+}

@@ -1,0 +1,199 @@
+//! Decides who receives the engine's votes and certificates, and when.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::SystemTime,
+};
+
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt};
+use commonware_consensus::{Viewable, simplex::types::Certificate};
+use commonware_cryptography::sha256;
+use qcf_protocol::{ServerIndex, VoteSubject};
+
+use crate::{
+    Channel, Outbox, PeerKey, Timeouts, VoteRouting,
+    leaders::{LeaderSchedule, Penalties},
+    scheme::Scheme,
+    votes::{EngineVote, VoteSummary, prefix_epoch, summarize_vote},
+};
+
+const COLLECTOR_COUNT: u64 = 3;
+/// How many of its own votes and certificates a server remembers.
+const HISTORY_LENGTH: usize = 512;
+
+pub(crate) struct Router {
+    pub(crate) scheme: Scheme,
+    pub(crate) schedule: LeaderSchedule,
+    pub(crate) penalties: Penalties,
+    /// This server's latest votes, from its journal and since.
+    own_votes: VecDeque<VoteSummary>,
+    own_index: Option<ServerIndex>,
+    routing: VoteRouting,
+    timeouts: Timeouts,
+    outbox: Arc<dyn Outbox>,
+    keys: Vec<PeerKey>,
+    /// The highest view that each server has shown by its votes to have entered.
+    entered_views: Vec<u64>,
+    /// The (view, is a finalization) of the notarizations and finalizations that the engine has sent.
+    certificates: BTreeSet<(u64, bool)>,
+    /// In order of their deadline.
+    deferred: VecDeque<Deferred>,
+}
+
+struct Deferred {
+    deadline: SystemTime,
+    channel: Channel,
+    view: u64,
+    is_final: bool,
+    bytes: Bytes,
+}
+
+impl Router {
+    pub(crate) fn new(
+        scheme: Scheme,
+        own_index: Option<ServerIndex>,
+        routing: VoteRouting,
+        timeouts: Timeouts,
+        outbox: Arc<dyn Outbox>,
+    ) -> Self {
+        let config = scheme.get_network().get_config();
+        let keys: Vec<_> =
+            config.roster.members.iter().map(|member| member.descriptor.identity_key).collect();
+        Self {
+            schedule: LeaderSchedule { seed: config.compute_digest(), server_count: keys.len() },
+            penalties: Penalties::default(),
+            own_votes: VecDeque::new(),
+            entered_views: vec![0; keys.len()],
+            certificates: BTreeSet::new(),
+            deferred: VecDeque::new(),
+            scheme,
+            own_index,
+            routing,
+            timeouts,
+            outbox,
+            keys,
+        }
+    }
+
+    pub(crate) fn get_leader(&self, view: u64) -> ServerIndex {
+        self.schedule.get_leader(&self.penalties, view)
+    }
+
+    pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {
+        if self.own_votes.len() == HISTORY_LENGTH {
+            self.own_votes.pop_front();
+        }
+        self.own_votes.push_back(vote);
+    }
+
+    pub(crate) fn has_cast(&self, vote: &VoteSummary) -> bool {
+        self.own_votes.contains(vote)
+    }
+
+    pub(crate) fn record_peer_vote(&mut self, sender: ServerIndex, vote: &VoteSummary) {
+        let entered_view =
+            vote.view.saturating_add(matches!(vote.subject, VoteSubject::Finalize { .. }).into());
+        let known_view = &mut self.entered_views[usize::from(sender)];
+        *known_view = entered_view.max(*known_view);
+    }
+
+    /// Routes a message that the engine addressed to every server.
+    pub(crate) fn broadcast(&mut self, channel: Channel, content: Bytes, now: SystemTime) {
+        let bytes = prefix_epoch(self.scheme.get_epoch(), &content);
+        let deferral = match (self.routing, channel) {
+            (VoteRouting::Collectors, Channel::Votes) => {
+                self.route_vote_to_collectors(content, &bytes)
+            }
+            (VoteRouting::Collectors | VoteRouting::LazyCertificates, Channel::Certificates) => {
+                self.defer_certificate(content)
+            }
+            _ => None,
+        };
+        match deferral {
+            Some((view, is_final)) => {
+                let delay = self.timeouts.scale(if channel == Channel::Votes { 2.0 } else { 1.0 });
+                self.deferred.push_back(Deferred {
+                    deadline: now + delay,
+                    channel,
+                    view,
+                    is_final,
+                    bytes,
+                });
+            }
+            None => self.send(channel, bytes, |_| true),
+        }
+    }
+
+    /// Sends the deferred messages that are due and still needed. Returns the next deadline.
+    pub(crate) fn flush_deferred(&mut self, now: SystemTime) -> Option<SystemTime> {
+        while let Some(Deferred { channel, view, is_final, bytes, .. }) =
+            self.deferred.pop_front_if(|next| next.deadline <= now)
+        {
+            match (channel, self.routing) {
+                // The collectors did not answer, so the vote goes to everyone.
+                (Channel::Votes, _) if !self.certificates.contains(&(view, is_final)) => {
+                    self.send(channel, bytes, |_| true)
+                }
+                (Channel::Certificates, VoteRouting::LazyCertificates) => {
+                    self.send(channel, bytes, |server| {
+                        self.entered_views[usize::from(server)] <= view
+                    });
+                }
+                _ => {}
+            }
+        }
+        self.deferred.front().map(|next| next.deadline)
+    }
+
+    fn route_vote_to_collectors(&self, content: Bytes, bytes: &Bytes) -> Option<(u64, bool)> {
+        let VoteSummary { view, subject, .. } =
+            summarize_vote(0, &EngineVote::decode(content).ok()?);
+        let is_final = match subject {
+            VoteSubject::Notarize { .. } if Some(self.get_leader(view)) != self.own_index => false,
+            VoteSubject::Finalize { .. } => true,
+            // The leader's vote is its proposal, and nullify votes are the fallback.
+            _ => return None,
+        };
+        let collectors = self.list_collectors(view);
+        self.send(Channel::Votes, bytes.clone(), |server| collectors.contains(&server));
+        Some((view, is_final))
+    }
+
+    fn defer_certificate(&mut self, content: Bytes) -> Option<(u64, bool)> {
+        let key = match Certificate::<Scheme, sha256::Digest>::decode_cfg(content, &()).ok()? {
+            Certificate::Notarization(notarization) => (notarization.view().get(), false),
+            Certificate::Finalization(finalization) => (finalization.view().get(), true),
+            Certificate::Nullification(_) => return None,
+        };
+        // The engine repeats a certificate only when it is stuck; then everyone gets it.
+        let is_first = self.certificates.insert(key);
+        if self.certificates.len() > HISTORY_LENGTH {
+            self.certificates.pop_first();
+        }
+        let is_collector = self.routing == VoteRouting::Collectors
+            && self.own_index.is_some_and(|index| self.list_collectors(key.0).contains(&index));
+        (is_first && !is_collector).then_some(key)
+    }
+
+    fn list_collectors(&self, view: u64) -> Vec<ServerIndex> {
+        (1..=COLLECTOR_COUNT).map(|offset| self.get_leader(view + offset)).collect()
+    }
+
+    fn send(&self, channel: Channel, bytes: Bytes, is_recipient: impl Fn(ServerIndex) -> bool) {
+        // Any message makes the peers wait for this server's turn, which it cannot take behind the fence.
+        if self.scheme.is_fenced() {
+            return;
+        }
+        let servers = self
+            .keys
+            .iter()
+            .zip(0..)
+            .filter(|&(_, server)| Some(server) != self.own_index && is_recipient(server));
+        let recipients: Vec<_> = servers.map(|(key, _)| *key).collect();
+        if !recipients.is_empty() {
+            self.outbox.send(channel, &recipients, bytes);
+        }
+    }
+}

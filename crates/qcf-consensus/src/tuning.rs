@@ -1,0 +1,83 @@
+//! Timeouts and the choice of message patterns.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Message patterns. All servers of a network should use the same ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    pub vote_routing: VoteRouting,
+    pub dissemination: Dissemination,
+}
+
+/// Who receives votes and certificates. `journal/vote-routing.md` has the measurements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VoteRouting {
+    /// Every server sends its votes and every certificate to every other. Off: it doubles the
+    /// messages of `LazyCertificates` for no lower latency. It is the engine's own pattern, kept to compare.
+    #[default]
+    AllToAll,
+    /// Votes go to everyone; a certificate goes only to servers whose votes show that they lack it.
+    LazyCertificates,
+    /// Votes go to the next three leaders, who send the certificates. Its messages grow linearly with
+    /// the roster. Off: it adds a round trip to each receipt and hides which leaders are down. Turn it
+    /// on where servers lack the CPU for all votes, at about 100 servers.
+    Collectors,
+}
+
+/// How records reach the voters. `journal/dissemination.md` has the measurements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dissemination {
+    /// Records go to the next leaders, who send whole blocks. It needs fewer messages at low rates.
+    /// Off: the leader's uplink limits throughput. Turn it on only for a network that stays near idle.
+    #[default]
+    WholeBlocks,
+    /// The server that takes a record sends it to everyone, and proposals name records by id.
+    Gossip,
+}
+
+/// Every consensus timeout, as a multiple of the longest usual round trip between two servers.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    pub round_trip: Duration,
+}
+
+impl Timeouts {
+    /// The least time between two blocks. Half of it is the mean wait of a record.
+    pub fn get_block_interval(&self) -> Duration {
+        self.scale(1.5)
+    }
+
+    /// How long a leader with nothing to propose waits for a record or nonce.
+    pub fn get_idle_wait(&self) -> Duration {
+        self.scale(2.6)
+    }
+
+    /// The idle wait, one hop for the proposal and slack for skewed view entries.
+    pub fn get_leader_timeout(&self) -> Duration {
+        self.scale(4.0)
+    }
+
+    /// The leader timeout, one hop for the votes and one round trip to fetch a missing block.
+    pub fn get_certification_timeout(&self) -> Duration {
+        self.scale(5.5)
+    }
+
+    /// A leader that was silent this long is skipped at once. The engine needs it above the other timeouts.
+    pub fn get_skip_timeout(&self) -> Duration {
+        self.scale(5.6)
+    }
+
+    /// The time after which a vote or a request to a peer is repeated.
+    pub fn get_retry_interval(&self) -> Duration {
+        self.scale(3.0)
+    }
+
+    pub fn scale(&self, round_trip_count: f64) -> Duration {
+        self.round_trip.mul_f64(round_trip_count)
+    }
+}
