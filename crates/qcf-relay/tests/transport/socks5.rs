@@ -1,19 +1,15 @@
 //! The SOCKS5 transport, against two servers of other authors: `fast-socks5` and `microsocks`.
 
-use std::{collections::HashSet, net::SocketAddr, process::Stdio};
+use std::{collections::HashSet, net::SocketAddr};
 
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
-use qcf_client::transport::{ErrorKind, LinkId, Socks5Transport};
+use qcf_client::transport::{LinkId, Socks5Transport};
 use tokio::{
     net::{TcpListener, TcpStream},
-    process::Command,
     sync::mpsc,
 };
 
-use crate::{
-    harness::{Cluster, fetch_page, wait_until},
-    node::Node,
-};
+use crate::harness::{Cluster, fetch_page};
 
 /// Reports the credentials and target of each connection, and connects it to `gateway`.
 async fn serve_socks5(
@@ -61,8 +57,16 @@ async fn proxy_gets_the_host_name_and_new_credentials_for_each_request() {
     assert_eq!((error.kind, error.was_sent), (ErrorKind::ServerUnreachable, false));
 }
 
+#[cfg(feature = "interop-tests")]
 #[tokio::test]
 async fn microsocks_carries_requests_and_failures_name_their_party() {
+    use std::process::Stdio;
+
+    use qcf_client::transport::ErrorKind;
+    use tokio::process::Command;
+
+    use crate::{harness::wait_until, node::Node};
+
     let mut cluster = Cluster::start(0);
     let (proxy, server) = (Node::reserve_port(), cluster.get_server(0));
     let transport = Socks5Transport::new(proxy.get_address().to_string());

@@ -29,11 +29,10 @@ pub(super) fn clear_directory(layout: &Layout) -> Result<()> {
     ensure!(!network_file.exists(), "{} already exists", network_file.display());
     let processes = layout.list_processes();
     ensure!(count_running(&processes)? == 0, "a cluster is starting in {}", root.display());
-    for process in &processes {
-        // Without a manifest, the directory is not ours. With a network file, it may hold data.
-        let directory = process.get_directory();
-        let is_unfinished = layout.has_manifest() && !directory.join(NETWORK_FILE).exists();
-        ensure!(is_unfinished, "{} already exists", directory.display());
+    if let Some(process) = processes.first() {
+        // Without a manifest, the launcher did not create the directory.
+        let is_unfinished = layout.has_manifest() && !layout.is_founded();
+        ensure!(is_unfinished, "{} already exists", process.get_directory().display());
     }
     processes.iter().try_for_each(|process| Ok(fs::remove_dir_all(process.get_directory())?))
 }

@@ -49,6 +49,16 @@ impl Layout {
         Process::new("the mail sink".into(), self.root.join("mailsink"))
     }
 
+    /// Returns whether the directory holds a cluster whose founding has finished on every server.
+    pub fn is_founded(&self) -> bool {
+        let has_network = |server: Process| server.get_directory().join(NETWORK_FILE).exists();
+        let servers = (0..).map(|index| self.get_server(index));
+        let mut servers = servers.take_while(|server| server.get_directory().exists()).peekable();
+        self.has_manifest()
+            && servers.peek().is_some()
+            && (self.get_network_file().exists() || servers.all(has_network))
+    }
+
     pub fn has_manifest(&self) -> bool {
         self.get_manifest_file().exists()
     }

@@ -30,7 +30,9 @@ impl Cluster {
             self.start_server(index)?;
         }
         self.wait_for_founding(&mut observe)?;
+        self.wait_until_active(&mut observe)?;
 
+        // The relays start last, so that none is backing off from a server that was still starting.
         let topology = self.get_topology();
         (0..topology.relays.len()).try_for_each(|index| self.start_relay(index).map(drop))?;
         let mut processes = self.list_relays();
@@ -39,8 +41,7 @@ impl Cluster {
         let addresses: Vec<_> = endpoints.map(|endpoint| endpoint.listen).collect();
         wait_for_all("Relays and mail sink listening", &processes, &mut observe, || {
             Ok(addresses.iter().map(is_listening).collect())
-        })?;
-        self.wait_until_active(observe)
+        })
     }
 
     /// Spawns server `index` and returns `true`, unless it is running.

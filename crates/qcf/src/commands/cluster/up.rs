@@ -55,7 +55,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let progress = Progress::start("Creating the cluster");
     let directory = &arguments.directory.path;
     let layout = Layout::new(directory).or_bad_input()?;
-    let (cluster, _ports) = if layout.has_manifest() && layout.get_network_file().exists() {
+    let (cluster, _ports) = if layout.is_founded() {
         let cluster = arguments.directory.open()?;
         arguments.check_restart(&cluster).or_bad_input()?;
         (cluster, None)
