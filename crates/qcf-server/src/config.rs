@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use qcf_consensus::Tuning;
 use serde::{Deserialize, Serialize};
 use tracing::level_filters::LevelFilter;
 
@@ -37,6 +38,8 @@ pub struct ServerConfig {
     pub round_trip_ms: u64,
     #[serde(default)]
     pub log_level: LogLevel,
+    #[serde(default)]
+    pub consensus: Tuning,
     #[serde(default)]
     pub mail: MailConfig,
     #[serde(default)]

@@ -1,0 +1,164 @@
+//! The agreed state after a block, and the rules that lead from one block to the next.
+//!
+//! Nothing here reads a clock or the network. A ledger holds each log's right edge, not its records.
+
+mod allowance;
+mod executor;
+mod record_index;
+mod summary;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_consensus::leaders::Penalties;
+use qcf_crypto::hash::hash_labeled;
+use qcf_protocol::{
+    Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Parameters,
+    constants::ALLOWANCE_BURST_S, merkle::Tree,
+};
+
+pub use allowance::Allowance;
+pub use executor::{Executed, Executor, Invalid, execute_block};
+pub use record_index::{RecordIndex, RecordKey, to_record_key};
+pub use summary::Summary;
+
+/// Cloning shares every period, and a block copies only the periods that it writes to.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    /// The digest of the last block, or the network id before the first.
+    pub digest: Digest,
+    pub epoch: u64,
+    pub view: u64,
+    pub height: u64,
+    pub time_ms: u64,
+    pub config_digest: Digest,
+    control: Control,
+    /// The retained periods, oldest first.
+    periods: Vec<Arc<PeriodState>>,
+}
+
+/// The state that clients never read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Control {
+    overall_allowance_full_us: u64,
+    penalties: Penalties,
+}
+
+#[derive(Clone, Debug)]
+struct PeriodState {
+    period: u32,
+    mailboxes: Vec<Arc<Mailbox>>,
+    /// The tree over the heads of `mailboxes`.
+    table: Tree,
+}
+
+#[derive(Clone, Debug)]
+struct Mailbox {
+    frontier: Frontier,
+    head: Head,
+}
+
+impl Ledger {
+    pub fn create_genesis(network: &Network) -> Self {
+        Self {
+            digest: *network.get_id(),
+            epoch: 0,
+            view: 0,
+            height: 0,
+            time_ms: network.get_schedule().start_ms,
+            config_digest: network.get_genesis().config.compute_digest(),
+            control: Control::default(),
+            periods: Vec::new(),
+        }
+    }
+
+    pub fn get_penalties(&self) -> &Penalties {
+        &self.control.penalties
+    }
+
+    /// Returns the retained periods, oldest first.
+    pub fn list_periods(&self) -> impl Iterator<Item = u32> {
+        self.periods.iter().map(|state| state.period)
+    }
+
+    pub fn get_head(&self, log: LogId) -> Option<&Head> {
+        Some(&self.get_period(log.period)?.mailboxes.get(log.mailbox as usize)?.head)
+    }
+
+    /// Returns 0 for a log that does not exist.
+    pub fn get_length(&self, log: LogId) -> u64 {
+        self.get_head(log).map_or(0, |head| head.length)
+    }
+
+    pub fn prove_head(&self, log: LogId) -> Option<HeadProof> {
+        let head = *self.get_head(log)?;
+        Some(HeadProof {
+            head,
+            path: self.get_period(log.period)?.table.prove_leaf(log.mailbox.into()).path,
+        })
+    }
+
+    /// Returns whether, at `time_ms`, the free allowance covers `log_count` more records in `log`
+    /// and `overall_count` more in all.
+    pub fn has_allowance(
+        &self,
+        parameters: &Parameters,
+        log: LogId,
+        time_ms: u64,
+        log_count: u64,
+        overall_count: u64,
+    ) -> bool {
+        let (overall, mailbox) = get_allowances(parameters, log);
+        let mailbox_full_us = self.get_head(log).map_or(0, |head| head.allowance_full_us);
+        overall
+            .take_tokens(self.control.overall_allowance_full_us, time_ms, overall_count)
+            .is_some()
+            && mailbox.take_tokens(mailbox_full_us, time_ms, log_count).is_some()
+    }
+
+    fn get_period(&self, period: u32) -> Option<&Arc<PeriodState>> {
+        self.periods.iter().find(|state| state.period == period)
+    }
+}
+
+impl Control {
+    fn compute_digest(&self) -> Digest {
+        hash_labeled("qcf-v1-control", self)
+    }
+}
+
+impl PeriodState {
+    fn new(period: u32, mailboxes: Vec<Arc<Mailbox>>) -> Self {
+        Self {
+            period,
+            table: Tree::new(mailboxes.iter().map(|mailbox| mailbox.head.hash_leaf()).collect()),
+            mailboxes,
+        }
+    }
+
+    fn create_empty(period: u32, layout: &Layout) -> Self {
+        let frontier = Frontier::default();
+        let head = Head { length: 0, root: frontier.compute_root(), allowance_full_us: 0 };
+        Self::new(
+            period,
+            vec![Arc::new(Mailbox { frontier, head }); layout.get_mailbox_count() as usize],
+        )
+    }
+}
+
+/// Returns the overall allowance and that of `log`.
+fn get_allowances(parameters: &Parameters, log: LogId) -> (Allowance, Allowance) {
+    let overall =
+        Allowance { rate_per_s: parameters.overall_allowance_per_s, burst_s: ALLOWANCE_BURST_S };
+    let is_desk = log.mailbox == parameters.get_layout(log.period).get_desk_mailbox();
+    (
+        overall,
+        if is_desk {
+            overall
+        } else {
+            Allowance { rate_per_s: parameters.mailbox_allowance_per_s, ..overall }
+        },
+    )
+}

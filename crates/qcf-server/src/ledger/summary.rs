@@ -1,0 +1,92 @@
+//! A ledger without its logs: what a snapshot stores and what a state transfer starts from.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    Checkpoint, Head, LogId, Network, VerifyError, error::require, merkle::compute_root,
+};
+use qcf_store::Store;
+
+use super::{Control, Ledger, Mailbox, PeriodState};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub checkpoint: Checkpoint,
+    control: Control,
+    /// The heads of each retained period, by mailbox.
+    heads: Vec<Vec<Head>>,
+}
+
+impl Summary {
+    /// `checkpoint` certifies the last block of `ledger`.
+    pub fn new(checkpoint: &Checkpoint, ledger: &Ledger) -> Self {
+        let heads = ledger
+            .periods
+            .iter()
+            .map(|state| state.mailboxes.iter().map(|mailbox| mailbox.head).collect());
+        Self {
+            checkpoint: checkpoint.clone(),
+            control: ledger.control.clone(),
+            heads: heads.collect(),
+        }
+    }
+
+    /// Verifies the certificate, and that its header commits to everything else.
+    pub fn verify(&self, network: &Network) -> Result<(), VerifyError> {
+        let header = &self.checkpoint.header;
+        self.checkpoint.clone().verify(network)?;
+        require(
+            self.control.compute_digest() == header.control_digest,
+            "the control state does not match the header",
+        )?;
+        let roots = self
+            .heads
+            .iter()
+            .map(|heads| compute_root(&heads.iter().map(Head::hash_leaf).collect::<Vec<_>>()));
+        require(roots.eq(header.period_roots.iter().copied()), "the heads do not match the header")
+    }
+
+    pub fn list_heads<'a>(
+        &'a self,
+        network: &Network,
+    ) -> impl Iterator<Item = (LogId, &'a Head)> + use<'a> {
+        let periods = network.get_schedule().get_retained_periods(self.checkpoint.header.time_ms);
+        let list_period = |(period, heads): (u32, &'a Vec<Head>)| {
+            (0..).zip(heads).map(move |(mailbox, head)| (LogId { period, mailbox }, head))
+        };
+        periods.zip(&self.heads).flat_map(list_period)
+    }
+
+    /// Rebuilds the ledger of a verified summary from `store`, which holds every record up to its heads.
+    pub fn restore_ledger(&self, network: &Network, store: &Store) -> anyhow::Result<Ledger> {
+        let header = &self.checkpoint.header;
+        let restore_mailbox = |period, mailbox, head: &Head| {
+            let frontier = store
+                .get_frontier(period, mailbox, head.length)?
+                .filter(|frontier| frontier.compute_root() == head.root);
+            let frontier = frontier
+                .with_context(|| format!("a log of period {period} differs from the checkpoint"))?;
+            anyhow::Ok(Arc::new(Mailbox { frontier, head: *head }))
+        };
+        let mut periods = Vec::new();
+        for (period, heads) in
+            network.get_schedule().get_retained_periods(header.time_ms).zip(&self.heads)
+        {
+            let mailboxes =
+                (0..).zip(heads).map(|(mailbox, head)| restore_mailbox(period, mailbox, head));
+            periods.push(Arc::new(PeriodState::new(period, mailboxes.collect::<Result<_, _>>()?)));
+        }
+        Ok(Ledger {
+            digest: header.compute_digest(),
+            epoch: header.epoch,
+            view: header.view,
+            height: header.height,
+            time_ms: header.time_ms,
+            config_digest: header.config_digest,
+            control: self.control.clone(),
+            periods,
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! Assembles the server process: the replica on one runtime and the clients' services on another, so
+//! that a storm of reads never queues ahead of a vote.
+
+use std::{net::SocketAddr, sync::Arc, thread::available_parallelism, time::Duration};
+
+use anyhow::Context;
+use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
+use qcf_ceremony::{KeyDirectory, load_network};
+use qcf_consensus::{Timeouts, p2p::start_network};
+use qcf_crypto::ed25519::SigningKey;
+use qcf_mail::outbound::QueueStatistics;
+use serde::Serialize;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+use crate::{
+    Hooks, ReplicaHandle, Service, Status, admin,
+    config::ServerConfig,
+    cover, gateway,
+    registration::Registrar,
+    replica::{Replica, ReplicaConfig},
+};
+
+/// Eight threads serve far more than a server's share of the reference load.
+const MAX_CLIENT_THREAD_COUNT: usize = 8;
+/// Bounds the threads that peers' page queries can start.
+const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+
+/// What `/status` and `/metrics` show.
+#[derive(Serialize)]
+struct AdminStatus {
+    #[serde(flatten)]
+    replica: Status,
+    mail: QueueStatistics,
+}
+
+/// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at all
+/// times, so stopping needs no further step.
+pub fn run(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
+    let network = load_network(&config.network_file)?;
+    let keys = KeyDirectory::open(&config.key_directory)?;
+    let identity = keys.load_identity()?;
+    let client_runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(available_parallelism()?.get().min(MAX_CLIENT_THREAD_COUNT))
+        .thread_name("qcf-clients")
+        .enable_all()
+        .build()?;
+    let runtime_config = commonware_runtime::tokio::Config::new()
+        .with_storage_directory(keys.get_vote_directory())
+        .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .with_tcp_nodelay(Some(true));
+    let result = Runner::new(runtime_config).start(|context| {
+        let client_runtime = client_runtime.handle().clone();
+        async move {
+            // The peer network would panic without naming the address.
+            drop(bind_listener("peer_listen", config.peer_listen)?);
+            let (outbox, inbound) =
+                start_network(&context, network.get_id(), &identity, config.peer_listen);
+            let replica_config = ReplicaConfig {
+                network,
+                identity_key: identity.get_public_key(),
+                keys: Arc::new(keys),
+                data_directory: config.data_directory.clone(),
+                timeouts: Timeouts { round_trip: config.get_round_trip() },
+                tuning: config.consensus,
+                hooks: hooks.clone(),
+                outbox,
+            };
+            let replica = Replica::open(context.child("replica"), replica_config)?;
+            let clients =
+                client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), hooks));
+            // On a worker thread, the replica exchanges messages with the engine without waking another thread.
+            let replica = tokio::spawn(replica.run(inbound));
+            let (mut terminate, mut interrupt) =
+                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+            tokio::select! {
+                result = replica => result?,
+                result = clients => result?,
+                _ = terminate.recv() => Ok(()),
+                _ = interrupt.recv() => Ok(()),
+            }
+        }
+    });
+    client_runtime.shutdown_timeout(Duration::from_secs(1));
+    tracing::info!("stopped");
+    result
+}
+
+async fn serve_clients(
+    config: ServerConfig,
+    identity: SigningKey,
+    replica: ReplicaHandle,
+    hooks: Arc<dyn Hooks>,
+) -> anyhow::Result<()> {
+    let gateway_listener = bind_listener("gateway_listen", config.gateway_listen)?;
+    let admin_listener = bind_listener("admin_listen", config.admin_listen)?;
+    let registrar = Registrar::new(&config.mail, &identity)?;
+    let get_network = {
+        let replica = replica.clone();
+        move || replica.get_tip().map(|tip| tip.network.clone())
+    };
+    if let Some(intake) = &config.mail.intake {
+        tokio::spawn(
+            registrar
+                .bind_intake(intake, get_network.clone())
+                .await
+                .context("cannot start mail.intake")?,
+        );
+    }
+    let handler = hooks.wrap_handler(
+        Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),
+        &replica,
+    );
+    let get_status = move || AdminStatus {
+        replica: replica.get_status(),
+        mail: registrar.get_mail_statistics(),
+    };
+    tokio::select! {
+        result = gateway::serve(gateway_listener, identity, handler) => result,
+        result = admin::serve(admin_listener, get_status) => Ok(result?),
+        never = cover::run(config.cover, get_network) => match never {},
+    }
+}
+
+fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    qcf_channel::bind_listener(address)
+        .with_context(|| format!("cannot listen on {setting} {address}"))
+}

@@ -1,0 +1,175 @@
+//! The committed state and the tree of blocks that may extend it.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use qcf_protocol::{Block, Digest, Network, Submission};
+
+use crate::ledger::{Executed, Invalid, Ledger, RecordIndex, RecordKey, execute_block};
+
+/// How many committed blocks stay in memory for peers that lag: about 15 s of them.
+pub const RETAINED_BLOCK_COUNT: u64 = 96;
+/// Past this many blocks, a proposal is stored only once the engine needs it.
+const MAX_BLOCK_COUNT: usize = 512;
+
+pub struct Chain {
+    committed: Arc<Ledger>,
+    index: RecordIndex,
+    /// Each body matches its header, but a block may be invalid.
+    blocks: HashMap<Digest, Arc<Block>>,
+    executed: HashMap<Digest, Arc<Executed>>,
+    /// The blocks that are synced in the block log.
+    saved: HashSet<Digest>,
+}
+
+pub enum ChainError {
+    /// This block, the requested one or an ancestor, has not arrived.
+    Missing(Digest),
+    Invalid(Invalid),
+}
+
+/// The executed blocks after the committed one, oldest first, up to some block.
+pub struct Branch {
+    pub blocks: Vec<Arc<Executed>>,
+    /// The state after the last of `blocks`, or the committed state if there is none.
+    pub ledger: Arc<Ledger>,
+}
+
+impl Chain {
+    pub fn new(committed: Arc<Ledger>, index: RecordIndex) -> Self {
+        Self {
+            committed,
+            index,
+            blocks: HashMap::new(),
+            executed: HashMap::new(),
+            saved: HashSet::new(),
+        }
+    }
+
+    pub fn get_committed(&self) -> &Arc<Ledger> {
+        &self.committed
+    }
+
+    pub fn get_index(&self) -> &RecordIndex {
+        &self.index
+    }
+
+    pub fn get_block(&self, digest: &Digest) -> Option<&Arc<Block>> {
+        self.blocks.get(digest)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.blocks.len() >= MAX_BLOCK_COUNT
+    }
+
+    /// Stores `block` and returns its digest, unless its body differs from the one that its header names.
+    pub fn insert_block(&mut self, block: Arc<Block>) -> Option<Digest> {
+        let digest = (block.body.compute_digest() == block.header.body_digest)
+            .then(|| block.header.compute_digest())?;
+        self.blocks.insert(digest, block);
+        Some(digest)
+    }
+
+    pub fn insert_executed(&mut self, executed: Arc<Executed>) {
+        self.blocks.insert(executed.ledger.digest, executed.block.clone());
+        self.executed.insert(executed.ledger.digest, executed);
+    }
+
+    pub fn mark_saved(&mut self, digest: Digest) {
+        self.saved.insert(digest);
+    }
+
+    pub fn is_saved(&self, digest: &Digest) -> bool {
+        self.saved.contains(digest)
+    }
+
+    /// Returns the uncommitted blocks that end at `digest`, oldest first, without executing them.
+    pub fn list_ancestry(
+        &self,
+        mut digest: Digest,
+    ) -> Result<Vec<(Digest, Arc<Block>)>, ChainError> {
+        let mut ancestry = Vec::new();
+        while digest != self.committed.digest {
+            let block = self.blocks.get(&digest).ok_or(ChainError::Missing(digest))?;
+            if block.header.height <= self.committed.height {
+                return Err(ChainError::Invalid(Invalid::Invalid(
+                    "the block does not extend the committed chain",
+                )));
+            }
+            ancestry.push((digest, block.clone()));
+            digest = block.header.parent;
+        }
+        ancestry.reverse();
+        Ok(ancestry)
+    }
+
+    /// Executes every block up to `digest` that has not been executed.
+    pub fn execute_branch(
+        &mut self,
+        network: &Network,
+        digest: Digest,
+        is_work_verified: impl Fn(&RecordKey, &Submission) -> bool,
+    ) -> Result<Branch, ChainError> {
+        let mut branch = Branch { blocks: Vec::new(), ledger: self.committed.clone() };
+        for (digest, block) in self.list_ancestry(digest)? {
+            if !self.executed.contains_key(&digest) {
+                let is_included =
+                    |key: &RecordKey, expiry_s| self.is_included(&branch, key, expiry_s);
+                let executed =
+                    execute_block(network, &branch.ledger, &block, is_included, &is_work_verified);
+                self.executed.insert(digest, Arc::new(executed.map_err(ChainError::Invalid)?));
+            }
+            branch.ledger = self.executed[&digest].ledger.clone();
+            branch.blocks.push(self.executed[&digest].clone());
+        }
+        Ok(branch)
+    }
+
+    /// Returns whether `branch` or the committed chain holds the unexpired record with `key`.
+    pub fn is_included(&self, branch: &Branch, key: &RecordKey, expiry_s: u32) -> bool {
+        branch.blocks.iter().any(|block| block.keys.contains(key))
+            || self.index.get_position(key, expiry_s).is_some()
+    }
+
+    pub fn commit_branch(&mut self, branch: &Branch) {
+        for executed in &branch.blocks {
+            for (submission, &(key, position)) in
+                executed.block.body.submissions.iter().zip(&executed.placements)
+            {
+                self.index.insert(key, submission.record.get_expiry_s(), position);
+            }
+        }
+        self.set_committed(branch.ledger.clone());
+    }
+
+    /// Moves to a transferred state, whose new records `index` lists.
+    pub fn commit_transfer(&mut self, ledger: Arc<Ledger>, index: RecordIndex) {
+        self.index.merge(index);
+        self.set_committed(ledger);
+    }
+
+    fn set_committed(&mut self, ledger: Arc<Ledger>) {
+        let recent_heights = ledger.height.saturating_sub(RETAINED_BLOCK_COUNT)..=ledger.height;
+        self.blocks.retain(|_, block| {
+            let header = &block.header;
+            (header.epoch, header.view) > (ledger.epoch, ledger.view)
+                || recent_heights.contains(&header.height)
+        });
+        self.executed.retain(|digest, executed| {
+            executed.ledger.height > ledger.height && self.blocks.contains_key(digest)
+        });
+        self.saved.retain(|digest| self.blocks.contains_key(digest));
+        self.index.remove_expired(ledger.time_ms);
+        self.committed = ledger;
+    }
+}
+
+impl Branch {
+    /// Returns whether the last block holds a change. Such a block is proposed again until it is final,
+    /// so that every server starts the next epoch from the same block.
+    pub fn ends_epoch(&self) -> bool {
+        self.blocks.last().is_some_and(|executed| executed.next_config.is_some())
+    }
+}

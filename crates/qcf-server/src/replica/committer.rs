@@ -1,0 +1,112 @@
+//! Writes committed blocks to the mailbox logs, publishes the tip, and takes snapshots.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{FutureExt, future::BoxFuture};
+use qcf_consensus::Runtime;
+use qcf_protocol::{Block, NonceProof};
+use tokio::sync::{mpsc, watch};
+
+use super::{
+    KeySource, Tip,
+    disk::{Disk, LogEntry, run_blocking},
+    nonces::NonceReply,
+};
+use crate::ledger::Executed;
+
+/// The agreed time between two snapshots, and so about what a restart replays.
+const SNAPSHOT_INTERVAL_MS: u64 = 10_000;
+
+/// One checkpoint and what it commits.
+pub struct Commit {
+    pub tip: Arc<Tip>,
+    /// Empty after a state transfer, which has written the records itself.
+    pub blocks: Vec<Arc<Executed>>,
+    /// Those of `blocks` that are not in the block log.
+    pub unsaved_blocks: Vec<Arc<Block>>,
+    pub nonce_proofs: Vec<(NonceReply, NonceProof)>,
+}
+
+pub struct Committer {
+    pub disk: Disk,
+    pub keys: Arc<dyn KeySource>,
+    pub tip: watch::Sender<Option<Arc<Tip>>>,
+}
+
+impl Committer {
+    /// Returns only after a storage error, or once `commits` closes.
+    pub async fn run(
+        self,
+        context: impl Runtime,
+        mut commits: mpsc::Receiver<Commit>,
+    ) -> anyhow::Result<()> {
+        let mut snapshot: Option<BoxFuture<'static, anyhow::Result<()>>> = None;
+        let mut snapshot_time_ms = 0;
+        while let Some(Commit { tip, blocks, unsaved_blocks, nonce_proofs }) = commits.recv().await
+        {
+            // The block log cannot replay a transfer, and retired keys wait for the snapshot after a change.
+            let is_urgent = blocks.last().is_none_or(|executed| executed.next_config.is_some());
+            let (disk, checkpoint) = (self.disk.clone(), Box::new(tip.checkpoint.clone()));
+            let write = move || {
+                let entries = unsaved_blocks
+                    .into_iter()
+                    .map(LogEntry::Block)
+                    .chain([LogEntry::Checkpoint(checkpoint)]);
+                entries.into_iter().try_for_each(|entry| disk.append_entry(&entry))?;
+                Ok(append_records(&disk, &blocks)?)
+            };
+            run_blocking(&context, write).await?;
+            self.tip.send_replace(Some(tip.clone()));
+            for (reply, proof) in nonce_proofs {
+                let _ = reply.send((tip.clone(), proof));
+            }
+            if let Some(running) = &mut snapshot {
+                let result = if is_urgent { Some(running.await) } else { running.now_or_never() };
+                if result.transpose()?.is_some() {
+                    snapshot = None;
+                }
+            }
+            if is_urgent {
+                self.start_snapshot(&context, tip).await?;
+            } else if snapshot.is_none()
+                && tip.ledger.time_ms >= snapshot_time_ms + SNAPSHOT_INTERVAL_MS
+            {
+                snapshot_time_ms = tip.ledger.time_ms;
+                snapshot = Some(self.start_snapshot(&context, tip));
+            }
+        }
+        Ok(())
+    }
+
+    fn start_snapshot(
+        &self,
+        context: &impl Runtime,
+        tip: Arc<Tip>,
+    ) -> BoxFuture<'static, anyhow::Result<()>> {
+        let (disk, keys) = (self.disk.clone(), self.keys.clone());
+        let save = move || {
+            disk.save_snapshot(&tip)?;
+            keys.erase_retired_keys(&tip.network.get_config().roster)
+        };
+        run_blocking(context, save).boxed()
+    }
+}
+
+/// Appends once to each log.
+fn append_records(disk: &Disk, blocks: &[Arc<Executed>]) -> qcf_store::Result<()> {
+    let mut appends = BTreeMap::new();
+    for executed in blocks {
+        for (submission, &(_, position)) in
+            executed.block.body.submissions.iter().zip(&executed.placements)
+        {
+            appends
+                .entry(submission.log)
+                .or_insert_with(|| (position, Vec::new()))
+                .1
+                .push(submission.record);
+        }
+    }
+    appends.iter().try_for_each(|(log, (position, records))| {
+        disk.store.append(log.period, log.mailbox, *position, records)
+    })
+}

@@ -1,0 +1,202 @@
+//! What the rest of the process sees of the replica.
+
+use std::{sync::Arc, time::Duration};
+
+use qcf_ceremony::RosterKeys;
+use qcf_protocol::{
+    Change, Checkpoint, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page,
+    PageRequest, ReceiptProof, Rejection, ServerIndex, Submission,
+};
+use qcf_store::Store;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::{
+    disk::read_page,
+    mempool::{Candidate, PositionReply},
+    nonces::NonceReply,
+};
+use crate::ledger::Ledger;
+
+/// The latest checkpoint whose records are readable from the store.
+pub struct Tip {
+    /// Its latest configuration is the one after the checkpoint, or a later one.
+    pub network: Arc<Network>,
+    pub checkpoint: Checkpoint,
+    /// This server's index and keys in the latest roster, if it has them.
+    pub membership: Option<(ServerIndex, Arc<RosterKeys>)>,
+    pub(crate) ledger: Arc<Ledger>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Votes and answers.
+    Active,
+    /// Catches up, waits until it is safe to sign, or has no keys in the roster.
+    #[default]
+    Recovering,
+}
+
+/// Refreshed several times a second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    /// Whether the server answers clients. A recovering server does once no peer shows a later checkpoint.
+    pub is_serving: bool,
+    pub index: Option<ServerIndex>,
+    pub epoch: u64,
+    pub height: u64,
+    pub view: u64,
+    /// The leader of the first view whose proposal this server has not seen.
+    pub leader: Option<ServerIndex>,
+    pub agreed_time_ms: u64,
+    /// The peers that sent a message in the last 20 round trips.
+    pub peers_heard: u64,
+    pub pending_records: u64,
+    pub blocks_total: u64,
+    pub records_total: u64,
+    pub block_fetches_total: u64,
+    pub state_transfers_total: u64,
+    /// Votes, certificates and the engine's requests, once for each recipient.
+    pub agreement_messages_total: u64,
+    pub agreement_bytes_total: u64,
+    /// Every message to a peer, once for each recipient.
+    pub peer_messages_total: u64,
+    pub peer_bytes_total: u64,
+}
+
+/// Every method works on any runtime. The futures wait without a timeout; drop them to give up.
+#[derive(Clone)]
+pub struct ReplicaHandle {
+    pub(super) commands: mpsc::Sender<Command>,
+    pub(super) tip: watch::Receiver<Option<Arc<Tip>>>,
+    pub(super) status: watch::Receiver<Status>,
+    pub(super) store: Arc<Store>,
+    pub(super) round_trip: Duration,
+}
+
+pub(super) enum Command {
+    Submit(Box<Candidate>, PositionReply),
+    CommitNonce(Nonce, NonceReply),
+    /// A verified change.
+    ProposeChange(Box<Change>),
+    /// Reading the store failed, which ends the process.
+    Fail(qcf_store::Error),
+}
+
+impl Tip {
+    pub fn prove_heads(&self, query: &MailboxQuery) -> Heads {
+        let prove_period =
+            |period| self.ledger.prove_head(LogId { period, mailbox: query.get_mailbox(period)? });
+        let proofs: Option<Vec<_>> = self.ledger.list_periods().map(prove_period).collect();
+        Heads { checkpoint: self.checkpoint.clone(), proofs: proofs.unwrap_or_default() }
+    }
+}
+
+impl ReplicaHandle {
+    /// Returns `None` before the first checkpoint.
+    pub fn get_tip(&self) -> Option<Arc<Tip>> {
+        self.tip.borrow().clone()
+    }
+
+    /// Returns the tip unless the server is catching up.
+    pub fn get_serving_tip(&self) -> Result<Arc<Tip>, Rejection> {
+        let is_serving = self.status.borrow().is_serving;
+        self.get_tip().filter(|_| is_serving).ok_or(Rejection::Unavailable)
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.status.borrow().clone()
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Returns the first checkpoint that holds `nonce`.
+    pub async fn commit_nonce(&self, nonce: Nonce) -> Result<(Arc<Tip>, NonceProof), Rejection> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(Command::CommitNonce(nonce, reply))?;
+        receiver.await.map_err(|_| Rejection::Overloaded)
+    }
+
+    /// Returns the receipt of `submission` once it is committed, now or earlier.
+    pub async fn submit_record(&self, submission: Submission) -> Result<ReceiptProof, Rejection> {
+        let (log, candidate) = (submission.log, Box::new(Candidate::new(submission)));
+        let difficulty = self.get_serving_tip()?.network.get_config().parameters.record_difficulty;
+        if candidate.submission.work.is_some_and(|work| !work.verify(&candidate.id, difficulty)) {
+            return Err(Rejection::Invalid);
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(Command::Submit(candidate, reply))?;
+        let position = receiver.await.map_err(|_| Rejection::Overloaded)??;
+        let tip = self.wait_for_length(log, position + 1).await?;
+        let head = tip.ledger.prove_head(log).ok_or(Rejection::Expired)?;
+        let page = self.read_stored_page(&PageRequest {
+            log,
+            length: head.head.length,
+            start: position,
+            end: position + 1,
+        })?;
+        Ok(ReceiptProof {
+            checkpoint: tip.checkpoint.clone(),
+            log,
+            head,
+            position,
+            record: page.records[0],
+            path: page.proof,
+        })
+    }
+
+    /// Waits until the log has the requested length, since the client's checkpoint may be a block ahead.
+    pub async fn read_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
+        if !request.is_valid() {
+            return Err(Rejection::Invalid);
+        }
+        self.wait_for_length(request.log, request.length).await?;
+        self.read_stored_page(request)
+    }
+
+    /// Returns the link that starts the epoch of `change`, which another change may have won.
+    pub async fn submit_change(&self, change: Box<Change>) -> Result<Link, Rejection> {
+        let (tip, epoch) = (self.get_serving_tip()?, change.proposal.epoch);
+        if tip.network.get_link(epoch).is_none() {
+            change
+                .proposal
+                .check_layouts(&tip.network, tip.ledger.time_ms)
+                .map_err(|_| Rejection::Invalid)?;
+            change.verify(&tip.network).map_err(|_| Rejection::Invalid)?;
+            self.send_command(Command::ProposeChange(change))?;
+        }
+        let tip = self.wait_for_tip(|tip| tip.network.get_config().epoch >= epoch).await?;
+        tip.network.get_link(epoch).ok_or(Rejection::Invalid)
+    }
+
+    fn send_command(&self, command: Command) -> Result<(), Rejection> {
+        self.commands.try_send(command).map_err(|_| Rejection::Overloaded)
+    }
+
+    fn read_stored_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
+        let page = read_page(&self.store, request).unwrap_or_else(|error| {
+            let _ = self.send_command(Command::Fail(error));
+            None
+        });
+        page.ok_or(Rejection::Unavailable)
+    }
+
+    /// Also returns once the period of `log` is deleted.
+    async fn wait_for_length(&self, log: LogId, length: u64) -> Result<Arc<Tip>, Rejection> {
+        self.wait_for_tip(|tip| {
+            tip.ledger.get_length(log) >= length
+                || tip.ledger.list_periods().next() > Some(log.period)
+        })
+        .await
+    }
+
+    async fn wait_for_tip(&self, is_ready: impl Fn(&Tip) -> bool) -> Result<Arc<Tip>, Rejection> {
+        let mut receiver = self.tip.clone();
+        let tip = receiver.wait_for(|tip| tip.as_deref().is_some_and(&is_ready)).await;
+        tip.ok().and_then(|tip| tip.clone()).ok_or(Rejection::Unavailable)
+    }
+}

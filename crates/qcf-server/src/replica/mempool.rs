@@ -1,0 +1,181 @@
+//! The records that wait for a block, and the clients that wait for them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use qcf_protocol::{Digest, LogId, Rejection, ServerIndex, Submission, record::compute_record_id};
+use tokio::sync::oneshot;
+
+use crate::ledger::{RecordKey, to_record_key};
+
+/// The records of its own clients that a server holds at once. A quorum of servers at this limit fills
+/// several blocks, so a longer queue would only add latency.
+const MAX_OWN_RECORD_COUNT: usize = 1024;
+/// A peer may be a few blocks ahead, and so have replaced records that this server still holds.
+const MAX_PEER_RECORD_COUNT: usize = 4 * MAX_OWN_RECORD_COUNT;
+const MAX_WAITER_COUNT: usize = 4;
+
+/// Takes the position of a committed record.
+pub type PositionReply = oneshot::Sender<Result<u64, Rejection>>;
+
+/// A submission with its hashes. In the mempool its work, if any, is verified.
+pub struct Candidate {
+    pub submission: Submission,
+    pub id: Digest,
+    pub leaf: Digest,
+}
+
+pub struct Entry {
+    pub candidate: Candidate,
+    pub arrival_ms: u64,
+    /// The peer that sent it, or `None` for this server's own client.
+    origin: Option<ServerIndex>,
+    waiters: Vec<PositionReply>,
+}
+
+#[derive(Default)]
+pub struct Mempool {
+    /// By sequence number, which is the order of arrival.
+    entries: BTreeMap<u64, Entry>,
+    sequences: HashMap<RecordKey, u64>,
+    next_sequence: u64,
+    /// The sequence numbers of the entries of this server's clients.
+    own_sequences: BTreeSet<u64>,
+    peer_counts: HashMap<ServerIndex, usize>,
+    /// The entries without work, in each log and in all.
+    free_counts: HashMap<LogId, u64>,
+    free_count: u64,
+}
+
+impl Candidate {
+    pub fn new(submission: Submission) -> Self {
+        let leaf = submission.record.hash_leaf();
+        Self { id: compute_record_id(submission.log, &leaf), leaf, submission }
+    }
+
+    pub fn get_key(&self) -> RecordKey {
+        to_record_key(&self.id)
+    }
+}
+
+impl Entry {
+    pub fn is_own(&self) -> bool {
+        self.origin.is_none()
+    }
+}
+
+impl Mempool {
+    pub fn get_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_entry(&self, key: &RecordKey) -> Option<&Entry> {
+        self.entries.get(self.sequences.get(key)?)
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    /// Returns the sequence number after that of the latest entry of this server's clients.
+    pub fn get_own_end(&self) -> u64 {
+        self.own_sequences.last().map_or(0, |sequence| sequence + 1)
+    }
+
+    /// Returns the submissions of this server's clients from `first_sequence` on.
+    pub fn list_own_submissions(&self, first_sequence: u64) -> Vec<Submission> {
+        self.own_sequences
+            .range(first_sequence..)
+            .map(|sequence| self.entries[sequence].candidate.submission.clone())
+            .collect()
+    }
+
+    /// Returns how many entries lack work, in `log` and in all.
+    pub fn get_free_counts(&self, log: LogId) -> (u64, u64) {
+        (self.free_counts.get(&log).copied().unwrap_or(0), self.free_count)
+    }
+
+    pub fn is_work_verified(&self, key: &RecordKey, submission: &Submission) -> bool {
+        self.get_entry(key).is_some_and(|entry| entry.candidate.submission.work == submission.work)
+    }
+
+    pub fn has_room(&self, origin: Option<ServerIndex>) -> bool {
+        match origin {
+            None => self.own_sequences.len() < MAX_OWN_RECORD_COUNT,
+            Some(peer) => {
+                self.peer_counts.get(&peer).is_none_or(|&count| count < MAX_PEER_RECORD_COUNT)
+            }
+        }
+    }
+
+    /// Adds `candidate` as the latest entry. It replaces an entry of the same record, and keeps that
+    /// entry's waiters and, if it has none itself, its work.
+    pub fn insert(&mut self, mut candidate: Candidate, origin: Option<ServerIndex>, now_ms: u64) {
+        let key = candidate.get_key();
+        let mut waiters = Vec::new();
+        if let Some(replaced) = self.remove(&key) {
+            candidate.submission.work =
+                candidate.submission.work.or(replaced.candidate.submission.work);
+            waiters = replaced.waiters;
+        }
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        match origin {
+            None => drop(self.own_sequences.insert(sequence)),
+            Some(peer) => *self.peer_counts.entry(peer).or_default() += 1,
+        }
+        if candidate.submission.work.is_none() {
+            *self.free_counts.entry(candidate.submission.log).or_default() += 1;
+            self.free_count += 1;
+        }
+        self.sequences.insert(key, sequence);
+        self.entries.insert(sequence, Entry { candidate, arrival_ms: now_ms, origin, waiters });
+    }
+
+    /// Drops `reply` if the record is not here or has too many waiters.
+    pub fn add_waiter(&mut self, key: &RecordKey, reply: PositionReply) {
+        if let Some(entry) =
+            self.sequences.get(key).and_then(|sequence| self.entries.get_mut(sequence))
+        {
+            entry.waiters.retain(|waiter| !waiter.is_closed());
+            if entry.waiters.len() < MAX_WAITER_COUNT {
+                entry.waiters.push(reply);
+            }
+        }
+    }
+
+    /// Removes the record with `key` and tells its waiters `outcome`.
+    pub fn resolve(&mut self, key: &RecordKey, outcome: Result<u64, Rejection>) {
+        for waiter in self.remove(key).into_iter().flat_map(|entry| entry.waiters) {
+            let _ = waiter.send(outcome);
+        }
+    }
+
+    /// Resolves every entry for which `get_outcome` has an outcome.
+    pub fn resolve_all(&mut self, get_outcome: impl Fn(&Entry) -> Option<Result<u64, Rejection>>) {
+        let outcomes: Vec<_> = self
+            .list_entries()
+            .filter_map(|entry| Some((entry.candidate.get_key(), get_outcome(entry)?)))
+            .collect();
+        for (key, outcome) in outcomes {
+            self.resolve(&key, outcome);
+        }
+    }
+
+    fn remove(&mut self, key: &RecordKey) -> Option<Entry> {
+        let sequence = self.sequences.remove(key)?;
+        let entry = self.entries.remove(&sequence)?;
+        match entry.origin {
+            None => drop(self.own_sequences.remove(&sequence)),
+            Some(peer) => *self.peer_counts.entry(peer).or_default() -= 1,
+        }
+        let Submission { log, work, .. } = &entry.candidate.submission;
+        if work.is_none() {
+            self.free_count -= 1;
+            match self.free_counts.remove(log) {
+                Some(count) if count > 1 => drop(self.free_counts.insert(*log, count - 1)),
+                _ => {}
+            }
+        }
+        Some(entry)
+    }
+}

@@ -1,0 +1,103 @@
+//! Sending to peers: counted messages, and queries that wait for their answer.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use commonware_runtime::Clock;
+use parking_lot::Mutex;
+use qcf_consensus::{Channel, Outbox, PeerKey};
+use qcf_protocol::Roster;
+use tokio::sync::oneshot;
+
+use super::{
+    Status,
+    messages::{Answer, Query, RecoveryMessage, encode_message},
+};
+
+pub struct Peers {
+    outbox: Arc<dyn Outbox>,
+    /// The (messages, bytes) sent on each channel.
+    counters: [(AtomicU64, AtomicU64); Channel::ALL.len()],
+    next_query_id: AtomicU64,
+    queries: Mutex<HashMap<(PeerKey, u64), oneshot::Sender<Option<Answer>>>>,
+}
+
+impl Peers {
+    /// `first_query_id` is random, so that an answer to an earlier run of this server matches no query.
+    pub fn new(outbox: Arc<dyn Outbox>, first_query_id: u64) -> Self {
+        Self {
+            outbox,
+            counters: Default::default(),
+            next_query_id: first_query_id.into(),
+            queries: Mutex::default(),
+        }
+    }
+
+    /// Sends `query` now. The future yields `None` if `peer` has no answer or gives none within `timeout`.
+    pub fn send_query<C: Clock>(
+        self: &Arc<Self>,
+        clock: &C,
+        peer: PeerKey,
+        query: Query,
+        timeout: Duration,
+    ) -> impl Future<Output = Option<Answer>> + Send + use<C> {
+        let id = self.next_query_id.fetch_add(1, Ordering::Relaxed);
+        let (reply, receiver) = oneshot::channel();
+        {
+            let mut queries = self.queries.lock();
+            queries.retain(|_, reply| !reply.is_closed());
+            queries.insert((peer, id), reply);
+        }
+        self.send(Channel::Recovery, &[peer], encode_message(&RecoveryMessage::Query(id, query)));
+        let timer = clock.sleep(timeout);
+        async move {
+            tokio::select! {
+                biased;
+                answer = receiver => answer.ok().flatten(),
+                () = timer => None,
+            }
+        }
+    }
+
+    pub fn deliver_answer(&self, peer: PeerKey, id: u64, answer: Option<Answer>) {
+        if let Some(reply) = self.queries.lock().remove(&(peer, id)) {
+            let _ = reply.send(answer);
+        }
+    }
+
+    pub fn write_counters(&self, status: &mut Status) {
+        let add_up = |channels: &[Channel]| {
+            let counters = channels.iter().map(|&channel| &self.counters[channel as usize]);
+            counters.fold((0, 0), |sum, (messages, bytes)| {
+                (sum.0 + messages.load(Ordering::Relaxed), sum.1 + bytes.load(Ordering::Relaxed))
+            })
+        };
+        (status.peer_messages_total, status.peer_bytes_total) = add_up(&Channel::ALL);
+        (status.agreement_messages_total, status.agreement_bytes_total) =
+            add_up(&[Channel::Votes, Channel::Certificates, Channel::Resolver]);
+    }
+}
+
+impl Outbox for Peers {
+    fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
+        let (message_count, byte_count) = &self.counters[channel as usize];
+        message_count.fetch_add(recipients.len() as u64, Ordering::Relaxed);
+        byte_count.fetch_add((recipients.len() * bytes.len()) as u64, Ordering::Relaxed);
+        self.outbox.send(channel, recipients, bytes);
+    }
+
+    fn track_roster(&self, roster: &Roster) {
+        self.outbox.track_roster(roster);
+    }
+
+    fn block_peer(&self, peer: &PeerKey) {
+        self.outbox.block_peer(peer);
+    }
+}

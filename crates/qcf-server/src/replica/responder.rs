@@ -1,0 +1,119 @@
+//! Answers the queries of peers that catch up, within a share of bytes for each.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures::FutureExt;
+use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey, Runtime};
+use qcf_protocol::{Block, Digest, PageRequest, constants::RECORD_SIZE};
+
+use super::{
+    Completion, Replica,
+    disk::{read_page, run_blocking},
+    messages::{Answer, PeerStatus, Query, RecoveryMessage, encode_message},
+    transfer::MAX_TRANSFER_RECORD_COUNT,
+};
+use crate::ledger::{Allowance, Summary};
+
+/// Divided among the peers. At 40 servers, 26 of them refill a server with 600 MB in about 5 s.
+const SERVED_KIB_PER_S: u32 = 192 * 1024;
+/// A lookup costs about as much as sending this many bytes.
+const MIN_ANSWER_SIZE: usize = 16 * 1024;
+
+/// The state of each peer's token bucket of served KiB.
+#[derive(Default)]
+pub struct ServedBytes(HashMap<PeerKey, u64>);
+
+impl<E: Runtime> Replica<E> {
+    pub(super) fn answer_query(&mut self, peer: PeerKey, id: u64, query: Query) {
+        let answer = match query {
+            Query::Status { epoch } => self
+                .charge_peer(peer, 0)
+                .then(|| Answer::Status(Box::new(self.create_status(peer, epoch)))),
+            Query::Blocks { digest, above_height } => {
+                let (blocks, size) = self.list_blocks(digest, above_height);
+                (!blocks.is_empty() && self.charge_peer(peer, size))
+                    .then_some(Answer::Blocks(blocks))
+            }
+            Query::Summary => {
+                let tip = self
+                    .handle
+                    .get_tip()
+                    .filter(|_| self.charge_peer(peer, MAX_PEER_MESSAGE_SIZE / 8));
+                tip.map(|tip| Answer::Summary(Box::new(Summary::new(&tip.checkpoint, &tip.ledger))))
+            }
+            Query::Page(request) if self.admits_page_query(peer, &request) => {
+                return self.answer_page_query(peer, id, request);
+            }
+            Query::Page(_) => None,
+        };
+        self.peers.send(
+            Channel::Recovery,
+            &[peer],
+            encode_message(&RecoveryMessage::Answer(id, answer)),
+        );
+    }
+
+    fn create_status(&self, peer: PeerKey, peer_epoch: u64) -> PeerStatus {
+        let held_votes = self
+            .engine
+            .as_ref()
+            .zip(self.epoch.indexes.get(&peer))
+            .map(|(engine, &index)| engine.list_held_votes(index));
+        PeerStatus {
+            epoch: self.network.get_config().epoch,
+            checkpoint: self.checkpoint.clone(),
+            link: self.network.get_link(peer_epoch.saturating_add(1)),
+            held_votes: held_votes.unwrap_or_default(),
+        }
+    }
+
+    /// Returns the block `digest` and its ancestors above `above_height`, with a bound on their encoded size.
+    fn list_blocks(&self, mut digest: Digest, above_height: u64) -> (Vec<Arc<Block>>, usize) {
+        let (mut blocks, mut total_size) = (Vec::new(), 0);
+        while let Some(block) = self
+            .chain
+            .get_block(&digest)
+            .filter(|block| blocks.is_empty() || block.header.height > above_height)
+        {
+            let size = borsh::object_length(block).unwrap_or(usize::MAX);
+            if size > MAX_PEER_MESSAGE_SIZE - 1024 - total_size {
+                break;
+            }
+            (digest, total_size) = (block.header.parent, total_size + size);
+            blocks.push(block.clone());
+        }
+        (blocks, total_size)
+    }
+
+    fn admits_page_query(&mut self, peer: PeerKey, request: &PageRequest) -> bool {
+        let record_count = request.end.saturating_sub(request.start);
+        (1..=MAX_TRANSFER_RECORD_COUNT).contains(&record_count)
+            && request.end <= request.length
+            && self.charge_peer(peer, record_count as usize * RECORD_SIZE)
+    }
+
+    fn answer_page_query(&mut self, peer: PeerKey, id: u64, request: PageRequest) {
+        let (store, peers) = (self.disk.store.clone(), self.peers.clone());
+        let answer = move || {
+            let answer = read_page(&store, &request)?.map(Answer::Page);
+            peers.send(
+                Channel::Recovery,
+                &[peer],
+                encode_message(&RecoveryMessage::Answer(id, answer)),
+            );
+            Ok(Completion::Nothing)
+        };
+        self.tasks.push(run_blocking(&self.context, answer).boxed());
+    }
+
+    /// Returns whether `peer` may be sent `size` more bytes, and if so counts them.
+    fn charge_peer(&mut self, peer: PeerKey, size: usize) -> bool {
+        let allowance =
+            Allowance { rate_per_s: SERVED_KIB_PER_S / self.epoch.peers.len() as u32, burst_s: 4 };
+        let full_us = self.served_bytes.0.entry(peer).or_default();
+        let next_full_us =
+            allowance.take_tokens(*full_us, self.now_ms, size.max(MIN_ANSWER_SIZE) as u64 / 1024);
+        *full_us = next_full_us.unwrap_or(*full_us);
+        next_full_us.is_some()
+    }
+}

@@ -1,0 +1,82 @@
+//! Answers each kind of client request from the replica and the registrar.
+
+use async_trait::async_trait;
+use qcf_protocol::{Rejection, Request, Response};
+
+use crate::{
+    Handler, ReplicaHandle,
+    registration::{Context, Registrar},
+};
+
+/// How long a request waits for a block, in round trips. It outlasts several failed leaders in a row.
+const COMMIT_TIMEOUT: u32 = 50;
+/// How long a page waits for this server to reach the client's checkpoint, in round trips.
+const PAGE_TIMEOUT: u32 = 4;
+
+pub struct Service {
+    pub replica: ReplicaHandle,
+    pub registrar: Registrar,
+}
+
+#[async_trait]
+impl Handler for Service {
+    async fn handle(&self, request: Request) -> Response {
+        self.answer_request(request).await.unwrap_or_else(Response::Rejected)
+    }
+}
+
+impl Service {
+    async fn answer_request(&self, request: Request) -> Result<Response, Rejection> {
+        let tip = self.replica.get_serving_tip()?;
+        Ok(match request {
+            Request::Head(query) => Response::Heads(tip.prove_heads(&query)),
+            Request::Link(epoch) => Response::Link(tip.network.get_link(epoch).map(Box::new)),
+            Request::Page(request) => Response::Page(
+                self.limit_wait(
+                    PAGE_TIMEOUT,
+                    Rejection::Unavailable,
+                    self.replica.read_page(&request),
+                )
+                .await?,
+            ),
+            Request::Fresh(nonce, query) => {
+                let (tip, proof) = self.wait_for_commit(self.replica.commit_nonce(nonce)).await?;
+                Response::Fresh(tip.prove_heads(&query), proof)
+            }
+            Request::Submit(submission) => Response::Receipt(Box::new(
+                self.wait_for_commit(self.replica.submit_record(*submission)).await?,
+            )),
+            Request::SubmitChange(change) => Response::Link(Some(Box::new(
+                self.wait_for_commit(self.replica.submit_change(change)).await?,
+            ))),
+            Request::Registration(request) => {
+                let (index, keys) = tip.membership.clone().ok_or(Rejection::Unavailable)?;
+                let context = Context {
+                    network: tip.network.clone(),
+                    time_ms: tip.checkpoint.header.time_ms,
+                    index,
+                    keys,
+                };
+                self.registrar.handle(*request, context).await
+            }
+        })
+    }
+
+    async fn wait_for_commit<T>(
+        &self,
+        commit: impl Future<Output = Result<T, Rejection>>,
+    ) -> Result<T, Rejection> {
+        self.limit_wait(COMMIT_TIMEOUT, Rejection::NoQuorum, commit).await
+    }
+
+    async fn limit_wait<T>(
+        &self,
+        round_trip_count: u32,
+        rejection: Rejection,
+        answer: impl Future<Output = Result<T, Rejection>>,
+    ) -> Result<T, Rejection> {
+        tokio::time::timeout(self.replica.get_round_trip() * round_trip_count, answer)
+            .await
+            .unwrap_or(Err(rejection))
+    }
+}
