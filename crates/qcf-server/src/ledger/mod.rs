@@ -141,10 +141,8 @@ impl PeriodState {
     fn create_empty(period: u32, layout: &Layout) -> Self {
         let frontier = Frontier::default();
         let head = Head { length: 0, root: frontier.compute_root(), allowance_full_us: 0 };
-        Self::new(
-            period,
-            vec![Arc::new(Mailbox { frontier, head }); layout.get_mailbox_count() as usize],
-        )
+        let empty = Arc::new(Mailbox { frontier, head });
+        Self::new(period, vec![empty; layout.get_mailbox_count() as usize])
     }
 }
 

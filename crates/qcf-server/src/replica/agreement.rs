@@ -133,7 +133,10 @@ impl<E: Runtime> Replica<E> {
                     self.mempool.is_work_verified(key, submission)
                 }) {
                     Ok(branch) => self.commit_branch(branch, certificate)?,
-                    Err(ChainError::Missing(_)) => return Ok(self.fetch_finalized_blocks()),
+                    Err(ChainError::Missing(_)) => {
+                        self.fetch_finalized_blocks();
+                        break;
+                    }
                     Err(ChainError::Invalid(error)) => {
                         bail!("the block finalized in view {view} is invalid here: {error}")
                     }

@@ -21,12 +21,14 @@ use super::{
     messages::{Answer, Query, RecoveryMessage, encode_message},
 };
 
+type AnswerReply = oneshot::Sender<Option<Answer>>;
+
 pub struct Peers {
     outbox: Arc<dyn Outbox>,
     /// The (messages, bytes) sent on each channel.
     counters: [(AtomicU64, AtomicU64); Channel::ALL.len()],
     next_query_id: AtomicU64,
-    queries: Mutex<HashMap<(PeerKey, u64), oneshot::Sender<Option<Answer>>>>,
+    queries: Mutex<HashMap<(PeerKey, u64), AnswerReply>>,
 }
 
 impl Peers {
