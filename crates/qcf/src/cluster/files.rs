@@ -83,6 +83,7 @@ fn write_server(
         round_trip_ms: spec.round_trip_ms.unwrap_or_else(|| estimate_round_trip_ms(server_count)),
         log_level: LogLevel::Info,
         mail: configure_server_mail(spec, topology, index)?,
+        consensus: Default::default(),
         cover: Default::default(),
     };
     write_toml(&process.get_config_file(), &config)?;
