@@ -6,6 +6,7 @@ mod options;
 mod prepare;
 mod replay;
 mod report;
+mod serve;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -36,6 +37,9 @@ enum Command {
     Host(host::Arguments),
     /// Write the report of a history again
     Report(report::Arguments),
+    /// Run a server that the lab can delay, isolate and make lie
+    #[command(hide = true)]
+    Serve(serve::Arguments),
 }
 
 /// Runs the command line. `arguments` starts with the program name.
@@ -60,6 +64,7 @@ impl Command {
             Self::Prepare(arguments) => prepare::run(arguments),
             Self::Host(arguments) => host::run(arguments),
             Self::Report(arguments) => report::run(arguments),
+            Self::Serve(arguments) => serve::run(arguments),
         }
     }
 }

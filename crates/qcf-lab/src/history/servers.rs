@@ -59,6 +59,9 @@ pub struct StatusSample {
     pub height: u64,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
+    /// The part of the peer traffic that is votes and certificates.
+    pub agreement_messages_sent: u64,
+    pub agreement_bytes_sent: u64,
 }
 
 /// The state of one server after the faults were undone.

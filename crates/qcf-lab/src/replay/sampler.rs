@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qcf::cluster::Process;
-use serde::Deserialize;
+use qcf_server::{State, Status};
 use tokio::time::MissedTickBehavior;
 
 use super::clock::Clock;
@@ -14,26 +14,10 @@ use crate::history::{Entry, HistoryWriter, ProcessKind, SampleEntry, StatusSampl
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
 
-/// The fields of a server's `/status` that the lab uses.
-#[derive(Deserialize)]
-pub struct Status {
-    state: String,
-    pub height: u64,
-    pub leader: Option<usize>,
-    peer_messages_sent_total: u64,
-    peer_bytes_sent_total: u64,
-}
-
 /// Reads one server's admin endpoint.
 pub struct StatusClient {
     http: reqwest::Client,
     url: String,
-}
-
-impl Status {
-    pub fn is_active(&self) -> bool {
-        self.state == "active"
-    }
 }
 
 impl StatusClient {
@@ -68,10 +52,12 @@ pub async fn sample_process(
             None => None,
         };
         let status = status.map(|status| StatusSample {
-            is_active: status.is_active(),
+            is_active: status.state == State::Active,
             height: status.height,
-            peer_messages_sent: status.peer_messages_sent_total,
-            peer_bytes_sent: status.peer_bytes_sent_total,
+            peer_messages_sent: status.peer_messages_total,
+            peer_bytes_sent: status.peer_bytes_total,
+            agreement_messages_sent: status.agreement_messages_total,
+            agreement_bytes_sent: status.agreement_bytes_total,
         });
         let Some((cpu_ms, memory_bytes)) = read_usage(pid) else { continue };
         let at_us = clock.get_time_us();

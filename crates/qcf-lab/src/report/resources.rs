@@ -26,13 +26,17 @@ pub struct AgreementCost {
     pub peer_messages_per_block: f64,
     pub peer_bytes_per_block: f64,
     pub peer_bytes_per_s: f64,
+    /// Votes and certificates only.
+    pub agreement_messages_per_block: f64,
+    pub agreement_bytes_per_block: f64,
+    pub agreement_bytes_per_s: f64,
 }
 
 /// `samples` are those of one process index, in order of time.
 pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
     let pairs = samples.array_windows().filter(|[first, second]| first.pid == second.pid);
     let (mut elapsed_us, mut cpu_ms) = (0, 0);
-    let mut active_sums = [0u64; 5];
+    let mut active_sums = [0u64; 7];
     for [first, second] in pairs {
         let interval_us = (second.at_us - first.at_us) as u64;
         let interval_cpu_ms = second.cpu_ms.saturating_sub(first.cpu_ms);
@@ -47,11 +51,14 @@ pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
                 after.height.saturating_sub(before.height),
                 after.peer_messages_sent.saturating_sub(before.peer_messages_sent),
                 after.peer_bytes_sent.saturating_sub(before.peer_bytes_sent),
+                after.agreement_messages_sent.saturating_sub(before.agreement_messages_sent),
+                after.agreement_bytes_sent.saturating_sub(before.agreement_bytes_sent),
             ];
             active_sums = std::array::from_fn(|index| active_sums[index] + increments[index]);
         }
     }
-    let [active_us, active_cpu_ms, block_count, message_count, byte_count] = active_sums;
+    let [active_us, active_cpu_ms, block_count, message_count, byte_count, vote_count, vote_bytes] =
+        active_sums;
     Resources {
         index,
         cpu_cores: divide(cpu_ms * 1000, elapsed_us),
@@ -63,6 +70,9 @@ pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
             peer_messages_per_block: divide(message_count, block_count),
             peer_bytes_per_block: divide(byte_count, block_count),
             peer_bytes_per_s: divide(byte_count * 1_000_000, active_us),
+            agreement_messages_per_block: divide(vote_count, block_count),
+            agreement_bytes_per_block: divide(vote_bytes, block_count),
+            agreement_bytes_per_s: divide(vote_bytes * 1_000_000, active_us),
         }),
         recovery_ms: list_recovery_times_ms(samples),
     }
@@ -108,6 +118,8 @@ mod tests {
                     height,
                     peer_messages_sent: height * 39,
                     peer_bytes_sent: 0,
+                    agreement_messages_sent: 0,
+                    agreement_bytes_sent: 0,
                 }),
             })
             .collect();

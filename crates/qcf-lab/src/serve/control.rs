@@ -32,7 +32,7 @@ pub struct DumpRequest {
     pub has_leaves: bool,
 }
 
-/// The highest height that a dump saw, or why it failed.
+/// The height of a dump, or why it failed.
 pub type DumpResult = Result<u64, String>;
 
 /// The paths of the files.
@@ -87,7 +87,7 @@ impl Control {
     }
 
     /// Reloads the settings, and adds the new lies to their file.
-    pub fn synchronize(&self) -> Result<()> {
+    pub(super) fn synchronize(&self) -> Result<()> {
         if let Some(settings) = read_json(&self.files.settings) {
             *self.settings.write() = Arc::new(settings);
         }

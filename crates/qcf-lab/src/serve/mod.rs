@@ -1,3 +1,62 @@
-//! The server that the lab runs: the real one, with hooks.
+//! The server that the lab runs: the real one, with hooks that follow its supervisor's settings.
 
 pub mod control;
+mod dump;
+mod link;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use qcf_consensus::Outbox;
+use qcf_server::{Handler, Hooks, ReplicaHandle};
+
+use self::control::{Control, ControlFiles, DumpResult, read_json, write_json};
+use self::link::SimulatedLinks;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// With short periods, a log can be deleted while it is being read.
+const DUMP_ATTEMPT_COUNT: usize = 3;
+
+pub struct LabHooks {
+    files: ControlFiles,
+    control: Arc<Control>,
+}
+
+impl LabHooks {
+    pub fn new(server_directory: &Path) -> Self {
+        let files = ControlFiles::new(server_directory);
+        Self { control: Arc::new(Control::new(files.clone())), files }
+    }
+}
+
+impl Hooks for LabHooks {
+    fn wrap_outbox(&self, outbox: Arc<dyn Outbox>) -> Arc<dyn Outbox> {
+        Arc::new(SimulatedLinks::new(outbox, self.control.clone()))
+    }
+
+    fn wrap_handler(&self, handler: Arc<dyn Handler>, replica: &ReplicaHandle) -> Arc<dyn Handler> {
+        let (control, files, replica) = (self.control.clone(), self.files.clone(), replica.clone());
+        std::thread::spawn(move || {
+            loop {
+                if let Err(error) =
+                    control.synchronize().and_then(|()| answer_dump_request(&files, &replica))
+                {
+                    tracing::error!("{error:#}");
+                }
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        });
+        handler
+    }
+}
+
+fn answer_dump_request(files: &ControlFiles, replica: &ReplicaHandle) -> Result<()> {
+    let Some(request) = read_json(&files.dump_request) else { return Ok(()) };
+    let dump = || futures::executor::block_on(dump::dump_logs(replica, request, &files.dump));
+    let result = (1..DUMP_ATTEMPT_COUNT).fold(dump(), |result, _| result.or_else(|_| dump()));
+    let result: DumpResult = result.map_err(|error| format!("{error:#}"));
+    write_json(&files.dump_result, &result)?;
+    Ok(std::fs::remove_file(&files.dump_request)?)
+}

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use qcf::cluster::Process;
+use qcf_server::State;
 use qcf_server::config::ServerConfig;
 
 use self::schedule::Schedule;
@@ -129,7 +130,7 @@ impl Supervisor {
     async fn wait_for_height(&self, height: u64) {
         loop {
             match self.status_client.fetch_status().await {
-                Some(status) if status.is_active() && status.height >= height => return,
+                Some(status) if status.state == State::Active && status.height >= height => return,
                 _ => tokio::time::sleep(POLL_INTERVAL * 2).await,
             }
         }

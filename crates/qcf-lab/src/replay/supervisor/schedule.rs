@@ -170,7 +170,7 @@ impl<'a> Schedule<'a> {
             let poll_leader = async {
                 loop {
                     let status = self.supervisor.status_client.fetch_status().await;
-                    match status.and_then(|status| status.leader) {
+                    match status.and_then(|status| status.leader).map(usize::from) {
                         Some(leader) if candidates.contains(&leader) => return leader,
                         _ => tokio::time::sleep(LEADER_POLL_INTERVAL).await,
                     }

@@ -1,0 +1,84 @@
+//! Writes traces, runs `qcf-lab` in a temporary directory, and reads its results.
+
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+
+use qcf_lab::history::{Entry, read_history};
+use serde_json::{Value, json};
+
+pub struct Lab(tempfile::TempDir);
+
+/// The results of one trace.
+pub struct Replayed {
+    pub report: Value,
+    pub entries: Vec<Entry>,
+}
+
+impl Lab {
+    pub fn create() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Writes `NAME.jsonl`, with `events` sorted by time.
+    pub fn write_trace(&self, name: &str, mut header: Value, mut events: Vec<Value>) {
+        header["op"] = "config".into();
+        events.sort_by_key(|event| event["at_ms"].as_u64());
+        let text: String = [header].iter().chain(&events).map(|line| format!("{line}\n")).collect();
+        std::fs::write(self.get_path(&format!("{name}.jsonl")), text).unwrap();
+    }
+
+    /// `arguments` are separated by spaces.
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_qcf-lab"));
+        command.args(arguments.split_whitespace()).current_dir(self.0.path());
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    pub fn run(&self, arguments: &str) -> Output {
+        self.build_command(arguments).output().unwrap()
+    }
+
+    /// Replays `NAME.jsonl`, and expects exit code 0.
+    pub fn replay(&self, name: &str, options: &str) -> Replayed {
+        let files = format!("--history {name}.history.jsonl --report {name}.report.json");
+        expect_exit(&self.run(&format!("replay {name}.jsonl --dir cluster {files} {options}")), 0);
+        self.read_results(name)
+    }
+
+    pub fn read_results(&self, name: &str) -> Replayed {
+        let report = std::fs::read(self.get_path(&format!("{name}.report.json"))).unwrap();
+        let (_, entries) = read_history(&self.get_path(&format!("{name}.history.jsonl"))).unwrap();
+        let entries = entries.map(|entry| entry.unwrap().1).collect();
+        Replayed { report: serde_json::from_slice(&report).unwrap(), entries }
+    }
+}
+
+/// Returns the standard error.
+pub fn expect_exit(output: &Output, code: i32) -> String {
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert_eq!(output.status.code(), Some(code), "{stdout}\n{stderr}");
+    stderr.into_owned()
+}
+
+pub fn create_send(at_ms: u64, user: u64) -> Value {
+    json!({"at_ms": at_ms, "op": "send", "to": format!("user{user}@example.org"), "body_bytes": 40})
+}
+
+pub fn create_fetch(at_ms: u64, user: u64, offline_s: u64) -> Value {
+    let address = format!("user{user}@example.org");
+    json!({"at_ms": at_ms, "op": "fetch", "address": address, "offline_s": offline_s})
+}
+
+pub fn create_register(at_ms: u64, user: u64) -> Value {
+    json!({"at_ms": at_ms, "op": "register", "address": format!("user{user}@example.org")})
+}
+
+pub fn create_fault(at_ms: u64, action: &str, nodes: Value) -> Value {
+    json!({"at_ms": at_ms, "op": "fault", "action": action, "nodes": nodes})
+}
