@@ -27,7 +27,7 @@ use crate::{
 
 /// 160 MB/s at a 100 ms round trip, so TCP limits a connection before HTTP/2 does.
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// rustls reads 4 kB at a time. This buffer turns the 21 system calls of a page into 2.
+/// rustls reads 4 kB at a time, which without a buffer is 21 system calls for a page.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 /// An unresponsive connection is closed after this further silence.
