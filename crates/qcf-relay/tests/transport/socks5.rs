@@ -58,7 +58,6 @@ async fn proxy_gets_the_host_name_and_new_credentials_for_each_request() {
 }
 
 #[cfg(feature = "interop-tests")]
-#[cfg(feature = "interop-tests")]
 #[tokio::test]
 async fn microsocks_carries_requests_and_failures_name_their_party() {
     use std::process::Stdio;
@@ -67,12 +66,6 @@ async fn microsocks_carries_requests_and_failures_name_their_party() {
     use tokio::process::Command;
 
     use crate::{harness::wait_until, node::Node};
-
-    use std::process::Stdio;
-
-    use tokio::process::Command;
-
-    use crate::harness::wait_until;
 
     let mut cluster = Cluster::start(0);
     let (proxy, server) = (Node::reserve_port(), cluster.get_server(0));
