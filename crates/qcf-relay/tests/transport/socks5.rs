@@ -3,13 +3,16 @@
 use std::{collections::HashSet, net::SocketAddr};
 
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
-use qcf_client::transport::{LinkId, Socks5Transport};
+use qcf_client::transport::{ErrorKind, LinkId, Socks5Transport};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
 };
 
-use crate::harness::{Cluster, fetch_page};
+use crate::{
+    harness::{Cluster, fetch_page},
+    node::Node,
+};
 
 /// Reports the credentials and target of each connection, and connects it to `gateway`.
 async fn serve_socks5(
@@ -62,10 +65,9 @@ async fn proxy_gets_the_host_name_and_new_credentials_for_each_request() {
 async fn microsocks_carries_requests_and_failures_name_their_party() {
     use std::process::Stdio;
 
-    use qcf_client::transport::ErrorKind;
     use tokio::process::Command;
 
-    use crate::{harness::wait_until, node::Node};
+    use crate::harness::wait_until;
 
     let mut cluster = Cluster::start(0);
     let (proxy, server) = (Node::reserve_port(), cluster.get_server(0));
