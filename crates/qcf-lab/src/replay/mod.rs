@@ -22,6 +22,7 @@ use qcf::cluster::{Cleanup, Cluster, Guard, Process, Program};
 use qcf::progress::Progress;
 use qcf_protocol::Network;
 use tokio::runtime::Runtime;
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 use self::exchange::{Exchange, Topic, serve_exchange};
@@ -54,6 +55,7 @@ struct Host {
     program: Program,
     work_directory: PathBuf,
     progress: Progress,
+    network: OnceCell<Network>,
 }
 
 /// Runs the roles of one host for each job in turn, then stops its processes. `directory` is this
@@ -73,7 +75,16 @@ pub fn run_host(directory: &Path, options: HostOptions, jobs: Vec<Job>) -> Resul
     files::remove_directory(&work_directory)?;
     std::fs::create_dir(&work_directory)?;
     let (plan, progress) = (Plan::load(directory)?, Progress::start("Starting"));
-    let host = Arc::new(Host { plan, options, cluster, jobs, program, work_directory, progress });
+    let host = Arc::new(Host {
+        plan,
+        options,
+        cluster,
+        jobs,
+        program,
+        work_directory,
+        progress,
+        network: OnceCell::new(),
+    });
 
     // The load has its own threads, so that it cannot delay a fault.
     let control_runtime =
@@ -168,9 +179,12 @@ impl Host {
 
     /// Waits for the founding, and saves the clients' network file on this host.
     async fn wait_for_network(&self, exchange: &Exchange) -> Result<Network> {
-        let network = Network::parse(&exchange.wait_for::<String>(Topic::Network).await?)?;
-        qcf_ceremony::save_network(&self.cluster.get_layout().get_network_file(), &network)?;
-        Ok(network)
+        let download = || async {
+            let network = Network::parse(&exchange.wait_for::<String>(Topic::Network).await?)?;
+            qcf_ceremony::save_network(&self.cluster.get_layout().get_network_file(), &network)?;
+            Ok(network)
+        };
+        self.network.get_or_try_init(download).await.cloned()
     }
 
     /// Starts `process` with this executable and `arguments`, unless it is running.
