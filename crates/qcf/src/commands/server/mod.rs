@@ -17,6 +17,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Check a server's configuration, keys, file permissions, disk and clock
     Check(ConfigArguments),
+    /// Run a server until SIGTERM or SIGINT
+    Run(ConfigArguments),
 }
 
 #[derive(Args)]
@@ -29,6 +31,7 @@ pub struct ConfigArguments {
 pub fn run(command: Command) -> CommandResult {
     match command {
         Command::Init(arguments) => init::run(arguments),
+        Command::Run(arguments) => run::run(&arguments.config),
         Command::Check(arguments) => check::run(&arguments.config),
     }
 }

@@ -1,13 +1,21 @@
 //! `qcf server run`.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::anyhow;
 use qcf_ceremony::found_network;
+use qcf_server::NoHooks;
 use qcf_server::config::ServerConfig;
+use serde_json::json;
 
 use crate::logging::initialize_logging;
-use crate::outcome::{CommandError, OrBadInput};
+use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
+
+pub fn run(config_file: &Path) -> CommandResult {
+    qcf_server::run(prepare_server(config_file)?, Arc::new(NoHooks))?;
+    Ok(Report::new(json!({ "state": "stopped" }), "The server stopped."))
+}
 
 /// Loads the configuration and starts logging. If the server has no network file yet, it joins the
 /// founding ceremony and blocks until that ends.
