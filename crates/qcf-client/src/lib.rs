@@ -33,6 +33,8 @@ mod error;
 mod profile;
 pub mod register;
 pub mod retry;
+#[cfg(test)]
+mod tests;
 pub mod transport;
 
 pub use qcf_protocol::{Address, Digest, Network, Receipt, reply::SessionKey};

@@ -60,7 +60,7 @@ impl Client {
     }
 
     /// Starts the threads at the first fetch, so that a send starts none.
-    fn get_decryptor(&self) -> Result<&Decryptor, Error> {
+    pub(crate) fn get_decryptor(&self) -> Result<&Decryptor, Error> {
         if let Some(decryptor) = self.decryptor.get() {
             return Ok(decryptor);
         }

@@ -40,6 +40,8 @@ pub(super) struct Download<'a> {
     calls: FuturesUnordered<BoxFuture<'a, Completion>>,
     window: usize,
     last_progress: Instant,
+    /// The lowest latency of a page so far. It measures the link, and no slow server can raise it.
+    best_latency: Option<Duration>,
     /// The second requests since the last delivery that had no evidence of a slow server.
     probe_count: u32,
 }
@@ -84,6 +86,7 @@ impl<'a> Download<'a> {
             calls: FuturesUnordered::new(),
             window: INITIAL_WINDOW,
             last_progress: Instant::now(),
+            best_latency: None,
             probe_count: 0,
         }
     }
@@ -220,6 +223,8 @@ impl<'a> Download<'a> {
         self.sources.record_delivery(server, latency);
         self.last_progress = now;
         self.probe_count = 0;
+        self.best_latency = Some(self.best_latency.map_or(latency, |best| best.min(latency)));
+        let next_page_time = now + self.get_page_interval().max(2 * round_trip);
         self.window = match latency > TARGET_LATENCY_ROUND_TRIPS * round_trip {
             true => (self.window - 1).max(MIN_WINDOW),
             false => (self.window + 1).min(MAX_WINDOW),
@@ -227,8 +232,7 @@ impl<'a> Download<'a> {
         for attempt in self.slots.iter_mut().flat_map(|slot| &mut slot.attempts) {
             if attempt.server == server {
                 // This server's pages are arriving one after another.
-                attempt.deadline =
-                    attempt.deadline.map(|deadline| deadline.max(now + 2 * round_trip));
+                attempt.deadline = attempt.deadline.map(|deadline| deadline.max(next_page_time));
             } else if attempt.start <= start + round_trip / 2 {
                 attempt.deadline = Some(attempt.start + 2 * latency + 2 * round_trip);
             }
@@ -238,6 +242,7 @@ impl<'a> Download<'a> {
     fn get_stall_time(&self) -> Instant {
         let delay = READ_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip
             + PAGE_TRANSFER_TIME * self.count_missing_pages() as u32;
+        let delay = delay.max(self.get_page_interval());
         // The delay doubles twice, and then stays at 4 times its first value.
         self.last_progress
             + delay
@@ -246,6 +251,11 @@ impl<'a> Download<'a> {
                 } else {
                     4 * (self.probe_count - 1)
                 }
+    }
+
+    /// Returns the longest gap between two pages that the link explains.
+    fn get_page_interval(&self) -> Duration {
+        self.best_latency.unwrap_or_default() * 3 / 2
     }
 
     fn get_wake_time(&self) -> Instant {

@@ -1,1 +1,160 @@
+use std::{fs, path::Path};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::*;
+
+#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Row(u32, String);
+
+impl Entry for Row {
+    const TABLE: &'static str = "row";
+    type Key = u32;
+
+    fn get_key(&self) -> u32 {
+        self.0
+    }
+}
+
+fn create_profile(directory: &Path, passphrase: Option<&str>, row_count: u32) -> Profile {
+    let profile = Profile::open(directory, passphrase).unwrap();
+    profile
+        .write(|transaction| {
+            (0..row_count).try_for_each(|key| transaction.put(&Row(key, "secret note".into())))
+        })
+        .unwrap();
+    profile
+}
+
+fn read_rows(directory: &Path, passphrase: Option<&str>) -> Result<Vec<Row>, ProfileErrorKind> {
+    let read = |profile: Profile| {
+        profile.read(|transaction| transaction.check_structure().and_then(|()| transaction.list()))
+    };
+    Profile::open(directory, passphrase).and_then(read).map_err(|error| error.kind)
+}
+
+fn read_stored_value(directory: &Path) -> Vec<u8> {
+    let connection = rusqlite::Connection::open(directory.join(database::FILE_NAME)).unwrap();
+    connection
+        .query_row("SELECT value FROM entry ORDER BY id LIMIT 1", [], |row| row.get(0))
+        .unwrap()
+}
+
+fn has_bytes(directory: &Path, bytes: &[u8]) -> bool {
+    let mut contents =
+        fs::read_dir(directory).unwrap().map(|entry| fs::read(entry.unwrap().path()).unwrap());
+    contents.any(|content| content.windows(bytes.len()).any(|window| window == bytes))
+}
+
+#[cfg(unix)]
+#[test]
+fn only_the_owner_can_read_a_profile() {
+    use std::os::unix::fs::PermissionsExt;
+    let parent = tempfile::tempdir().unwrap();
+    let get_mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    let (directory, file) = (parent.path().join("a/b"), parent.path().join("a/b/profile.db"));
+    create_profile(&directory, None, 1);
+    assert_eq!((get_mode(&directory), get_mode(&file)), (0o700, 0o600));
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+    Profile::open(&directory, None).unwrap();
+    assert_eq!(get_mode(&file), 0o600);
+}
+
+#[test]
+fn failed_transaction_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let result = create_profile(directory.path(), None, 1).write(|transaction| {
+        transaction.delete::<Row>(&0)?;
+        Err::<(), _>(ProfileErrorKind::Locked)
+    });
+    assert!(result.is_err());
+    assert_eq!(read_rows(directory.path(), None).unwrap().len(), 1);
+}
+
+#[test]
+fn concurrent_processes_create_one_profile_and_lose_no_write() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("profile");
+    let append_row = || {
+        let profile = Profile::open(&directory, None).unwrap();
+        profile
+            .write(|transaction| {
+                transaction.put(&Row(transaction.list::<Row>()?.len() as u32, String::new()))
+            })
+            .unwrap();
+    };
+    std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(append_row))));
+    assert_eq!(read_rows(&directory, None).unwrap().len(), 8);
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+}
+
+#[test]
+fn deletion_overwrites_the_row_in_the_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let profile = create_profile(directory.path(), None, 500);
+    let value = read_stored_value(directory.path());
+    assert!(has_bytes(directory.path(), &value));
+    assert!(profile.write(|transaction| transaction.delete::<Row>(&0)).unwrap());
+    assert!(!has_bytes(directory.path(), &value[16..32]));
+}
+
+#[test]
+fn passphrase_is_required_once_set_and_replaces_every_row() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let (profile, other_process) =
+        (create_profile(path, None, 100), Profile::open(path, None).unwrap());
+    let (rows, old_value) = (read_rows(path, None).unwrap(), read_stored_value(path));
+    assert!(matches!(
+        profile.set_passphrase(Some("")).unwrap_err().kind,
+        ProfileErrorKind::EmptyPassphrase
+    ));
+    profile.set_passphrase(Some("caf\u{e9}")).unwrap();
+
+    assert!(!has_bytes(path, &old_value) && !has_bytes(path, b"secret note"));
+    assert!(matches!(read_rows(path, None), Err(ProfileErrorKind::PassphraseRequired)));
+    assert!(matches!(read_rows(path, Some("cafe")), Err(ProfileErrorKind::WrongPassphrase)));
+    assert_eq!(read_rows(path, Some("cafe\u{301}")).unwrap(), rows);
+    assert!(profile.read(|transaction| transaction.get::<Row>(&7)).unwrap().is_some());
+    assert!(matches!(
+        other_process.list_outbox().unwrap_err().kind,
+        ProfileErrorKind::PassphraseChanged
+    ));
+    profile.set_passphrase(None).unwrap();
+    assert_eq!(read_rows(path, None).unwrap(), rows);
+}
+
+#[test]
+fn damage_is_reported_and_never_changes_what_is_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, file) = (directory.path(), directory.path().join(database::FILE_NAME));
+    drop(create_profile(path, None, 100));
+    let (rows, intact) = (read_rows(path, None).unwrap(), fs::read(&file).unwrap());
+    for content in [&[][..], &intact[..intact.len() / 2], &[0x5a; 8192]] {
+        fs::write(&file, content).unwrap();
+        assert!(
+            matches!(read_rows(path, None), Err(ProfileErrorKind::Damaged(_))),
+            "{} bytes",
+            content.len()
+        );
+    }
+    for offset in (0..intact.len()).step_by(23) {
+        let mut content = intact.clone();
+        content[offset] ^= 0x11;
+        fs::write(&file, content).unwrap();
+        assert!(read_rows(path, None).ok().is_none_or(|read| read == rows), "offset {offset}");
+    }
+}
+
+#[test]
+fn later_format_version_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(create_profile(directory.path(), None, 0));
+    let connection =
+        rusqlite::Connection::open(directory.path().join(database::FILE_NAME)).unwrap();
+    connection.pragma_update(None, "user_version", 2).unwrap();
+    assert!(matches!(
+        read_rows(directory.path(), None),
+        Err(ProfileErrorKind::UnsupportedVersion { found: 2, .. })
+    ));
+}

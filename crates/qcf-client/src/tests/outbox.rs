@@ -1,0 +1,102 @@
+//! The durable outbox.
+
+use std::time::Duration;
+
+use qcf_protocol::Request;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    simulation::{Behavior, COMMIT_TIME, ROUND_TRIP, Simulation},
+    user::{DAY_MS, User, create_note, get_ada},
+};
+use crate::{Outcome, SendReport, SendStatus};
+
+/// Sends a request, and gives every server `behavior` just before the fresh checkpoint arrives.
+async fn send_into(simulation: &Simulation, user: &User, behavior: Behavior) -> SendReport {
+    let change_behavior = async {
+        sleep(COMMIT_TIME - ROUND_TRIP).await;
+        simulation.set_all(behavior);
+    };
+    let (address, note) = (get_ada(), create_note("in flight"));
+    let (report, ()) = tokio::join!(user.send(&address, &note), change_behavior);
+    report.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_without_a_quorum_is_refused_and_creates_no_record() {
+    let simulation = Simulation::new(40);
+    let user = User::new(&simulation);
+    simulation.set_all(Behavior::NoQuorum);
+    let start = Instant::now();
+    let report = user.send(&get_ada(), &create_note("lost")).await.unwrap();
+    assert!(start.elapsed() < Duration::from_secs(30));
+    assert!(matches!(report.outcome, Outcome::Refused(_)) && report.id.is_none());
+    assert!(simulation.take_calls().iter().all(|call| matches!(call.request, Request::Fresh(..))));
+    assert!(user.get_profile().list_outbox().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn unknown_outcome_resolves_to_saved_when_the_quorum_returns() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let start = Instant::now();
+    assert!(matches!(
+        send_into(&simulation, &user, Behavior::NoQuorum).await.outcome,
+        Outcome::Unknown(_)
+    ));
+    assert_eq!(user.reopen().resolve_outbox().await.unwrap()[0].status, SendStatus::Unknown);
+    assert!(start.elapsed() < Duration::from_secs(30));
+
+    simulation.set_all(Behavior::Honest);
+    let entries = user.reopen().resolve_outbox().await.unwrap();
+    assert!(entries[0].get_receipt(&simulation.initial_network).unwrap().is_some());
+    assert_eq!(simulation.get_records(simulation.get_log(&get_ada())).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unknown_outcome_resolves_to_refused_after_the_expiry() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let _ = send_into(&simulation, &user, Behavior::NoQuorum).await;
+    assert_eq!(user.get_profile().list_mailboxes().unwrap().len(), 1);
+    simulation.set_all(Behavior::Honest);
+    simulation.advance_time(DAY_MS);
+    assert_eq!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Refused);
+    assert!(user.get_profile().list_mailboxes().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_is_in_the_outbox_before_its_first_byte_is_sent() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let wait_for_submission = async {
+        while !simulation.take_calls().iter().any(|call| matches!(call.request, Request::Submit(_)))
+        {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        _ = send_into(&simulation, &user, Behavior::Honest) => unreachable!(),
+        () = wait_for_submission => {}
+    }
+    assert_eq!(user.reopen().get_profile().list_outbox().unwrap()[0].status, SendStatus::Unknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_is_not_refused_once_a_concurrent_command_may_have_sent_its_record() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    assert!(matches!(
+        send_into(&simulation, &user, Behavior::Offline).await.outcome,
+        Outcome::Refused(_)
+    ));
+
+    simulation.set_all(Behavior::Honest);
+    let resolve_concurrently = async {
+        sleep(4 * COMMIT_TIME).await;
+        user.reopen().resolve_outbox().await.unwrap()
+    };
+    let (report, _) =
+        tokio::join!(send_into(&simulation, &user, Behavior::Offline), resolve_concurrently);
+    assert!(matches!(report.outcome, Outcome::Unknown(_)));
+}

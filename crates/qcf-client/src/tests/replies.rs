@@ -1,0 +1,165 @@
+//! Replies, named requests and notices.
+
+use qcf_protocol::{LogId, Request};
+
+use super::{
+    simulation::Simulation,
+    user::{DAY_MS, User, create_note, get_ada, list_notes},
+};
+use crate::{
+    Address, Credential, Error, FetchOptions, InputError, Mailbox, MessageKind, SendReport,
+};
+
+fn get_bob() -> Address {
+    Address::parse("bob@firm.example").unwrap()
+}
+
+#[track_caller]
+fn expect_input_error(result: Result<SendReport, Error>) -> InputError {
+    let Err(Error::Input(error)) = result else { panic!("{result:?}") };
+    error
+}
+
+#[tokio::test(start_paused = true)]
+async fn anonymous_source_reads_the_reply_and_shares_its_session_key() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let request_id = source.send_saved(&get_ada(), "hello").await.id.unwrap();
+    reporter.fetch_fresh().await;
+    let reply = reporter.reply(&request_id, &create_note("who is this?")).await.unwrap();
+
+    let report = source.fetch_fresh().await;
+    assert_eq!(
+        (report.mailbox, list_notes(&report)),
+        (Mailbox::Reply(request_id), vec!["who is this?"])
+    );
+    assert_eq!(
+        report.messages[0].kind,
+        MessageKind::Reply { request_id, session_key: reply.session_key.unwrap() }
+    );
+    assert_eq!(
+        expect_input_error(source.reply(&report.messages[0].id, &create_note("")).await),
+        InputError::NotARequest
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn named_request_proves_its_sender_and_is_answered_in_its_own_mailbox() {
+    let simulation = Simulation::new(4);
+    let (ada, bob) =
+        (User::register(&simulation, &get_ada()), User::register(&simulation, &get_bob()));
+    let request_id =
+        bob.send_named(&get_ada(), &create_note("it is me")).await.unwrap().id.unwrap();
+    assert_eq!(
+        ada.fetch_fresh().await.messages[0].kind,
+        MessageKind::Request { sender: Some(get_bob()) }
+    );
+    let reply = ada.reply(&request_id, &create_note("hello Bob")).await.unwrap();
+    assert_eq!(reply.log, Some(simulation.get_log(&get_bob())));
+
+    assert_eq!(bob.get_profile().list_mailboxes().unwrap(), [Mailbox::Own]);
+    let report =
+        bob.fetch(&FetchOptions::default().with_mailbox(Mailbox::Reply(request_id))).await.unwrap();
+    assert_eq!(
+        report.messages[0].kind,
+        MessageKind::Reply { request_id, session_key: reply.session_key.unwrap() }
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn named_request_that_cannot_verify_is_not_sent() {
+    let simulation = Simulation::new(4);
+    let (bob, note) = (User::register(&simulation, &get_bob()), create_note("hi"));
+    assert_eq!(
+        expect_input_error(User::new(&simulation).send_named(&get_ada(), &note).await),
+        InputError::NotRegistered
+    );
+    let error =
+        expect_input_error(bob.send_named(&get_ada(), &create_note(&"x".repeat(200))).await);
+    assert!(matches!(error, InputError::NamedNoteTooLong(_)));
+    assert!(simulation.take_calls().is_empty());
+    simulation.advance_time(200 * DAY_MS);
+    assert_eq!(
+        expect_input_error(bob.send_named(&get_ada(), &note).await),
+        InputError::RegistrationExpired
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_name_and_forged_notice_are_never_listed() {
+    let simulation = Simulation::new(4);
+    let (reporter, forger) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let credential = simulation.issue_credential(&Address::parse("eve@evil.example").unwrap());
+    simulation.post_notice(&get_ada(), credential.certificate.clone());
+    forger.store_credential(&Credential { address: get_bob(), ..credential });
+    let _ = forger.send_named(&get_ada(), &create_note("trust me")).await.unwrap();
+    let report = reporter.fetch_fresh().await;
+    assert_eq!((report.logs[0].positions.end, report.messages.len()), (2, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_notice_of_another_device_is_a_warning() {
+    let simulation = Simulation::new(4);
+    let reporter = User::new(&simulation);
+    for is_own_device in [true, false, true] {
+        let credential = simulation.issue_credential(&get_ada());
+        simulation.post_notice(&get_ada(), credential.certificate.clone());
+        if is_own_device {
+            reporter.store_credential(&credential);
+        }
+    }
+    let messages = reporter.fetch_fresh().await.messages;
+    assert_eq!(
+        messages.iter().map(|message| message.is_foreign_registration()).collect::<Vec<_>>(),
+        [false, true, false]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_mailboxes_take_turns() {
+    let simulation = Simulation::new(4);
+    let source = User::new(&simulation);
+    assert!(matches!(
+        source.fetch(&FetchOptions::default()).await,
+        Err(Error::Input(InputError::NoMailbox))
+    ));
+    let ids =
+        [source.send_saved(&get_ada(), "a").await.id, source.send_saved(&get_ada(), "b").await.id];
+    for id in ids.into_iter().cycle().take(5) {
+        assert_eq!(source.fetch_fresh().await.mailbox, Mailbox::Reply(id.unwrap()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn polling_starts_at_a_day_boundary_and_lasts_a_fixed_time() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let add_cover = |count| {
+        (0..2).for_each(|mailbox| simulation.add_cover(LogId { period: 0, mailbox }, count))
+    };
+    add_cover(330);
+    simulation.advance_time(2 * DAY_MS);
+    add_cover(100);
+    simulation.advance_time(DAY_MS / 24);
+    let request_id = source.send_saved(&get_ada(), "hello").await.id.unwrap();
+    reporter.fetch_fresh().await;
+    let _ = reporter.reply(&request_id, &create_note("answer")).await.unwrap();
+    let report = source.fetch_fresh().await;
+    assert_eq!((report.logs[0].positions.start, list_notes(&report)), (320, vec!["answer"]));
+
+    simulation.advance_time(29 * DAY_MS);
+    source.fetch_fresh().await;
+    assert_eq!(source.get_profile().list_mailboxes().unwrap().len(), 1);
+    simulation.advance_time(2 * DAY_MS);
+    simulation.take_calls();
+    assert_eq!(
+        expect_input_error(reporter.reply(&request_id, &create_note("late")).await),
+        InputError::ReplyTooLate
+    );
+    assert!(!simulation.take_calls().iter().any(|call| matches!(call.request, Request::Submit(_))));
+    source.fetch_fresh().await;
+    assert!(source.get_profile().list_mailboxes().unwrap().is_empty());
+    let open_requests =
+        source.get_profile().read(|transaction| transaction.list::<crate::profile::OpenRequest>());
+    assert!(open_requests.unwrap().is_empty());
+}

@@ -1,0 +1,332 @@
+//! A transport whose servers answer from one in-memory log, honestly or not.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use parking_lot::{Mutex, MutexGuard};
+use qcf_crypto::ibe::Ephemeral;
+use qcf_protocol::{
+    Descriptor, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page, PageRequest,
+    Parameters, ReceiptProof, Record, Rejection, Request, Response, ServerIndex, Submission,
+    testing::TestNetwork,
+};
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{
+    Core, Timing,
+    transport::{ErrorKind, LinkId, Reply, Transport, TransportError},
+};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(100);
+/// From a request to the answer that follows its block.
+pub const COMMIT_TIME: Duration = Duration::from_millis(450);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// The relay reports the server as unreachable.
+    Dead,
+    /// No relay is reachable.
+    Offline,
+    Silent,
+    /// Serves reads, but no block is finalized.
+    NoQuorum,
+    /// Finalizes a record and loses the answer.
+    DropReceipt,
+    /// Serves an authentic checkpoint without the last 40 records, as fresh too.
+    StaleRead,
+    /// Drops the last record of a page, and alters the position of a receipt.
+    Forge,
+    /// Answers every request with this rejection.
+    Reject(Rejection),
+    /// Claims an epoch that does not exist.
+    FalseEpoch,
+    /// Shows a head before anyone else, and never sends a page.
+    WithholdPages,
+    /// Shows a head before anyone else, and takes 5 s for a page.
+    SlowPages,
+}
+
+pub const LIES: [Behavior; 11] = [
+    Behavior::Dead,
+    Behavior::Silent,
+    Behavior::StaleRead,
+    Behavior::Forge,
+    Behavior::Reject(Rejection::NoQuorum),
+    Behavior::Reject(Rejection::Expired),
+    Behavior::Reject(Rejection::Invalid),
+    Behavior::Reject(Rejection::WorkRequired),
+    Behavior::FalseEpoch,
+    Behavior::WithholdPages,
+    Behavior::SlowPages,
+];
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub time: Instant,
+    pub server: ServerIndex,
+    pub link: LinkId,
+    pub request: Request,
+}
+
+pub struct Simulation {
+    /// What a client is installed with.
+    pub initial_network: Network,
+    state: Mutex<State>,
+}
+
+pub struct State {
+    pub ledger: TestNetwork,
+    pub behaviors: Vec<Behavior>,
+    pub needs_work: bool,
+    /// The client's downlink, on which responses queue in order.
+    pub bytes_per_s: Option<u64>,
+    pub calls: Vec<Call>,
+    /// Includes responses to calls that the client cancels while they are on the downlink.
+    pub response_bytes: u64,
+    link_free_time: Instant,
+    pages: HashMap<(LogId, u64, u64, u64), Page>,
+}
+
+impl Simulation {
+    /// Has 2 hashed mailboxes and cheap proof of work.
+    pub fn new(server_count: usize) -> Arc<Self> {
+        let schedule = *TestNetwork::new(4, 0, 0).network.get_schedule();
+        let parameters = Parameters { record_difficulty: 8, ..Parameters::new(1) };
+        let ledger = TestNetwork::with_parameters(server_count, parameters, schedule, 1);
+        let initial_network = ledger.network.clone();
+        let state = State {
+            ledger,
+            behaviors: vec![Behavior::Honest; server_count],
+            needs_work: false,
+            bytes_per_s: None,
+            calls: Vec::new(),
+            response_bytes: 0,
+            link_free_time: Instant::now(),
+            pages: HashMap::new(),
+        };
+        Arc::new(Self { initial_network, state: Mutex::new(state) })
+    }
+
+    pub fn create_core(self: &Arc<Self>) -> Core {
+        Core::new(self.initial_network.clone(), self.clone(), Timing::default())
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Gives the first `count` servers `behavior`, and makes the others honest.
+    pub fn set_behavior(&self, count: usize, behavior: Behavior) {
+        for (index, slot) in self.lock().behaviors.iter_mut().enumerate() {
+            *slot = if index < count { behavior } else { Behavior::Honest };
+        }
+    }
+
+    pub fn set_all(&self, behavior: Behavior) {
+        self.set_behavior(usize::MAX, behavior);
+    }
+
+    pub fn advance_time(&self, duration_ms: u64) {
+        self.lock().ledger.time_ms += duration_ms;
+    }
+
+    pub fn add_cover(&self, log: LogId, count: usize) {
+        let ledger = &mut self.lock().ledger;
+        let expiry_s = ledger.network.get_schedule().choose_expiry_s(ledger.time_ms);
+        let records = ledger.logs.entry(log).or_default();
+        let mut rng = StdRng::seed_from_u64(records.len() as u64);
+        let point = Ephemeral::generate(&mut rng).get_point();
+        records.extend((0..count).map(|_| Record::create_cover(&point, expiry_s, &mut rng)));
+    }
+
+    pub fn get_records(&self, log: LogId) -> Vec<Record> {
+        self.lock().ledger.logs.get(&log).cloned().unwrap_or_default()
+    }
+
+    pub fn take_calls(&self) -> Vec<Call> {
+        std::mem::take(&mut self.lock().calls)
+    }
+
+    /// Starts a new epoch.
+    pub fn change_parameters(&self, edit: impl FnOnce(&mut Parameters)) {
+        let mut state = self.lock();
+        let mut config = state.ledger.network.get_config().clone();
+        config.epoch += 1;
+        edit(&mut config.parameters);
+        let mut header =
+            state.create_heads(&Nonce([0; 32]), &MailboxQuery(Vec::new())).0.checkpoint.header;
+        header.config_digest = config.compute_digest();
+        let checkpoint = state.ledger.certify(header);
+        state.ledger.network.add_link(Link { checkpoint, config }).unwrap();
+    }
+}
+
+#[async_trait]
+impl Transport for Simulation {
+    async fn call(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        link: LinkId,
+    ) -> Result<Reply, TransportError> {
+        let server =
+            self.initial_network.get_config().roster.find_index(&server.identity_key).unwrap();
+        let behavior = self.lock().behaviors[usize::from(server)];
+        if behavior == Behavior::Offline {
+            return Err(TransportError {
+                kind: ErrorKind::RelayUnavailable("offline".into()),
+                was_sent: false,
+            });
+        }
+        self.lock().calls.push(Call {
+            time: Instant::now(),
+            server,
+            link,
+            request: request.clone(),
+        });
+        match get_delay(behavior, request) {
+            Some(delay) => sleep(delay).await,
+            None => std::future::pending().await,
+        }
+        let response = self.lock().answer(behavior, request);
+        let response = response
+            .ok_or(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true })?;
+        let bytes_received = response.encode().len() as u64;
+        let arrival_time = self.lock().transmit(bytes_received);
+        sleep_until(arrival_time).await;
+        Ok(Reply { response, bytes_sent: request.encode().len() as u64, bytes_received })
+    }
+}
+
+fn get_delay(behavior: Behavior, request: &Request) -> Option<Duration> {
+    use Behavior::*;
+    match (behavior, request) {
+        (Silent, _)
+        | (WithholdPages, Request::Page(_))
+        | (NoQuorum, Request::Fresh(..) | Request::Submit(_)) => None,
+        (SlowPages, Request::Page(_)) => Some(Duration::from_secs(5)),
+        (Dead, _) => Some(ROUND_TRIP),
+        (StaleRead | Forge | Reject(_) | FalseEpoch, _)
+        | (WithholdPages | SlowPages, Request::Head(_)) => Some(ROUND_TRIP * 9 / 10),
+        (_, Request::Fresh(..) | Request::Submit(_)) => Some(COMMIT_TIME),
+        _ => Some(ROUND_TRIP),
+    }
+}
+
+impl State {
+    fn answer(&mut self, behavior: Behavior, request: &Request) -> Option<Response> {
+        let mut response = match (behavior, request) {
+            (Behavior::Dead, _) => return None,
+            (Behavior::Reject(rejection), _) => Response::Rejected(rejection),
+            (Behavior::StaleRead, Request::Head(query)) => {
+                Response::Heads(self.create_stale_heads(query).0)
+            }
+            (Behavior::StaleRead, Request::Fresh(_, query)) => {
+                let (heads, proof) = self.create_stale_heads(query);
+                Response::Fresh(heads, proof)
+            }
+            (_, Request::Head(query)) => {
+                Response::Heads(self.create_heads(&Nonce([0; 32]), query).0)
+            }
+            (_, Request::Fresh(nonce, query)) => {
+                let (heads, proof) = self.create_heads(nonce, query);
+                Response::Fresh(heads, proof)
+            }
+            (_, Request::Page(request)) => Response::Page(self.create_page(request)),
+            (_, Request::Link(epoch)) => {
+                Response::Link(self.ledger.network.get_link(*epoch).map(Box::new))
+            }
+            (_, Request::Submit(submission)) => {
+                self.commit(submission).map_or_else(Response::Rejected, Response::Receipt)
+            }
+            _ => Response::Rejected(Rejection::Invalid),
+        };
+        match (behavior, &mut response) {
+            (Behavior::DropReceipt, Response::Receipt(_)) => return None,
+            (Behavior::Forge, Response::Receipt(proof)) => proof.position += 1,
+            (Behavior::Forge, Response::Page(page)) => drop(page.records.pop()),
+            (Behavior::FalseEpoch, Response::Heads(heads) | Response::Fresh(heads, _)) => {
+                heads.checkpoint.header.epoch += 1
+            }
+            _ => {}
+        }
+        Some(response)
+    }
+
+    fn commit(&mut self, submission: &Submission) -> Result<Box<ReceiptProof>, Rejection> {
+        let Submission { log, record, work } = *submission;
+        let difficulty = self.ledger.network.get_config().parameters.record_difficulty;
+        if record.is_expired(self.ledger.time_ms) {
+            return Err(Rejection::Expired);
+        } else if self.needs_work
+            && !work.is_some_and(|work| work.verify(&submission.compute_id(), difficulty))
+        {
+            return Err(Rejection::WorkRequired);
+        }
+        let records = self.ledger.logs.entry(log).or_default();
+        if !records.contains(&record) {
+            records.push(record);
+        }
+        let (length, position) =
+            (records.len() as u64, records.iter().position(|held| *held == record).unwrap() as u64);
+        let Heads { checkpoint, mut proofs } = self
+            .create_heads(
+                &Nonce([0; 32]),
+                &MailboxQuery(vec![LogId { period: 0, mailbox: 0 }, log]),
+            )
+            .0;
+        let first_period =
+            *self.ledger.network.get_schedule().get_retained_periods(self.ledger.time_ms).start();
+        let head = proofs.swap_remove((log.period - first_period) as usize);
+        let path = self.ledger.create_page(log, length, position..position + 1).proof;
+        Ok(Box::new(ReceiptProof { checkpoint, log, head, position, record, path }))
+    }
+
+    fn create_heads(&mut self, nonce: &Nonce, query: &MailboxQuery) -> (Heads, NonceProof) {
+        self.ledger.time_ms += 1;
+        let config = self.ledger.network.get_config();
+        let mut periods =
+            self.ledger.network.get_schedule().get_retained_periods(self.ledger.time_ms);
+        if periods.all(|period| {
+            query.get_mailbox(period).is_some_and(|mailbox| {
+                mailbox < config.parameters.get_layout(period).get_mailbox_count()
+            })
+        }) {
+            return self.ledger.create_heads(nonce, query);
+        }
+        let (heads, proof) =
+            self.ledger.create_heads(nonce, &MailboxQuery(vec![LogId { period: 0, mailbox: 0 }]));
+        (Heads { proofs: Vec::new(), ..heads }, proof)
+    }
+
+    fn create_stale_heads(&mut self, query: &MailboxQuery) -> (Heads, NonceProof) {
+        let (logs, time_ms) = (self.ledger.logs.clone(), self.ledger.time_ms);
+        self.ledger
+            .logs
+            .values_mut()
+            .for_each(|records| records.truncate(records.len().saturating_sub(40)));
+        self.ledger.time_ms = self.ledger.network.get_schedule().start_ms;
+        let answer = self.create_heads(&Nonce([0; 32]), query);
+        (self.ledger.logs, self.ledger.time_ms) = (logs, time_ms);
+        answer
+    }
+
+    fn create_page(&mut self, request: &PageRequest) -> Page {
+        assert!(request.is_valid(), "{request:?}");
+        let PageRequest { log, length, start, end } = *request;
+        let page = self.pages.entry((log, length, start, end));
+        page.or_insert_with(|| self.ledger.create_page(log, length, start..end)).clone()
+    }
+
+    /// Returns when a response of `size` bytes has crossed the downlink.
+    fn transmit(&mut self, size: u64) -> Instant {
+        self.response_bytes += size;
+        let duration =
+            self.bytes_per_s.map(|rate| Duration::from_secs_f64(size as f64 / rate as f64));
+        self.link_free_time =
+            self.link_free_time.max(Instant::now()) + duration.unwrap_or_default();
+        self.link_free_time
+    }
+}

@@ -1,0 +1,121 @@
+//! The outcomes of a submission, without a profile.
+
+use std::sync::Arc;
+
+use qcf_protocol::{LogId, Rejection, Request, Submission};
+
+use super::{
+    simulation::{Behavior, LIES, Simulation},
+    user::{DAY_MS, PERIOD_MS},
+};
+use crate::{
+    Outcome,
+    core::{Operation, Refusal},
+};
+
+const LOG: LogId = LogId { period: 0, mailbox: 1 };
+
+async fn prepare_submission(simulation: &Arc<Simulation>) -> (Operation, Submission) {
+    let operation = simulation.create_core().start_operation();
+    let submission = operation.get_fresh_checkpoint().await.unwrap().create_cover(LOG.mailbox);
+    (operation, submission)
+}
+
+#[track_caller]
+fn expect_position(outcome: Outcome) -> u64 {
+    let Outcome::Saved(receipt) = outcome else { panic!("{outcome:?}") };
+    receipt.get_proof().position
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_lie_prevents_a_receipt_or_saves_a_record_twice() {
+    for (server_count, liar_count) in [(40, 13), (4, 1)] {
+        let simulation = Simulation::new(server_count);
+        for (lie, expected_position) in LIES.into_iter().cycle().zip(0..44) {
+            simulation.set_behavior(liar_count, lie);
+            let (operation, submission) = prepare_submission(&simulation).await;
+            assert_eq!(
+                expect_position(operation.submit(&submission).await),
+                expected_position,
+                "{lie:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_is_done_only_when_a_server_asks() {
+    let simulation = Simulation::new(4);
+    for needs_work in [false, true] {
+        simulation.lock().needs_work = needs_work;
+        let (operation, submission) = prepare_submission(&simulation).await;
+        expect_position(operation.submit(&submission).await);
+        let mut calls = simulation.take_calls().into_iter();
+        assert_eq!(
+            calls.any(|call| matches!(call.request, Request::Submit(sent) if sent.work.is_some())),
+            needs_work
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn word_of_every_server_is_no_refusal() {
+    let simulation = Simulation::new(4);
+    let (operation, submission) = prepare_submission(&simulation).await;
+    for behavior in
+        [Behavior::Dead, Behavior::Reject(Rejection::Expired), Behavior::Reject(Rejection::Invalid)]
+    {
+        simulation.set_all(behavior);
+        assert!(matches!(operation.submit(&submission).await, Outcome::Unknown(_)), "{behavior:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_first_submission_is_refused_for_never_leaving() {
+    let simulation = Simulation::new(4);
+    let (operation, submission) = prepare_submission(&simulation).await;
+    simulation.set_all(Behavior::Offline);
+    assert!(matches!(operation.submit(&submission).await, Outcome::Refused(Refusal::NeverSent(_))));
+    assert!(matches!(operation.resolve(&submission).await, Outcome::Unknown(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_does_not_multiply_the_calls() {
+    let simulation = Simulation::new(40);
+    let (operation, submission) = prepare_submission(&simulation).await;
+    simulation.set_all(Behavior::Reject(Rejection::Overloaded));
+    simulation.take_calls();
+    let _ = tokio::time::timeout(std::time::Duration::from_secs(2), operation.submit(&submission))
+        .await;
+    assert!(simulation.take_calls().len() <= 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_record_resolves_from_the_part_of_the_log_that_can_hold_it() {
+    let simulation = Simulation::new(4);
+    simulation.add_cover(LOG, 20_000);
+    simulation.advance_time(DAY_MS);
+    simulation.add_cover(LOG, 300);
+    let (operation, saved) = prepare_submission(&simulation).await;
+    let (_, lost) = prepare_submission(&simulation).await;
+    simulation.set_all(Behavior::DropReceipt);
+    assert!(matches!(operation.submit(&saved).await, Outcome::Unknown(_)));
+    simulation.advance_time(DAY_MS);
+    simulation.add_cover(LOG, 20_000);
+
+    simulation.set_behavior(1, Behavior::Forge);
+    assert_eq!(expect_position(operation.resolve(&saved).await), 20_300);
+    let operation = simulation.create_core().start_operation();
+    assert!(matches!(operation.resolve(&lost).await, Outcome::Refused(Refusal::Expired(_))));
+    assert!(operation.get_traffic().bytes_received < 3_000_000, "the log has 13 MB");
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_that_expires_in_flight_is_refused_by_the_log() {
+    let simulation = Simulation::new(4);
+    let (operation, submission) = prepare_submission(&simulation).await;
+    simulation.advance_time(DAY_MS);
+    assert!(matches!(operation.submit(&submission).await, Outcome::Refused(Refusal::Expired(_))));
+    simulation.advance_time(3 * PERIOD_MS);
+    assert!(matches!(operation.resolve(&submission).await, Outcome::Unresolvable));
+}

@@ -1,0 +1,133 @@
+//! A [`Client`] with a temporary profile on a [`Simulation`].
+
+use std::{ops::Deref, sync::Arc};
+
+use qcf_crypto::{ed25519, multisig};
+use qcf_protocol::{
+    LogId, Submission,
+    registration::{Claim, Notice, OwnershipCertificate, to_seconds},
+};
+use tempfile::TempDir;
+
+use super::simulation::Simulation;
+use crate::{
+    Address, Client, Credential, FetchOptions, FetchReport, Freshness, Note, Outcome, Profile,
+    SendReport,
+};
+
+pub const DAY_MS: u64 = 24 * 3600 * 1000;
+pub const PERIOD_MS: u64 = 30 * DAY_MS;
+
+pub struct User {
+    client: Client,
+    pub directory: TempDir,
+    simulation: Arc<Simulation>,
+}
+
+pub fn get_ada() -> Address {
+    Address::parse("ada@news.example").unwrap()
+}
+
+pub fn create_note(text: &str) -> Note {
+    Note::new(text).unwrap()
+}
+
+pub fn list_notes(report: &FetchReport) -> Vec<&str> {
+    report.messages.iter().map(|message| message.note.as_str()).collect()
+}
+
+impl Simulation {
+    pub fn get_log(&self, address: &Address) -> LogId {
+        let ledger = &self.lock().ledger;
+        let period = ledger.network.get_schedule().get_period(ledger.time_ms);
+        let layout = ledger.network.get_config().parameters.get_layout(period);
+        LogId { period, mailbox: layout.get_mailbox(&ledger.network.select_mailbox(address)) }
+    }
+
+    /// Returns what a registration yields, without its notice.
+    pub fn issue_credential(&self, address: &Address) -> Credential {
+        let ledger = &self.lock().ledger;
+        let device_key = ed25519::SigningKey::generate(&mut rand::rng());
+        let claim = Claim {
+            address: address.clone(),
+            device_key: device_key.get_public_key(),
+            time_s: to_seconds(ledger.time_ms),
+        };
+        let message = claim.encode_token_message(&ledger.network);
+        let tokens: Vec<_> =
+            ledger.servers.iter().map(|server| server.signing_key.sign(&message)).collect();
+        let certificate = OwnershipCertificate {
+            roster_version: 0,
+            device_key: claim.device_key,
+            time_s: claim.time_s,
+            signature: multisig::aggregate(&tokens).unwrap(),
+            signers: (0..tokens.len() as u16).collect(),
+        };
+        let keys = claim
+            .get_periods(&ledger.network)
+            .map(|period| (period, ledger.extract_key(period, address)))
+            .collect();
+        Credential { address: address.clone(), device_key, certificate, keys }
+    }
+
+    pub fn post_notice(&self, address: &Address, certificate: OwnershipCertificate) {
+        let period = self.get_log(address).period;
+        let ledger = &mut self.lock().ledger;
+        let expiry_s = ledger.network.get_schedule().choose_expiry_s(ledger.time_ms);
+        let Submission { log, record, .. } = Notice { certificate, seed: rand::random() }
+            .create_submission(&ledger.network, address, period, expiry_s);
+        ledger.logs.entry(log).or_default().push(record);
+    }
+}
+
+impl User {
+    pub fn new(simulation: &Arc<Simulation>) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        Self {
+            client: open_client(simulation, &directory),
+            directory,
+            simulation: simulation.clone(),
+        }
+    }
+
+    pub fn register(simulation: &Arc<Simulation>, address: &Address) -> Self {
+        let user = Self::new(simulation);
+        user.store_credential(&simulation.issue_credential(address));
+        user
+    }
+
+    pub fn store_credential(&self, credential: &Credential) {
+        self.get_profile().store_credential(&self.simulation.initial_network, credential).unwrap();
+    }
+
+    /// Returns the client of another process on the same profile.
+    pub fn reopen(&self) -> Client {
+        open_client(&self.simulation, &self.directory)
+    }
+
+    pub async fn send_saved(&self, address: &Address, text: &str) -> SendReport {
+        let report = self.send(address, &create_note(text)).await.unwrap();
+        assert!(matches!(report.outcome, Outcome::Saved(_)), "{report:?}");
+        report
+    }
+
+    pub async fn fetch_fresh(&self) -> FetchReport {
+        let report = self.fetch(&FetchOptions::default()).await.unwrap();
+        assert_eq!(report.freshness, Freshness::Fresh);
+        report
+    }
+}
+
+impl Deref for User {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+fn open_client(simulation: &Arc<Simulation>, directory: &TempDir) -> Client {
+    Client::new(simulation.create_core(), Profile::open(directory, None).unwrap())
+        .unwrap()
+        .with_thread_count(2)
+}
