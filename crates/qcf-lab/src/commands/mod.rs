@@ -1,5 +1,6 @@
 //! The `qcf-lab` command line.
 
+mod check;
 mod generate;
 mod host;
 mod options;
@@ -31,6 +32,8 @@ enum Command {
     Generate(generate::Arguments),
     /// Replay a trace on a new cluster on this machine, and write its history and report
     Replay(replay::Arguments),
+    /// Check a history against each promise; exit with 1 on any violation
+    Check(check::Arguments),
     /// Write the keys and configuration for a replay on several hosts
     Prepare(prepare::Arguments),
     /// Run this host's part of a replay on several hosts
@@ -61,6 +64,7 @@ impl Command {
         match self {
             Self::Generate(arguments) => generate::run(arguments),
             Self::Replay(arguments) => replay::run(arguments),
+            Self::Check(arguments) => check::run(arguments),
             Self::Prepare(arguments) => prepare::run(arguments),
             Self::Host(arguments) => host::run(arguments),
             Self::Report(arguments) => report::run(arguments),

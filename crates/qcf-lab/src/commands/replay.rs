@@ -80,5 +80,5 @@ pub(super) fn write_report(
 }
 
 pub(super) fn get_exit(report: &report::Report) -> Exit {
-    if report.violations.is_some_and(|count| count > 0) { Exit::Failed } else { Exit::Done }
+    if report.violations > 0 { Exit::Failed } else { Exit::Done }
 }

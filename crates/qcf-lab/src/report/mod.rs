@@ -1,6 +1,6 @@
 //! The report of a replay, computed from its history alone.
 
-mod latency;
+pub(crate) mod latency;
 mod resources;
 mod text;
 
@@ -16,6 +16,7 @@ use self::latency::{
     Span, Summary, find_longest_gap_us, get_percentile, summarize_spans, summarize_windows,
 };
 use self::resources::{Resources, divide, summarize_samples};
+use crate::check::{Verdicts, check_history};
 use crate::history::{
     Call, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind, Run, SampleEntry,
     SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
@@ -25,8 +26,8 @@ use crate::trace::{Header, Ramp};
 /// docs/lab.md describes each field.
 #[derive(Debug, Serialize)]
 pub struct Report {
-    /// `None` until the history has been checked.
-    pub violations: Option<usize>,
+    pub violations: usize,
+    pub violation_examples: Vec<String>,
     pub users_per_mailbox: u64,
     pub longest_write_gap_ms: i64,
     pub longest_write_gap_start_ms: i64,
@@ -128,7 +129,7 @@ pub fn build_report(history_file: &Path) -> Result<Report> {
     for entry in entries {
         accumulator.add_entry(entry?.1);
     }
-    accumulator.finish(run)
+    accumulator.finish(run, &check_history(history_file)?)
 }
 
 impl<T> ByOperation<T> {
@@ -199,7 +200,7 @@ impl Accumulator {
         }
     }
 
-    fn finish(mut self, run: Run) -> Result<Report> {
+    fn finish(mut self, run: Run, verdicts: &Verdicts) -> Result<Report> {
         let network = Network::parse(&run.network).context("the history's network file")?;
         let parameters = &network.get_config().parameters;
         let period = network.get_schedule().get_period(run.start_unix_ms);
@@ -207,7 +208,8 @@ impl Accumulator {
         let (gap_us, gap_start_us) = find_longest_gap_us(&self.spans.send);
         self.faults.sort_by_key(|fault| (fault.scheduled_us, fault.server));
         Ok(Report {
-            violations: None,
+            violations: verdicts.violations,
+            violation_examples: verdicts.list_examples(),
             users_per_mailbox: (run.trace.users + mailbox_count / 2) / mailbox_count,
             longest_write_gap_ms: gap_us / 1000,
             longest_write_gap_start_ms: gap_start_us / 1000,

@@ -40,9 +40,9 @@ impl fmt::Display for Report {
         for crash in &self.crashes {
             writeln!(formatter, "crash at {} ms: {}", crash.at_us / 1000, crash.reason)?;
         }
-        match self.violations {
-            Some(count) => writeln!(formatter, "violations: {count}"),
-            None => writeln!(formatter, "violations: not checked"),
+        for example in &self.violation_examples {
+            writeln!(formatter, "{example}")?;
         }
+        writeln!(formatter, "violations: {}", self.violations)
     }
 }

@@ -1,0 +1,48 @@
+//! Checks a history against each promise. docs/testing.md lists the rules.
+//!
+//! The checker trusts nothing that a client or a server concluded: it verifies every certificate,
+//! proof and key again, and compares them with the logs that the honest servers read from disk.
+
+mod availability;
+mod durability;
+mod evidence;
+mod inbox;
+mod logs;
+mod reads;
+mod registration;
+mod servers;
+mod timeline;
+mod verdict;
+
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+
+use self::evidence::Evidence;
+use self::verdict::Findings;
+pub use self::verdict::{Promise, Status, Verdict, Verdicts};
+
+/// Fails only if `history_file` is not a well-formed history.
+pub fn check_history(history_file: &Path) -> Result<Verdicts> {
+    let evidence = Evidence::load(history_file)?;
+    let verdicts = Promise::ALL
+        .into_par_iter()
+        .map(|promise| Verdict::new(promise, run_validator(promise, &evidence)));
+    Ok(Verdicts::new(verdicts.collect()))
+}
+
+/// Returns `None` for a promise that no history can show.
+fn run_validator(promise: Promise, evidence: &Evidence) -> Option<Findings> {
+    Some(match promise {
+        Promise::P1 => durability::check_durability(evidence),
+        Promise::P2 => reads::check_reads(evidence),
+        Promise::P4 => registration::check_keys(evidence),
+        Promise::P5 => availability::check_outcomes(evidence),
+        Promise::P6 => availability::check_leader_stalls(evidence),
+        Promise::P8 => registration::check_notices(evidence),
+        Promise::Time => servers::check_agreed_time(evidence),
+        Promise::Servers => servers::check_honest_servers(evidence),
+        Promise::P3 | Promise::P7 => return None,
+    })
+}

@@ -1,0 +1,136 @@
+//! When the faults of a history left a quorum, and when they cannot have.
+//!
+//! The two questions have different answers while a server lies or recovers, and around the time
+//! of a fault. An operation that overlaps such a time may have any outcome.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use qcf_protocol::roster::{get_fault_limit, get_quorum};
+
+use super::evidence::Line;
+use crate::history::{Call, CrashEntry, FaultEntry};
+use crate::trace::Action;
+
+/// Service resumes within this long after a quorum is back.
+const RESUME_TIMEOUT_US: i64 = 5_000_000;
+/// Covers the skew between hosts, and the time that a fault takes to reach its server.
+pub const SKEW_MARGIN_US: i64 = 1_000_000;
+
+#[derive(Default)]
+pub struct Timeline {
+    /// More than f servers were faulty in some way.
+    excess_faults: Vec<Range<i64>>,
+    /// No quorum of running servers could reach each other.
+    outages: Vec<Range<i64>>,
+}
+
+#[derive(Clone, Default)]
+struct ServerState {
+    is_stopped: bool,
+    is_paused: bool,
+    is_byzantine: bool,
+    /// Set from a wipe or rollback until the server is active again.
+    has_lost_disk: bool,
+    /// The scheduled time of its isolation, which it shares with the servers that it reaches.
+    group: Option<i64>,
+}
+
+enum Event {
+    /// With its scheduled time.
+    Fault(Action, i64),
+    Active,
+}
+
+impl Timeline {
+    /// `activity` lists the servers and times of the samples that show a server as active.
+    pub fn new(
+        server_count: usize,
+        faults: &[Line<FaultEntry>],
+        crashes: &[Line<CrashEntry>],
+        activity: &[(usize, i64)],
+    ) -> Self {
+        let faults = faults.iter().map(|Line { entry, .. }| {
+            (entry.applied_us, entry.server, Event::Fault(entry.action, entry.scheduled_us))
+        });
+        let crashes = crashes.iter().map(|Line { entry, .. }| {
+            (entry.at_us, entry.server, Event::Fault(Action::Kill, entry.at_us))
+        });
+        let activity = activity.iter().map(|&(server, at_us)| (at_us, server, Event::Active));
+        let mut events: Vec<_> = faults.chain(crashes).chain(activity).collect();
+        events.sort_by_key(|(at_us, ..)| *at_us);
+
+        let (mut timeline, mut servers) =
+            (Self::default(), vec![ServerState::default(); server_count]);
+        for (at_us, server, event) in events {
+            let Some(state) = servers.get_mut(server) else { continue };
+            state.apply_event(event);
+            let faulty_count = servers.iter().filter(|state| state.is_faulty()).count();
+            let has_excess = faulty_count > get_fault_limit(server_count);
+            update_intervals(&mut timeline.excess_faults, at_us, has_excess);
+            let has_quorum = count_largest_group(&servers) >= get_quorum(server_count);
+            update_intervals(&mut timeline.outages, at_us, !has_quorum);
+        }
+        timeline
+    }
+
+    /// Returns whether f servers at most were faulty during `times`, and long enough before them.
+    pub fn has_quorum(&self, times: Range<i64>) -> bool {
+        self.excess_faults.iter().all(|faults| {
+            times.end < faults.start.saturating_sub(SKEW_MARGIN_US)
+                || faults.end.saturating_add(RESUME_TIMEOUT_US) <= times.start
+        })
+    }
+
+    /// Returns whether no block can have been finalized at any time during `call`.
+    pub fn lacks_quorum(&self, call: &Call) -> bool {
+        self.outages.iter().any(|outage| {
+            outage.start.saturating_add(SKEW_MARGIN_US) <= call.start_us
+                && call.end_us <= outage.end.saturating_sub(SKEW_MARGIN_US)
+        })
+    }
+}
+
+impl ServerState {
+    fn apply_event(&mut self, event: Event) {
+        let Event::Fault(action, scheduled_us) = event else {
+            self.has_lost_disk &= self.is_stopped;
+            return;
+        };
+        match action {
+            Action::Kill => (self.is_stopped, self.is_paused) = (true, false),
+            Action::Restart => self.is_stopped = false,
+            Action::Pause => self.is_paused = true,
+            Action::Resume => self.is_paused = false,
+            Action::Isolate => self.group = Some(scheduled_us),
+            Action::Heal => self.group = None,
+            Action::Wipe | Action::Rollback => self.has_lost_disk = true,
+            Action::Byzantine => self.is_byzantine = true,
+        }
+    }
+
+    fn is_running(&self) -> bool {
+        !self.is_stopped && !self.is_paused
+    }
+
+    fn is_faulty(&self) -> bool {
+        !self.is_running() || self.is_byzantine || self.has_lost_disk || self.group.is_some()
+    }
+}
+
+fn count_largest_group(servers: &[ServerState]) -> usize {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for state in servers.iter().filter(|state| state.is_running()) {
+        *counts.entry(state.group).or_default() += 1;
+    }
+    counts.into_values().max().unwrap_or(0)
+}
+
+/// Starts or ends the last interval at `at_us`. An interval that has not ended lasts forever.
+fn update_intervals(intervals: &mut Vec<Range<i64>>, at_us: i64, is_inside: bool) {
+    match intervals.last_mut().filter(|last| last.end == i64::MAX) {
+        Some(last) if !is_inside => last.end = at_us,
+        None if is_inside => intervals.push(at_us..i64::MAX),
+        _ => {}
+    }
+}
