@@ -40,8 +40,8 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
 }
 
 /// Runs a command and returns its result unprinted. `arguments` excludes the program name.
-pub(crate) fn run_captured(arguments: Vec<OsString>) -> CommandResult {
-    Cli::try_parse_from(["qcf".into()].into_iter().chain(arguments))?.command.run(Format::Json)
+pub(crate) fn run_captured(arguments: Vec<OsString>, format: Format) -> CommandResult {
+    Cli::try_parse_from(["qcf".into()].into_iter().chain(arguments))?.command.run(format)
 }
 
 /// Parses `arguments` as `P`, runs the command that `select_command` returns, and prints its

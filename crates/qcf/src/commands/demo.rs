@@ -67,7 +67,7 @@ impl Demo {
         let maildir_root = self.cluster.get_layout().get_maildir_root();
         let options = [("--maildir-root", maildir_root.as_path())];
         let registration =
-            self.run_client("reporter", &["register", REPORTER_ADDRESS], &options)?;
+            self.show_command("reporter", &["register", REPORTER_ADDRESS], &options)?;
 
         self.print_step("An anonymous source sends her a request.");
         let mut requests = vec![self.send_request("source-1", FIRST_NOTE)?];
@@ -76,13 +76,14 @@ impl Demo {
         requests.push(self.send_request("source-2", SECOND_NOTE)?);
 
         self.print_step("The reporter fetches her mailbox, verifies it and decrypts.");
-        let fetch = self.run_client("reporter", &["fetch"], &[])?;
-        let messages = fetch["messages"].as_array().context("the fetch lists no messages")?;
+        let fetch = self.show_command("reporter", &["fetch"], &[])?;
+        let inbox = self.run_command("reporter", &["inbox"], &[], Format::Json)?.json;
+        let messages = inbox["messages"].as_array().context("the inbox lists no messages")?;
         for (request, note) in requests.iter().zip([FIRST_NOTE, SECOND_NOTE]) {
             let is_match = |message: &Value| {
                 message["note"] == note && message["position"] == request["receipt"]["position"]
             };
-            ensure!(messages.iter().any(is_match), "the fetch lacks the request {note:?}");
+            ensure!(messages.iter().any(is_match), "the inbox lacks the request {note:?}");
         }
 
         let text = format!(
@@ -130,18 +131,38 @@ impl Demo {
     fn send_request(&self, profile: &str, note: &str) -> Result<Value> {
         let receipt_file = self.cluster.get_layout().get_root().join(format!("{profile}.receipt"));
         let arguments = ["send", REPORTER_ADDRESS, "--note", note];
-        let send = self.run_client(profile, &arguments, &[("--receipt", &receipt_file)])?;
-        let receipt = self.run_client(profile, &["receipt", "verify"], &[("--", &receipt_file)])?;
+        let send = self.show_command(profile, &arguments, &[("--receipt", &receipt_file)])?;
+        let receipt =
+            self.show_command(profile, &["receipt", "verify"], &[("--", &receipt_file)])?;
         Ok(json!({ "note": note, "send": send, "receipt": receipt }))
     }
 
-    /// Runs a client command in this process, prints its text and returns its JSON.
-    fn run_client(
+    /// Prints a client command and its text, and returns its JSON.
+    fn show_command(
         &self,
         profile: &str,
         arguments: &[&str],
         path_options: &[(&str, &Path)],
     ) -> Result<Value> {
+        let quote_word =
+            |word: &&str| if word.contains(' ') { format!("{word:?}") } else { word.to_string() };
+        let words: Vec<_> = arguments.iter().map(quote_word).collect();
+        self.print_detail(&format!("$ qcf {}", words.join(" ")));
+        let report = self.run_command(profile, arguments, path_options, self.format)?;
+        self.print_detail(report.text.trim_end());
+        ensure!(report.exit == Exit::Done, "`qcf {}` ended as {:?}", arguments[0], report.exit);
+        Ok(report.json)
+    }
+
+    /// Runs a client command on a thread of this process, so that it cannot outlive the demo and an
+    /// interrupt need not wait for it.
+    fn run_command(
+        &self,
+        profile: &str,
+        arguments: &[&str],
+        path_options: &[(&str, &Path)],
+        format: Format,
+    ) -> Result<Report> {
         let layout = self.cluster.get_layout();
         let (network_file, profile) = (layout.get_network_file(), layout.get_root().join(profile));
         let common_options = [("--network", network_file.as_path()), ("--profile", &profile)];
@@ -149,24 +170,14 @@ impl Demo {
         for (option, path) in common_options.iter().chain(path_options) {
             command_line.extend([option.into(), path.into()]);
         }
-        let words = arguments.iter().map(|word| match word.contains(' ') {
-            true => format!("{word:?}"),
-            false => (*word).to_owned(),
-        });
-        self.print_detail(&format!("$ qcf {}", words.collect::<Vec<_>>().join(" ")));
-
-        // The command runs on another thread, so that an interrupt need not wait for it.
-        let command = thread::spawn(move || run_captured(command_line));
+        let command = thread::spawn(move || run_captured(command_line, format));
         poll_until(COMMAND_TIMEOUT, || {
             self.interrupt.check()?;
             Ok(command.is_finished().then_some(()))
         })?
         .with_context(|| format!("`qcf {}` timed out", arguments[0]))?;
         let result = command.join().map_err(|_| anyhow!("`qcf {}` panicked", arguments[0]))?;
-        let report = result.map_err(|error| error.cause)?;
-        self.print_detail(report.text.trim_end());
-        ensure!(report.exit == Exit::Done, "`qcf {}` ended as {:?}", arguments[0], report.exit);
-        Ok(report.json)
+        result.map_err(|error| error.cause)
     }
 
     fn print_step(&self, text: &str) {
