@@ -1,1 +1,242 @@
+use std::sync::Arc;
 
+use qcf_crypto::{ibe::G1Bytes, work::Work};
+use qcf_protocol::{
+    Block, Body, Digest, LogId, Parameters, Record, Schedule, Submission,
+    testing::{START_MS, TestNetwork},
+};
+use qcf_store::Store;
+use rand::{SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const PERIOD_MS: u64 = 3_600_000;
+const LOG: LogId = LogId { period: 0, mailbox: 1 };
+
+/// A chain of blocks in one view each, with a free allowance of 10 records for a mailbox and 20 in all.
+struct TestChain {
+    test: TestNetwork,
+    ledger: Arc<Ledger>,
+    rng: StdRng,
+}
+
+impl TestChain {
+    fn new() -> Self {
+        let parameters = Parameters {
+            overall_allowance_per_s: 2,
+            mailbox_allowance_per_s: 1,
+            record_difficulty: 64,
+            ..Parameters::new(2)
+        };
+        let test = TestNetwork::with_parameters(
+            4,
+            parameters,
+            Schedule { start_ms: START_MS, period_ms: PERIOD_MS },
+            1,
+        );
+        Self {
+            ledger: Arc::new(Ledger::create_genesis(&test.network)),
+            test,
+            rng: StdRng::seed_from_u64(2),
+        }
+    }
+
+    fn create_submission(&mut self, log: LogId, time_ms: u64) -> Submission {
+        let expiry_s = self.test.network.get_schedule().choose_expiry_s(time_ms);
+        Submission {
+            log,
+            record: Record::create_cover(&G1Bytes([0; 48]), expiry_s, &mut self.rng),
+            work: None,
+        }
+    }
+
+    fn build_block(&self, time_ms: u64, submissions: &[Submission]) -> Result<Executed, Invalid> {
+        let mut executor =
+            Executor::new(&self.test.network, &self.ledger, self.ledger.view + 1, time_ms)?;
+        for submission in submissions {
+            executor.add_record(
+                submission,
+                to_record_key(&submission.compute_id()),
+                submission.record.hash_leaf(),
+            )?;
+        }
+        executor.build_block(Body { submissions: submissions.to_vec(), ..Body::default() })
+    }
+
+    fn verify_block(&self, block: &Block) -> Result<Executed, Invalid> {
+        execute_block(
+            &self.test.network,
+            &self.ledger,
+            &Arc::new(block.clone()),
+            |_, _| false,
+            |_, _| false,
+        )
+    }
+
+    fn append_block(
+        &mut self,
+        time_ms: u64,
+        submissions: &[Submission],
+    ) -> Result<Executed, Invalid> {
+        let executed = self.verify_block(&self.build_block(time_ms, submissions)?.block)?;
+        self.ledger = executed.ledger.clone();
+        Ok(executed)
+    }
+}
+
+fn assert_invalid(result: Result<Executed, Invalid>, expected_reason: &str) {
+    let reason = result.err().expect("the block is valid").to_string();
+    assert!(reason.contains(expected_reason), "{reason}");
+}
+
+#[test]
+fn state_roots_match_an_independent_computation() {
+    let mut chain = TestChain::new();
+    for (time_ms, record_count) in [(START_MS + 1, 3), (START_MS + 2, 0), (START_MS + 3, 6)] {
+        let submissions: Vec<_> =
+            (0..record_count).map(|_| chain.create_submission(LOG, time_ms)).collect();
+        chain
+            .test
+            .logs
+            .entry(LOG)
+            .or_default()
+            .extend(submissions.iter().map(|submission| submission.record));
+        let executed = chain.append_block(time_ms, &submissions).unwrap();
+        let checkpoint =
+            chain.test.certify(executed.block.header.clone()).verify(&chain.test.network).unwrap();
+        let head = chain
+            .ledger
+            .prove_head(LOG)
+            .unwrap()
+            .verify(&chain.test.network, &checkpoint, LOG)
+            .unwrap();
+        let length = chain.test.logs[&LOG].len() as u64;
+        head.verify_page(0..length, chain.test.create_page(LOG, length, 0..length)).unwrap();
+    }
+}
+
+#[test]
+fn a_changed_header_field_is_refused() {
+    let mut chain = TestChain::new();
+    let submission = chain.create_submission(LOG, START_MS + 1);
+    let block = chain.build_block(START_MS + 1, &[submission]).unwrap().block;
+    let mutations: [fn(&mut Block); 8] = [
+        |block| block.header.height += 1,
+        |block| block.header.epoch += 1,
+        |block| block.header.parent = Digest([1; 32]),
+        |block| block.header.config_digest = Digest([1; 32]),
+        |block| block.header.nonce_root = Digest([1; 32]),
+        |block| block.header.control_digest = Digest([1; 32]),
+        |block| block.header.period_roots[0] = Digest([1; 32]),
+        |block| block.body.submissions[0].log.mailbox = 2,
+    ];
+    for mutate in mutations {
+        let mut changed = Block::clone(&block);
+        mutate(&mut changed);
+        assert_invalid(chain.verify_block(&changed), "does not match");
+    }
+}
+
+#[test]
+fn time_strictly_increases() {
+    let mut chain = TestChain::new();
+    chain.append_block(START_MS + 5, &[]).unwrap();
+    assert_invalid(chain.append_block(START_MS + 5, &[]), "time does not increase");
+}
+
+#[test]
+fn a_record_is_held_once_and_only_up_to_its_expiry() {
+    let mut chain = TestChain::new();
+    let submission = chain.create_submission(LOG, START_MS + 600_000);
+    let (once, expiry_ms) =
+        ([submission.clone()], u64::from(submission.record.get_expiry_s()) * 1000);
+    assert_invalid(chain.build_block(START_MS + 1, &once), "not open");
+    assert_invalid(chain.build_block(expiry_ms + 1, &once), "not open");
+    assert_invalid(chain.build_block(expiry_ms, &[submission.clone(), submission]), "twice");
+    let block = chain.build_block(expiry_ms, &once).unwrap().block;
+    assert_invalid(
+        execute_block(&chain.test.network, &chain.ledger, &block, |_, _| true, |_, _| false),
+        "earlier block",
+    );
+}
+
+#[test]
+fn a_leader_pays_past_the_allowance_like_any_sender() {
+    let (mut chain, time_ms) = (TestChain::new(), START_MS + 1);
+    let mut submissions: Vec<_> = (0..11).map(|_| chain.create_submission(LOG, time_ms)).collect();
+    assert_invalid(chain.build_block(time_ms, &submissions), "allowance");
+    submissions[10].work = Some(Work([0, 1, 2, 3]));
+    assert_invalid(chain.append_block(time_ms, &submissions), "work is invalid");
+    submissions[10].work =
+        Work::solve(&submissions[10].compute_id(), 64, || std::ops::ControlFlow::Continue(()));
+    chain.append_block(time_ms, &submissions).unwrap();
+
+    let others: Vec<_> = (0..11)
+        .map(|index| chain.create_submission(LogId { period: 0, mailbox: 2 + index % 2 }, time_ms))
+        .collect();
+    assert_invalid(chain.build_block(time_ms + 1, &others), "allowance");
+    chain.append_block(time_ms + 1000, &others).unwrap();
+}
+
+#[test]
+fn a_log_takes_records_in_flight_and_stays_a_whole_period_after_it_closes() {
+    let (mut chain, boundary_ms) = (TestChain::new(), START_MS + PERIOD_MS);
+    let in_flight = chain.create_submission(LOG, boundary_ms - 1);
+    chain.append_block(boundary_ms + 60_000, &[in_flight]).unwrap();
+    let late = chain.create_submission(LOG, boundary_ms + 90_000);
+    assert_invalid(chain.build_block(boundary_ms + 90_000, &[late]), "not open");
+
+    let closing_ms = chain.test.network.get_schedule().get_closing_time_ms(0);
+    chain.append_block(closing_ms + PERIOD_MS, &[]).unwrap();
+    assert_eq!(chain.ledger.get_length(LOG), 1);
+    chain.append_block(closing_ms + PERIOD_MS + 1, &[]).unwrap();
+    assert_eq!(chain.ledger.list_periods().collect::<Vec<_>>(), [1, 2]);
+}
+
+#[test]
+fn a_summary_and_the_logs_restore_the_ledger_and_the_unexpired_records() {
+    let (mut chain, directory) = (TestChain::new(), tempfile::tempdir().unwrap());
+    let (store, _) = Store::open(directory.path()).unwrap();
+    let (mut submissions, mut last_header) = (Vec::new(), None);
+    for position in 0..600 {
+        let time_ms = START_MS + 1 + position * 1000;
+        submissions.push(chain.create_submission(LOG, time_ms));
+        last_header = Some(
+            chain
+                .append_block(time_ms, &submissions[position as usize..])
+                .unwrap()
+                .block
+                .header
+                .clone(),
+        );
+        store
+            .append(LOG.period, LOG.mailbox, position, &[submissions[position as usize].record])
+            .unwrap();
+    }
+    let network = &chain.test.network;
+    let summary = Summary::new(&chain.test.certify(last_header.unwrap()), &chain.ledger);
+    summary.verify(network).unwrap();
+    assert!(
+        Summary::new(&summary.checkpoint, &Ledger::create_genesis(network))
+            .verify(network)
+            .is_err()
+    );
+
+    let restored = summary.restore_ledger(network, &store).unwrap();
+    let index =
+        RecordIndex::collect(network, &store, &Ledger::create_genesis(network), &restored).unwrap();
+    for (position, submission) in (0..).zip(&submissions) {
+        let expected = (!submission.record.is_expired(restored.time_ms)).then_some(position);
+        assert_eq!(
+            index.get_position(
+                &to_record_key(&submission.compute_id()),
+                submission.record.get_expiry_s()
+            ),
+            expected
+        );
+    }
+    let next = chain.create_submission(LOG, restored.time_ms);
+    let block = chain.build_block(restored.time_ms + 1000, &[next]).unwrap().block;
+    chain.ledger = Arc::new(restored);
+    chain.verify_block(&block).unwrap();
+}

@@ -1,0 +1,86 @@
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use qcf_crypto::work::Work;
+use qcf_protocol::{
+    Digest, Heads, LogId, MailboxQuery, Nonce, NonceProof, Rejection, Request, Response,
+    Submission,
+    constants::{
+        MAX_LAYOUT_COUNT, MAX_MAILBOX_BITS, MAX_MESSAGE_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
+    },
+    merkle::LeafProof,
+};
+
+use crate::{create_filled_network, create_receipt};
+
+fn create_path(length: usize) -> Vec<Digest> {
+    vec![Digest([1; 32]); length]
+}
+
+#[test]
+fn every_send_and_fetch_request_has_one_size() {
+    let (_, head) = create_filled_network(1);
+    let (log, record) = (LogId { period: u32::MAX, mailbox: u32::MAX }, create_receipt().1.record);
+    let query = MailboxQuery(vec![log; MAX_LAYOUT_COUNT]);
+    for request in [
+        Request::Head(query.clone()),
+        Request::Fresh(Nonce([1; 32]), query),
+        Request::Submit(Box::new(Submission { log, record, work: None })),
+        Request::Submit(Box::new(Submission { log, record, work: Some(Work([1; 4])) })),
+        Request::Page(head.create_page_request(0..1)),
+        Request::Link(1),
+    ] {
+        assert_eq!(request.encode().len(), REQUEST_SIZE);
+        assert_eq!(Request::decode(&request.encode()), Ok(request));
+    }
+}
+
+#[test]
+fn the_largest_receipt_and_fresh_checkpoint_have_the_size_of_a_rejection() {
+    let (_, mut receipt) = create_receipt();
+    receipt.checkpoint.header.period_roots = create_path(3);
+    (receipt.head.path, receipt.path) =
+        (create_path(usize::from(MAX_MAILBOX_BITS) + 1), create_path(40));
+    let heads =
+        Heads { checkpoint: receipt.checkpoint.clone(), proofs: vec![receipt.head.clone(); 3] };
+    let [in_server, in_block] =
+        [12, 7].map(|length| LeafProof { size: 1 << length, index: 0, path: create_path(length) });
+    for response in [
+        Response::Receipt(Box::new(receipt)),
+        Response::Fresh(heads, NonceProof { in_server, in_block }),
+        Response::Rejected(Rejection::WorkRequired),
+    ] {
+        assert_eq!(response.encode().len(), RESPONSE_SIZE);
+        assert_eq!(Response::decode(&response.encode()), Ok(response));
+    }
+}
+
+#[test]
+fn pages_have_nine_sizes() {
+    let (test, head) = create_filled_network(256);
+    let get_size =
+        |end| Response::Page(test.create_page(head.get_log(), 256, 0..end)).encode().len();
+    assert_eq!((1..=256).map(get_size).collect::<BTreeSet<_>>().len(), 9);
+}
+
+#[test]
+fn an_oversized_message_is_refused() {
+    let mut bytes = Request::Link(1).encode();
+    bytes.resize(MAX_MESSAGE_SIZE + 1, 0);
+    assert!(Request::decode(&bytes).unwrap_err().to_string().contains("exceed the limit"));
+}
+
+proptest! {
+    #![proptest_config(crate::get_seeded_config())]
+
+    #[test]
+    fn whatever_decodes_encodes_to_the_same_message(variant in 0..8u8, mut bytes in prop::collection::vec(prop_oneof![0..2u8, any::<u8>()], 0..600)) {
+        bytes.splice(..0, [1, variant]);
+        if let Ok(request) = Request::decode(&bytes) {
+            prop_assert_eq!(Request::decode(&request.encode()), Ok(request));
+        }
+        if let Ok(response) = Response::decode(&bytes) {
+            prop_assert_eq!(Response::decode(&response.encode()), Ok(response));
+        }
+    }
+}
