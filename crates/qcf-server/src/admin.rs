@@ -5,26 +5,58 @@
 use std::fmt::Write;
 use std::io;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use qcf_mail::outbound::QueueStatistics;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::net::TcpListener;
 
+use crate::registration::Registrar;
+use crate::{ReplicaHandle, Status, Tip};
+
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
-/// Serves the value of `get_status` until the future is dropped.
-///
-/// Each number or boolean in it becomes the metric `qcf_<path of field names>`, a counter if its
-/// name ends in `_total` and a gauge otherwise. A string field becomes `qcf_<field>_<value> 1`, so
-/// strings must come from enums. Lists and nulls are omitted.
-pub async fn serve<S: Serialize>(
+#[derive(Serialize)]
+struct AdminStatus {
+    #[serde(flatten)]
+    replica: Status,
+    /// Absent before the first checkpoint.
+    #[serde(flatten)]
+    tip: Option<TipStatus>,
+    registrations_total: u64,
+    mail: QueueStatistics,
+}
+
+#[derive(Serialize)]
+struct TipStatus {
+    server_count: usize,
+    quorum: usize,
+    period: u32,
+    /// Excludes the desk mailbox.
+    mailbox_count: u32,
+    /// The local clock minus the agreed time of the latest checkpoint.
+    checkpoint_age_ms: i64,
+}
+
+/// Serves until the future is dropped.
+pub async fn serve(
     listener: TcpListener,
-    get_status: impl Fn() -> S + Send + Sync + 'static,
+    replica: ReplicaHandle,
+    registrar: Registrar,
 ) -> io::Result<()> {
-    let get_value = Arc::new(move || serde_json::to_value(get_status()).unwrap_or_default());
+    let get_value = Arc::new(move || {
+        let status = AdminStatus {
+            replica: replica.get_status(),
+            tip: replica.get_tip().map(|tip| describe_tip(&tip)),
+            registrations_total: registrar.get_registration_count(),
+            mail: registrar.get_mail_statistics(),
+        };
+        serde_json::to_value(status).expect("every field has a JSON form")
+    });
     let render_status = {
         let get_value = get_value.clone();
         move || std::future::ready(([(CONTENT_TYPE, "application/json")], get_value().to_string()))
@@ -39,6 +71,21 @@ pub async fn serve<S: Serialize>(
     axum::serve(listener, router).await
 }
 
+fn describe_tip(tip: &Tip) -> TipStatus {
+    let (config, agreed_ms) = (tip.network.get_config(), tip.checkpoint.header.time_ms);
+    let period = tip.network.get_schedule().get_period(agreed_ms);
+    let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    TipStatus {
+        server_count: config.roster.members.len(),
+        quorum: config.roster.get_quorum(),
+        period,
+        mailbox_count: 1 << config.parameters.get_layout(period).mailbox_bits,
+        checkpoint_age_ms: local_ms as i64 - agreed_ms as i64,
+    }
+}
+
+/// Each number or boolean becomes the metric `<name>_<path of field names>`: a counter if that ends
+/// in `_total`, and otherwise a gauge. An enum value is appended to the name of a gauge of 1.
 fn write_metrics(text: &mut String, name: &str, value: &Value) {
     match value {
         Value::Object(fields) => fields

@@ -8,15 +8,13 @@ use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
 use qcf_ceremony::{KeyDirectory, load_network};
 use qcf_consensus::{Timeouts, p2p::start_network};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_mail::outbound::QueueStatistics;
-use serde::Serialize;
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
 
 use crate::{
-    Hooks, ReplicaHandle, Service, Status, admin,
+    Hooks, ReplicaHandle, Service, admin,
     config::ServerConfig,
     cover, gateway,
     registration::Registrar,
@@ -27,14 +25,6 @@ use crate::{
 const MAX_CLIENT_THREAD_COUNT: usize = 8;
 /// Bounds the threads that peers' page queries can start.
 const MAX_BLOCKING_THREAD_COUNT: usize = 32;
-
-/// What `/status` and `/metrics` show.
-#[derive(Serialize)]
-struct AdminStatus {
-    #[serde(flatten)]
-    replica: Status,
-    mail: QueueStatistics,
-}
 
 /// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at all
 /// times, so stopping needs no further step.
@@ -113,13 +103,9 @@ async fn serve_clients(
         Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),
         &replica,
     );
-    let get_status = move || AdminStatus {
-        replica: replica.get_status(),
-        mail: registrar.get_mail_statistics(),
-    };
     tokio::select! {
         result = gateway::serve(gateway_listener, identity, handler) => result,
-        result = admin::serve(admin_listener, get_status) => Ok(result?),
+        result = admin::serve(admin_listener, replica, registrar) => Ok(result?),
         never = cover::run(config.cover, get_network) => match never {},
     }
 }

@@ -82,13 +82,18 @@ impl SmtpConfig {
 pub struct QueueStatistics {
     /// Waiting or in flight now.
     pub pending: u64,
+    #[serde(rename = "sent_total")]
     pub sent: u64,
+    #[serde(rename = "retried_total")]
     pub retried: u64,
     /// Refused permanently by the relay.
+    #[serde(rename = "refused_total")]
     pub refused: u64,
     /// Dropped after `max_queue_time_ms`.
+    #[serde(rename = "expired_total")]
     pub expired: u64,
     /// Not queued because the queue was full.
+    #[serde(rename = "overflowed_total")]
     pub overflowed: u64,
 }
 

@@ -8,7 +8,14 @@ mod email;
 mod intake;
 mod shares;
 
-use std::{num::NonZero, sync::Arc, thread::available_parallelism};
+use std::{
+    num::NonZero,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread::available_parallelism,
+};
 
 use qcf_ceremony::RosterKeys;
 use qcf_crypto::{ed25519, multisig};
@@ -47,6 +54,7 @@ struct State {
     proof_store: Option<ProofStore>,
     queue_slots: Semaphore,
     cores: Arc<Semaphore>,
+    registration_count: AtomicU64,
 }
 
 /// Why a step gets no positive answer.
@@ -71,6 +79,7 @@ impl Registrar {
             email_verifier: EmailVerifier::new(config.dns.clone()),
             proof_store: config.intake.as_ref().map(|_| ProofStore::default()),
             queue_slots: Semaphore::new(MAX_QUEUED_REQUEST_COUNT),
+            registration_count: AtomicU64::new(0),
             cores: Arc::new(Semaphore::new(available_parallelism().map_or(1, NonZero::get))),
         })))
     }
@@ -88,6 +97,11 @@ impl Registrar {
     /// Returns the counts of challenge mails, which are all zero if the server sends none.
     pub fn get_mail_statistics(&self) -> QueueStatistics {
         self.0.challenger.get_statistics()
+    }
+
+    /// Returns how often this process has released shares.
+    pub fn get_registration_count(&self) -> u64 {
+        self.0.registration_count.load(Ordering::Relaxed)
     }
 
     async fn run_step(&self, request: RegistrationRequest, context: Context) -> StepResult {
@@ -115,7 +129,10 @@ impl Registrar {
                 self.issue_token(claim, context).await
             }
             Step::CollectShares(request) => {
-                self.run_blocking(move || shares::release_shares(&claim, &request, &context)).await
+                let release = move || shares::release_shares(&claim, &request, &context);
+                let response = self.run_blocking(release).await?;
+                self.0.registration_count.fetch_add(1, Ordering::Relaxed);
+                Ok(response)
             }
         }
     }

@@ -1,9 +1,11 @@
 //! Finding a free range of loopback ports.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow};
+use tokio::net::TcpSocket;
 
 /// Ends below the ephemeral ports of Linux, which outgoing connections take at random.
 const SEARCH_RANGE: Range<u16> = 29_000..32_750;
@@ -42,19 +44,28 @@ impl PortRange {
         let reservations = addresses.clone().step_by(BLOCK_SIZE).map(UdpSocket::bind);
         let reservations = reservations.collect::<Result<_, _>>().ok()?;
         addresses
-            .all(|address| TcpListener::bind(address).is_ok())
+            .all(|address| probe_port(address.into()).is_ok())
             .then_some(Self { base_port, _reservations: reservations })
     }
 }
 
 pub fn check_port_is_free(address: SocketAddr, process_name: &str) -> Result<()> {
-    TcpListener::bind(address)
-        .map(drop)
+    probe_port(address)
         .map_err(|error| anyhow!("{process_name} cannot listen on {address}: {error}"))
+}
+
+/// Binds without listening. A child that another thread forks holds a copy of the socket until its
+/// `exec`, and a listening copy would keep the port from its server.
+fn probe_port(address: SocketAddr) -> io::Result<()> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use super::*;
 
     #[test]

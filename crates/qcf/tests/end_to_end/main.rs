@@ -3,5 +3,7 @@
 
 pub mod harness;
 
+mod cluster;
 mod command_line;
 mod founding;
+mod operations;

@@ -1,0 +1,48 @@
+# Prometheus alert rules for one qcf server. They expect this scrape job:
+#
+#   - job_name: qcf
+#     static_configs: [{ targets: ["127.0.0.1:7403"] }]
+groups:
+  - name: qcf
+    rules:
+      - alert: QcfServerDown
+        expr: up{job="qcf"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The server does not answer on its admin port." }
+
+      - alert: QcfServerRecovering
+        expr: up{job="qcf"} == 1 unless qcf_state_active
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "The server has not caught up, and counts as faulty." }
+
+      - alert: QcfNoNewBlocks
+        expr: changes(qcf_height[1m]) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The server is cut off, or the network has no quorum." }
+
+      - alert: QcfFewSpareServers
+        expr: qcf_peers_heard + 1 - qcf_quorum < (qcf_server_count - qcf_quorum) / 2
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The network can take only {{ $value }} more failures." }
+
+      - alert: QcfClockSkew
+        expr: abs(quantile_over_time(0.5, qcf_checkpoint_age_ms[10m])) > 2000
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The clock is skewed, or the server lags. Run qcf server check." }
+
+      - alert: QcfChallengeMailsLost
+        expr: increase(qcf_mail_expired_total[1h]) + increase(qcf_mail_overflowed_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "The SMTP relay does not accept challenge mails." }
+
+      # A registration lasts five to six periods. Prometheus must retain data for that long.
+      - alert: QcfTooFewUsersPerMailbox
+        expr: increase(qcf_registrations_total[180d]) / qcf_mailbox_count < 900
+        for: 1d
+        labels: { severity: ticket }
+        annotations: { summary: "A mailbox has about {{ $value }} users. Propose fewer mailbox bits." }
