@@ -1,0 +1,155 @@
+//! A forged name or notice is never accepted.
+
+use qcf_crypto::{
+    ed25519,
+    ibe::{Ephemeral, G1Bytes},
+    multisig,
+};
+use qcf_protocol::{
+    Address, LogId, VerifyError,
+    constants::MAX_NOTE_SIZE,
+    registration::{
+        Claim, NamedRequest, NamedSender, NoteTooLong, Notice, OwnershipCertificate, to_seconds,
+        verify_notice,
+    },
+    testing::TestNetwork,
+};
+
+const LOG: LogId = LogId { period: 5, mailbox: 1 };
+
+struct Fixture {
+    test: TestNetwork,
+    sender: Address,
+    recipient: Address,
+    device_key: ed25519::SigningKey,
+    certificate: OwnershipCertificate,
+    point: G1Bytes,
+}
+
+impl Fixture {
+    /// The sender registers in period 0, with the last 27 of 40 servers.
+    fn new() -> Self {
+        let test = TestNetwork::new(40, 2, 1);
+        let (sender, device_key) =
+            (parse_address("ada@news.example"), ed25519::SigningKey::from_bytes(&[1; 32]));
+        let claim = Claim {
+            address: sender.clone(),
+            device_key: device_key.get_public_key(),
+            time_s: to_seconds(test.time_ms),
+        };
+        let message = claim.encode_token_message(&test.network);
+        let tokens: Vec<_> =
+            test.servers[13..].iter().map(|server| server.signing_key.sign(&message)).collect();
+        let certificate = OwnershipCertificate {
+            roster_version: 0,
+            device_key: claim.device_key,
+            time_s: claim.time_s,
+            signature: multisig::aggregate(&tokens).unwrap(),
+            signers: (13..40).collect(),
+        };
+        let point = Ephemeral::from_seed(&[2; 32]).get_point();
+        Self {
+            test,
+            sender,
+            recipient: parse_address("bo@news.example"),
+            device_key,
+            certificate,
+            point,
+        }
+    }
+
+    fn get_sender(&self) -> NamedSender<'_> {
+        NamedSender {
+            address: &self.sender,
+            certificate: &self.certificate,
+            device_key: &self.device_key,
+        }
+    }
+
+    fn create_body(
+        &self,
+        sender: NamedSender,
+        log: LogId,
+        note: &[u8],
+    ) -> Result<Vec<u8>, NoteTooLong> {
+        Ok(sender
+            .create_plaintext(&self.test.network, &self.recipient, log, &self.point, note)?
+            .get_body()
+            .to_vec())
+    }
+
+    fn verify<'a>(&self, log: LogId, body: &'a [u8]) -> Result<NamedRequest<'a>, VerifyError> {
+        NamedRequest::verify(&self.test.network, &self.recipient, log, &self.point, body)
+    }
+}
+
+fn parse_address(text: &str) -> Address {
+    Address::parse(text).unwrap()
+}
+
+#[test]
+fn note_and_address_share_98_bytes() {
+    let fixture = Fixture::new();
+    let limit = 98 - fixture.sender.as_str().len();
+    let body = fixture.create_body(fixture.get_sender(), LOG, &vec![b'x'; limit]).unwrap();
+    let request = fixture.verify(LOG, &body).unwrap();
+    assert_eq!(
+        (request.get_sender(), request.get_note().len(), body.len()),
+        (&fixture.sender, limit, MAX_NOTE_SIZE)
+    );
+    let result = fixture.create_body(fixture.get_sender(), LOG, &vec![b'x'; limit + 1]);
+    assert_eq!(result, Err(NoteTooLong::Note { size: limit + 1, limit }));
+    let address = parse_address(&format!("{0}@{0}.example", "a".repeat(60)));
+    let result =
+        fixture.create_body(NamedSender { address: &address, ..fixture.get_sender() }, LOG, b"");
+    assert_eq!(result, Err(NoteTooLong::Address));
+}
+
+#[test]
+fn named_request_is_bound_to_its_sender_recipient_record_and_periods() {
+    let fixture = Fixture::new();
+    let (network, other_address) = (&fixture.test.network, parse_address("eve@news.example"));
+    let body = fixture.create_body(fixture.get_sender(), LOG, b"note").unwrap();
+    assert!(NamedRequest::verify(network, &other_address, LOG, &fixture.point, &body).is_err());
+    let other_point = Ephemeral::from_seed(&[3; 32]).get_point();
+    assert!(NamedRequest::verify(network, &fixture.recipient, LOG, &other_point, &body).is_err());
+
+    let other_key = ed25519::SigningKey::from_bytes(&[4; 32]);
+    let other_certificate = OwnershipCertificate {
+        device_key: other_key.get_public_key(),
+        ..fixture.certificate.clone()
+    };
+    let sender = fixture.get_sender();
+    for (sender, log) in [
+        (NamedSender { address: &other_address, ..sender }, LOG),
+        (NamedSender { device_key: &other_key, ..sender }, LOG),
+        (NamedSender { device_key: &other_key, certificate: &other_certificate, ..sender }, LOG),
+        (sender, LogId { period: 6, ..LOG }),
+    ] {
+        assert!(fixture.verify(log, &fixture.create_body(sender, log, b"note").unwrap()).is_err());
+    }
+}
+
+#[test]
+fn every_changed_or_truncated_body_is_refused() {
+    let fixture = Fixture::new();
+    let (network, address) = (&fixture.test.network, &fixture.sender);
+    let notice = Notice { certificate: fixture.certificate.clone(), seed: [5; 32] };
+    let submission = notice.create_submission(network, address, 0, 0);
+    let key = fixture.test.extract_key(0, address).prepare(&network.encode_identity(0, address));
+    let notice_body =
+        submission.record.decrypt(&key, submission.log).unwrap().0.get_body().to_vec();
+    assert!(verify_notice(network, &fixture.recipient, &notice_body).is_err());
+
+    let check_body = |body: &[u8], is_accepted: &dyn Fn(&[u8]) -> bool| {
+        assert!(is_accepted(body));
+        for index in 0..body.len() {
+            let mut changed = body.to_vec();
+            changed[index] ^= 0x10;
+            assert!(!is_accepted(&changed) && !is_accepted(&body[..index]), "byte {index}");
+        }
+    };
+    check_body(&notice_body, &|body| verify_notice(network, address, body).is_ok());
+    let named_body = fixture.create_body(fixture.get_sender(), LOG, b"note").unwrap();
+    check_body(&named_body, &|body| fixture.verify(LOG, body).is_ok());
+}

@@ -1,0 +1,179 @@
+//! The challenge proof: its price, its codes, and resuming it.
+
+use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
+
+use qcf_client::{
+    Client, Error, Profile,
+    register::{Code, FixedCodes, Proof, RegisterError, RegisterOptions, Registered},
+};
+use qcf_crypto::work::Work;
+use qcf_protocol::{
+    Link, Nonce,
+    registration::{
+        CLAIM_LIFETIME_S, ChallengeWork, Claim, Refusal, RegistrationResponse::*, Step,
+        WORK_LIFETIME_S,
+    },
+};
+
+use crate::fixture::{Fixture, get_reporter, parse_address, query_mailbox};
+
+fn solve_challenge(fixture: &Fixture, claim: &Claim) -> Step {
+    let network = fixture.get_network();
+    let puzzle = claim.compute_work_challenge(&network, claim.time_s);
+    let difficulty = network.get_config().parameters.challenge_difficulty;
+    let work = Work::solve(&puzzle, difficulty, || ControlFlow::Continue(())).unwrap();
+    Step::Challenge(ChallengeWork { time_s: claim.time_s, work })
+}
+
+/// Opens the profile anew, as another process would, and registers with `codes`.
+async fn resume(
+    fixture: &std::sync::Arc<Fixture>,
+    codes: impl IntoIterator<Item = Code>,
+    options: RegisterOptions,
+) -> Result<Registered, Error> {
+    let profile = Profile::open(fixture.directory.path().join("profile"), None).unwrap();
+    let client = Client::new(fixture.create_core(Duration::from_secs(60)), profile).unwrap();
+    let mut source = FixedCodes(codes.into_iter().collect());
+    client.register(&get_reporter(), Proof::Challenge(&mut source), &options, |_| {}).await
+}
+
+#[track_caller]
+fn get_code_counts(result: Result<Registered, Error>) -> (usize, usize) {
+    match result.err() {
+        Some(Error::Register(RegisterError::CodesMissing(progress))) => {
+            (progress.code_count, progress.foreign_code_count)
+        }
+        error => panic!("unexpected {error:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_proof_of_work_buys_one_mail_from_each_server() {
+    let fixture = Fixture::start(4).await;
+    let (claim, _) = fixture.create_claim(1);
+    let step = solve_challenge(&fixture, &claim);
+    for index in [0, 0, 1, 0] {
+        assert_eq!(fixture.call_registrar(index, &claim, step.clone()).await, Accepted);
+    }
+    for other_claim in [
+        fixture.create_claim(2).0,
+        Claim { address: parse_address("bo@news.example"), ..claim.clone() },
+    ] {
+        assert_eq!(
+            fixture.call_registrar(0, &other_claim, step.clone()).await,
+            Refused(Refusal::InvalidWork)
+        );
+    }
+    fixture.advance_time(WORK_LIFETIME_S);
+    assert_eq!(fixture.call_registrar(0, &claim, step.clone()).await, Accepted);
+    fixture.advance_time(1);
+    assert_eq!(fixture.call_registrar(0, &claim, step).await, Refused(Refusal::InvalidWork));
+    assert_eq!((fixture.count_mails(0).await, fixture.count_mails(1).await), (1, 1));
+}
+
+/// Whoever scans the mail has the code, but not the claim that it was mailed for.
+#[tokio::test(flavor = "multi_thread")]
+async fn code_works_for_one_claim_at_one_server_for_one_day() {
+    let fixture = Fixture::start(4).await;
+    let (claim, _) = fixture.create_claim(1);
+    fixture.call_registrar(0, &claim, solve_challenge(&fixture, &claim)).await;
+    let step = Step::RedeemCode(vec![[0; 12], fixture.read_codes(1).await.first().unwrap().mac]);
+    for (index, other_claim) in [
+        (1, claim.clone()),
+        (0, fixture.create_claim(2).0),
+        (0, Claim { address: parse_address("bo@news.example"), ..claim.clone() }),
+        (0, Claim { time_s: claim.time_s + 1, ..claim.clone() }),
+    ] {
+        assert_eq!(
+            fixture.call_registrar(index, &other_claim, step.clone()).await,
+            Refused(Refusal::WrongCode)
+        );
+    }
+    fixture.advance_time(CLAIM_LIFETIME_S);
+    assert!(matches!(fixture.call_registrar(0, &claim, step.clone()).await, Token(_)));
+    fixture.advance_time(1);
+    assert_eq!(fixture.call_registrar(0, &claim, step).await, Refused(Refusal::ClaimExpired));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn claim_for_later_periods_is_refused() {
+    let fixture = Fixture::start(4).await;
+    let (mut claim, _) = fixture.create_claim(1);
+    claim.time_s += 3600;
+    assert_eq!(
+        fixture.call_registrar(0, &claim, solve_challenge(&fixture, &claim)).await,
+        Refused(Refusal::FutureTime)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn codes_accumulate_over_calls_without_further_mail() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    assert_eq!(get_code_counts(resume(&fixture, [], options).await), (0, 0));
+    let codes = Vec::from_iter(fixture.read_codes(3).await);
+    fixture.advance_time(2 * WORK_LIFETIME_S);
+    let foreign_code = Code { tag: [0; 8], ..codes[2] };
+    assert_eq!(
+        get_code_counts(resume(&fixture, [codes[0], codes[1], foreign_code], options).await),
+        (2, 1)
+    );
+    fixture.assert_keys(&resume(&fixture, [codes[2]], options).await.unwrap());
+    for code in codes {
+        assert_eq!(fixture.count_mails(code.server_index.into()).await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_mails_are_resent_and_an_expired_attempt_starts_again() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    get_code_counts(resume(&fixture, [], options).await);
+    let codes = fixture.read_codes(3).await;
+    let kept_code = *codes.first().unwrap();
+    fixture.advance_time(1);
+    assert_eq!(
+        get_code_counts(
+            resume(&fixture, [kept_code], RegisterOptions { resend: true, ..options }).await
+        ),
+        (1, 0)
+    );
+    let mut mail_counts = BTreeSet::new();
+    for code in &codes {
+        mail_counts
+            .insert((*code == kept_code, fixture.count_mails(code.server_index.into()).await));
+    }
+    assert!(
+        mail_counts.contains(&(true, 1)) && mail_counts.contains(&(false, 2)),
+        "{mail_counts:?}"
+    );
+
+    fixture.advance_time(CLAIM_LIFETIME_S);
+    assert_eq!(get_code_counts(resume(&fixture, codes.clone(), options).await), (0, codes.len()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn registration_continues_in_a_new_epoch() {
+    let fixture = Fixture::start(4).await;
+    let mut is_changed = false;
+    let change_parameters = |_| {
+        if std::mem::replace(&mut is_changed, true) {
+            return;
+        }
+        let mut ledger = fixture.ledger.lock();
+        let mut config = ledger.network.get_config().clone();
+        (config.epoch, config.parameters.challenge_difficulty) = (1, 128);
+        let mut header =
+            ledger.create_heads(&Nonce([0; 32]), &query_mailbox(0)).0.checkpoint.header;
+        header.config_digest = config.compute_digest();
+        let checkpoint = ledger.certify(header);
+        ledger.network.add_link(Link { checkpoint, config }).unwrap();
+    };
+    let registered = fixture
+        .register(Proof::Challenge(&mut fixture.watch_maildir()), change_parameters)
+        .await
+        .unwrap();
+    fixture.assert_keys(&registered);
+    assert_eq!(
+        (registered.notice_receipt.checkpoint.header.epoch, registered.rejected_servers),
+        (1, vec![])
+    );
+}

@@ -1,0 +1,7 @@
+//! The real client against real registrars, with a dealt master key and logs in memory.
+
+mod challenge;
+mod email;
+mod faults;
+mod fixture;
+mod notice;
