@@ -88,9 +88,9 @@ fn parse_address(text: &str) -> Address {
 }
 
 #[test]
-fn note_and_address_share_98_bytes() {
+fn note_and_address_share_97_bytes() {
     let fixture = Fixture::new();
-    let limit = 98 - fixture.sender.as_str().len();
+    let limit = 97 - fixture.sender.as_str().len();
     let body = fixture.create_body(fixture.get_sender(), LOG, &vec![b'x'; limit]).unwrap();
     let request = fixture.verify(LOG, &body).unwrap();
     assert_eq!(

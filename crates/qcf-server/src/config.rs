@@ -119,12 +119,15 @@ impl ServerConfig {
 
     /// Returns each listening address with the name of its setting.
     pub fn get_listeners(&self) -> Vec<(&'static str, SocketAddr)> {
-        vec![
+        let mut listeners = vec![
             ("peer_listen", self.peer_listen),
             ("gateway_listen", self.gateway_listen),
             ("ceremony_listen", self.ceremony_listen),
             ("admin_listen", self.admin_listen),
-        ]
+        ];
+        listeners
+            .extend(self.mail.intake.iter().map(|intake| ("mail.intake.listen", intake.listen)));
+        listeners
     }
 }
 

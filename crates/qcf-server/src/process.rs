@@ -92,12 +92,8 @@ async fn serve_clients(
         move || replica.get_tip().map(|tip| tip.network.clone())
     };
     if let Some(intake) = &config.mail.intake {
-        tokio::spawn(
-            registrar
-                .bind_intake(intake, get_network.clone())
-                .await
-                .context("cannot start mail.intake")?,
-        );
+        let listener = bind_listener("mail.intake.listen", intake.listen)?;
+        tokio::spawn(registrar.prepare_intake(listener, intake, get_network.clone())?);
     }
     let handler = hooks.wrap_handler(
         Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),

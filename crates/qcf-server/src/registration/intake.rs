@@ -50,11 +50,12 @@ struct IntakeReceiver<F> {
 }
 
 impl Registrar {
-    /// Binds the intake's SMTP listener, and returns the future that serves it until dropped.
+    /// Loads the certificate, and returns the future that serves SMTP on `listener` until dropped.
     ///
     /// `get_network` returns the network at the server's latest checkpoint, if it has one.
-    pub async fn bind_intake<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static>(
+    pub fn prepare_intake<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static>(
         &self,
+        listener: TcpListener,
         config: &IntakeConfig,
         get_network: F,
     ) -> io::Result<impl Future<Output = ()> + use<F>> {
@@ -69,12 +70,6 @@ impl Registrar {
                 ));
             }
         };
-        let listener = TcpListener::bind(config.listen).await.map_err(|error| {
-            io::Error::new(
-                error.kind(),
-                format!("cannot listen on mail.intake.listen {}: {error}", config.listen),
-            )
-        })?;
         let options =
             ServerOptions { hostname: config.hostname.clone(), tls, ..ServerOptions::default() };
         let receiver = Arc::new(IntakeReceiver { registrar: self.clone(), get_network });

@@ -30,6 +30,7 @@ use qcf_protocol::{
 };
 use qcf_server::registration::{Context, IntakeConfig, MailConfig, Registrar};
 use tempfile::TempDir;
+use tokio::net::TcpListener;
 
 pub const INTAKE_COUNT: usize = 2;
 /// The provider signs mail to this address too, and it ends in a Maildir.
@@ -68,13 +69,6 @@ pub fn query_mailbox(mailbox: u32) -> MailboxQuery {
     MailboxQuery(vec![LogId { period: 0, mailbox }])
 }
 
-/// Returns distinct loopback addresses that were free a moment ago.
-fn find_free_addresses() -> Vec<SocketAddr> {
-    let listeners =
-        [(); INTAKE_COUNT].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    listeners.iter().map(|listener| listener.local_addr().unwrap()).collect()
-}
-
 impl Fixture {
     /// Starts in period 3, with `news.example` as the DKIM domain.
     pub async fn start(server_count: usize) -> Arc<Self> {
@@ -90,11 +84,17 @@ impl Fixture {
 
         let (directory, any_port) =
             (TempDir::new().unwrap(), SocketAddr::from(([127, 0, 0, 1], 0)));
-        let intake_listeners = find_free_addresses();
+        let mut intake_listeners = Vec::new();
+        for _ in 0..INTAKE_COUNT {
+            intake_listeners.push(TcpListener::bind(any_port).await.unwrap());
+        }
         let mut provider = ProviderConfig {
             dns_listen: any_port,
             domains: vec!["news.example".to_owned()],
-            routes: list_intakes().into_iter().zip(intake_listeners.iter().copied()).collect(),
+            routes: list_intakes()
+                .into_iter()
+                .zip(intake_listeners.iter().map(|listener| listener.local_addr().unwrap()))
+                .collect(),
         };
         let copy_sink =
             MailSink::bind(SinkConfig::new(any_port, directory.path().join("mail"))).await.unwrap();
@@ -110,21 +110,25 @@ impl Fixture {
         tokio::spawn(sink.serve());
 
         let mut registrars = Vec::new();
-        for (index, server) in ledger.servers.iter().enumerate() {
+        let mut intake_listeners = intake_listeners.into_iter();
+        for server in &ledger.servers {
             let mut config =
                 MailConfig::for_sink(parse_address("qcf@server.example"), sink_address);
             config.dns.name_servers = vec![dns_address];
-            config.intake = intake_listeners.get(index).map(|&listen| IntakeConfig {
-                listen,
+            let listener = intake_listeners.next();
+            config.intake = listener.as_ref().map(|_| IntakeConfig {
+                listen: any_port,
                 hostname: "localhost".to_owned(),
                 certificate_file: None,
                 key_file: None,
             });
             let registrar = Registrar::new(&config, &server.identity_key).unwrap();
-            if let Some(intake) = &config.intake {
+            if let Some((listener, intake)) = listener.zip(config.intake) {
                 let network = Arc::new(ledger.network.clone());
                 tokio::spawn(
-                    registrar.bind_intake(intake, move || Some(network.clone())).await.unwrap(),
+                    registrar
+                        .prepare_intake(listener, &intake, move || Some(network.clone()))
+                        .unwrap(),
                 );
             }
             registrars.push(registrar);

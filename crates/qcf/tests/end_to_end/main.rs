@@ -7,3 +7,4 @@ mod cluster;
 mod command_line;
 mod founding;
 mod operations;
+mod registration;
