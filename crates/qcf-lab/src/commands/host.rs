@@ -44,36 +44,67 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let name = arguments.name.to_ascii_lowercase();
     let plan = copy_prepared_directory(&arguments, &name).or_bad_input()?;
-    let is_collector = plan.hosts.collector == name;
-    let histories = arguments.histories.as_ref().unwrap_or(&arguments.directory);
-    let (mut jobs, mut outputs) = (Vec::new(), BTreeMap::new());
-    for path in &arguments.traces {
-        let stem = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let history_file = histories.join(format!("{stem}.history.jsonl"));
-        let report_file = arguments.reports.join(format!("{stem}.report.json"));
-        if is_collector {
-            check_writable(&history_file)
-                .and_then(|()| check_writable(&report_file))
-                .or_bad_input()?;
-            let previous = outputs.insert(stem.clone(), (history_file.clone(), report_file));
-            previous
-                .map_or(Ok(()), |_| Err(anyhow::anyhow!("two traces are named {stem}")))
-                .or_bad_input()?;
-        }
-        jobs.push(Job { trace: load_trace(path, &plan).or_bad_input()?, history_file });
+    let mut outputs: Vec<_> =
+        arguments.traces.iter().map(|path| arguments.name_outputs(path)).collect();
+    let mut jobs = Vec::new();
+    for (path, output) in arguments.traces.iter().zip(&outputs) {
+        let trace = load_trace(path, &plan).or_bad_input()?;
+        jobs.push(Job { trace, history_file: output.history_file.clone() });
     }
+    if plan.hosts.collector != name {
+        outputs.clear();
+    }
+    clear_outputs(&outputs).or_bad_input()?;
     let start_unix_ms = arguments.start_at.map(|start_s| u64::from(start_s) * 1000);
     let options = HostOptions { name, delays: arguments.delays.into(), start_unix_ms };
-    run_host(&arguments.directory, options, jobs)?;
+    let result = run_host(&arguments.directory, options, jobs);
 
+    // The traces that finished get their reports even if a later one failed.
     let (mut text, mut violations, mut exit) = (String::new(), BTreeMap::new(), Exit::Done);
-    for (stem, (history_file, report_file)) in outputs {
-        let report = write_report(&history_file, &report_file)?;
-        text += &format!("{stem}\n{report}\n");
+    for output in outputs.iter().filter(|output| output.history_file.exists()) {
+        let report = write_report(&output.history_file, &output.report_file)?;
+        text += &format!("{}\n{report}\n", output.name);
         exit = if exit == Exit::Done { get_exit(&report) } else { exit };
-        violations.insert(stem, report.violations);
+        violations.insert(&output.name, report.violations);
     }
+    result?;
     Ok(Report::new(json!({ "violations": violations }), text).with_exit(exit))
+}
+
+/// The result files of one trace.
+struct Outputs {
+    name: String,
+    history_file: PathBuf,
+    report_file: PathBuf,
+}
+
+impl Arguments {
+    fn name_outputs(&self, trace: &Path) -> Outputs {
+        let name = trace.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let histories = self.histories.as_ref().unwrap_or(&self.directory);
+        Outputs {
+            history_file: histories.join(format!("{name}.history.jsonl")),
+            report_file: self.reports.join(format!("{name}.report.json")),
+            name,
+        }
+    }
+}
+
+/// Removes the results of an earlier run, which could be mistaken for those of this one.
+fn clear_outputs(outputs: &[Outputs]) -> Result<()> {
+    for (index, Outputs { name, history_file, report_file }) in outputs.iter().enumerate() {
+        ensure!(
+            outputs[..index].iter().all(|other| other.name != *name),
+            "two traces are named {name}"
+        );
+        for path in [history_file, report_file] {
+            check_writable(path)?;
+            if path.exists() {
+                std::fs::remove_file(path)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn copy_prepared_directory(arguments: &Arguments, name: &String) -> Result<Plan> {
