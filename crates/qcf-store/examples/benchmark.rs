@@ -62,7 +62,7 @@ fn measure_appends(directory: &Path, mailbox_count: u32, record_count: u64) -> R
         store.append(0, mailbox, store.get_length(0, mailbox), &[record])?;
         if count.is_multiple_of(RECORDS_PER_SNAPSHOT) || count == record_count {
             let start = Instant::now();
-            store.snapshot(&[])?;
+            store.snapshot(0, &[])?;
             snapshot_times.push(start.elapsed());
         }
     }

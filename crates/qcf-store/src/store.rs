@@ -17,6 +17,8 @@ use crate::file::Directory;
 use crate::period::{Period, PeriodSnapshot};
 
 const SNAPSHOT_NAME: &str = "snapshot";
+/// Exists once a read has found corruption.
+const CORRUPTION_MARKER_NAME: &str = "corrupt";
 const PERIOD_PREFIX: &str = "period-";
 /// The version covers the period files too.
 const FORMAT: Format = Format { magic: *b"qcfS", version: 1 };
@@ -29,8 +31,8 @@ pub struct Store {
     periods: RwLock<Periods>,
     /// Serializes the creation of period files.
     creation_lock: Mutex<()>,
-    /// The periods that the published snapshot names. The lock serializes snapshots.
-    published_periods: Mutex<Vec<u32>>,
+    /// The latest snapshot. The lock serializes snapshots.
+    published: Mutex<Snapshot>,
 }
 
 #[derive(Clone)]
@@ -50,8 +52,14 @@ struct Snapshot {
 impl Store {
     /// Opens or creates the store in `directory`, as it was at its last snapshot, and returns that
     /// snapshot's metadata. Reads one page for each 32,768 records.
+    ///
+    /// Once any read has returned [`Error::Corrupt`], so does this, although it reads no record.
     pub fn open(directory: impl AsRef<Path>) -> Result<(Self, Option<Vec<u8>>)> {
         let directory = Directory::open(directory.as_ref())?;
+        let marker = directory.get_path(CORRUPTION_MARKER_NAME);
+        if marker.exists() {
+            return Err(Error::corrupt(&marker, "an earlier read found a checksum mismatch"));
+        }
         directory.remove_temporary_files(SNAPSHOT_NAME)?;
         let snapshot = load_snapshot(&directory)?;
         let mut files = BTreeMap::new();
@@ -60,13 +68,12 @@ impl Store {
             files.insert(number, Arc::new(Period::open(path, number, period)?));
         }
         remove_period_files(&directory, |number| !files.contains_key(&number))?;
-        let store = Self {
-            directory,
-            creation_lock: ().into(),
-            published_periods: Mutex::new(files.keys().copied().collect()),
-            periods: Periods { first: snapshot.first_period, files }.into(),
-        };
-        Ok((store, snapshot.metadata))
+        let metadata = snapshot.metadata.clone();
+        let periods = Periods { first: snapshot.first_period, files }.into();
+        Ok((
+            Self { directory, periods, creation_lock: ().into(), published: snapshot.into() },
+            metadata,
+        ))
     }
 
     /// Returns the number of records in a log, which is 0 in a deleted period.
@@ -86,7 +93,7 @@ impl Store {
         records: &[Record],
     ) -> Result<()> {
         match self.get_or_create_period(period)? {
-            Some(period) => period.append(mailbox, position, records),
+            Some(period) => self.mark_corruption(period.append(mailbox, position, records)),
             None => Ok(()),
         }
     }
@@ -135,29 +142,44 @@ impl Store {
     }
 
     /// Syncs every append that finished before the call, then atomically publishes the lengths with
-    /// `metadata`. Appends and reads continue meanwhile, so the next [`Self::open`] may also find
-    /// records that were appended during the call.
-    pub fn snapshot(&self, metadata: &[u8]) -> Result<()> {
-        let mut published_periods = self.published_periods.lock();
+    /// `metadata` and deletes the periods before `first_period`. Appends and reads continue
+    /// meanwhile, so the next [`Self::open`] may also find records that were appended during the call.
+    pub fn snapshot(&self, first_period: u32, metadata: &[u8]) -> Result<()> {
+        let mut published = self.published.lock();
+        {
+            let _guard = self.creation_lock.lock();
+            let mut periods = self.periods.write();
+            periods.first = periods.first.max(first_period);
+            periods.files.retain(|&number, _| number >= first_period);
+        }
+        published.metadata = Some(metadata.to_vec());
+        self.publish(&mut published)?;
+        remove_period_files(&self.directory, |number| number < first_period)
+    }
+
+    /// Repeats the last [`Self::snapshot`], if any, with the current lengths. A state transfer keeps
+    /// its progress this way.
+    pub fn sync(&self) -> Result<()> {
+        self.publish(&mut self.published.lock())
+    }
+
+    fn publish(&self, snapshot: &mut Snapshot) -> Result<()> {
         let Periods { first, files } = self.periods.read().clone();
         let periods = files.iter().map(|(&number, period)| Ok((number, period.sync()?)));
         let periods = periods.collect::<Result<_>>()?;
-        if files.keys().any(|number| !published_periods.contains(number)) {
+        if files.keys().any(|number| !snapshot.periods.contains_key(number)) {
             self.directory.sync()?;
         }
-        let snapshot = Snapshot { first_period: first, periods, metadata: Some(metadata.to_vec()) };
-        self.directory.replace_file(SNAPSHOT_NAME, &FORMAT.encode(&snapshot))?;
-        *published_periods = files.into_keys().collect();
-        remove_period_files(&self.directory, |number| number < first)
+        (snapshot.first_period, snapshot.periods) = (first, periods);
+        self.directory.replace_file(SNAPSHOT_NAME, &FORMAT.encode(snapshot))
     }
 
-    /// Deletes every log of the periods before `period`. Reads miss them at once. The next
-    /// [`Self::snapshot`] makes the deletion durable and removes the files.
-    pub fn delete_periods_before(&self, period: u32) {
-        let _guard = self.creation_lock.lock();
-        let mut periods = self.periods.write();
-        periods.first = periods.first.max(period);
-        periods.files.retain(|&number, _| number >= period);
+    /// If the marker cannot be written, the next read of the same frame finds the corruption again.
+    fn mark_corruption<T>(&self, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(Error::is_corrupt) {
+            let _ = fs::write(self.directory.get_path(CORRUPTION_MARKER_NAME), []);
+        }
+        result
     }
 
     fn get_period(&self, number: u32) -> Option<Arc<Period>> {
@@ -189,7 +211,9 @@ impl Store {
         read: impl FnOnce(&Period) -> Result<T>,
     ) -> Result<Option<T>> {
         match self.get_period(period) {
-            Some(log) if length <= log.get_length(mailbox) => read(&log).map(Some),
+            Some(log) if length <= log.get_length(mailbox) => {
+                self.mark_corruption(read(&log)).map(Some)
+            }
             None if length == 0 && !self.is_deleted(period) => Ok(Some(T::default())),
             _ => Ok(None),
         }

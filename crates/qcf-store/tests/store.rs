@@ -115,7 +115,7 @@ fn reopens_across_several_owner_tables() {
             store.append(PERIOD, mailbox, positions.start as u64, &log[positions.clone()]).unwrap();
         }
     }
-    store.snapshot(b"").unwrap();
+    store.snapshot(0, b"").unwrap();
     drop(store);
     let (store, _) = Store::open(&directory).unwrap();
     model.iter().for_each(|(&mailbox, log)| check_range(&store, mailbox, log, 1, 33).unwrap());
@@ -132,7 +132,7 @@ fn power_loss_leaves_the_snapshot_state() {
         let mut model = Model::new();
         for round in 0..5 {
             append_randomly(&store, &mut model, rng, 40);
-            store.snapshot(&[round]).unwrap();
+            store.snapshot(0, &[round]).unwrap();
             let synced = fs::read(&path).unwrap();
             append_randomly(&store, &mut model.clone(), rng, 40);
             store.append(PERIOD + 1, 0, 0, &create_records(rng, 1)).unwrap();
@@ -176,7 +176,7 @@ fn snapshots_and_reads_run_during_appends() {
         });
         loop {
             let length = store.get_length(PERIOD, 3);
-            store.snapshot(&length.to_le_bytes()).unwrap();
+            store.snapshot(0, &length.to_le_bytes()).unwrap();
             if length > 0 {
                 check_range(&store, 3, &log[..length as usize], length / 2, length).unwrap();
             }
@@ -197,20 +197,37 @@ fn snapshots_and_reads_run_during_appends() {
 }
 
 #[test]
-fn deletion_is_durable_with_the_next_snapshot() {
+fn sync_keeps_the_metadata_and_the_new_records() {
+    let (directory, rng) = (tempdir().unwrap(), &mut StdRng::seed_from_u64(7));
+    let log = create_records(rng, 40);
+    let (store, _) = Store::open(&directory).unwrap();
+    store.append(PERIOD, 0, 0, &log[..20]).unwrap();
+    store.sync().unwrap();
+    drop(store);
+
+    let (store, metadata) = Store::open(&directory).unwrap();
+    assert_eq!((metadata, store.get_length(PERIOD, 0)), (None, 20));
+    store.snapshot(0, b"metadata").unwrap();
+    store.append(PERIOD, 0, 0, &log).unwrap();
+    store.sync().unwrap();
+    drop(store);
+
+    let (store, metadata) = Store::open(&directory).unwrap();
+    assert_eq!(metadata.unwrap(), b"metadata");
+    check_range(&store, 0, &log, 0, 40).unwrap();
+}
+
+#[test]
+fn a_snapshot_deletes_old_periods() {
     let (directory, rng) = (tempdir().unwrap(), &mut StdRng::seed_from_u64(5));
     let log = create_records(rng, 3);
     let (store, _) = Store::open(&directory).unwrap();
     (PERIOD..PERIOD + 2).for_each(|period| store.append(period, 0, 0, &log).unwrap());
-    store.snapshot(b"").unwrap();
-    store.delete_periods_before(PERIOD + 1);
-    assert_eq!(store.read_records(PERIOD, 0, 0..3).unwrap(), None);
-    drop(store);
-
-    let (store, _) = Store::open(&directory).unwrap();
+    store.snapshot(PERIOD, b"").unwrap();
     check_range(&store, 0, &log, 0, 3).unwrap();
-    store.delete_periods_before(PERIOD + 1);
-    store.snapshot(b"").unwrap();
+    store.snapshot(PERIOD + 1, b"").unwrap();
+    assert_eq!(store.read_records(PERIOD, 0, 0..3).unwrap(), None);
+    assert!(!directory.path().join(PERIOD_FILE).exists());
     drop(store);
 
     let (store, _) = Store::open(&directory).unwrap();
@@ -226,7 +243,7 @@ fn every_flipped_bit_in_use_is_corrupt() {
     let log = create_records(rng, 64);
     let (store, _) = Store::open(&directory).unwrap();
     store.append(PERIOD, 5, 0, &log).unwrap();
-    store.snapshot(b"metadata").unwrap();
+    store.snapshot(0, b"metadata").unwrap();
     drop(store);
     let read_everything = || {
         let (store, _) = Store::open(&directory)?;
@@ -242,6 +259,8 @@ fn every_flipped_bit_in_use_is_corrupt() {
         for offset in (0..bytes.len()).step_by(step).filter(is_in_use) {
             flip_bit(&path, offset);
             assert!(read_everything().is_err_and(|error| error.is_corrupt()), "{name} at {offset}");
+            assert!(Store::open(&directory).is_err_and(|error| error.is_corrupt()));
+            let _ = fs::remove_file(directory.path().join("corrupt"));
             flip_bit(&path, offset);
         }
         fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();

@@ -83,6 +83,10 @@ impl Ledger {
         self.periods.iter().map(|state| state.period)
     }
 
+    pub fn count_logs(&self) -> usize {
+        self.periods.iter().map(|state| state.mailboxes.len()).sum()
+    }
+
     pub fn get_head(&self, log: LogId) -> Option<&Head> {
         Some(&self.get_period(log.period)?.mailboxes.get(log.mailbox as usize)?.head)
     }

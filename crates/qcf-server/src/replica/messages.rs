@@ -60,8 +60,8 @@ pub enum Query {
         above_height: u64,
     },
     Summary,
-    /// Up to `MAX_TRANSFER_RECORD_COUNT` records.
-    Page(PageRequest),
+    /// One batch of a state transfer.
+    Pages(Vec<PageRequest>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -69,7 +69,7 @@ pub enum Answer {
     Status(Box<PeerStatus>),
     Blocks(Vec<Arc<Block>>),
     Summary(Box<Summary>),
-    Page(Page),
+    Pages(Vec<Page>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -286,10 +286,12 @@ impl<E: Runtime> Replica<E> {
 
     fn start_transfer(&mut self) {
         let base = self.chain.get_committed().clone();
+        let live_peers = self.list_live_peers();
+        let sources = self.epoch.list_peer_keys().into_iter();
         let transfer = Transfer {
             network: self.network.clone(),
             peers: self.peers.clone(),
-            sources: self.list_live_peers(),
+            sources: sources.map(|key| (key, live_peers.contains(&key))).collect(),
             store: self.disk.store.clone(),
             timeouts: self.timeouts,
             // The peer that showed `known_height` may be a few blocks ahead of the others.
@@ -297,7 +299,7 @@ impl<E: Runtime> Replica<E> {
             base,
         };
         // The transfer's result goes to the committer, so that must have room.
-        if !transfer.sources.is_empty() && self.commits.capacity() > 0 {
+        if !live_peers.is_empty() && self.commits.capacity() > 0 {
             self.recovery.is_transferring = true;
             let task = self.context.child("transfer").spawn(|context| transfer.run(context));
             self.tasks.push(

@@ -4,13 +4,13 @@ use std::{collections::HashMap, sync::Arc};
 
 use futures::FutureExt;
 use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey, Runtime};
-use qcf_protocol::{Block, Digest, PageRequest, constants::RECORD_SIZE};
+use qcf_protocol::{Block, Digest, Head, PageRequest, constants::RECORD_SIZE};
 
 use super::{
     Completion, Replica,
     disk::{read_page, run_blocking},
     messages::{Answer, PeerStatus, Query, RecoveryMessage, encode_message},
-    transfer::MAX_TRANSFER_RECORD_COUNT,
+    transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
 };
 use crate::ledger::{Allowance, Summary};
 
@@ -18,6 +18,8 @@ use crate::ledger::{Allowance, Summary};
 const SERVED_KIB_PER_S: u32 = 192 * 1024;
 /// A lookup costs about as much as sending this many bytes.
 const MIN_ANSWER_SIZE: usize = 16 * 1024;
+/// The same for the disk reads of one page.
+const PAGE_OVERHEAD_SIZE: usize = 2 * 1024;
 
 /// The state of each peer's token bucket of served KiB.
 #[derive(Default)]
@@ -34,17 +36,11 @@ impl<E: Runtime> Replica<E> {
                 (!blocks.is_empty() && self.charge_peer(peer, size))
                     .then_some(Answer::Blocks(blocks))
             }
-            Query::Summary => {
-                let tip = self
-                    .handle
-                    .get_tip()
-                    .filter(|_| self.charge_peer(peer, MAX_PEER_MESSAGE_SIZE / 8));
-                tip.map(|tip| Answer::Summary(Box::new(Summary::new(&tip.checkpoint, &tip.ledger))))
+            Query::Summary => self.create_summary(peer).map(Answer::Summary),
+            Query::Pages(requests) if self.admits_pages_query(peer, &requests) => {
+                return self.answer_pages_query(peer, id, requests);
             }
-            Query::Page(request) if self.admits_page_query(peer, &request) => {
-                return self.answer_page_query(peer, id, request);
-            }
-            Query::Page(_) => None,
+            Query::Pages(_) => None,
         };
         self.peers.send(
             Channel::Recovery,
@@ -85,17 +81,26 @@ impl<E: Runtime> Replica<E> {
         (blocks, total_size)
     }
 
-    fn admits_page_query(&mut self, peer: PeerKey, request: &PageRequest) -> bool {
-        let record_count = request.end.saturating_sub(request.start);
-        (1..=MAX_TRANSFER_RECORD_COUNT).contains(&record_count)
-            && request.end <= request.length
-            && self.charge_peer(peer, record_count as usize * RECORD_SIZE)
+    fn create_summary(&mut self, peer: PeerKey) -> Option<Box<Summary>> {
+        let tip = self.handle.get_tip()?;
+        let is_admitted = self.charge_peer(peer, tip.ledger.count_logs() * size_of::<Head>());
+        is_admitted.then(|| Box::new(Summary::new(&tip.checkpoint, &tip.ledger)))
     }
 
-    fn answer_page_query(&mut self, peer: PeerKey, id: u64, request: PageRequest) {
+    fn admits_pages_query(&mut self, peer: PeerKey, requests: &[PageRequest]) -> bool {
+        if requests.len() > MAX_BATCH_PAGE_COUNT || !requests.iter().all(PageRequest::is_valid) {
+            return false;
+        }
+        let record_count: u64 = requests.iter().map(|request| request.end - request.start).sum();
+        let size = record_count as usize * RECORD_SIZE + requests.len() * PAGE_OVERHEAD_SIZE;
+        record_count <= MAX_BATCH_RECORD_COUNT && self.charge_peer(peer, size)
+    }
+
+    fn answer_pages_query(&mut self, peer: PeerKey, id: u64, requests: Vec<PageRequest>) {
         let (store, peers) = (self.disk.store.clone(), self.peers.clone());
         let answer = move || {
-            let answer = read_page(&store, &request)?.map(Answer::Page);
+            let pages = requests.iter().map(|request| read_page(&store, request));
+            let answer = pages.collect::<Result<Option<_>, _>>()?.map(Answer::Pages);
             peers.send(
                 Channel::Recovery,
                 &[peer],
