@@ -1,0 +1,178 @@
+//! Simulated senders and operators. They retry at random servers, and replay saved records.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, future::BoxFuture};
+use qcf_protocol::{
+    Change, Digest, Handover, LogId, Nonce, NonceProof, Proposal, ReceiptProof, Record, Submission,
+    change::{APPROVAL_LABEL, ENDORSEMENT_LABEL},
+};
+use qcf_server::{ReplicaHandle, Tip};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::cluster::{Cluster, USED_MAILBOX_COUNT};
+
+const SEND_INTERVAL_MS: u64 = 200;
+const REQUEST_TIMEOUT_MS: u64 = 1500;
+
+#[derive(Default)]
+pub struct Clients {
+    /// Submitted until its epoch starts.
+    pub change: Option<Change>,
+    /// Every record that was sent.
+    submissions: Vec<Submission>,
+    /// Each with its deadline.
+    requests: Vec<(u64, BoxFuture<'static, Option<Reply>>)>,
+    next_send_ms: u64,
+}
+
+enum Reply {
+    Receipt(Box<ReceiptProof>),
+    Fresh { nonce: Nonce, min_height: u64, tip: Arc<Tip>, proof: NonceProof },
+}
+
+impl Cluster {
+    pub fn run_clients(&mut self) {
+        let now_ms = self.get_time_ms();
+        for (deadline_ms, mut request) in std::mem::take(&mut self.clients.requests) {
+            match (&mut request).now_or_never() {
+                Some(reply) => reply.into_iter().for_each(|reply| self.check_reply(reply)),
+                None if now_ms < deadline_ms => self.clients.requests.push((deadline_ms, request)),
+                None => {}
+            }
+        }
+        if now_ms < self.clients.next_send_ms {
+            return;
+        }
+        self.clients.next_send_ms = now_ms + SEND_INTERVAL_MS;
+        self.send_record();
+        if self.rng.random_ratio(1, 2) {
+            let recent =
+                &self.clients.submissions[self.clients.submissions.len().saturating_sub(40)..];
+            let submission = recent.choose(&mut self.rng).unwrap().clone();
+            self.submit_record(submission);
+        }
+        if self.rng.random_ratio(1, 4) {
+            let (nonce, min_height) =
+                (Nonce(self.rng.random()), self.history.latest_receipt_height);
+            self.send_request(async move |replica| {
+                let (tip, proof) = replica.commit_nonce(nonce).await.ok()?;
+                Some(Reply::Fresh { nonce, min_height, tip, proof })
+            });
+        }
+        self.clients
+            .change
+            .take_if(|change| change.proposal.epoch <= self.network.get_config().epoch);
+        if let Some(change) = self.clients.change.clone() {
+            self.send_request(async move |replica| {
+                replica.submit_change(Box::new(change)).await.ok().and(None)
+            });
+        }
+    }
+
+    /// Sends a new record, and returns its id.
+    pub fn send_record(&mut self) -> Digest {
+        let submission = self.create_submission();
+        self.clients.submissions.push(submission.clone());
+        self.submit_record(submission.clone());
+        submission.compute_id()
+    }
+
+    /// Sends new records without checking their receipts, which would take a pairing each.
+    pub fn send_bulk_records(&mut self, count: usize) {
+        for _ in 0..count {
+            let submission = self.create_submission();
+            self.send_request(async move |replica| {
+                replica.submit_record(submission).await.ok().and(None)
+            });
+        }
+    }
+
+    /// Starts submitting a change of the parameters, and of the roster to the servers `members`.
+    pub fn propose_change(&mut self, members: Option<Vec<usize>>) {
+        let (config, keys) = (self.network.get_config(), &self.keys.servers);
+        let mut roster = config.roster.clone();
+        roster.version += 1;
+        roster.members = members
+            .iter()
+            .flatten()
+            .map(|&server| self.all_members.members[server].clone())
+            .collect();
+        let mut proposal = Proposal {
+            network_id: *self.network.get_id(),
+            epoch: config.epoch + 1,
+            attempt: Digest(self.rng.random()),
+            parameters: config.parameters.clone(),
+            descriptors: members
+                .is_some()
+                .then(|| roster.members.iter().map(|member| member.descriptor.clone()).collect()),
+        };
+        proposal.parameters.overall_allowance_per_s += 1;
+        let digest = proposal.compute_digest();
+        let approvals = self
+            .list_members()
+            .into_iter()
+            .map(|server| keys[server].operator_key.sign(APPROVAL_LABEL, &digest));
+        let endorse = |server: usize| {
+            keys[server].identity_key.sign(ENDORSEMENT_LABEL, &(digest, roster.compute_digest()))
+        };
+        let handover = members.map(|members| Handover {
+            endorsements: members.into_iter().map(endorse).collect(),
+            roster: roster.clone(),
+        });
+        self.clients.change =
+            Some(Change { proposal, approvals: (0..).zip(approvals).collect(), handover });
+    }
+
+    fn create_submission(&mut self) -> Submission {
+        let (schedule, now_ms) = (*self.network.get_schedule(), self.get_time_ms());
+        let log = LogId {
+            period: schedule.get_period(now_ms),
+            mailbox: self.rng.random_range(0..USED_MAILBOX_COUNT),
+        };
+        let point = qcf_crypto::ibe::G1Bytes(self.rng.random());
+        let record = Record::create_cover(&point, schedule.choose_expiry_s(now_ms), &mut self.rng);
+        Submission { log, record, work: None }
+    }
+
+    fn submit_record(&mut self, submission: Submission) {
+        self.send_request(async move |replica| {
+            let (log, record) = (submission.log, submission.record);
+            let proof = replica.submit_record(submission).await.ok()?;
+            assert!((proof.log, proof.record) == (log, record), "a receipt for another record");
+            Some(Reply::Receipt(Box::new(proof)))
+        });
+    }
+
+    /// Sends a request to a random server that serves clients, if there is one.
+    fn send_request<F: Future<Output = Option<Reply>> + Send + 'static>(
+        &mut self,
+        request: impl FnOnce(ReplicaHandle) -> F,
+    ) {
+        let replicas =
+            self.list_members().into_iter().filter_map(|server| self.get_replica(server));
+        let replicas: Vec<_> =
+            replicas.filter(|replica| replica.get_serving_tip().is_ok()).cloned().collect();
+        if let Some(replica) = replicas.choose(&mut self.rng) {
+            let deadline_ms = self.get_time_ms() + REQUEST_TIMEOUT_MS;
+            self.clients.requests.push((deadline_ms, request(replica.clone()).boxed()));
+        }
+    }
+
+    fn check_reply(&mut self, reply: Reply) {
+        match reply {
+            Reply::Receipt(proof) => {
+                let receipt = proof.verify(&self.network).unwrap();
+                self.history.record_receipt(&receipt);
+            }
+            Reply::Fresh { nonce, min_height, tip, proof } => {
+                let checkpoint = tip.checkpoint.clone().verify(&self.network).unwrap();
+                proof.verify(&nonce, &checkpoint).unwrap();
+                assert!(
+                    checkpoint.get_header().height > min_height,
+                    "a fresh checkpoint lacks an earlier receipt"
+                );
+            }
+        }
+    }
+}

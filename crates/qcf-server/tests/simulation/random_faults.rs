@@ -1,0 +1,262 @@
+//! Seeded random faults, then a demand for progress from a bare quorum.
+//!
+//! `QCF_SIMULATION_SEEDS=100..200` selects other seeds, and `--nocapture` shows each fault.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use qcf_consensus::{Dissemination, Tuning, VoteRouting};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+
+use crate::{
+    cluster::{Cluster, Setup},
+    disk::DiskImage,
+    network::Conditions,
+};
+
+const DEFAULT_SEEDS: Range<u64> = 0..4;
+const FAULT_COUNT: usize = 20;
+/// From the return of a quorum to the receipt of a new record.
+const RECOVERY_TIMEOUT_MS: u64 = 15_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    Restart,
+    CrashEverywhere,
+    StartEverywhere,
+    Partition,
+    CutRandomLinks,
+    DelayAndLose,
+    HealNetwork,
+    TakeBackup,
+    WipeData,
+    RestoreData,
+    RestoreImage,
+    FlipBit,
+    ChangeParameters,
+    ReplaceServer,
+}
+
+#[derive(Default)]
+struct Injector {
+    backups: BTreeMap<usize, DiskImage>,
+    /// The servers that lost data, each with a height from which its earlier votes no longer matter.
+    /// At most f servers are in this state.
+    damaged: BTreeMap<usize, u64>,
+}
+
+#[test]
+fn keeps_every_promise_under_random_faults() {
+    let seeds = std::env::var("QCF_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, |text| {
+        let (start, end) =
+            text.split_once("..").expect("QCF_SIMULATION_SEEDS has the form START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    seeds.for_each(|seed| {
+        create_setup(seed).run(async |cluster| run_faults(cluster, FAULT_COUNT).await)
+    });
+}
+
+#[test]
+fn a_seed_replays_the_same_run() {
+    let run = || {
+        create_setup(1000).run(async |cluster| {
+            run_faults(cluster, 5).await;
+            (cluster.history.headers.clone(), cluster.peers.lock().votes.clone())
+        })
+    };
+    assert!(run() == run());
+}
+
+fn create_setup(seed: u64) -> Setup {
+    let routings = [VoteRouting::AllToAll, VoteRouting::LazyCertificates, VoteRouting::Collectors];
+    let disseminations = [Dissemination::Gossip, Dissemination::WholeBlocks];
+    let tuning = Tuning {
+        vote_routing: routings[seed as usize % 3],
+        dissemination: disseminations[seed as usize % 2],
+    };
+    let (roster_size, period_ms) =
+        (if seed % 7 == 3 { 7 } else { 4 }, if seed % 5 == 2 { 3_600_000 } else { 12_000 });
+    Setup { seed, period_ms, tuning, ..Setup::new(roster_size) }
+}
+
+async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
+    use Fault::*;
+    let weights = [
+        (Crash, 3),
+        (Restart, 3),
+        (CrashEverywhere, 1),
+        (StartEverywhere, 4),
+        (Partition, 2),
+        (CutRandomLinks, 1),
+        (DelayAndLose, 2),
+        (HealNetwork, 5),
+        (TakeBackup, 2),
+        (WipeData, 2),
+        (RestoreData, 2),
+        (RestoreImage, 1),
+        (FlipBit, 1),
+        (ChangeParameters, 2),
+        (ReplaceServer, 1),
+    ];
+    println!("{:?}", cluster.setup);
+    let mut injector = Injector::default();
+    for _ in 0..fault_count {
+        let duration_ms = match cluster.rng.random_range(0..10) {
+            0 => 14_000,
+            1..=3 => 200,
+            _ => 2500,
+        };
+        let duration_ms = cluster.rng.random_range(0..duration_ms);
+        cluster.run_for(duration_ms).await;
+        let server = *cluster.list_members().choose(&mut cluster.rng).unwrap();
+        let (fault, _) = weights.choose_weighted(&mut cluster.rng, |(_, weight)| *weight).unwrap();
+        println!(
+            "{} ms, height {}: {fault:?}, server {server}",
+            cluster.get_time_ms(),
+            cluster.get_height()
+        );
+        cluster.audit_server(server);
+        injector.inject_fault(cluster, *fault, server).await;
+    }
+    let recovery_ms = heal_quorum(cluster).await;
+    start_everywhere(cluster).await;
+    cluster.check_convergence().await;
+    let (seed, height, epoch) =
+        (cluster.setup.seed, cluster.get_height(), cluster.network.get_config().epoch);
+    let (record_count, vote_count) = (
+        cluster.history.count_saved_records(),
+        cluster.peers.lock().votes.values().flatten().count(),
+    );
+    println!(
+        "passed seed {seed}: height {height} epoch {epoch} records {record_count} votes {vote_count} recovery_ms {recovery_ms}"
+    );
+}
+
+/// Leaves exactly a quorum running on a healthy network. Returns the time until it saves a new record.
+async fn heal_quorum(cluster: &mut Cluster) -> u64 {
+    let mut members = cluster.list_members();
+    if cluster.clients.change.as_ref().is_some_and(|change| change.handover.is_some()) {
+        members.retain(|&server| server != 0);
+    }
+    members.shuffle(&mut cluster.rng);
+    members.truncate(cluster.network.get_config().roster.get_quorum());
+    println!("{} ms, height {}: only {members:?} run", cluster.get_time_ms(), cluster.get_height());
+    cluster.peers.lock().conditions = Conditions::default();
+    for server in 0..cluster.servers.len() {
+        if members.contains(&server) {
+            cluster.start_server(server).await
+        } else {
+            cluster.crash_server(server).await
+        }
+    }
+    let start_ms = cluster.get_time_ms();
+    let mut record_ids = Vec::new();
+    while !record_ids.iter().any(|id| cluster.history.is_saved(id)) {
+        let statuses: Vec<_> = members.iter().map(|&server| cluster.get_status(server)).collect();
+        assert!(
+            cluster.get_time_ms() < start_ms + RECOVERY_TIMEOUT_MS,
+            "a quorum saves nothing: {statuses:?}"
+        );
+        record_ids.push(cluster.send_record());
+        cluster.run_for(200).await;
+    }
+    cluster.get_time_ms() - start_ms
+}
+
+/// Starts the spare server too.
+async fn start_everywhere(cluster: &mut Cluster) {
+    for server in 0..cluster.servers.len() {
+        cluster.start_server(server).await;
+    }
+}
+
+impl Injector {
+    async fn inject_fault(&mut self, cluster: &mut Cluster, fault: Fault, server: usize) {
+        let (server_count, rng) = (cluster.servers.len(), &mut cluster.rng);
+        let links = (0..server_count)
+            .flat_map(|sender| (0..server_count).map(move |recipient| (sender, recipient)));
+        match fault {
+            Fault::Crash => cluster.crash_server(server).await,
+            Fault::Restart => {
+                cluster.servers[server].skew = Duration::from_millis(rng.random_range(0..300));
+                cluster.crash_server(server).await;
+                cluster.start_server(server).await;
+            }
+            Fault::CrashEverywhere => {
+                for server in 0..server_count {
+                    cluster.crash_server(server).await;
+                }
+            }
+            Fault::StartEverywhere => start_everywhere(cluster).await,
+            Fault::Partition => {
+                let sides: Vec<_> = (0..server_count).map(|_| rng.random_ratio(1, 3)).collect();
+                cluster.peers.lock().conditions.cut_links =
+                    links.filter(|link| sides[link.0] != sides[link.1]).collect();
+            }
+            Fault::CutRandomLinks => {
+                cluster.peers.lock().conditions.cut_links =
+                    links.filter(|_| rng.random_ratio(1, 5)).collect()
+            }
+            Fault::DelayAndLose => {
+                let conditions = &mut cluster.peers.lock().conditions;
+                (conditions.delay_ms, conditions.loss_probability) =
+                    (0..=rng.random_range(20..300), rng.random_range(0.0..0.2));
+            }
+            Fault::HealNetwork => cluster.peers.lock().conditions = Conditions::default(),
+            Fault::TakeBackup => {
+                for server in 0..server_count {
+                    self.backups.insert(server, cluster.servers[server].disk.copy_synced().await);
+                }
+            }
+            Fault::WipeData | Fault::RestoreData | Fault::FlipBit => {
+                self.damage_data(cluster, fault, server).await
+            }
+            Fault::RestoreImage => self.restore_image(cluster, server).await,
+            Fault::ChangeParameters | Fault::ReplaceServer if cluster.clients.change.is_some() => {}
+            Fault::ChangeParameters => cluster.propose_change(None),
+            Fault::ReplaceServer => cluster.propose_change(Some((1..server_count).collect())),
+        }
+    }
+
+    async fn damage_data(&mut self, cluster: &mut Cluster, fault: Fault, server: usize) {
+        self.damaged.retain(|&server, height| cluster.get_status(server).height < *height);
+        if self.damaged.len() >= cluster.network.get_config().roster.get_fault_limit() {
+            return;
+        }
+        cluster.crash_server(server).await;
+        let disk = &mut cluster.servers[server].disk;
+        let mut settled_height = cluster.history.headers.keys().max().unwrap_or(&0) + 10;
+        match (fault, self.backups.remove(&server)) {
+            (Fault::FlipBit, _) => {
+                if let Some(path) = disk.list_files().choose(&mut cluster.rng) {
+                    disk.flip_bit(path, cluster.rng.random::<u32>() as usize);
+                }
+                // A flipped bit is noticed only when it is read, which may be at any later time.
+                cluster.start_server(server).await;
+                cluster.run_for(100).await;
+                cluster.audit_server(server);
+                settled_height = u64::MAX;
+            }
+            (Fault::RestoreData, Some(backup)) => disk.data = backup.data,
+            _ => disk.data = DiskImage::create_empty().data,
+        }
+        self.damaged.insert(server, settled_height);
+        cluster.start_server(server).await;
+    }
+
+    /// A server can learn its forgotten votes only from peers that hold them, so no other fault overlaps this one.
+    async fn restore_image(&mut self, cluster: &mut Cluster, server: usize) {
+        cluster.peers.lock().conditions = Conditions::default();
+        start_everywhere(cluster).await;
+        cluster.check_convergence().await;
+        cluster.crash_server(server).await;
+        cluster.servers[server].disk =
+            self.backups.remove(&server).unwrap_or_else(DiskImage::create_empty);
+        cluster.start_server(server).await;
+        cluster.check_convergence().await;
+    }
+}

@@ -1,0 +1,162 @@
+//! A server votes in view 100, is restored to view 90, and gets another proposal for view 100.
+
+use std::sync::{Arc, mpsc};
+
+use qcf_consensus::{
+    Channel, Dissemination, Tuning,
+    votes::{decode_vote, encode_vote},
+};
+use qcf_protocol::{Block, VoteSubject};
+use qcf_server::replica::messages::{
+    Answer, ProposalMessage, RecoveryMessage, decode_message, encode_message,
+};
+
+use crate::{
+    cluster::{Cluster, Setup},
+    network::{Conditions, Message},
+};
+
+const BACKUP_VIEW: u64 = 90;
+const VOTE_VIEW: u64 = 100;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Restore {
+    DataDirectory,
+    WholeImage,
+}
+
+#[test]
+fn a_restored_data_directory_does_not_vote_twice() {
+    assert!(!does_vote_twice(Restore::DataDirectory, false));
+}
+
+#[test]
+fn a_restored_disk_image_does_not_vote_twice() {
+    assert!(!does_vote_twice(Restore::WholeImage, true));
+}
+
+/// Shows that the second proposal is one that the server would vote for. With no trace of the first
+/// vote anywhere, a restored image cannot be told from a power loss.
+#[test]
+fn a_restored_disk_image_votes_again_if_no_peer_shows_its_vote() {
+    assert!(does_vote_twice(Restore::WholeImage, false));
+}
+
+fn does_vote_twice(restore: Restore, do_peers_show_votes: bool) -> bool {
+    let tuning = Tuning { dissemination: Dissemination::WholeBlocks, ..Tuning::default() };
+    Setup { tuning, ..Setup::new(4) }.run(async |cluster| {
+        // No vote from view 100 on arrives, so the network stays in that view.
+        let (proposal_sender, proposals) = mpsc::channel();
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+            if message.channel == Channel::Proposals
+                && let Some(ProposalMessage::Whole(block)) = decode_message(&message.bytes)
+                && block.header.view == VOTE_VIEW
+            {
+                let _ = proposal_sender.send((message.sender, block));
+            }
+            (!is_late_vote(&message)).then_some(message)
+        }));
+        cluster
+            .wait_until("view 90", 60_000, |cluster| cluster.get_status(0).view >= BACKUP_VIEW)
+            .await;
+        let mut backups = Vec::new();
+        for server in &cluster.servers {
+            backups.push(server.disk.copy_synced().await);
+        }
+        let count_voters = |cluster: &Cluster| {
+            cluster.peers.lock().votes.keys().filter(|key| key.2 == VOTE_VIEW).count()
+        };
+        cluster
+            .wait_until("the proposal of view 100", 10_000, |cluster| count_voters(cluster) == 1)
+            .await;
+
+        // From here the test plays the leader.
+        let (leader, block) = proposals.try_recv().unwrap();
+        let voter = (leader + 1) % 4;
+        cluster.crash_server(leader).await;
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+            let message = if do_peers_show_votes { message } else { remove_held_votes(message) };
+            (message.sender == voter || !is_late_vote(&message)).then_some(message)
+        }));
+        propose_repeatedly(cluster, leader, voter, &block, 200).await;
+        let first_vote = cluster.peers.lock().votes[&(voter, 0, VOTE_VIEW)][0];
+        assert!(matches!(first_vote, VoteSubject::Notarize { .. }));
+
+        cluster.crash_server(voter).await;
+        let (disk, backup) = (&mut cluster.servers[voter].disk, backups.swap_remove(voter));
+        match restore {
+            Restore::DataDirectory => disk.data = backup.data,
+            Restore::WholeImage => *disk = backup,
+        }
+        cluster.start_server(voter).await;
+        let mut other_block = Block::clone(&block);
+        other_block.body.nonce_roots = vec![block.header.compute_digest()];
+        other_block.header.body_digest = other_block.body.compute_digest();
+        other_block.header.nonce_root = other_block.body.build_nonce_tree().get_root();
+        propose_repeatedly(cluster, leader, voter, &Arc::new(other_block), 6000).await;
+        assert_eq!(cluster.get_status(voter).view, VOTE_VIEW);
+        if cluster.peers.lock().find_double_signing().is_some() {
+            return true;
+        }
+
+        // The voter must forget the leader's second vote, or the real leader would stay fenced too.
+        cluster.crash_server(voter).await;
+        cluster.start_server(voter).await;
+        cluster.peers.lock().blocked.remove(&leader);
+        cluster.peers.lock().conditions = Conditions::default();
+        cluster.start_server(leader).await;
+        cluster.check_convergence().await;
+        false
+    })
+}
+
+async fn propose_repeatedly(
+    cluster: &mut Cluster,
+    leader: usize,
+    voter: usize,
+    block: &Arc<Block>,
+    duration_ms: u64,
+) {
+    let subject =
+        VoteSubject::Notarize { parent_view: VOTE_VIEW - 1, block: block.header.compute_digest() };
+    let signing_key = &cluster.keys.servers[leader].signing_key;
+    let vote = encode_vote(
+        Arc::new(cluster.network.clone()),
+        leader as u16,
+        signing_key,
+        VOTE_VIEW,
+        subject,
+    );
+    let proposal = encode_message(&ProposalMessage::Whole(block.clone()));
+    for _ in 0..duration_ms / 50 {
+        for (channel, bytes) in
+            [(Channel::Proposals, proposal.clone()), (Channel::Votes, vote.clone())]
+        {
+            cluster.peers.lock().deliver_message(Message {
+                sender: leader,
+                recipient: voter,
+                channel,
+                bytes,
+            });
+        }
+        cluster.run_for(50).await;
+    }
+}
+
+fn is_late_vote(message: &Message) -> bool {
+    message.channel == Channel::Votes
+        && decode_vote(&message.bytes).is_some_and(|vote| vote.view >= VOTE_VIEW)
+}
+
+fn remove_held_votes(message: Message) -> Message {
+    match decode_message(&message.bytes).filter(|_| message.channel == Channel::Recovery) {
+        Some(RecoveryMessage::Answer(id, Some(Answer::Status(mut status)))) => {
+            status.held_votes.clear();
+            Message {
+                bytes: encode_message(&RecoveryMessage::Answer(id, Some(Answer::Status(status)))),
+                ..message
+            }
+        }
+        _ => message,
+    }
+}

@@ -1,0 +1,185 @@
+//! State transfer from peers that lie or fall silent, and repair after damage to each kind of file.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use qcf_consensus::Channel;
+use qcf_protocol::{Digest, LogId, Page, PageRequest, Record, constants::MAX_MAILBOX_BITS};
+use qcf_server::replica::messages::{Answer, RecoveryMessage, decode_message, encode_message};
+
+use crate::{
+    cluster::{Cluster, Setup},
+    disk::DiskImage,
+    network::Message,
+};
+
+#[test]
+fn transfers_the_state_while_a_peer_lies() {
+    let lies: [fn(&mut Vec<Page>); 5] = [
+        |pages| pages[0].records[0].0[100] ^= 1,
+        |pages| pages[0].records.truncate(1),
+        |pages| pages[0].proof.push(Digest([0; 32])),
+        |pages| pages.reverse(),
+        |pages| pages.clear(),
+    ];
+    Setup::new(4).run(async |cluster| {
+        preload_records(cluster, 3200).await;
+        for lie in lies {
+            let lie_count = Arc::new(AtomicUsize::new(0));
+            let counter = lie_count.clone();
+            alter_answers(cluster, move |sender, mut answer| {
+                match &mut answer {
+                    Answer::Pages(pages) if sender == 1 => {
+                        lie(pages);
+                        counter.fetch_add(1, Ordering::Relaxed);
+                    }
+                    Answer::Summary(summary) if sender == 1 => {
+                        let mut bytes = borsh::to_vec(summary).unwrap();
+                        *bytes.last_mut()? ^= 1;
+                        *summary = borsh::from_slice(&bytes).unwrap();
+                    }
+                    _ => {}
+                }
+                Some(answer)
+            });
+            wipe_server(cluster, 0).await;
+            cluster.check_convergence().await;
+            assert!(lie_count.load(Ordering::Relaxed) > 0);
+            assert_eq!(cluster.get_status(0).state_transfers_total, 1);
+        }
+    });
+}
+
+#[test]
+fn resumes_a_transfer_that_every_peer_abandoned() {
+    Setup::new(4).run(async |cluster| {
+        preload_records(cluster, 3200).await;
+        // Only the batch that starts the first log arrives, until the transfer has started over.
+        let first_record = read_first_record(cluster).await;
+        let (summary_count, first_batch_count) =
+            (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+        let counters = (summary_count.clone(), first_batch_count.clone());
+        alter_answers(cluster, move |_, answer| {
+            match &answer {
+                Answer::Summary(_) => _ = counters.0.fetch_add(1, Ordering::Relaxed),
+                Answer::Pages(pages) if pages[0].records[0] == first_record => {
+                    _ = counters.1.fetch_add(1, Ordering::Relaxed)
+                }
+                Answer::Pages(_) if counters.0.load(Ordering::Relaxed) <= 3 => return None,
+                _ => {}
+            }
+            Some(answer)
+        });
+        wipe_server(cluster, 0).await;
+        cluster.check_convergence().await;
+        assert!(summary_count.load(Ordering::Relaxed) > 3);
+        assert_eq!(first_batch_count.load(Ordering::Relaxed), 1);
+    });
+}
+
+#[test]
+fn transfers_the_largest_summary() {
+    Setup { mailbox_bits: MAX_MAILBOX_BITS, period_ms: 6000, ..Setup::new(4) }.run(
+        async |cluster| {
+            cluster.run_for(13_000).await;
+            assert_eq!(cluster.history.headers[&cluster.get_height()].period_roots.len(), 3);
+            wipe_server(cluster, 0).await;
+            cluster.check_convergence().await;
+            assert!(cluster.get_status(0).state_transfers_total > 0);
+        },
+    );
+}
+
+#[test]
+fn repairs_each_kind_of_damaged_file() {
+    Setup::new(4).run(async |cluster| {
+        preload_records(cluster, 800).await;
+        // The snapshot, a block, an owner table and a record.
+        let cases = [
+            ("mailboxes/snapshot", 100),
+            ("blocks/segment-0000000000", 40),
+            ("mailboxes/period-0", 0),
+            ("mailboxes/period-0", 4200),
+        ];
+        for (path, offset) in cases {
+            cluster.crash_server(0).await;
+            cluster.servers[0].disk.flip_bit(path, offset);
+            cluster.start_server(0).await;
+            cluster.check_convergence().await;
+            cluster
+                .wait_until("the corrupt files are deleted", 15_000, |cluster| {
+                    !has_quarantine(cluster)
+                })
+                .await;
+        }
+
+        // A running server finds the damage when a client reads the record.
+        cluster.servers[0].disk.flip_bit("mailboxes/period-0", 4200);
+        assert!(!cluster.audit_server(0));
+        cluster.check_convergence().await;
+        assert_eq!(cluster.servers[0].errors.len(), 1);
+    });
+}
+
+#[test]
+fn keeps_corrupt_files_and_answers_nothing_while_no_peer_is_reachable() {
+    Setup::new(4).run(async |cluster| {
+        cluster.run_for(2000).await;
+        cluster.peers.lock().conditions.cut_links = (1..4).map(|peer| (peer, 0)).collect();
+        cluster.crash_server(0).await;
+        cluster.servers[0].disk.flip_bit("mailboxes/snapshot", 20);
+        cluster.servers[0].disk.flip_bit("blocks/segment-0000000000", 40);
+        cluster.start_server(0).await;
+        cluster.run_for(12_000).await;
+        assert!(has_quarantine(cluster));
+        assert!(cluster.get_replica(0).unwrap().get_serving_tip().is_err());
+        cluster.peers.lock().conditions.cut_links.clear();
+        cluster.check_convergence().await;
+        cluster
+            .wait_until("the corrupt files are deleted", 15_000, |cluster| !has_quarantine(cluster))
+            .await;
+    });
+}
+
+fn has_quarantine(cluster: &Cluster) -> bool {
+    cluster.servers[0].disk.data.path().join("damaged").exists()
+}
+
+/// Saves `count` records, and runs until the peers hold no block from the start.
+async fn preload_records(cluster: &mut Cluster, count: usize) {
+    cluster.check_convergence().await;
+    for _ in 0..count / 800 {
+        cluster.send_bulk_records(800);
+        cluster.run_for(500).await;
+    }
+    cluster.wait_until("height 110", 60_000, |cluster| cluster.get_height() > 110).await;
+}
+
+async fn read_first_record(cluster: &Cluster) -> Record {
+    let request = PageRequest { log: LogId { period: 0, mailbox: 0 }, length: 1, start: 0, end: 1 };
+    cluster.get_replica(1).unwrap().read_page(&request).await.unwrap().records[0]
+}
+
+async fn wipe_server(cluster: &mut Cluster, server: usize) {
+    cluster.crash_server(server).await;
+    cluster.servers[server].disk.data = DiskImage::create_empty().data;
+    cluster.start_server(server).await;
+}
+
+/// Passes the sender and content of each answer to a query through `alter`, which may drop it.
+fn alter_answers(
+    cluster: &Cluster,
+    alter: impl Fn(usize, Answer) -> Option<Answer> + Send + 'static,
+) {
+    cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+        match decode_message(&message.bytes).filter(|_| message.channel == Channel::Recovery) {
+            Some(RecoveryMessage::Answer(id, Some(answer))) => {
+                let answer = RecoveryMessage::Answer(id, Some(alter(message.sender, answer)?));
+                Some(Message { bytes: encode_message(&answer), ..message })
+            }
+            _ => Some(message),
+        }
+    }));
+}
