@@ -22,6 +22,9 @@ pub struct Call {
     pub start_us: i64,
     pub end_us: i64,
     pub address: String,
+    /// The requests to servers, including hedged and retried ones.
+    #[serde(default)]
+    pub request_count: u64,
     /// Answers that the client discarded because they did not verify.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub invalid_answers: Vec<InvalidAnswer>,

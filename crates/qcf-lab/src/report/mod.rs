@@ -23,6 +23,9 @@ use crate::history::{
 };
 use crate::trace::{Header, Ramp};
 
+/// Error texts name servers, so an outage can produce thousands of them.
+const MAX_ERROR_TEXT_COUNT: usize = 16;
+
 /// docs/lab.md describes each field.
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -36,6 +39,9 @@ pub struct Report {
     pub fetch_bytes: Percentiles,
     /// The bytes that a fetch received beyond 1.1 times its new records.
     pub fetch_excess_bytes: Percentiles,
+    /// The requests to servers of one operation, which shows the cost of hedging.
+    pub send_calls: Percentiles,
+    pub fetch_calls: Percentiles,
     pub outcomes: Outcomes,
     pub setting: Setting,
     pub generator: Generator,
@@ -113,6 +119,8 @@ pub struct RampResult {
 struct Accumulator {
     spans: ByOperation<Vec<Span>>,
     start_delays: Vec<Span>,
+    send_calls: Vec<i64>,
+    fetch_calls: Vec<i64>,
     fetch_bytes: Vec<i64>,
     fetch_excess_bytes: Vec<i64>,
     outcomes: Outcomes,
@@ -169,7 +177,11 @@ impl Accumulator {
         self.start_delays.push(Span { start_us, end_us: call.start_us, is_success: true });
         self.outcomes.invalid_answers += call.invalid_answers.len();
         if let Some(error) = &call.error {
-            *self.outcomes.errors.entry(error.clone()).or_default() += 1;
+            let errors = &mut self.outcomes.errors;
+            let has_room = errors.len() < MAX_ERROR_TEXT_COUNT || errors.contains_key(error);
+            *errors
+                .entry(if has_room { error.clone() } else { "another error".into() })
+                .or_default() += 1;
         }
         Span { start_us, end_us: call.end_us, is_success }
     }
@@ -177,6 +189,7 @@ impl Accumulator {
     fn add_send(&mut self, send: &SendEntry) {
         let span = self.add_call(&send.call, send.outcome == SendOutcome::Saved);
         self.spans.send.push(span);
+        self.send_calls.push(send.call.request_count as i64);
         if let Some(submission) = &send.submission {
             self.spans.submit.push(Span { start_us: submission.start_us, ..span });
         }
@@ -187,6 +200,7 @@ impl Accumulator {
     fn add_fetch(&mut self, fetch: &FetchEntry) {
         let span = self.add_call(&fetch.call, fetch.outcome != FetchOutcome::Failed);
         self.spans.fetch.push(span);
+        self.fetch_calls.push(fetch.call.request_count as i64);
         self.outcomes.stale_fetches += usize::from(fetch.outcome == FetchOutcome::Stale);
         if let Some(inbox) = &fetch.inbox {
             self.spans.inbox.push(Span { end_us: inbox.end_us, ..span });
@@ -221,6 +235,8 @@ impl Accumulator {
             relays: self.summarize_processes(ProcessKind::Relay),
             fetch_bytes: compute_percentiles(self.fetch_bytes),
             fetch_excess_bytes: compute_percentiles(self.fetch_excess_bytes),
+            send_calls: compute_percentiles(self.send_calls),
+            fetch_calls: compute_percentiles(self.fetch_calls),
             outcomes: self.outcomes,
             crashes: self.crashes,
             faults: self.faults,

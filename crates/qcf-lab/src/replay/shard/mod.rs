@@ -196,14 +196,15 @@ impl Shard {
         }
     }
 
-    /// Records the end time, and the answers that `operation` found invalid.
+    /// Records the end time, the request count, and the answers that `operation` found invalid.
     fn end_call(&self, call: &mut Call, operation: &Operation) {
         call.end_us = self.clock.get_time_us();
+        let traffic = operation.get_traffic();
+        call.request_count = traffic.call_count;
         let describe_invalid = |(server, fault)| match fault {
             Fault::Invalid(error) => Some(InvalidAnswer { server, reason: error.to_string() }),
             Fault::Transport(_) | Fault::Rejected(_) => None,
         };
-        call.invalid_answers =
-            operation.get_traffic().faults.into_iter().filter_map(describe_invalid).collect();
+        call.invalid_answers = traffic.faults.into_iter().filter_map(describe_invalid).collect();
     }
 }
