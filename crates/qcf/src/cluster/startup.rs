@@ -46,6 +46,10 @@ impl Cluster {
 
     /// Spawns server `index` and returns `true`, unless it is running.
     pub fn start_server(&self, index: usize) -> Result<bool> {
+        // The query outlasts a server that has received SIGKILL but has yet to exit.
+        if self.query_server(index)?.0.pid.is_some() {
+            return Ok(false);
+        }
         let program = match &self.get_spec().server_program {
             Some(program) => program.clone(),
             None => self.get_qcf_program()?.with_arguments(&["server", "run"]),

@@ -2,12 +2,16 @@
 
 use std::path::PathBuf;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Process};
+use super::{Cluster, Process, poll_until};
 use crate::admin_client::fetch_status;
+
+/// A killed server closes its sockets a moment before it releases its pid file.
+const EXIT_GRACE: Duration = Duration::from_millis(100);
 
 /// The output of `qcf cluster status --json`.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -89,11 +93,13 @@ impl Cluster {
     }
 
     /// Returns the status of server `index` and the leader that it reports.
-    fn query_server(&self, index: usize) -> Result<(ServerStatus, Option<usize>)> {
+    pub(super) fn query_server(&self, index: usize) -> Result<(ServerStatus, Option<usize>)> {
         let process = self.get_server(index)?;
         let config = self.load_server_config(index)?;
         let answer = process.get_pid()?.and_then(|_| fetch_status(config.admin_listen).ok());
-        // Read again, because a server that was just killed holds its pid file until it has exited.
+        if answer.is_none() {
+            poll_until(EXIT_GRACE, || Ok((!process.is_running()?).then_some(())))?;
+        }
         let pid = process.get_pid()?;
         let answer: Option<ReplicaStatus> = answer.filter(|_| pid.is_some());
         let unanswered_state = pid.map_or(ServerState::Down, |_| ServerState::Recovering);

@@ -49,6 +49,11 @@ fn start_restarts_only_stopped_servers() {
     let output = cluster.run_cluster_command(&["start", "1", "2"]).expect_json(0);
     assert_eq!(output, serde_json::json!({ "started": [2], "already_running": [1] }));
     cluster.wait_for_server(2, ServerState::Active);
+
+    let pid = cluster.get_server(0).unwrap().get_pid().unwrap().unwrap();
+    kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+    assert!(cluster.start_server(0).unwrap(), "a dying server counts as running");
+    cluster.wait_for_server(0, ServerState::Active);
 }
 
 #[test]

@@ -4,7 +4,6 @@ pub(super) mod member;
 pub(super) mod parameters;
 
 use std::path::PathBuf;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand, value_parser};
@@ -18,6 +17,7 @@ use serde_json::json;
 use self::member::{MemberArguments, classify_error};
 use self::parameters::{ParameterArguments, describe_parameters};
 use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
+use crate::runtime::get_unix_time_ms;
 
 /// By default, later changes may follow a growth of the user count by a factor of 16.
 const DEFAULT_SPARE_MAILBOX_BITS: u8 = 4;
@@ -111,7 +111,7 @@ fn assemble_founding(arguments: AssembleArguments) -> CommandResult {
     let founding = Founding {
         max_mailbox_bits: arguments.max_mailbox_bits.unwrap_or(default_limit),
         schedule: Schedule {
-            start_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
+            start_ms: get_unix_time_ms(),
             period_ms: u64::from(arguments.period_s) * 1000,
         },
         parameters,

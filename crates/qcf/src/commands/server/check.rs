@@ -210,7 +210,7 @@ fn judge_skews(mut skews_ms: Vec<i64>) -> Finding {
         skew_ms.unsigned_abs() as f64 / 1000.0,
         if skew_ms > 0 { "ahead of" } else { "behind" },
     );
-    Ok((Verdict::Ok, format!("no skew of {MAX_CLOCK_SKEW_MS} ms or more from agreed time")))
+    Ok((Verdict::Ok, format!("no skew above {MAX_CLOCK_SKEW_MS} ms from agreed time")))
 }
 
 #[cfg(test)]
