@@ -28,6 +28,8 @@ const TARGET_LATENCY_ROUND_TRIPS: u32 = 10;
 const MAX_SLOT_COUNT: usize = 128;
 /// Extends the stall delay for each page in flight: the time of a page at 67 Mbit/s.
 const PAGE_TRANSFER_TIME: Duration = Duration::from_millis(10);
+/// Later probes are 4 stall delays apart, which a link of 0.5 Mbit/s still carries.
+const EARLY_PROBE_COUNT: u32 = 4;
 
 pub(super) struct Download<'a> {
     operation: &'a Operation,
@@ -42,6 +44,8 @@ pub(super) struct Download<'a> {
     last_progress: Instant,
     /// The lowest latency of a page so far. It measures the link, and no slow server can raise it.
     best_latency: Option<Duration>,
+    /// Stands in for `best_latency` until the first page arrives.
+    expected_latency: Duration,
     /// The second requests since the last delivery that had no evidence of a slow server.
     probe_count: u32,
 }
@@ -87,6 +91,7 @@ impl<'a> Download<'a> {
             window: INITIAL_WINDOW,
             last_progress: Instant::now(),
             best_latency: None,
+            expected_latency: Duration::ZERO,
             probe_count: 0,
         }
     }
@@ -94,6 +99,12 @@ impl<'a> Download<'a> {
     /// Names a server that has just given a verified answer.
     pub fn add_source(&mut self, server: ServerIndex) {
         self.sources.add(server);
+    }
+
+    /// Passes on the latency of the first answer, so that congestion is not taken for a stall.
+    pub fn expect_latency(&mut self, latency: Duration) {
+        let limit = TARGET_LATENCY_ROUND_TRIPS * self.operation.get_timing().round_trip;
+        self.expected_latency = latency.min(limit);
     }
 
     /// Adds `positions`, which end at or before the length of `head`.
@@ -242,20 +253,17 @@ impl<'a> Download<'a> {
     fn get_stall_time(&self) -> Instant {
         let delay = READ_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip
             + PAGE_TRANSFER_TIME * self.count_missing_pages() as u32;
-        let delay = delay.max(self.get_page_interval());
-        // The delay doubles twice, and then stays at 4 times its first value.
+        // After the first probes, the link's speed no longer explains the silence.
+        let early_count = (self.probe_count + 1).min(EARLY_PROBE_COUNT);
+        let late_count = self.probe_count + 1 - early_count;
         self.last_progress
-            + delay
-                * if self.probe_count < 2 {
-                    1 << self.probe_count
-                } else {
-                    4 * (self.probe_count - 1)
-                }
+            + delay.max(self.get_page_interval()) * early_count
+            + 4 * delay * late_count
     }
 
-    /// Returns the longest gap between two pages that the link explains.
+    /// Returns the longest gap between two pages that the link explains, with two duplicates in it.
     fn get_page_interval(&self) -> Duration {
-        self.best_latency.unwrap_or_default() * 3 / 2
+        self.best_latency.unwrap_or(self.expected_latency) * 3
     }
 
     fn get_wake_time(&self) -> Instant {

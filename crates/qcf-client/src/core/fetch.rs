@@ -96,7 +96,10 @@ impl Operation {
         let budget_end = plan.time_budget.and_then(|budget| start.checked_add(budget));
         // Both races draw the same servers first, so that few servers learn of the fetch.
         let picker = ServerPicker::new(self);
-        let request_head = |server| self.request_head(server, &plan.selector);
+        let request_head = |server| async move {
+            let call_start = Instant::now();
+            Ok((self.request_head(server, &plan.selector).await?, call_start.elapsed()))
+        };
         let request_fresh = |server| self.request_fresh(server, Some(&plan.selector));
         let mut head_race = Race::new(self, picker.clone(), READ_DELAY_ROUND_TRIPS, request_head);
         let mut fresh_race = Some(Race::new(self, picker, COMMIT_DELAY_ROUND_TRIPS, request_fresh));
@@ -104,6 +107,7 @@ impl Operation {
         let mut best: Option<Snapshot> = None;
         let mut logs = BTreeMap::<LogId, LogProgress>::new();
         let mut total_count = 0;
+        let mut has_widened = false;
 
         while fresh_race.is_some() || !download.is_idle() {
             let is_waiting = fresh_race.is_some();
@@ -114,17 +118,26 @@ impl Operation {
                     fresh_race = None;
                     answer
                 }
-                () = sleep_until(start + timeout), if is_waiting => {
+                // On a slow link, the fresh checkpoint may be queued behind pages.
+                () = sleep_until(start + timeout), if is_waiting && download.is_idle() => {
                     fresh_race = None;
                     continue;
                 }
-                (server, snapshot) = head_race.wait_for_answer(), if is_waiting => {
+                () = sleep_until(start + timeout * 3 / 4), if is_waiting && !has_widened => {
+                    // The fetch is about to be stale. One of f + 1 heads is from an honest server.
+                    head_race.start_wave(self.get_network().get_config().roster.get_fault_limit() + 1);
+                    has_widened = true;
+                    continue;
+                }
+                (server, (snapshot, latency)) = head_race.wait_for_answer(), if is_waiting => {
                     if let Some(fresh_race) = fresh_race.as_mut().filter(|_| best.is_none()) {
                         // This server is alive, which is not known of the others that have the request.
                         fresh_race.start_attempt(server);
+                        download.expect_latency(latency);
                     }
-                    // Further heads matter only if the fetch is going to be stale.
-                    head_race.suspend_until(start + timeout / 3);
+                    if !has_widened {
+                        head_race.suspend();
+                    }
                     (server, snapshot)
                 }
                 page = download.wait_for_page(), if !download.is_idle() => {

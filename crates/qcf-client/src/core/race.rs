@@ -14,6 +14,9 @@ use crate::retry::Backoff;
 pub(super) const READ_DELAY_ROUND_TRIPS: u32 = 3;
 /// The hedging delay of a request that waits for a block, which takes 3.5 to 5 round trips.
 pub(super) const COMMIT_DELAY_ROUND_TRIPS: u32 = 6;
+/// From the third wave on, the hedging delay doubles up to this: three silent waves in a row mean
+/// congestion far more often than faulty servers. 14 servers are still asked within 11 s.
+const MAX_DELAY_ROUND_TRIPS: u32 = 24;
 /// The longest delay between retries once every server has been asked.
 const RETRY_CAP_ROUND_TRIPS: u32 = 20;
 /// Further rejections wait for the hedging delay, so that overload does not multiply the load.
@@ -38,6 +41,7 @@ pub(super) struct Race<'a, T> {
     busy_servers: BTreeSet<ServerIndex>,
     picker: ServerPicker,
     hedge_delay: Duration,
+    wave_count: usize,
     next_hedge: Instant,
     is_suspended: bool,
     rejection_count: usize,
@@ -100,10 +104,11 @@ impl<'a, T: Send + 'a> Race<'a, T> {
             picker,
             hedge_delay: delay_round_trips * operation.get_timing().round_trip,
             next_hedge: Instant::now(),
+            wave_count: 0,
             is_suspended: false,
             rejection_count: 0,
         };
-        race.hedge();
+        race.start_wave(operation.get_timing().hedge_width);
         race
     }
 
@@ -119,7 +124,10 @@ impl<'a, T: Send + 'a> Race<'a, T> {
                         Err(fault) => self.replace_attempt(server, fault),
                     }
                 }
-                () = sleep_until(self.next_hedge) => self.hedge(),
+                () = sleep_until(self.next_hedge), if !self.is_suspended => {
+                    self.start_wave(self.operation.get_timing().hedge_width);
+                }
+                else => std::future::pending().await,
             }
         }
     }
@@ -131,21 +139,24 @@ impl<'a, T: Send + 'a> Race<'a, T> {
         }
     }
 
-    /// Asks no further server before `time`. Attempts in flight continue.
-    pub fn suspend_until(&mut self, time: Instant) {
-        if time > self.next_hedge {
-            self.next_hedge = time;
-            self.is_suspended = true;
-        }
+    /// Asks no further server until [`Self::start_wave`]. Attempts in flight continue.
+    pub fn suspend(&mut self) {
+        self.is_suspended = true;
     }
 
-    fn hedge(&mut self) {
-        for _ in 0..self.operation.get_timing().hedge_width.max(1) {
+    /// Asks `width` more servers, and schedules the next wave.
+    pub fn start_wave(&mut self, width: usize) {
+        for _ in 0..width.max(1) {
             if let Some(server) =
                 self.picker.draw(self.operation, |server| !self.busy_servers.contains(&server))
             {
                 self.start_attempt(server);
             }
+        }
+        self.wave_count += 1;
+        if self.wave_count > 2 {
+            let max_delay = MAX_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip;
+            self.hedge_delay = max_delay.min(2 * self.hedge_delay);
         }
         let delay = self.hedge_delay.mul_f64(rand::rng().random_range(0.9..1.1));
         self.next_hedge = Instant::now() + self.picker.draw_retry_delay().unwrap_or(delay);

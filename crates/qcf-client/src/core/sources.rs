@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::{Operation, race::ServerPicker};
 
 /// The pages in flight at a server that has shown a verified head, and at one that has delivered a page.
-const INITIAL_CAPACITY: usize = 4;
+const INITIAL_CAPACITY: usize = 2;
 const FULL_CAPACITY: usize = 8;
 /// A download tries further servers until it has this many sources.
 const TARGET_SOURCE_COUNT: usize = 8;

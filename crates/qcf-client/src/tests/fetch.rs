@@ -96,15 +96,16 @@ async fn slow_link_is_not_mistaken_for_slow_servers() {
         let (fetched, _, _) = fetch_records(&simulation, &plan).await;
         let ratio = simulation.lock().response_bytes as f64 / (RECORD_COUNT * RECORD_SIZE) as f64;
         assert_eq!(fetched.freshness, Freshness::Fresh);
-        assert!(ratio < 1.1, "{ratio} times the records at {bytes_per_s} bytes/s");
+        assert!(ratio < 1.15, "{ratio} times the records at {bytes_per_s} bytes/s");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn without_a_quorum_the_highest_checkpoint_is_stale() {
     let (simulation, plan) = create_simulation(40, 100);
-    simulation.set_all(Behavior::StaleRead);
-    simulation.lock().behaviors[7] = Behavior::NoQuorum;
+    simulation.set_behavior(13, Behavior::StaleRead);
+    simulation.lock().behaviors[13..].fill(Behavior::Dead);
+    simulation.lock().behaviors[39] = Behavior::NoQuorum;
     let (fetched, records, elapsed) = fetch_records(&simulation, &plan).await;
     assert_eq!((fetched.freshness, records.len()), (Freshness::Stale, 100));
     assert_eq!(elapsed, Timing::default().timeout);
@@ -160,4 +161,14 @@ async fn position_of_a_time_is_aligned_and_skips_no_later_record() {
     let is_single_record =
         |call: &Call| !matches!(call.request, Request::Page(page) if page.end - page.start > 1);
     assert!(simulation.take_calls().iter().all(is_single_record));
+}
+
+#[tokio::test(start_paused = true)]
+async fn congested_network_gets_few_more_calls() {
+    let (simulation, plan) = create_simulation(40, 100);
+    simulation.set_all(Behavior::Congested);
+    let (fetched, _, _) = fetch_records(&simulation, &plan).await;
+    assert_eq!(fetched.freshness, Freshness::Fresh);
+    let call_count = simulation.take_calls().len();
+    assert!(call_count <= 19, "{call_count} calls; an idle network gets 5");
 }

@@ -30,6 +30,8 @@ pub enum Behavior {
     /// No relay is reachable.
     Offline,
     Silent,
+    /// Takes 2 s for every answer.
+    Congested,
     /// Serves reads, but no block is finalized.
     NoQuorum,
     /// Finalizes a record and loses the answer.
@@ -207,6 +209,7 @@ fn get_delay(behavior: Behavior, request: &Request) -> Option<Duration> {
         | (WithholdPages, Request::Page(_))
         | (NoQuorum, Request::Fresh(..) | Request::Submit(_)) => None,
         (SlowPages, Request::Page(_)) => Some(Duration::from_secs(5)),
+        (Congested, _) => Some(Duration::from_secs(2)),
         (Dead, _) => Some(ROUND_TRIP),
         (StaleRead | Forge | Reject(_) | FalseEpoch, _)
         | (WithholdPages | SlowPages, Request::Head(_)) => Some(ROUND_TRIP * 9 / 10),

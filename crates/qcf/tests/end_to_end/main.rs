@@ -3,6 +3,7 @@
 
 pub mod harness;
 
+mod client;
 mod cluster;
 mod command_line;
 mod founding;

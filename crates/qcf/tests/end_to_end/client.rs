@@ -1,0 +1,222 @@
+//! The client commands against a cluster of real processes.
+
+use std::{fs, process::Stdio, thread, time::Duration};
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestClient, TestCluster, wait_until};
+
+const ADA: &str = "ada@news.example";
+const BOB: &str = "bob@firm.example";
+
+fn register_client(cluster: &TestCluster, name: &str, address: &str) -> TestClient {
+    let client = cluster.create_client(name);
+    client.register(address);
+    client
+}
+
+/// Returns the messages of `kind` in the output of `fetch` or `inbox`.
+fn list_messages(output: &Value, kind: &str) -> Vec<Value> {
+    output["messages"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter(|message| message["kind"] == kind)
+        .cloned()
+        .collect()
+}
+
+fn get_id(output: &Value) -> &str {
+    output["id"].as_str().unwrap()
+}
+
+#[test]
+fn request_is_saved_fetched_answered_and_deleted() {
+    const NOTE: &str = "-Zürich\n\u{1b}[2J docs";
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) =
+        (register_client(&cluster, "reporter", ADA), cluster.create_client("source"));
+    let receipt_path = cluster.get_path("receipt");
+    let send = source
+        .build_command(&["send", "Ada <ADA@News.Example>"])
+        .with_option("--receipt", &receipt_path);
+    let sent = send.with_stdin(format!("\u{feff}{NOTE}\r\n").as_bytes()).run_json().expect_json(0);
+    assert_eq!((&sent["outcome"], &sent["address"]), (&json!("saved"), &json!(ADA)));
+    assert_eq!(source.run(&["address", ADA]).expect_json(0)["mailbox"], sent["mailbox"]);
+
+    let verify = || source.run(&["receipt", "verify", receipt_path.to_str().unwrap()]);
+    let (receipt, fetched) = (verify().expect_json(0), reporter.run(&["fetch"]).expect_json(0));
+    let request = &list_messages(&fetched, "request")[0];
+    for field in ["id", "period", "mailbox", "position"] {
+        assert_eq!((&receipt[field], &request[field]), (&sent[field], &sent[field]), "{field}");
+    }
+    assert_eq!((&request["note"], &request["sender"]), (&json!(NOTE), &Value::Null));
+    assert!(reporter.fetch_notes().is_empty());
+    let inbox_text = reporter.build_command(&["inbox"]).run_text().stdout;
+    assert!(inbox_text.contains("Zürich") && !inbox_text.contains('\u{1b}'), "{inbox_text}");
+
+    let mut bytes = fs::read(&receipt_path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&receipt_path, bytes).unwrap();
+    assert_eq!(verify().expect_json(1)["valid"], false);
+    source
+        .run(&["receipt", "export", get_id(&sent), receipt_path.to_str().unwrap()])
+        .expect_json(0);
+    assert_eq!(verify().expect_json(0), receipt);
+
+    let replied =
+        reporter.run(&["reply", &get_id(&sent)[..12], "--note", "Call me"]).expect_json(0);
+    let fetched = source.run(&["fetch", "--request", get_id(&sent)]).expect_json(0);
+    let reply = &list_messages(&fetched, "reply")[0];
+    assert!(replied["session_key"].is_string());
+    assert_eq!(
+        (&reply["note"], &reply["session_key"]),
+        (&json!("Call me"), &replied["session_key"])
+    );
+
+    reporter.run(&["delete", get_id(&sent)]).expect_json(0);
+    assert!(list_messages(&reporter.run(&["inbox"]).expect_json(0), "request").is_empty());
+    reporter
+        .run(&["reply", get_id(&sent), "--note", "again"])
+        .expect_error(2, "nothing with this id");
+}
+
+#[test]
+fn watch_shows_a_named_request_and_warns_of_another_device() {
+    let cluster = TestCluster::launch(4);
+    let (ada, bob) = (register_client(&cluster, "ada", ADA), register_client(&cluster, "bob", BOB));
+    let output_path = cluster.get_path("watch.txt");
+    let mut watch = ada.build_command(&["watch", "--interval-s", "1"]).0;
+    let _watch = KillOnDrop(
+        watch
+            .stdout(fs::File::create(&output_path).unwrap())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    let has_output = |text| fs::read_to_string(&output_path).unwrap().contains(text);
+
+    let sent = bob.run(&["send", ADA, "--named", "--note", "It is me"]).expect_json(0);
+    wait_until("watch prints the sender", || {
+        has_output("Request from bob@firm.example (verified)")
+    });
+    assert!(!has_output("WARNING"));
+    let replied = ada.run(&["reply", get_id(&sent), "--note", "Hello"]).expect_json(0);
+    let fetched = bob.run(&["fetch"]).expect_json(0);
+    assert_eq!(list_messages(&fetched, "reply")[0]["session_key"], replied["session_key"]);
+
+    register_client(&cluster, "intruder", ADA);
+    wait_until("watch prints the warning", || has_output("WARNING"));
+}
+
+#[test]
+fn without_a_quorum_a_send_is_refused_and_a_fetch_is_stale() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) =
+        (register_client(&cluster, "reporter", ADA), cluster.create_client("source"));
+    source.send(ADA, "before");
+    cluster.kill_servers(&[0, 1]);
+    let (sent, fetched) = thread::scope(|scope| {
+        let send = scope.spawn(|| source.run(&["send", ADA, "--note", "during"]).expect_json(3));
+        let fetched = reporter.run(&["fetch"]).expect_json(5);
+        (send.join().unwrap(), fetched)
+    });
+    assert_eq!((&sent["outcome"], &sent["position"]), (&json!("refused"), &Value::Null));
+    assert_eq!(fetched["freshness"], "stale");
+
+    cluster.start_all();
+    source.send(ADA, "after");
+    reporter.fetch_notes();
+    let requests = list_messages(&reporter.run(&["inbox"]).expect_json(0), "request");
+    assert_eq!(
+        requests.iter().map(|request| &request["note"]).collect::<Vec<_>>(),
+        ["before", "after"]
+    );
+}
+
+#[test]
+fn kill_at_any_moment_loses_and_repeats_nothing() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) =
+        (register_client(&cluster, "reporter", ADA), cluster.create_client("source"));
+    for delay_ms in (0..20).map(|step| 2 * step * step) {
+        let spawn = |client: &TestClient, arguments: &[&str]| {
+            KillOnDrop(
+                client
+                    .build_command(arguments)
+                    .0
+                    .stdout(Stdio::null())
+                    .stderr(Stdio::null())
+                    .spawn()
+                    .unwrap(),
+            )
+        };
+        let _commands =
+            [spawn(&source, &["send", ADA, "--note", "killed"]), spawn(&reporter, &["fetch"])];
+        thread::sleep(Duration::from_millis(delay_ms));
+    }
+    source.send(ADA, "last");
+    let outbox = source.run(&["outbox"]).expect_json(0);
+    let saved_entries = outbox["entries"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .inspect(|entry| assert_ne!(entry["outcome"], "unknown"));
+    let mut saved_ids: Vec<_> =
+        saved_entries.filter(|entry| entry["outcome"] == "saved").map(get_id).collect();
+    reporter.fetch_notes();
+    let requests = list_messages(&reporter.run(&["inbox"]).expect_json(0), "request");
+    let mut fetched_ids: Vec<_> = requests.iter().map(get_id).collect();
+    saved_ids.sort();
+    fetched_ids.sort();
+    assert_eq!(fetched_ids, saved_ids);
+}
+
+#[test]
+fn bad_input_is_named() {
+    let cluster = TestCluster::launch(4);
+    let client = cluster.create_client("source");
+    client.run(&["send", "no-at-sign", "--note", "x"]).expect_error(2, "invalid address");
+    client.run(&["send", ADA, "--note", &"é".repeat(129)]).expect_error(2, "258 bytes");
+    client
+        .build_command(&["send", ADA])
+        .with_stdin(b"\xff\xfe")
+        .run_json()
+        .expect_error(2, "UTF-8");
+    client.run(&["send", ADA, "--named", "--note", "x"]).expect_error(2, "no registered address");
+    let send = client.build_command(&["send", ADA, "--note", "x"]);
+    send.with_option("--receipt", cluster.get_path("absent/receipt"))
+        .run_json()
+        .expect_error(2, "receipt");
+    client.run(&["fetch"]).expect_error(2, "no mailbox");
+    client.run(&["delete", "xyz"]).expect_error(2, "hexadecimal");
+    assert_eq!(client.run(&["outbox"]).expect_json(0)["entries"], json!([]));
+
+    client
+        .build_command(&["passphrase"])
+        .with_variable("QCF_NEW_PASSPHRASE", "open sesame")
+        .run_json()
+        .expect_json(0);
+    let list_inbox = |passphrase| {
+        client.build_command(&["inbox"]).with_variable("QCF_PASSPHRASE", passphrase).run_json()
+    };
+    client.run(&["inbox"]).expect_error(2, "encrypted");
+    list_inbox("open").expect_error(2, "passphrase is wrong");
+    list_inbox("open sesame").expect_json(0);
+
+    let fetch = client
+        .build_command(&["fetch"])
+        .with_option("--network", client.profile.join("profile.db"));
+    fetch.run_json().expect_error(2, "network file");
+    fs::write(client.profile.join("profile.db"), "").unwrap();
+    client.run(&["inbox"]).expect_error(2, "damaged");
+}
+
+/// Sends SIGKILL to the process when it is dropped.
+struct KillOnDrop(std::process::Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
