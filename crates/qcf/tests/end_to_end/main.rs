@@ -9,3 +9,4 @@ mod command_line;
 mod founding;
 mod operations;
 mod registration;
+mod transport;
