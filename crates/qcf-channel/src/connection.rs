@@ -4,7 +4,7 @@ use std::{
     net::Ipv4Addr,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{
     Answer, ChannelError, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
-    MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, socket::ObservedStream, tls,
+    MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, socket::MeteredStream, tls,
 };
 
 /// 160 MB/s at a 100 ms round trip, so TCP limits a connection before HTTP/2 does.
@@ -67,7 +67,11 @@ impl Connection {
     ) -> Result<Self, ChannelError> {
         let start = Instant::now();
         let activity = Arc::new(Activity::default());
-        let stream = ObservedStream { stream, has_received: activity.has_received.clone() };
+        let stream = MeteredStream {
+            stream,
+            read_bytes: activity.read_bytes.clone(),
+            quota_bytes: usize::MAX,
+        };
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         // The name is neither sent nor verified.
         let mut stream = tls::create_connector(pinned_key)?
@@ -194,7 +198,7 @@ async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> Result<Bytes, C
 struct Activity {
     /// The requests and pings that await an answer.
     pending_count: AtomicUsize,
-    has_received: Arc<AtomicBool>,
+    read_bytes: Arc<AtomicUsize>,
 }
 
 struct PendingRequest<'a>(&'a Activity);
@@ -227,7 +231,7 @@ impl Monitor {
         let (mut silence, mut idleness) = (Duration::ZERO, Duration::ZERO);
         while silence < self.silence_timeout + CLOSE_TIMEOUT && idleness < IDLE_TIMEOUT {
             sleep(MONITOR_INTERVAL).await;
-            if self.activity.has_received.swap(false, Relaxed) {
+            if self.activity.read_bytes.swap(0, Relaxed) > 0 {
                 (silence, idleness) = (Duration::ZERO, Duration::ZERO);
             } else if self.activity.pending_count.load(Relaxed) == 0 {
                 idleness += MONITOR_INTERVAL;

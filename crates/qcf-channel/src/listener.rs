@@ -1,6 +1,16 @@
 //! The listening end of a channel.
 
-use std::{convert::Infallible, future::poll_fn, io::Write, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    io::Write,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,13 +29,17 @@ use crate::{
     MAX_STREAMS_PER_CONNECTION, Reservation,
     body::read_body,
     budget::{Account, Budget, QueuedBody},
-    socket, tls,
+    socket::{self, MeteredStream},
+    tls,
 };
 
 /// The reservation of a request apart from its bodies: its task, stream state and cipher contexts.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 /// 10 MB/s of requests at a 100 ms round trip, which is 10,000 sends a second on one connection.
 const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+/// Reading pauses after this many bytes until every decoded request has been accepted. Otherwise the
+/// canceled requests that queue up during a stall of this process would exceed the reset limit.
+const READ_QUOTA_BYTES: usize = 32 << 10;
 /// A connection with queued responses must read this much in each stall timeout.
 const MIN_PROGRESS_BYTES: u64 = 16 << 10;
 /// Progress is checked this many times per stall timeout. Under contention one failure suffices.
@@ -109,13 +123,22 @@ struct Endpoint {
 
 impl Endpoint {
     async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<(), ChannelError> {
-        let mut connection =
-            timeout(self.limits.stall_timeout, self.accept_handshake(stream)).await??;
+        let read_bytes = Arc::new(AtomicUsize::new(0));
+        let handshake = self.accept_handshake(stream, read_bytes.clone());
+        let mut connection = timeout(self.limits.stall_timeout, handshake).await??;
+        let idle_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT;
         let account = Account::new(self.budget.clone());
         let mut stalled = pin!(self.wait_until_stalled(&account));
         loop {
+            let accept_request = poll_fn(|context| {
+                let poll = connection.poll_accept(context);
+                if poll.is_pending() {
+                    read_bytes.store(0, Ordering::Relaxed);
+                }
+                poll
+            });
             let accepted = tokio::select! {
-                accepted = timeout(self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT, connection.accept()) => accepted?,
+                accepted = timeout(idle_timeout, accept_request) => accepted?,
                 () = &mut stalled => return Err(ChannelError::TimedOut),
             };
             let Some((request, mut responder)) = accepted.transpose()? else { return Ok(()) };
@@ -136,7 +159,9 @@ impl Endpoint {
     async fn accept_handshake(
         &self,
         stream: TcpStream,
-    ) -> Result<h2::server::Connection<TlsStream<TcpStream>, QueuedBody>, ChannelError> {
+        read_bytes: Arc<AtomicUsize>,
+    ) -> Result<h2::server::Connection<MeteredStream<TlsStream<TcpStream>>, QueuedBody>, ChannelError>
+    {
         socket::configure_stream(&stream)?;
         let greeting = self.service.get_greeting();
         if greeting.len() > MAX_GREETING_BYTES {
@@ -148,6 +173,8 @@ impl Endpoint {
             .acceptor
             .accept_with(stream, |tls| written = tls.writer().write_all(&framed_greeting));
         written?;
+        let stream =
+            MeteredStream { stream: handshake.await?, read_bytes, quota_bytes: READ_QUOTA_BYTES };
         Ok(h2::server::Builder::new()
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .max_header_list_size(MAX_HEADER_LIST_BYTES)
@@ -157,7 +184,7 @@ impl Endpoint {
             // Hedging cancels requests in bursts. The default limit would close a pooled
             // connection for that, and the memory budget already bounds the cost of a reset flood.
             .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
-            .handshake(handshake.await?)
+            .handshake(stream)
             .await?)
     }
 

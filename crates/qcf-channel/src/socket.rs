@@ -6,7 +6,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     task::{Context, Poll},
 };
@@ -42,28 +42,32 @@ pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)
 }
 
-/// A stream that sets `has_received` whenever it reads a byte.
-pub struct ObservedStream<S> {
+/// A stream that adds what it reads to `read_bytes`, which its owner resets.
+pub struct MeteredStream<S> {
     pub stream: S,
-    pub has_received: Arc<AtomicBool>,
+    pub read_bytes: Arc<AtomicUsize>,
+    /// While `read_bytes` is at or above this, a read yields to the owner.
+    pub quota_bytes: usize,
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.read_bytes.load(Ordering::Relaxed) >= self.quota_bytes {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let filled_before = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
-        if buffer.filled().len() > filled_before {
-            self.has_received.store(true, Ordering::Relaxed);
-        }
+        self.read_bytes.fetch_add(buffer.filled().len() - filled_before, Ordering::Relaxed);
         result
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for ObservedStream<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
