@@ -70,5 +70,12 @@ errors in its lifetime. Hedging cancels requests all the time, so the first limi
 and the second removed on dialers. A test sends 60,000 requests with random timeouts on one connection. A third
 limit was at first "raised" to 4,096, until reading the source showed that its default is 8,192.
 
+That test passed on idle cores and failed in 14 of 24 runs when three copies shared two loaded ones.
+After a stall, the listener decoded its whole socket buffer before it accepted a request, and found more
+canceled streams than any fixed limit. It now reads 32 kB at a time until its accept queue is empty.
+That left 5 failures in 24: a dialer at exactly the advertised stream limit had new streams refused,
+presumably because the listener still counted the canceled ones. Dialers now use half of the limit, and
+48 of 48 runs passed.
+
 The first version charged a response to the relay's memory budget once it was complete. A server could
 then send most of each response and stop. Bytes are now charged as they arrive.

@@ -15,7 +15,7 @@ use http::Request;
 use qcf_crypto::ed25519::PublicKey;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader},
-    sync::{Notify, watch},
+    sync::{Notify, Semaphore, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout},
 };
@@ -29,6 +29,9 @@ use crate::{
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// rustls reads 4 kB at a time, which without a buffer is 21 system calls for a page.
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// Further requests wait. The listener's limit is twice this, because it counts a canceled stream
+/// for longer than the dialer does and would refuse the stream that replaces it.
+const MAX_OPEN_STREAM_COUNT: usize = MAX_STREAMS_PER_CONNECTION as usize / 2;
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 /// An unresponsive connection is closed after this further silence.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,6 +52,7 @@ pub struct ConnectionOptions {
 /// A connection that multiplexes requests and monitors the listener. Dropping it closes it.
 pub struct Connection {
     sender: SendRequest<Bytes>,
+    open_streams: Semaphore,
     greeting: Bytes,
     max_response_bytes: usize,
     activity: Arc<Activity>,
@@ -86,7 +90,7 @@ impl Connection {
                 u32::try_from(options.max_response_bytes).unwrap_or(CONNECTION_WINDOW_BYTES),
             )
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .initial_max_send_streams(MAX_STREAMS_PER_CONNECTION as usize)
+            .initial_max_send_streams(MAX_OPEN_STREAM_COUNT)
             // Responses to canceled requests are routine. By default, 1,024 late ones close the
             // connection.
             .max_local_error_reset_streams(None)
@@ -114,6 +118,7 @@ impl Connection {
         let max_response_bytes = options.max_response_bytes;
         Ok(Self {
             sender,
+            open_streams: Semaphore::new(MAX_OPEN_STREAM_COUNT),
             greeting,
             max_response_bytes,
             activity,
@@ -143,6 +148,7 @@ impl Connection {
             http::Uri::builder().scheme("https").authority("qcf").path_and_query(path).build()?;
         let request = Request::post(uri).body(())?;
         timeout(REQUEST_TIMEOUT, async {
+            let _permit = self.open_streams.acquire().await;
             let (response, mut stream) =
                 self.sender.clone().ready().await?.send_request(request, false)?;
             // If this fails, the listener has already answered or reset, and `response` reports it.
