@@ -18,9 +18,9 @@ pub struct Tuning {
 pub enum VoteRouting {
     /// Every server sends its votes and every certificate to every other. Off: it doubles the
     /// messages of `LazyCertificates` for no lower latency. It is the engine's own pattern, kept to compare.
-    #[default]
     AllToAll,
     /// Votes go to everyone; a certificate goes only to servers whose votes show that they lack it.
+    #[default]
     LazyCertificates,
     /// Votes go to the next three leaders, who send the certificates. Its messages grow linearly with
     /// the roster. Off: it adds a round trip to each receipt and hides which leaders are down. Turn it
@@ -34,9 +34,9 @@ pub enum VoteRouting {
 pub enum Dissemination {
     /// Records go to the next leaders, who send whole blocks. It needs fewer messages at low rates.
     /// Off: the leader's uplink limits throughput. Turn it on only for a network that stays near idle.
-    #[default]
     WholeBlocks,
     /// The server that takes a record sends it to everyone, and proposals name records by id.
+    #[default]
     Gossip,
 }
 
