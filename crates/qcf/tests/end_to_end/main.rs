@@ -5,6 +5,7 @@ pub mod harness;
 
 mod client;
 mod cluster;
+mod changes;
 mod command_line;
 mod founding;
 mod operations;

@@ -1,0 +1,200 @@
+//! Changes of the roster and the parameters of a serving cluster.
+
+use std::process::Stdio;
+use std::{fs, thread};
+
+use qcf::cluster::ServerState;
+use qcf_ceremony::{KeyDirectory, load_network};
+use serde_json::{Value, json};
+
+use crate::founding::build_command;
+use crate::harness::{TestCluster, wait_until};
+
+const ADDRESS: &str = "ada@news.example";
+
+fn open_keys(cluster: &TestCluster, index: usize) -> KeyDirectory {
+    KeyDirectory::open(&cluster.load_server_config(index).unwrap().key_directory).unwrap()
+}
+
+fn run_in_cluster(cluster: &TestCluster, arguments: &str) -> crate::harness::Output {
+    let command = build_command(cluster.get_layout().get_root(), arguments);
+    command.with_variable("QCF_NETWORK", "network.toml").run_json()
+}
+
+/// Approves `proposal.toml` with the operator keys of `indexes`, and collects the approvals.
+fn approve_proposal(cluster: &TestCluster, proposal: &Value, indexes: &[usize]) -> Value {
+    let digest = proposal["digest"].as_str().unwrap();
+    let mut collect = String::from("change collect proposal.toml");
+    for index in indexes {
+        let arguments = format!(
+            "change approve proposal.toml --digest {digest} \
+            --operator-key server-{index}/operator.key --output approval-{index}.toml"
+        );
+        run_in_cluster(cluster, &arguments).expect_json(0);
+        collect += &format!(" approval-{index}.toml");
+    }
+    run_in_cluster(cluster, &collect).expect_json(0)
+}
+
+#[test]
+fn sends_continue_through_a_replacement_and_old_clients_keep_working() {
+    let cluster = TestCluster::launch(7);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    let network_text = fs::read(&reporter.network_file).unwrap();
+    let old_roster = load_network(&reporter.network_file).unwrap().get_config().roster.clone();
+    let receipt_file = cluster.get_path("receipt").display().to_string();
+    reporter.register(ADDRESS);
+    source.run(&["send", ADDRESS, "--note", "before", "--receipt", &receipt_file]).expect_json(0);
+
+    cluster.kill_servers(&[1]);
+    let mut notes = vec!["before".to_owned()];
+    let replaced = thread::scope(|scope| {
+        let replace = scope.spawn(|| cluster.run_cluster_command(&["replace", "1", "4"]));
+        while !replace.is_finished() {
+            notes.push(format!("during {}", notes.len()));
+            source.send(ADDRESS, notes.last().unwrap());
+        }
+        replace.join().unwrap().expect_json(0)
+    });
+    assert_eq!(replaced, json!({ "replaced": [1, 4], "epoch": 1, "roster_version": 1 }));
+    for (index, member) in old_roster.members.iter().enumerate() {
+        let keys = open_keys(&cluster, index);
+        let is_same =
+            keys.load_identity().unwrap().get_public_key() == member.descriptor.identity_key;
+        assert_eq!(is_same, ![1, 4].contains(&index));
+        wait_until("the retired keys are erased", || {
+            matches!(keys.load_roster_keys(&old_roster), Ok(None))
+        });
+    }
+
+    // Both new servers must now sign and issue shares.
+    cluster.kill_servers(&[0, 2]);
+    notes.push("after".into());
+    let sent = cluster.create_client("new source").send(ADDRESS, "after");
+    assert_eq!(sent["signers"], json!([1, 3, 4, 5, 6]));
+    assert_eq!(reporter.fetch_notes(), notes);
+    assert_eq!(source.run(&["receipt", "verify", &receipt_file]).expect_json(0)["valid"], true);
+    let second_device = cluster.create_client("second device");
+    second_device.register(ADDRESS);
+    assert_eq!(second_device.fetch_notes(), notes);
+    assert_eq!(fs::read(&reporter.network_file).unwrap(), network_text);
+}
+
+#[test]
+fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    source.send(ADDRESS, "before");
+    // An earlier change makes every network file outdated.
+    let config = cluster.change_parameters(|parameters| parameters.record_difficulty = 77).unwrap();
+    assert_eq!(
+        (config.epoch, config.roster.version, config.parameters.record_difficulty),
+        (1, 0, 77)
+    );
+
+    cluster.kill_servers(&[3]);
+    let config = cluster.load_server_config(3).unwrap();
+    fs::remove_dir_all(config.key_directory).unwrap();
+    fs::remove_dir_all(config.data_directory).unwrap();
+    fs::copy(&source.network_file, config.network_file).unwrap();
+    let init = "server init --config server-3/config.toml --name successor --host 127.0.0.1 \
+        --operator-key successor.key";
+    run_in_cluster(&cluster, init).expect_json(0);
+    let propose = "change propose --output proposal.toml --replace 3=descriptor.toml";
+    let proposal =
+        run_in_cluster(&cluster, &format!("{propose} --desk tips@news.example")).expect_json(0);
+    assert_eq!(run_in_cluster(&cluster, "change inspect proposal.toml").expect_json(0), proposal);
+    assert!(proposal["added"][0].as_str().unwrap().starts_with("server 3: successor"));
+    assert_eq!(proposal["added"][2], "from period 1, desk: tips@news.example");
+
+    let join = |index: usize| {
+        let arguments = format!("--config server-{index}/config.toml --output result-{index}.toml");
+        run_in_cluster(&cluster, &format!("change join proposal.toml --timeout-s 120 {arguments}"))
+    };
+    assert_eq!(approve_proposal(&cluster, &proposal, &[0, 1])["next_step"], "approve");
+    join(0).expect_error(2, "2 of the 3 approvals");
+    assert_eq!(approve_proposal(&cluster, &proposal, &[2])["next_step"], "join");
+    run_in_cluster(&cluster, "change submit proposal.toml").expect_error(2, "no result");
+    thread::scope(|scope| {
+        (0..4).for_each(|index| _ = scope.spawn(move || join(index).expect_json(0)))
+    });
+
+    // Between the ceremony and the handover, a restarted server still has its old keys.
+    cluster.kill_servers(&[0]);
+    cluster.start_server(0).unwrap();
+    source.send(ADDRESS, "pending");
+    cluster.start_server(3).unwrap();
+    for file in ["result-3.toml", "result-0.toml"] {
+        let submitted = run_in_cluster(&cluster, &format!("change submit {file}")).expect_json(0);
+        assert_eq!(submitted, json!({ "epoch": 2, "roster_version": 1 }));
+    }
+    cluster.wait_for_server(3, ServerState::Active);
+    cluster.kill_servers(&[0]);
+    assert_eq!(source.send(ADDRESS, "after")["signers"], json!([1, 2, 3]));
+}
+
+#[test]
+fn reshare_repairs_a_server_that_lost_its_share() {
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[0]);
+    fs::remove_dir_all(cluster.load_server_config(0).unwrap().key_directory.join("rosters"))
+        .unwrap();
+    cluster.start_server(0).unwrap();
+    cluster.replace_servers(&[], |_| Ok(())).unwrap();
+    cluster.wait_for_server(0, ServerState::Active);
+    cluster.kill_servers(&[1]);
+    assert_eq!(cluster.create_client("reporter").register(ADDRESS)["valid_shares"], 3);
+}
+
+#[test]
+fn interrupted_replacement_leaves_a_working_roster() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    for step in ["Resharing", "Handing over", "Servers active"] {
+        let interrupt = |message: &str| {
+            anyhow::ensure!(!message.starts_with(step), "interrupted");
+            Ok(())
+        };
+        assert_eq!(
+            cluster.replace_servers(&[2], interrupt).unwrap_err().to_string(),
+            "interrupted"
+        );
+        source.send(ADDRESS, step);
+    }
+    let mut replace = build_command(cluster.get_layout().get_root(), "cluster replace --dir . 2").0;
+    let mut child = replace.stdout(Stdio::null()).spawn().unwrap();
+    let change_file = cluster.get_layout().get_root().join("change.toml");
+    wait_until("the ceremony has completed", || {
+        fs::read_to_string(&change_file).is_ok_and(|text| text.contains("[result]"))
+            || child.try_wait().unwrap().is_some()
+    });
+    child.kill().unwrap();
+    child.wait().unwrap();
+    source.send(ADDRESS, "killed");
+
+    cluster.run_cluster_command(&["replace", "2"]).expect_json(0);
+    cluster.kill_servers(&[0]);
+    assert_eq!(source.send(ADDRESS, "after")["signers"], json!([1, 2, 3]));
+}
+
+#[test]
+fn bad_and_superseded_changes_are_refused() {
+    let cluster = TestCluster::launch(4);
+    for (arguments, cause) in [
+        ("cluster replace --dir . 0 1", "at most 1 of 4"),
+        ("cluster replace --dir . 4", "out of range"),
+        ("change propose", "change nothing"),
+        ("change propose --remove 0", "4 to 128 servers"),
+        ("change propose --remove-desk tips@news.example", "not listed"),
+        ("change propose --mailbox-bits 17", "max_mailbox_bits"),
+        ("change propose --mailbox-bits 2 --from-period 0", "has not started"),
+    ] {
+        run_in_cluster(&cluster, arguments).expect_error(2, cause);
+    }
+    let propose = "change propose --output proposal.toml --record-difficulty 5";
+    let proposal = run_in_cluster(&cluster, propose).expect_json(0);
+    assert_eq!(approve_proposal(&cluster, &proposal, &[1, 2, 3])["next_step"], "submit");
+    cluster.change_parameters(|parameters| parameters.record_difficulty = 6).unwrap();
+    run_in_cluster(&cluster, "change submit proposal.toml")
+        .expect_error(1, "another change started epoch 1");
+}
