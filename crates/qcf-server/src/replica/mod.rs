@@ -403,7 +403,14 @@ impl<E: Runtime> Replica<E> {
 
 impl KeySource for KeyDirectory {
     fn load_roster_keys(&self, roster: &Roster) -> anyhow::Result<Option<RosterKeys>> {
-        Ok(Self::load_roster_keys(self, roster)?)
+        match Self::load_roster_keys(self, roster) {
+            // The server must keep following to reach the roster that repairs its share.
+            Err(error @ qcf_ceremony::Error::InvalidFile { .. }) => {
+                tracing::error!(%error, "the roster keys are damaged; a reshare replaces them");
+                Ok(None)
+            }
+            result => Ok(result?),
+        }
     }
 
     fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()> {

@@ -134,11 +134,12 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
 }
 
 #[test]
-fn reshare_repairs_a_server_that_lost_its_share() {
+fn reshare_repairs_a_server_whose_share_is_damaged() {
     let cluster = TestCluster::launch(4);
     cluster.kill_servers(&[0]);
-    fs::remove_dir_all(cluster.load_server_config(0).unwrap().key_directory.join("rosters"))
-        .unwrap();
+    let rosters = cluster.load_server_config(0).unwrap().key_directory.join("rosters");
+    let attempt = fs::read_dir(rosters).unwrap().next().unwrap().unwrap().path();
+    fs::write(attempt.join("roster.key"), [0; 100]).unwrap();
     cluster.start_server(0).unwrap();
     cluster.replace_servers(&[], |_| Ok(())).unwrap();
     cluster.wait_for_server(0, ServerState::Active);
