@@ -155,7 +155,7 @@ impl Engine {
             reporter: application.clone(),
             track_historical_votes: false,
             strategy: Sequential,
-            partition: get_partition(epoch),
+            partition: get_partition(epoch, own_index.is_some()),
             mailbox_size: NZUsize!(1024),
             epoch: Epoch::new(epoch),
             floor,
@@ -194,7 +194,9 @@ impl Engine {
             }
             // The journal of the epoch before stays until this epoch's start is certainly on disk.
             for old_epoch in epoch.saturating_sub(8)..epoch.saturating_sub(1) {
-                let _ = context.remove(&get_partition(old_epoch), None).await;
+                for has_signer in [true, false] {
+                    let _ = context.remove(&get_partition(old_epoch, has_signer), None).await;
+                }
             }
             let _ = simplex::Engine::new(context.child("simplex"), config)
                 .start(votes, certificates, resolver)
@@ -299,7 +301,7 @@ impl Engine {
     async fn stop(mut self, context: &impl Runtime) {
         self.task.abort();
         while self.events.recv().await.is_some() {}
-        let partition = get_partition(self.scheme.get_epoch());
+        let partition = get_partition(self.scheme.get_epoch(), self.scheme.me().is_some());
         for name in context.scan(&partition).await.unwrap_or_default() {
             while let Err(Error::BlobAlreadyOpen(..)) = context.open(&partition, &name).await {
                 context.sleep(Duration::from_millis(1)).await;
@@ -336,6 +338,8 @@ impl Drop for Engine {
     }
 }
 
-fn get_partition(epoch: u64) -> String {
-    format!("v1-epoch-{epoch}")
+/// A server that has lost its keys follows on a journal of its own, because the engine panics when
+/// it replays a vote and has no signer.
+fn get_partition(epoch: u64, has_signer: bool) -> String {
+    format!("v1-epoch-{epoch}{}", if has_signer { "" } else { "-follower" })
 }
