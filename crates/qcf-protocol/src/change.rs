@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::{Digest, ed25519, hash::hash_labeled};
+use qcf_crypto::{
+    Digest, ed25519,
+    hash::{hash_labeled, hash_parts},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -93,22 +96,15 @@ impl Proposal {
 
 impl Change {
     /// Returns the next configuration. A block must also pass [`Proposal::check_layouts`] at its time.
+    ///
+    /// A handover costs one pairing check for each member, which is too slow to repeat within the
+    /// timeout of every view that proposes it, so `network` remembers a success.
     pub fn verify(&self, network: &Network) -> Result<Config, VerifyError> {
-        require(encode(self).len() <= MAX_CHANGE_SIZE, "the change exceeds 192 KiB")?;
-        self.proposal.verify_approvals(network, &self.approvals)?;
+        let encoded = encode(self);
+        require(encoded.len() <= MAX_CHANGE_SIZE, "the change exceeds 192 KiB")?;
+        network.verify_change_once(hash_parts(&[&encoded]), || self.verify_signatures(network))?;
         let current_roster = &network.get_config().roster;
-        let roster = match (&self.proposal.descriptors, &self.handover) {
-            (None, None) => current_roster,
-            (Some(descriptors), Some(handover)) => {
-                handover.verify(&self.proposal.compute_digest(), descriptors, current_roster)?;
-                &handover.roster
-            }
-            _ => {
-                return Err(VerifyError::Invalid(
-                    "a change has a handover exactly if it lists servers",
-                ));
-            }
-        };
+        let roster = self.handover.as_ref().map_or(current_roster, |handover| &handover.roster);
         let config = Config {
             epoch: self.proposal.epoch,
             parameters: self.proposal.parameters.clone(),
@@ -116,6 +112,18 @@ impl Change {
         };
         network.check_next_config(&config)?;
         Ok(config)
+    }
+
+    fn verify_signatures(&self, network: &Network) -> Result<(), VerifyError> {
+        self.proposal.verify_approvals(network, &self.approvals)?;
+        match (&self.proposal.descriptors, &self.handover) {
+            (None, None) => Ok(()),
+            (Some(descriptors), Some(handover)) => {
+                let current_roster = &network.get_config().roster;
+                handover.verify(&self.proposal.compute_digest(), descriptors, current_roster)
+            }
+            _ => Err(VerifyError::Invalid("a change has a handover exactly if it lists servers")),
+        }
     }
 }
 

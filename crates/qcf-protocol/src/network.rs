@@ -1,6 +1,6 @@
 //! What a party knows of a network: its genesis, every configuration since, and its relays.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
@@ -74,6 +74,8 @@ struct Epoch {
     /// The checkpoint of the link; epoch 0 has none.
     checkpoint: Option<Checkpoint>,
     signing_keys: OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>,
+    /// The digest of the change that was last verified to end this epoch.
+    verified_change: Mutex<Option<Digest>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -252,13 +254,34 @@ impl Network {
         config.parameters.validate(self.genesis.max_mailbox_bits)
     }
 
+    /// Calls `verify` unless the change with `digest` was the last to pass it in the latest epoch.
+    pub(crate) fn verify_change_once(
+        &self,
+        digest: Digest,
+        verify: impl FnOnce() -> Result<(), VerifyError>,
+    ) -> Result<(), VerifyError> {
+        let verified_change = &self.epochs[self.epochs.len() - 1].verified_change;
+        if !verified_change.lock().is_ok_and(|verified| *verified == Some(digest)) {
+            verify()?;
+            if let Ok(mut verified) = verified_change.lock() {
+                *verified = Some(digest);
+            }
+        }
+        Ok(())
+    }
+
     fn push_epoch(
         &mut self,
         config: Config,
         checkpoint: Option<Checkpoint>,
     ) -> Result<(), VerifyError> {
         self.check_next_config(&config)?;
-        self.epochs.push(Arc::new(Epoch { config, checkpoint, signing_keys: OnceLock::new() }));
+        self.epochs.push(Arc::new(Epoch {
+            config,
+            checkpoint,
+            signing_keys: OnceLock::new(),
+            verified_change: Mutex::default(),
+        }));
         Ok(())
     }
 

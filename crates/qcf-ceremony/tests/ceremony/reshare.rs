@@ -21,7 +21,12 @@ fn run_reshare(network: &Network, file: &ChangeFile, servers: &[Server]) -> Rost
     changes.dedup();
     assert_eq!(changes.len(), 1);
     let file = ChangeFile::load(&servers[0].get_path("change.toml")).unwrap();
-    file.build_change(network).unwrap().handover.unwrap().roster
+    let change = file.build_change(network).unwrap();
+    // A remembered success must not cover a change that differs only in a signature.
+    let mut forged = change.clone();
+    forged.handover.as_mut().unwrap().endorsements.swap(0, 1);
+    assert!(forged.verify(network).is_err() && forged.verify(network).is_err());
+    change.handover.unwrap().roster
 }
 
 fn load_shares(servers: &[Server], roster: &Roster) -> Vec<Share> {
