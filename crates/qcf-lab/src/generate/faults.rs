@@ -1,5 +1,7 @@
 //! The fault schedules of the profiles. Counts are given for 40 servers and follow f otherwise.
 
+use std::ops::Range;
+
 use qcf_protocol::roster::get_fault_limit;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -8,10 +10,11 @@ use rand::{RngExt, SeedableRng};
 use crate::trace::{Action, Event, Fault, Mode, Operation, Role, Target};
 
 const STORM_FAULT_MS: u64 = 10_000;
-const CHAOS_START_MS: u64 = 4_000;
-/// A chaos episode starts its fault at once and ends it within `CHAOS_FAULT_MS`.
-const CHAOS_EPISODE_MS: u64 = 11_000;
-const CHAOS_FAULT_MS: std::ops::Range<u64> = 3_000..7_000;
+/// The time before each chaos episode.
+const CHAOS_GAP_MS: u64 = 4_000;
+const CHAOS_FAULT_MS: Range<u64> = 3_000..7_000;
+/// Longer than a client's timeout, so that sends are refused or unknown and fetches are stale.
+const CHAOS_OUTAGE_MS: Range<u64> = 14_000..16_000;
 
 #[derive(Clone, Copy)]
 enum Episode {
@@ -83,19 +86,25 @@ impl FaultSchedule {
             [Kill, KillLeader, Pause, PauseLeader, Isolate, Wipe, Rollback, Outage, Partition];
         episodes.shuffle(&mut self.rng);
 
-        for index in 0..(duration_ms - CHAOS_START_MS) / CHAOS_EPISODE_MS {
-            let start_ms = CHAOS_START_MS + index * CHAOS_EPISODE_MS;
+        let (mut episodes, mut start_ms) = (episodes.into_iter(), CHAOS_GAP_MS);
+        loop {
+            let random_episode = [Kill, Pause, Isolate, Wipe][self.rng.random_range(0..4)];
+            let episode = episodes.next().unwrap_or(random_episode);
+            let length_ms =
+                if matches!(episode, Outage) { CHAOS_OUTAGE_MS } else { CHAOS_FAULT_MS };
+            let end_ms = start_ms + self.rng.random_range(length_ms);
+            if end_ms >= duration_ms {
+                return self.events;
+            }
             for liar in liars {
                 self.push(start_ms, Action::Byzantine, Target::Indexes(vec![*liar]), modes.next());
             }
-            let random_episode = episodes[self.rng.random_range(0..episodes.len())];
-            let episode = episodes.get(index as usize).copied().unwrap_or(random_episode);
-            self.push_episode(episode, start_ms, disk_losers);
+            self.push_episode(episode, start_ms..end_ms, disk_losers);
+            start_ms = end_ms + CHAOS_GAP_MS;
         }
-        self.events
     }
 
-    fn push_episode(&mut self, episode: Episode, start_ms: u64, disk_losers: &[usize]) {
+    fn push_episode(&mut self, episode: Episode, time_ms: Range<u64>, disk_losers: &[usize]) {
         use Action::*;
         let count = self.rng.random_range(1..=disk_losers.len());
         let target = match episode {
@@ -119,10 +128,9 @@ impl FaultSchedule {
             Target::Role(_) => Target::Indexes((0..self.server_count).collect()),
             indexes => indexes.clone(),
         };
-        self.push(start_ms, begin, target, None);
-        let end_ms = start_ms + self.rng.random_range(CHAOS_FAULT_MS);
+        self.push(time_ms.start, begin, target, None);
         for action in end {
-            self.push(end_ms, *action, end_target.clone(), None);
+            self.push(time_ms.end, *action, end_target.clone(), None);
         }
     }
 
