@@ -105,6 +105,36 @@ fn note_and_address_share_97_bytes() {
     assert_eq!(result, Err(NoteTooLong::Address));
 }
 
+/// Assembles the bytes as `docs/registration.md` lists them.
+#[test]
+fn token_message_and_certificate_follow_the_documented_formats() {
+    let fixture = Fixture::new();
+    let (network, certificate) = (&fixture.test.network, &fixture.certificate);
+    let (device_key, time_s) =
+        (certificate.device_key.0.as_slice(), 1_800_000_000_u32.to_le_bytes());
+    let expected_message: [&[u8]; 6] = [
+        b"\x10\0\0\0qcf-v1-ownership",
+        &network.get_id().0,
+        b"\x10\0\0\0ada@news.example",
+        device_key,
+        &time_s,
+        &[0, 0, 0, 0, 5, 0, 0, 0],
+    ];
+    assert_eq!(
+        certificate.get_claim(&fixture.sender).encode_token_message(network),
+        expected_message.concat()
+    );
+
+    let signers = [5, 0x00, 0xe0, 0xff, 0xff, 0xff];
+    let compact = [&[0; 4], device_key, &time_s, &certificate.signature.0, &signers].concat();
+    assert!(verify_notice(network, &fixture.sender, &compact).is_ok());
+    let body = fixture.create_body(fixture.get_sender(), LOG, b"note").unwrap();
+    assert_eq!(
+        (&body[..94], &body[94 + 64..]),
+        (compact.as_slice(), b"\x10ada@news.examplenote".as_slice())
+    );
+}
+
 #[test]
 fn named_request_is_bound_to_its_sender_recipient_record_and_periods() {
     let fixture = Fixture::new();

@@ -94,7 +94,9 @@ impl Session<'_> {
                 (RegistrationResponse::Refused(Refusal::WrongCode), Step::RedeemCode(refused)) => {
                     self.state.send_modify(|state| {
                         let candidates = state.edit_attempt().codes.entry(index).or_default();
-                        candidates.retain(|candidate| !refused.contains(candidate));
+                        for candidate in &refused {
+                            candidates.remove(candidate);
+                        }
                     });
                 }
                 (RegistrationResponse::Refused(Refusal::Email(reason)), Step::RedeemEmail(_)) => {

@@ -17,8 +17,11 @@ use tokio::{sync::watch, time::Instant};
 use super::{Attempt, Code, RegisterError};
 use crate::{Timing, core::FreshCheckpoint};
 
-/// Bounds the false codes that are kept for one server until it has refused them.
-const MAX_CANDIDATE_COUNT: usize = 16 * MAX_CODES_PER_REQUEST;
+/// The candidates that are kept for one server until it has refused them. The true code is lost if it
+/// arrives behind this many false ones, which takes 45 MB of mail.
+const MAX_CANDIDATE_COUNT: usize = 1 << 20;
+/// Codes of other registrations are kept only to count the distinct ones.
+const MAX_FOREIGN_CODE_COUNT: usize = 10_000;
 /// A registration that lacks codes still waits this long for a server to accept its challenge.
 const GRACE_ROUND_TRIPS: u32 = 20;
 
@@ -55,7 +58,6 @@ pub(super) struct State {
     pub servers: Vec<Server>,
     pub uses_email: bool,
     pub is_source_exhausted: bool,
-    /// Codes of other registrations; [`MAX_CANDIDATE_COUNT`] at most.
     foreign_codes: BTreeSet<Code>,
     pub valid_share_count: usize,
     pub email_refusal: Option<ProofError>,
@@ -129,7 +131,7 @@ impl State {
         let tag = self.attempt.claim.compute_attempt_tag(self.fresh.get_network());
         for code in codes {
             if code.tag != tag || usize::from(code.server_index) >= self.servers.len() {
-                if self.foreign_codes.len() < MAX_CANDIDATE_COUNT {
+                if self.foreign_codes.len() < MAX_FOREIGN_CODE_COUNT {
                     self.foreign_codes.insert(code);
                 }
                 continue;

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use crate::fixture::{Fixture, Lie, get_reporter};
 
-/// Adds 300 false codes beside each code.
+/// Adds 5,000 false codes beside each code.
 struct FloodedMaildir(MaildirCodes);
 
 /// Holds back the code of `late_index` until `is_released`.
@@ -33,7 +33,7 @@ impl CodeSource for FloodedMaildir {
         for (code, number) in codes
             .clone()
             .into_iter()
-            .flat_map(|code| (0..300_u16).map(move |number| (code, number)))
+            .flat_map(|code| (0..5000_u16).map(move |number| (code, number)))
         {
             let mut mac = [0; 12];
             mac[10..].copy_from_slice(&number.to_be_bytes());

@@ -5,7 +5,7 @@ use std::{fs, io::Write, process::Stdio};
 use qcf_mail::read::read_codes_from_file;
 use serde_json::json;
 
-use super::{REPORTER, assert_address_is_not_stored, wait_for_mails};
+use super::{REPORTER, assert_address_is_not_stored, list_files, wait_for_mails};
 use crate::harness::TestCluster;
 
 #[test]
@@ -104,5 +104,5 @@ fn bad_input_sends_nothing() {
     ] {
         client.run(&[&["register"], arguments].concat()).expect_error(2, cause);
     }
-    assert!(super::list_files(&cluster.get_layout().get_maildir_root()).is_empty());
+    assert!(list_files(&cluster.get_layout().get_maildir_root()).is_empty());
 }

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use qcf_mail::inbound::{self, Mail, Receiver, Refusal, ServerOptions};
 use qcf_protocol::Address;
+use qcf_server::config::LogLevel;
 use tokio::{net::TcpListener, runtime::Runtime};
 
 use super::{REPORTER, assert_address_is_not_stored};
@@ -49,7 +50,7 @@ fn greylisted_mail_is_retried_from_memory_and_refused_mail_is_not() {
     let cluster = TestCluster::create(4, |_| {});
     for index in 0..4 {
         let result = cluster.edit_server_config(index, |config| {
-            config.log_level = qcf_server::config::LogLevel::Debug;
+            config.log_level = LogLevel::Trace;
             let smtp = config.mail.smtp.as_mut().unwrap();
             (smtp.port, smtp.first_retry_delay_ms, smtp.max_retry_delay_ms) = (port, 20, 50);
         });

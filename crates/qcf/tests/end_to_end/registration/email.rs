@@ -9,6 +9,7 @@ use mail_auth::{
 };
 use qcf_mail::outbound::{SendError, SmtpClient, SmtpConfig};
 use qcf_protocol::Address;
+use qcf_server::config::LogLevel;
 use tokio::{net::UdpSocket, runtime::Runtime};
 
 use super::{REPORTER, assert_address_is_not_stored, list_files};
@@ -65,7 +66,8 @@ impl Fixture {
         for index in 0..4 {
             cluster
                 .edit_server_config(index, |config| {
-                    config.mail.dns.name_servers = vec![name_server]
+                    config.log_level = LogLevel::Trace;
+                    config.mail.dns.name_servers = vec![name_server];
                 })
                 .unwrap();
         }
