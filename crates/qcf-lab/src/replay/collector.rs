@@ -109,7 +109,7 @@ impl Collector<'_> {
         let marker = host.cluster.get_layout().get_root().join(PRELOAD_MARKER);
         let record_count = if marker.exists() { 0 } else { header.count_backlog_records() };
         // A smaller backlog leaves half of the default allowance, even if it goes to one mailbox.
-        let allowance_per_s = u64::from(host.plan.get_default_parameters().mailbox_allowance_per_s);
+        let allowance_per_s = u64::from(host.cluster.get_spec().parameters.mailbox_allowance_per_s);
         if record_count > allowance_per_s * ALLOWANCE_BURST_S / 2 {
             self.set_allowance(true).await?;
         }
@@ -124,7 +124,7 @@ impl Collector<'_> {
 
     /// Raises the free allowance or restores its default, with a real change of the parameters.
     async fn set_allowance(&self, is_raised: bool) -> Result<()> {
-        let mut expected = self.host.plan.get_default_parameters();
+        let mut expected = self.core.get_network().get_genesis().config.parameters.clone();
         if is_raised {
             expected.overall_allowance_per_s = RAISED_ALLOWANCE_PER_S;
             expected.mailbox_allowance_per_s = RAISED_ALLOWANCE_PER_S;

@@ -77,7 +77,7 @@ impl Plan {
         let program = Program::find_current()?;
         let spec = ClusterSpec {
             period_ms,
-            parameters: self.get_default_parameters(),
+            parameters: Parameters::new(get_default_mailbox_bits(self.user_count)),
             qcf_program: Some(program.clone().with_arguments(&["qcf"])),
             server_program: Some(program.with_arguments(&["serve"])),
             ..ClusterSpec::default()
@@ -96,10 +96,6 @@ impl Plan {
             header.users
         );
         Ok(())
-    }
-
-    pub fn get_default_parameters(&self) -> Parameters {
-        Parameters::new(get_default_mailbox_bits(self.user_count))
     }
 
     /// Returns the round trip from which servers and clients derive their timeouts.

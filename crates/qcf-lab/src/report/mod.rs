@@ -1,6 +1,7 @@
 //! The report of a replay, computed from its history alone.
 
 pub(crate) mod latency;
+mod ramp;
 mod resources;
 mod text;
 
@@ -15,13 +16,14 @@ use serde::Serialize;
 use self::latency::{
     Span, Summary, find_longest_gap_us, get_percentile, summarize_spans, summarize_windows,
 };
+use self::ramp::{RampResult, summarize_ramp};
 use self::resources::{Resources, divide, summarize_samples};
 use crate::check::{Verdicts, check_history};
 use crate::history::{
     Call, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind, Run, SampleEntry,
     SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
 };
-use crate::trace::{Header, Ramp};
+use crate::trace::Header;
 
 /// Error texts name servers, so an outage can produce thousands of them.
 const MAX_ERROR_TEXT_COUNT: usize = 16;
@@ -106,18 +108,11 @@ pub struct Generator {
     pub cpu_utilization: Vec<f64>,
 }
 
-#[derive(Debug, Serialize)]
-pub struct RampResult {
-    /// The highest rate of a step before the first step whose p99 passed the limit.
-    pub sustained_sends_per_s: f64,
-    /// From the end of the overload to the end of the last second whose p99 passed the limit.
-    pub recovery_s: usize,
-    pub steps: Vec<Summary>,
-}
-
 #[derive(Default)]
 struct Accumulator {
     spans: ByOperation<Vec<Span>>,
+    /// The latency of each send's second step, moved to the time at which the send was due.
+    scheduled_submits: Vec<Span>,
     start_delays: Vec<Span>,
     send_calls: Vec<i64>,
     fetch_calls: Vec<i64>,
@@ -190,6 +185,8 @@ impl Accumulator {
         let span = self.add_call(&send.call, send.outcome == SendOutcome::Saved);
         self.spans.send.push(span);
         self.send_calls.push(send.call.request_count as i64);
+        let submit_us = send.submission.as_ref().map_or(0, |step| span.end_us - step.start_us);
+        self.scheduled_submits.push(Span { end_us: span.start_us + submit_us, ..span });
         if let Some(submission) = &send.submission {
             self.spans.submit.push(Span { start_us: submission.start_us, ..span });
         }
@@ -230,7 +227,7 @@ impl Accumulator {
             latency: self.spans.map(|spans| summarize_spans(spans)),
             series: self.spans.map(|spans| summarize_windows(spans, 1)),
             generator: self.summarize_generator(run.restore_us),
-            ramp: run.trace.ramp.map(|ramp| summarize_ramp(&ramp, &self.spans.submit)),
+            ramp: run.trace.ramp.map(|ramp| summarize_ramp(&ramp, &self.scheduled_submits)),
             servers: self.summarize_processes(ProcessKind::Server),
             relays: self.summarize_processes(ProcessKind::Relay),
             fetch_bytes: compute_percentiles(self.fetch_bytes),
@@ -283,20 +280,4 @@ impl Accumulator {
 fn compute_percentiles(mut values: Vec<i64>) -> Percentiles {
     values.sort_unstable();
     Percentiles { p50: get_percentile(&values, 50), p99: get_percentile(&values, 99) }
-}
-
-fn summarize_ramp(ramp: &Ramp, submits: &[Span]) -> RampResult {
-    let is_within_limit =
-        |summary: &Summary| summary.p99_ms.is_some_and(|ms| ms <= ramp.p99_limit_ms as f64);
-    let steps = summarize_windows(submits, ramp.step_s);
-    let sustained_count = steps.iter().take_while(|step| is_within_limit(step)).map(|s| s.count);
-    let seconds = summarize_windows(submits, 1);
-    let overload_end =
-        seconds.iter().rposition(|second| second.count as f64 > 1.5 * ramp.recovery_rate);
-    let last_slow_second = seconds.iter().rposition(|second| !is_within_limit(second));
-    RampResult {
-        sustained_sends_per_s: divide(sustained_count.max().unwrap_or(0) as u64, ramp.step_s),
-        recovery_s: last_slow_second.unwrap_or(0).saturating_sub(overload_end.unwrap_or(0)),
-        steps,
-    }
 }

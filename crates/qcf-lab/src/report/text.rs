@@ -28,8 +28,9 @@ impl fmt::Display for Report {
         let start_delay = format_ms(self.generator.start_delay.p99_ms);
         writeln!(formatter, "start delay of the load generator: p99 {start_delay} ms")?;
         if let Some(ramp) = &self.ramp {
-            let (rate, recovery_s) = (ramp.sustained_sends_per_s, ramp.recovery_s);
-            writeln!(formatter, "sustained sends: {rate:.0}/s; recovery: {recovery_s} s")?;
+            let rate = ramp.sustained_sends_per_s;
+            let recovery = ramp.recovery_s.map_or("none".into(), |seconds| format!("{seconds} s"));
+            writeln!(formatter, "sustained sends: {rate:.0}/s; recovery: {recovery}")?;
         }
         if self.outcomes.stale_fetches > 0 {
             writeln!(formatter, "stale fetches: {}", self.outcomes.stale_fetches)?;
