@@ -39,3 +39,7 @@ to 13.5 kB, but would show that this phone has fetched since the mailbox's last 
 A send may conclude that its record never left the device while `qcf outbox`, in another process, submits
 it from the disk. The resolver therefore marks an entry first, and a send that finds the mark reports
 `unknown`, not `refused`.
+
+## Size
+A profile with 100,000 messages of 200 bytes has 57 MB. In a development build on a machine at a load above
+100, listing them took 0.9 s, of which 0.3 s is SQLite's integrity check, and `qcf inbox` took 1.9 s as text.

@@ -50,7 +50,7 @@ impl Client {
         .await
     }
 
-    /// Sends a request that proves the profile's address. The proof leaves room for about 90 bytes of
+    /// Sends a request that proves the profile's address. The proof leaves room for about 95 bytes of
     /// address and note together. Replies arrive in [`Mailbox::Own`].
     pub async fn send_named(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
         let identity = self

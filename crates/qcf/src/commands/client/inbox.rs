@@ -1,5 +1,7 @@
 //! `qcf inbox` and `qcf delete`.
 
+use std::collections::BTreeMap;
+
 use clap::Args;
 use serde_json::json;
 
@@ -28,7 +30,7 @@ pub fn run_list(arguments: ListArguments, format: Format) -> CommandResult {
     let messages = arguments.profile.open_profile()?.list_messages().map_err(convert_error)?;
     let (json, text) = render_messages(&messages, format);
     Ok(Report::new(
-        json!({ "messages": json }),
+        BTreeMap::from([("messages", json)]),
         format!("{text}{}.", count_messages(messages.len(), "")),
     ))
 }
