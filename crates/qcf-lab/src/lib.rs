@@ -1,5 +1,6 @@
 //! Load generation, fault injection and history checks for qcf. docs/lab.md is the manual.
 
+pub mod byzantine;
 pub mod check;
 pub mod commands;
 pub mod generate;

@@ -11,6 +11,8 @@ mod logs;
 mod reads;
 mod registration;
 mod servers;
+#[cfg(test)]
+mod tests;
 mod timeline;
 mod verdict;
 

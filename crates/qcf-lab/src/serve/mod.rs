@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qcf_consensus::Outbox;
+use qcf_protocol::Submission;
 use qcf_server::{Handler, Hooks, ReplicaHandle};
 
 use self::control::{Control, ControlFiles, DumpResult, read_json, write_json};
 use self::link::SimulatedLinks;
+use crate::byzantine::ByzantineHooks;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// With short periods, a log can be deleted while it is being read.
@@ -22,21 +24,24 @@ const DUMP_ATTEMPT_COUNT: usize = 3;
 pub struct LabHooks {
     files: ControlFiles,
     control: Arc<Control>,
+    byzantine: ByzantineHooks,
 }
 
 impl LabHooks {
     pub fn new(server_directory: &Path) -> Self {
         let files = ControlFiles::new(server_directory);
-        Self { control: Arc::new(Control::new(files.clone())), files }
+        let control = Arc::new(Control::new(files.clone()));
+        Self { byzantine: ByzantineHooks::new(control.clone()), control, files }
     }
 }
 
 impl Hooks for LabHooks {
     fn wrap_outbox(&self, outbox: Arc<dyn Outbox>) -> Arc<dyn Outbox> {
-        Arc::new(SimulatedLinks::new(outbox, self.control.clone()))
+        self.byzantine.wrap_outbox(Arc::new(SimulatedLinks::new(outbox, self.control.clone())))
     }
 
     fn wrap_handler(&self, handler: Arc<dyn Handler>, replica: &ReplicaHandle) -> Arc<dyn Handler> {
+        let handler = self.byzantine.wrap_handler(handler, replica);
         let (control, files, replica) = (self.control.clone(), self.files.clone(), replica.clone());
         std::thread::spawn(move || {
             loop {
@@ -49,6 +54,18 @@ impl Hooks for LabHooks {
             }
         });
         handler
+    }
+
+    fn get_proposal_delay(&self) -> Duration {
+        self.byzantine.get_proposal_delay()
+    }
+
+    fn admits_submission(&self, submission: &Submission) -> bool {
+        self.byzantine.admits_submission(submission)
+    }
+
+    fn admits_nonces(&self) -> bool {
+        self.byzantine.admits_nonces()
     }
 }
 

@@ -16,7 +16,7 @@ use super::{
     mempool::{Candidate, PositionReply},
     nonces::NonceReply,
 };
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Summary};
 
 /// The latest checkpoint whose records are readable from the store.
 pub struct Tip {
@@ -86,6 +86,11 @@ pub(super) enum Command {
 }
 
 impl Tip {
+    /// Returns what a state transfer starts from.
+    pub fn create_summary(&self) -> Summary {
+        Summary::new(&self.checkpoint, &self.ledger)
+    }
+
     pub fn prove_heads(&self, query: &MailboxQuery) -> Heads {
         let prove_period =
             |period| self.ledger.prove_head(LogId { period, mailbox: query.get_mailbox(period)? });

@@ -11,7 +11,8 @@ use qcf_protocol::{
     constants::PROTOCOL_VERSION,
 };
 
-use crate::ledger::{RecordKey, Summary};
+use crate::ledger::Summary;
+pub use crate::ledger::{RecordKey, to_record_key};
 
 /// A leader's block, on `Channel::Proposals`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

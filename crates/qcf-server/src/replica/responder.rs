@@ -84,7 +84,7 @@ impl<E: Runtime> Replica<E> {
     fn create_summary(&mut self, peer: PeerKey) -> Option<Box<Summary>> {
         let tip = self.handle.get_tip()?;
         let is_admitted = self.charge_peer(peer, tip.ledger.count_logs() * size_of::<Head>());
-        is_admitted.then(|| Box::new(Summary::new(&tip.checkpoint, &tip.ledger)))
+        is_admitted.then(|| Box::new(tip.create_summary()))
     }
 
     fn admits_pages_query(&mut self, peer: PeerKey, requests: &[PageRequest]) -> bool {

@@ -1,0 +1,104 @@
+//! What a mode can change, and the honest server that it acts on.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use qcf_consensus::{Channel, Outbox, PeerKey};
+use qcf_protocol::{Request, Response, Submission};
+use qcf_server::replica::messages::{Answer, RecoveryMessage, decode_message, encode_message};
+use qcf_server::{Handler, ReplicaHandle};
+
+use crate::serve::control::Control;
+use crate::trace::Mode;
+
+/// Each default is the honest behavior.
+#[async_trait]
+pub trait Behavior: Send + Sync {
+    async fn answer_request(&self, server: &Server, request: Request) -> Response {
+        server.handler.handle(request).await
+    }
+
+    fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
+        server.outbox.send(channel, peers, bytes);
+    }
+
+    fn get_proposal_delay(&self, _server: &Server) -> Duration {
+        Duration::ZERO
+    }
+
+    fn admits_submission(&self, _server: &Server, _submission: &Submission) -> bool {
+        true
+    }
+
+    fn admits_nonces(&self, _server: &Server) -> bool {
+        true
+    }
+
+    /// Called 40 times a second, also while the server is honest or has another mode.
+    fn observe_state(&self, _server: &Server) {}
+
+    /// Called 40 times a second while the server has this mode.
+    fn send_unsolicited(&self, _server: &Server) {}
+}
+
+/// The honest parts of the server, as one mode sees them.
+pub struct Server {
+    pub mode: Mode,
+    pub outbox: Arc<dyn Outbox>,
+    pub handler: Arc<dyn Handler>,
+    pub replica: ReplicaHandle,
+    pub control: Arc<Control>,
+}
+
+/// Takes the variants of a lie in turn, so that a short test meets all of them.
+#[derive(Default)]
+pub struct RoundRobin(AtomicUsize);
+
+impl Server {
+    pub fn record_lie(&self) {
+        self.control.record_lie(self.mode);
+    }
+
+    /// Counts a lie, and leaves the client waiting until it cancels the request.
+    pub async fn withhold_response(&self) -> Response {
+        self.record_lie();
+        std::future::pending().await
+    }
+
+    /// Sends a message. If it answers a peer that catches up, `falsify` may change the answer first,
+    /// and returns whether it did.
+    pub fn send_falsified_answer(
+        &self,
+        channel: Channel,
+        peers: &[PeerKey],
+        mut bytes: Bytes,
+        falsify: impl FnOnce(&mut Answer) -> bool,
+    ) {
+        if channel == Channel::Recovery
+            && let Some(RecoveryMessage::Answer(id, Some(mut answer))) = decode_message(&bytes)
+            && falsify(&mut answer)
+        {
+            self.record_lie();
+            bytes = encode_message(&RecoveryMessage::Answer(id, Some(answer)));
+        }
+        self.outbox.send(channel, peers, bytes);
+    }
+
+    /// Returns the other members of the roster, in its order.
+    pub fn list_peers(&self) -> Vec<PeerKey> {
+        let Some(tip) = self.replica.get_tip() else { return Vec::new() };
+        let own_index = tip.membership.as_ref().map(|(index, _)| *index);
+        let members = tip.network.get_config().roster.members.iter().zip(0..);
+        let peers = members.filter(|(_, index)| Some(*index) != own_index);
+        peers.map(|(member, _)| member.descriptor.identity_key).collect()
+    }
+}
+
+impl RoundRobin {
+    pub fn select_variant<T: Copy>(&self, variants: &[T]) -> T {
+        variants[self.0.fetch_add(1, Ordering::Relaxed) % variants.len()]
+    }
+}

@@ -1,0 +1,42 @@
+//! Proposes on time, but omits every nonce and the records of the even mailboxes, and ignores
+//! registrations. A notice looks like any record, so no leader can single those out in a block.
+
+use async_trait::async_trait;
+use qcf_protocol::registration::{RegistrationResponse, Step};
+use qcf_protocol::{Request, Response, Submission};
+
+use super::behavior::{Behavior, Server};
+
+pub struct Censor;
+
+#[async_trait]
+impl Behavior for Censor {
+    async fn answer_request(&self, server: &Server, request: Request) -> Response {
+        match &request {
+            Request::Registration(request) if matches!(request.step, Step::Challenge(_)) => {
+                // The client now waits for a mail that is never sent.
+                server.record_lie();
+                Response::Registration(RegistrationResponse::Accepted)
+            }
+            Request::Registration(_) | Request::Fresh(..) => server.withhold_response().await,
+            Request::Submit(record) if is_censored(record) => server.withhold_response().await,
+            _ => server.handler.handle(request).await,
+        }
+    }
+
+    fn admits_submission(&self, server: &Server, submission: &Submission) -> bool {
+        if is_censored(submission) {
+            server.record_lie();
+        }
+        !is_censored(submission)
+    }
+
+    fn admits_nonces(&self, server: &Server) -> bool {
+        server.record_lie();
+        false
+    }
+}
+
+fn is_censored(submission: &Submission) -> bool {
+    submission.log.mailbox.is_multiple_of(2)
+}

@@ -1,0 +1,120 @@
+//! Shows two histories. Half of the peers get the honest messages. The other half get a valid twin
+//! of each proposal, signed votes that conflict with the honest ones, and no certificate.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qcf_consensus::votes::{VoteSummary, decode_vote, encode_vote};
+use qcf_consensus::{Channel, PeerKey};
+use qcf_crypto::hash::hash_labeled;
+use qcf_protocol::{Block, Body, Digest, Submission, VoteSubject};
+use qcf_server::replica::messages::{
+    ProposalMessage, RecordKey, decode_message, encode_message, to_record_key,
+};
+
+use super::behavior::{Behavior, Server};
+
+const MAX_TWIN_COUNT: usize = 64;
+
+#[derive(Default)]
+pub struct Equivocate {
+    /// The candidates for the block that is being built. A compact proposal names them only by key.
+    candidates: Mutex<HashMap<RecordKey, Submission>>,
+    /// The digest of the twin of each recent proposal, by epoch and view.
+    twins: Mutex<BTreeMap<(u64, u64), Digest>>,
+}
+
+impl Behavior for Equivocate {
+    fn admits_submission(&self, _server: &Server, submission: &Submission) -> bool {
+        self.candidates.lock().insert(to_record_key(&submission.compute_id()), submission.clone());
+        true
+    }
+
+    fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
+        let lies = match channel {
+            Channel::Proposals => self.create_twin_proposal(&bytes).map(|twin| vec![twin]),
+            Channel::Votes => {
+                decode_vote(&bytes).and_then(|vote| self.sign_conflicts(server, vote))
+            }
+            Channel::Certificates => Some(Vec::new()),
+            _ => None,
+        };
+        let Some(lies) = lies else { return server.outbox.send(channel, peers, bytes) };
+        // No peer gets both versions, which would be evidence on which it disconnects this server.
+        let deceived_half: Vec<_> = server.list_peers().into_iter().step_by(2).collect();
+        let (deceived, others): (Vec<_>, Vec<_>) =
+            peers.iter().partition(|peer| deceived_half.contains(peer));
+        server.outbox.send(channel, &others, bytes);
+        for lie in lies.into_iter().filter(|_| !deceived.is_empty()) {
+            server.record_lie();
+            server.outbox.send(channel, &deceived, lie);
+        }
+    }
+}
+
+impl Equivocate {
+    fn create_twin_proposal(&self, bytes: &[u8]) -> Option<Bytes> {
+        let candidates = std::mem::take(&mut *self.candidates.lock());
+        let mut message = decode_message(bytes)?;
+        let twin = match &mut message {
+            ProposalMessage::Whole(block) => {
+                *block = Arc::new(create_twin(Block::clone(block)));
+                block.header.clone()
+            }
+            ProposalMessage::Compact(compact) => {
+                let records = compact.records.iter().map(|(key, _)| candidates.get(key).cloned());
+                let body = Body {
+                    submissions: records.collect::<Option<_>>()?,
+                    nonce_roots: compact.nonce_roots.clone(),
+                    change: compact.change.clone(),
+                };
+                let twin = create_twin(Block { header: compact.header.clone(), body });
+                (compact.header, compact.nonce_roots) = (twin.header, twin.body.nonce_roots);
+                compact.header.clone()
+            }
+        };
+        let mut twins = self.twins.lock();
+        twins.insert((twin.epoch, twin.view), twin.compute_digest());
+        if twins.len() > MAX_TWIN_COUNT {
+            twins.pop_first();
+        }
+        Some(encode_message(&message))
+    }
+
+    /// Returns the votes that the deceived peers get instead of `vote`.
+    fn sign_conflicts(&self, server: &Server, vote: VoteSummary) -> Option<Vec<Bytes>> {
+        let tip = server.replica.get_tip()?;
+        let (index, keys) = tip.membership.as_ref()?;
+        let twin = self.twins.lock().get(&(vote.epoch, vote.view)).copied();
+        let subjects = match (vote.subject, twin) {
+            // As leader, it pushes the twin to finalization before anyone has notarized it.
+            (VoteSubject::Notarize { parent_view, .. }, Some(block)) => vec![
+                VoteSubject::Notarize { parent_view, block },
+                VoteSubject::Finalize { parent_view, block },
+            ],
+            (_, Some(_)) => Vec::new(),
+            (VoteSubject::Notarize { parent_view, block }, None) => {
+                let block = hash_labeled("qcf-lab-conflict", &block);
+                vec![VoteSubject::Notarize { parent_view, block }]
+            }
+            (VoteSubject::Finalize { .. }, None) => vec![VoteSubject::Nullify],
+            (VoteSubject::Nullify, None) => return None,
+        };
+        let sign = |subject| {
+            encode_vote(tip.network.clone(), *index, &keys.signing_key, vote.view, subject)
+        };
+        Some(subjects.into_iter().map(sign).collect())
+    }
+}
+
+/// Returns a valid block with the same records and other nonce roots. It replaces a root if it can,
+/// since a block holds one for each server at most.
+fn create_twin(mut block: Block) -> Block {
+    block.body.nonce_roots.pop();
+    block.body.nonce_roots.push(block.header.compute_digest());
+    block.header.body_digest = block.body.compute_digest();
+    block.header.nonce_root = block.body.build_nonce_tree().get_root();
+    block
+}

@@ -1,0 +1,89 @@
+//! Sends well-formed messages that cost their receiver the most, as fast as the peer network takes
+//! them, on every channel.
+
+use bytes::Bytes;
+use qcf_consensus::votes::encode_vote;
+use qcf_consensus::{Channel, PeerKey};
+use qcf_crypto::ibe::Ephemeral;
+use qcf_protocol::{Block, Body, Digest, Header, LogId, Record, Submission, VoteSubject};
+use qcf_server::Tip;
+use qcf_server::replica::messages::{
+    PendingMessage, ProposalMessage, Query, RecoveryMessage, encode_message,
+};
+use rand::RngExt;
+
+use super::behavior::{Behavior, Server};
+
+/// 20 a tick are 800 messages a second, which is above the quota of every channel.
+const REPEAT_COUNT: usize = 20;
+/// 5,120 new records a second are five times the default free allowance.
+const RECORD_COUNT: usize = 128;
+const MAX_VIEW_LEAD: u64 = 1 << 20;
+
+pub struct Flood;
+
+impl Behavior for Flood {
+    fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
+        // Only the engine builds these, so they are multiplied as they pass.
+        let is_engine_only = matches!(channel, Channel::Certificates | Channel::Resolver);
+        for _ in 0..if is_engine_only { REPEAT_COUNT * REPEAT_COUNT } else { 1 } {
+            server.outbox.send(channel, peers, bytes.clone());
+        }
+    }
+
+    fn send_unsolicited(&self, server: &Server) {
+        let Some(tip) = server.replica.get_tip() else { return };
+        let peers = server.list_peers();
+        for (channel, bytes) in create_messages(&tip) {
+            for _ in 0..REPEAT_COUNT {
+                server.record_lie();
+                server.outbox.send(channel, &peers, bytes.clone());
+            }
+        }
+    }
+}
+
+fn create_messages(tip: &Tip) -> Vec<(Channel, Bytes)> {
+    let (header, mut rng) = (&tip.checkpoint.header, rand::rng());
+    let submissions = create_submissions(tip);
+    let view = header.view + rng.random_range(1..8);
+    let block = Block {
+        header: Header { view, parent: Digest(rng.random()), ..header.clone() },
+        body: Body { submissions: submissions.clone(), ..Body::default() },
+    };
+    let pending =
+        PendingMessage { submissions, nonce_root: Some(Digest(rng.random())), change: None };
+    let query = match rng.random_range(0..3) {
+        0 => Query::Status { epoch: header.epoch },
+        1 => Query::Summary,
+        _ => Query::Blocks { digest: header.compute_digest(), above_height: 0 },
+    };
+    let mut messages = vec![
+        (Channel::Proposals, encode_message(&ProposalMessage::Whole(block.into()))),
+        (Channel::Pending, encode_message(&pending)),
+        (Channel::Recovery, encode_message(&RecoveryMessage::Query(rng.random(), query))),
+    ];
+    messages.extend(tip.membership.as_ref().map(|(index, keys)| {
+        let (network, view) = (tip.network.clone(), view + rng.random_range(0..MAX_VIEW_LEAD));
+        (
+            Channel::Votes,
+            encode_vote(network, *index, &keys.signing_key, view, VoteSubject::Nullify),
+        )
+    }));
+    messages
+}
+
+/// Returns valid records without work, for random mailboxes.
+fn create_submissions(tip: &Tip) -> Vec<Submission> {
+    let (schedule, time_ms) = (tip.network.get_schedule(), tip.checkpoint.header.time_ms);
+    let (period, expiry_s) = (schedule.get_period(time_ms), schedule.choose_expiry_s(time_ms));
+    let mailbox_count = tip.network.get_config().parameters.get_layout(period).get_mailbox_count();
+    let mut rng = rand::rng();
+    let point = Ephemeral::generate(&mut rng).get_point();
+    let create_submission = |_| Submission {
+        log: LogId { period, mailbox: rng.random_range(0..mailbox_count) },
+        record: Record::create_cover(&point, expiry_s, &mut rng),
+        work: None,
+    };
+    (0..RECORD_COUNT).map(create_submission).collect()
+}

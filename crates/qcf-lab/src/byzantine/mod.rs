@@ -1,0 +1,156 @@
+//! The lying parts that the lab plugs into the real server, one file for each mode.
+//! docs/testing.md says what each does and what catches it.
+
+mod behavior;
+mod censor;
+mod equivocate;
+mod false_refusal;
+mod flood;
+mod forge_receipt;
+mod forge_share;
+mod garbage;
+mod slow_share;
+mod stale_read;
+mod stall;
+mod truncate_read;
+mod withhold;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use qcf_consensus::{Channel, Outbox, PeerKey};
+use qcf_protocol::{Request, Response, Roster, Submission};
+use qcf_server::{Handler, Hooks, ReplicaHandle};
+
+use self::behavior::{Behavior, Server};
+use crate::serve::control::Control;
+use crate::trace::Mode;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Hooks that follow the mode in the server's settings, and change nothing while it has none.
+#[derive(Clone)]
+pub struct ByzantineHooks(Arc<State>);
+
+struct State {
+    control: Arc<Control>,
+    outbox: OnceLock<Arc<dyn Outbox>>,
+    /// Set once the server serves clients, a few milliseconds after it starts.
+    modes: OnceLock<Vec<(Server, Box<dyn Behavior>)>>,
+}
+
+/// Passes calls to the behavior of the current mode, or else to the honest `inner`.
+struct Interceptor<T> {
+    hooks: ByzantineHooks,
+    inner: T,
+}
+
+impl ByzantineHooks {
+    pub fn new(control: Arc<Control>) -> Self {
+        Self(Arc::new(State { control, outbox: OnceLock::new(), modes: OnceLock::new() }))
+    }
+
+    fn get_behavior(&self) -> Option<(&Server, &dyn Behavior)> {
+        let mode = self.0.control.get_mode()?;
+        let (server, behavior) =
+            self.0.modes.get()?.iter().find(|(server, _)| server.mode == mode)?;
+        Some((server, behavior.as_ref()))
+    }
+
+    async fn run_ticks(self) {
+        loop {
+            for (server, behavior) in self.0.modes.get().into_iter().flatten() {
+                behavior.observe_state(server);
+            }
+            if let Some((server, behavior)) = self.get_behavior() {
+                behavior.send_unsolicited(server);
+            }
+            tokio::time::sleep(TICK_INTERVAL).await;
+        }
+    }
+}
+
+impl Hooks for ByzantineHooks {
+    fn wrap_outbox(&self, outbox: Arc<dyn Outbox>) -> Arc<dyn Outbox> {
+        let inner = self.0.outbox.get_or_init(|| outbox).clone();
+        Arc::new(Interceptor { hooks: self.clone(), inner })
+    }
+
+    fn wrap_handler(&self, handler: Arc<dyn Handler>, replica: &ReplicaHandle) -> Arc<dyn Handler> {
+        let outbox = self.0.outbox.get().expect("the replica opens before clients are served");
+        let create_mode = |mode| {
+            let server = Server {
+                mode,
+                outbox: outbox.clone(),
+                handler: handler.clone(),
+                replica: replica.clone(),
+                control: self.0.control.clone(),
+            };
+            (server, create_behavior(mode))
+        };
+        let modes = Mode::ALL.into_iter().chain(Mode::PEER_ABUSE);
+        self.0.modes.get_or_init(|| modes.map(create_mode).collect());
+        tokio::spawn(self.clone().run_ticks());
+        Arc::new(Interceptor { hooks: self.clone(), inner: handler })
+    }
+
+    fn get_proposal_delay(&self) -> Duration {
+        let behavior = self.get_behavior();
+        behavior.map_or(Duration::ZERO, |(server, behavior)| behavior.get_proposal_delay(server))
+    }
+
+    fn admits_submission(&self, submission: &Submission) -> bool {
+        (self.get_behavior())
+            .is_none_or(|(server, behavior)| behavior.admits_submission(server, submission))
+    }
+
+    fn admits_nonces(&self) -> bool {
+        self.get_behavior().is_none_or(|(server, behavior)| behavior.admits_nonces(server))
+    }
+}
+
+impl Outbox for Interceptor<Arc<dyn Outbox>> {
+    fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
+        match self.hooks.get_behavior() {
+            Some((server, behavior)) => behavior.send_message(server, channel, recipients, bytes),
+            None => self.inner.send(channel, recipients, bytes),
+        }
+    }
+
+    fn track_roster(&self, roster: &Roster) {
+        self.inner.track_roster(roster);
+    }
+
+    fn block_peer(&self, peer: &PeerKey) {
+        self.inner.block_peer(peer);
+    }
+}
+
+#[async_trait]
+impl Handler for Interceptor<Arc<dyn Handler>> {
+    async fn handle(&self, request: Request) -> Response {
+        match self.hooks.get_behavior() {
+            Some((server, behavior)) => behavior.answer_request(server, request).await,
+            None => self.inner.handle(request).await,
+        }
+    }
+}
+
+fn create_behavior(mode: Mode) -> Box<dyn Behavior> {
+    match mode {
+        Mode::Equivocate => Box::<equivocate::Equivocate>::default(),
+        Mode::Withhold => Box::new(withhold::Withhold),
+        Mode::Stall => Box::<stall::Stall>::default(),
+        Mode::Censor => Box::new(censor::Censor),
+        Mode::ForgeShare => Box::new(forge_share::ForgeShare),
+        Mode::SlowShare => Box::new(slow_share::SlowShare),
+        Mode::StaleRead => Box::<stale_read::StaleRead>::default(),
+        Mode::TruncateRead => Box::<truncate_read::TruncateRead>::default(),
+        Mode::ForgeReceipt => Box::<forge_receipt::ForgeReceipt>::default(),
+        Mode::FalseRefusal => Box::<false_refusal::FalseRefusal>::default(),
+        Mode::Flood => Box::new(flood::Flood),
+        Mode::Garbage => Box::<garbage::Garbage>::default(),
+    }
+}

@@ -1,0 +1,134 @@
+//! Serves authentic state that is 15 s old as the latest, to clients and to peers that catch up.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qcf_consensus::{Channel, PeerKey};
+use qcf_protocol::merkle::LeafProof;
+use qcf_protocol::{MailboxQuery, Nonce, NonceProof, PageRequest, Rejection, Request, Response};
+use qcf_server::Tip;
+use qcf_server::replica::messages::Answer;
+
+use super::behavior::{Behavior, RoundRobin, Server};
+
+const STATE_AGE: Duration = Duration::from_secs(15);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct StaleRead {
+    /// Oldest first. The first is the one that is served: 15 s old, or as old as the process.
+    tips: Mutex<VecDeque<(Instant, Arc<Tip>)>>,
+    variants: RoundRobin,
+}
+
+/// How old state is passed off as the answer to a nonce.
+#[derive(Clone, Copy)]
+enum Disguise {
+    /// The old checkpoint at once, with a well-formed nonce proof.
+    InventedProof,
+    /// The old checkpoint, with the nonce's real proof in a new one.
+    RealProof,
+    /// The new checkpoint and the real proof, with the old heads.
+    OldHeads,
+}
+
+#[async_trait]
+impl Behavior for StaleRead {
+    async fn answer_request(&self, server: &Server, request: Request) -> Response {
+        let Some(old_tip) = self.get_old_tip() else { return server.handler.handle(request).await };
+        match request {
+            Request::Head(query) => {
+                server.record_lie();
+                Response::Heads(old_tip.prove_heads(&query))
+            }
+            Request::Fresh(nonce, query) => self.answer_nonce(server, &old_tip, nonce, query).await,
+            Request::Page(page) => answer_page(server, &old_tip, page).await,
+            request => server.handler.handle(request).await,
+        }
+    }
+
+    fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
+        server.send_falsified_answer(channel, peers, bytes, |answer| {
+            let Some(old_tip) = self.get_old_tip() else { return false };
+            match answer {
+                Answer::Status(status) => {
+                    // A peer that lost its disk learns from these votes where it may sign again.
+                    status.held_votes.clear();
+                    status.checkpoint = Some(old_tip.checkpoint.clone());
+                }
+                Answer::Summary(summary) => **summary = old_tip.create_summary(),
+                Answer::Blocks(blocks) => {
+                    let count = blocks.len();
+                    blocks.retain(|block| block.header.height <= old_tip.checkpoint.header.height);
+                    return blocks.len() < count;
+                }
+                _ => return false,
+            }
+            true
+        });
+    }
+
+    fn observe_state(&self, server: &Server) {
+        let mut tips = self.tips.lock();
+        if tips.back().is_none_or(|(time, _)| time.elapsed() >= SAMPLE_INTERVAL) {
+            tips.extend(server.replica.get_tip().map(|tip| (Instant::now(), tip)));
+        }
+        while tips.get(1).is_some_and(|(time, _)| time.elapsed() >= STATE_AGE) {
+            tips.pop_front();
+        }
+    }
+}
+
+impl StaleRead {
+    fn get_old_tip(&self) -> Option<Arc<Tip>> {
+        self.tips.lock().front().map(|(_, tip)| tip.clone())
+    }
+
+    async fn answer_nonce(
+        &self,
+        server: &Server,
+        old_tip: &Tip,
+        nonce: Nonce,
+        query: MailboxQuery,
+    ) -> Response {
+        let mut old_heads = old_tip.prove_heads(&query);
+        let disguises = [Disguise::InventedProof, Disguise::RealProof, Disguise::OldHeads];
+        let disguise = self.variants.select_variant(&disguises);
+        if let Disguise::InventedProof = disguise {
+            let leaf = LeafProof { size: 1, index: 0, path: Vec::new() };
+            server.record_lie();
+            return Response::Fresh(
+                old_heads,
+                NonceProof { in_server: leaf.clone(), in_block: leaf },
+            );
+        }
+        let response = server.handler.handle(Request::Fresh(nonce, query)).await;
+        let Response::Fresh(heads, proof) = response else { return response };
+        if matches!(disguise, Disguise::OldHeads) && heads.proofs != old_heads.proofs {
+            old_heads.checkpoint = heads.checkpoint;
+        }
+        server.record_lie();
+        Response::Fresh(old_heads, proof)
+    }
+}
+
+/// Answers as if the log had its old length.
+async fn answer_page(server: &Server, old_tip: &Tip, mut request: PageRequest) -> Response {
+    let heads = old_tip.prove_heads(&MailboxQuery(vec![request.log]));
+    let periods =
+        old_tip.network.get_schedule().get_retained_periods(heads.checkpoint.header.time_ms);
+    let old_head = periods.zip(&heads.proofs).find(|(period, _)| *period == request.log.period);
+    let old_length = old_head.map_or(0, |(_, proof)| proof.head.length);
+    if old_length < request.length {
+        server.record_lie();
+        (request.length, request.end) = (old_length, request.end.min(old_length));
+        if !request.is_valid() {
+            return Response::Rejected(Rejection::Unavailable);
+        }
+    }
+    server.handler.handle(Request::Page(request)).await
+}

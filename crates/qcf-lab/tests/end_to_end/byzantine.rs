@@ -1,0 +1,202 @@
+//! One replay for each mode: the lie is told, it is caught, and no promise is violated.
+
+use qcf_lab::history::{Call, Entry};
+use qcf_lab::trace::Mode;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// The time by which every server has read its mode.
+const FIRST_OPERATION_MS: u64 = 300;
+
+/// A client draws its first server at random. All of 60 calls miss one of four with probability 3e-8.
+const CALL_COUNT: u64 = 60;
+
+/// A server that started late may have lost its turns, so the liar is one that is about to lead.
+fn create_mode_fault(mode: Mode) -> Value {
+    let mut fault = create_fault(0, "byzantine", json!("leader"));
+    fault["mode"] = json!(mode);
+    fault
+}
+
+/// Sends and fetches for two users, for 4 s.
+fn create_traffic() -> Vec<Value> {
+    let create_pair = |index| {
+        let at_ms = FIRST_OPERATION_MS + index * 4000 / CALL_COUNT;
+        [create_send(at_ms, index % 2), create_fetch(at_ms, index % 2, 100)]
+    };
+    (0..CALL_COUNT).flat_map(create_pair).collect()
+}
+
+fn create_registrations(count: u64) -> Vec<Value> {
+    (0..count).map(|index| create_register(FIRST_OPERATION_MS + index * 200, 10 + index)).collect()
+}
+
+/// Expects that the server lied in `mode`, that every operation succeeded, and no violation.
+fn replay_with_header(mode: Mode, header: Value, mut events: Vec<Value>) -> Replayed {
+    let lab = Lab::create();
+    events.push(create_mode_fault(mode));
+    lab.write_trace("lie", header, events);
+    let replayed = lab.replay("lie", "--relay-delay-ms 0");
+
+    assert_eq!(replayed.report["violations"], 0);
+    assert_eq!(replayed.report["crashes"], json!([]));
+    for operation in ["send", "fetch", "inbox", "register"] {
+        assert_eq!(replayed.report[operation]["failed"], 0, "{operation}");
+    }
+    for entry in &replayed.entries {
+        if let Entry::Server(server) = entry {
+            let expected_modes = Vec::from_iter(
+                (server.server == usize::from(get_liar(&replayed))).then_some(&mode),
+            );
+            assert_eq!(Vec::from_iter(server.lie_counts.keys()), expected_modes, "{server:?}");
+        }
+    }
+    replayed
+}
+
+fn replay_with_liar(mode: Mode, server_count: usize, events: Vec<Value>) -> Replayed {
+    // 2,000 users have two mailboxes.
+    let header = json!({"nodes": server_count, "users": 2000, "history_s": 10, "history_rate": 4});
+    replay_with_header(mode, header, events)
+}
+
+/// Wipes a server twice: when it can fetch the blocks, and when it must transfer the state.
+fn replay_recovery(mode: Mode) {
+    let mut events: Vec<_> = (0..120).map(|index| create_send(index * 150, index)).collect();
+    for at_ms in [2000, 16_000] {
+        let actions = ["kill", "wipe", "restart"].into_iter().zip(at_ms..);
+        events.extend(actions.map(|(action, at_ms)| create_fault(at_ms, action, json!([0]))));
+    }
+    // This backlog makes more batches than the transfer has sources, so the liar is asked too.
+    let header = json!({"nodes": 7, "users": 2_000_000, "history_s": 100, "history_rate": 20});
+    replay_with_header(mode, header, events);
+}
+
+fn get_liar(replayed: &Replayed) -> u16 {
+    let faults = replayed.report["faults"].as_array().unwrap();
+    let fault = faults.iter().find(|fault| fault["action"] == "byzantine").unwrap();
+    fault["server"].as_u64().unwrap() as u16
+}
+
+fn list_calls(replayed: &Replayed) -> impl Iterator<Item = &Call> {
+    replayed.entries.iter().filter_map(|entry| match entry {
+        Entry::Send(send) => Some(&send.call),
+        Entry::Fetch(fetch) => Some(&fetch.call),
+        _ => None,
+    })
+}
+
+/// Expects that clients discarded answers of the liar for each of `expected_reasons`.
+fn expect_caught(replayed: &Replayed, expected_reasons: &[&str]) {
+    let answers: Vec<_> = list_calls(replayed).flat_map(|call| &call.invalid_answers).collect();
+    for reason in expected_reasons {
+        let is_caught = answers
+            .iter()
+            .any(|answer| answer.server == get_liar(replayed) && answer.reason.contains(reason));
+        assert!(is_caught, "no answer was discarded for {reason:?}: {answers:?}");
+    }
+}
+
+/// Returns the view and height of each checkpoint that a client saw after time 0, in order.
+fn list_views(replayed: &Replayed) -> Vec<(u64, u64)> {
+    let mut views: Vec<_> = (replayed.entries.iter())
+        .filter_map(|entry| match entry {
+            Entry::Checkpoint { checkpoint, .. } => Some(&checkpoint.header),
+            _ => None,
+        })
+        .map(|header| (header.view, header.height))
+        .collect();
+    views.sort_unstable();
+    views
+}
+
+/// Expects a view that ended without a block, so that the next leader took over.
+fn expect_skipped_view(replayed: &Replayed) {
+    let views = list_views(replayed);
+    let has_skip = |pair: &[(u64, u64)]| pair[1].0 - pair[0].0 > pair[1].1 - pair[0].1;
+    assert!(views.windows(2).any(has_skip), "{views:?}");
+}
+
+#[test]
+fn equivocation_forks_no_log() {
+    // With four servers the twin gets a quorum; with seven, neither block does.
+    replay_with_liar(Mode::Equivocate, 4, create_traffic());
+    expect_skipped_view(&replay_with_liar(Mode::Equivocate, 7, create_traffic()));
+}
+
+#[test]
+fn withholding_server_is_passed_over() {
+    let events = [create_traffic(), create_registrations(2)].concat();
+    expect_skipped_view(&replay_with_liar(Mode::Withhold, 4, events));
+}
+
+#[test]
+fn stalling_leader_loses_its_view() {
+    expect_skipped_view(&replay_with_liar(Mode::Stall, 4, create_traffic()));
+}
+
+#[test]
+fn later_leader_commits_censored_records_and_nonces() {
+    replay_with_liar(Mode::Censor, 4, [create_traffic(), create_registrations(2)].concat());
+}
+
+#[test]
+fn forged_share_is_rejected_and_its_server_named() {
+    let replayed = replay_with_liar(Mode::ForgeShare, 4, create_registrations(12));
+    let is_named = |entry: &Entry| {
+        matches!(entry, Entry::Register(registration)
+            if registration.credential.as_ref().unwrap().rejected_servers == [get_liar(&replayed)])
+    };
+    assert!(replayed.entries.iter().any(is_named));
+}
+
+#[test]
+fn registration_does_not_wait_for_a_slow_share() {
+    let replayed = replay_with_liar(Mode::SlowShare, 4, create_registrations(6));
+    assert!(replayed.report["register"]["max_ms"].as_f64().unwrap() < 60_000.0);
+}
+
+#[test]
+fn stale_state_is_not_accepted_as_fresh() {
+    expect_caught(&replay_with_liar(Mode::StaleRead, 4, create_traffic()), &["proof"]);
+}
+
+#[test]
+fn truncated_page_is_discarded() {
+    let replayed = replay_with_liar(Mode::TruncateRead, 4, create_traffic());
+    expect_caught(&replayed, &["another number of records", "proof"]);
+}
+
+#[test]
+fn forged_receipt_is_discarded() {
+    let replayed = replay_with_liar(Mode::ForgeReceipt, 4, create_traffic());
+    expect_caught(&replayed, &["signature", "signers", "proof"]);
+}
+
+#[test]
+fn falsely_refused_record_is_saved_once() {
+    replay_with_liar(Mode::FalseRefusal, 4, create_traffic());
+}
+
+/// The trace has no fetch, so the liar can only have truncated what it sent to the wiped server.
+#[test]
+fn wiped_server_recovers_while_a_peer_truncates_pages() {
+    replay_recovery(Mode::TruncateRead);
+}
+
+#[test]
+fn wiped_server_recovers_while_a_peer_serves_old_state() {
+    replay_recovery(Mode::StaleRead);
+}
+
+#[test]
+fn service_continues_while_a_peer_floods_every_channel() {
+    // With many mailboxes, the phones do not spend the test on decrypting the flood.
+    replay_with_header(Mode::Flood, json!({"nodes": 4, "users": 2_000_000}), create_traffic());
+}
+
+#[test]
+fn service_continues_while_a_peer_sends_garbage_on_every_channel() {
+    replay_with_liar(Mode::Garbage, 4, create_traffic());
+}
