@@ -1,11 +1,15 @@
 //! An operator's connection to a running network.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qcf_client::core::{Core, Timing};
 use qcf_client::transport::{Pooling, RelayTransport, Socks5Transport, Transport};
 use qcf_protocol::{Change, Config, Network};
+
+/// Longer than a phone's, because every server first verifies all the keys of a new roster.
+const TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Uses the relays of `network` unless `socks5_proxy` is given. Does no I/O.
 pub fn connect_to_network(network: Network, socks5_proxy: Option<String>) -> Result<Core> {
@@ -16,7 +20,7 @@ pub fn connect_to_network(network: Network, socks5_proxy: Option<String>) -> Res
             Arc::new(RelayTransport::new(network.get_relays(), Pooling::PerLink))
         }
     };
-    Ok(Core::new(network, transport, Timing::default()))
+    Ok(Core::new(network, transport, Timing { timeout: TIMEOUT, ..Timing::default() }))
 }
 
 /// Returns the configuration that `change` starts, once a verified checkpoint commits to it.

@@ -122,6 +122,7 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
     // Between the ceremony and the handover, a restarted server still has its old keys.
     cluster.kill_servers(&[0]);
     cluster.start_server(0).unwrap();
+    cluster.wait_for_server(0, ServerState::Active);
     source.send(ADDRESS, "pending");
     cluster.start_server(3).unwrap();
     for file in ["result-3.toml", "result-0.toml"] {

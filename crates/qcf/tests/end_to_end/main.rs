@@ -3,9 +3,9 @@
 
 pub mod harness;
 
+mod changes;
 mod client;
 mod cluster;
-mod changes;
 mod command_line;
 mod founding;
 mod operations;
