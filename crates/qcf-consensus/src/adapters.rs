@@ -148,7 +148,10 @@ impl Blocker for Application {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        self.outbox.block_peer(&to_peer_key(&peer));
+        let peer = to_peer_key(&peer);
+        if !self.router.lock().is_guessed_leader(&peer) {
+            self.outbox.block_peer(&peer);
+        }
         Feedback::Ok
     }
 
@@ -178,7 +181,7 @@ impl elector::Elector<Scheme> for Application {
     }
 
     fn elect(&self, round: Round, _certificate: elector::Input<'_, Scheme, Self>) -> Participant {
-        self.scheme.get_participant(self.router.lock().get_leader(round.view().get()))
+        self.scheme.get_participant(self.router.lock().elect_leader(round.view().get()))
     }
 }
 

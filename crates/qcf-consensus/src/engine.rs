@@ -39,6 +39,8 @@ use crate::{
 
 /// Holds the votes of ten views at the largest roster.
 const QUEUE_CAPACITY: usize = 4096;
+/// The views below its last finalization in which the engine still takes certificates.
+pub(crate) const RETAINED_VIEW_COUNT: u64 = 16;
 /// No message of the engine is larger.
 const MAX_MESSAGE_SIZE: usize = 1024;
 /// The three votes of a view, and one of the view before.
@@ -129,6 +131,7 @@ impl Engine {
         let epoch = scheme.get_epoch();
         let mut router = Router::new(scheme.clone(), own_index, routing, timeouts, outbox.clone());
         router.penalties = penalties;
+        router.committed_view = floor.1.as_ref().map_or(0, |certificate| certificate.view);
         let router = Arc::new(Mutex::new(router));
         let (event_sender, events) = mpsc::channel(QUEUE_CAPACITY);
         let clock = context.child("clock");
@@ -165,7 +168,7 @@ impl Engine {
             leader_timeout: timeouts.get_leader_timeout(),
             certification_timeout: timeouts.get_certification_timeout(),
             timeout_retry: timeouts.get_retry_interval(),
-            view_retention: ViewDelta::new(16),
+            view_retention: ViewDelta::new(RETAINED_VIEW_COUNT),
             skip: SkipPolicy::Enabled {
                 timeout: timeouts.get_skip_timeout(),
                 budget: SkipBudget::Participants,
@@ -248,8 +251,11 @@ impl Engine {
         self.router.lock().flush_deferred(now)
     }
 
-    pub fn set_penalties(&self, penalties: &Penalties) {
-        self.router.lock().penalties.clone_from(penalties);
+    /// `penalties` are those after the checkpoint of `committed_view`.
+    pub fn set_penalties(&self, penalties: &Penalties, committed_view: u64) {
+        let mut router = self.router.lock();
+        router.penalties.clone_from(penalties);
+        router.committed_view = committed_view;
     }
 
     pub fn get_leader(&self, view: u64) -> ServerIndex {

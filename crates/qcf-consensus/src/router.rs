@@ -14,7 +14,8 @@ use qcf_protocol::{ServerIndex, VoteSubject};
 
 use crate::{
     Channel, Outbox, PeerKey, Timeouts, VoteRouting,
-    leaders::{LeaderSchedule, Penalties},
+    engine::RETAINED_VIEW_COUNT,
+    leaders::{ACTIVATION_DELAY_VIEWS, LeaderSchedule, Penalties},
     scheme::Scheme,
     votes::{EngineVote, VoteSummary, prefix_epoch, summarize_vote},
 };
@@ -27,6 +28,10 @@ pub(crate) struct Router {
     pub(crate) scheme: Scheme,
     pub(crate) schedule: LeaderSchedule,
     pub(crate) penalties: Penalties,
+    /// The view of the committed checkpoint, which `penalties` are from.
+    pub(crate) committed_view: u64,
+    /// For each server, the highest view that it was elected for while a penalty may have been unknown here.
+    guessed_views: Vec<Option<u64>>,
     /// This server's latest votes, from its journal and since.
     own_votes: VecDeque<VoteSummary>,
     own_index: Option<ServerIndex>,
@@ -64,6 +69,8 @@ impl Router {
         Self {
             schedule: LeaderSchedule { seed: config.compute_digest(), server_count: keys.len() },
             penalties: Penalties::default(),
+            committed_view: 0,
+            guessed_views: vec![None; keys.len()],
             own_votes: VecDeque::new(),
             entered_views: vec![0; keys.len()],
             certificates: BTreeSet::new(),
@@ -79,6 +86,27 @@ impl Router {
 
     pub(crate) fn get_leader(&self, view: u64) -> ServerIndex {
         self.schedule.get_leader(&self.penalties, view)
+    }
+
+    /// Returns the leader that the engine then expects in `view`.
+    pub(crate) fn elect_leader(&mut self, view: u64) -> ServerIndex {
+        let leader = self.get_leader(view);
+        if view > self.committed_view + ACTIVATION_DELAY_VIEWS {
+            let guessed_view = &mut self.guessed_views[usize::from(leader)];
+            *guessed_view = Some(view).max(*guessed_view);
+        }
+        leader
+    }
+
+    /// Returns whether the engine may wrongly take `peer` for a leader. It accuses its leader of
+    /// equivocation when the block of the true leader is notarized.
+    pub(crate) fn is_guessed_leader(&self, peer: &PeerKey) -> bool {
+        let guessed_view = self
+            .keys
+            .iter()
+            .position(|key| key == peer)
+            .and_then(|index| self.guessed_views[index]);
+        guessed_view.is_some_and(|view| view + RETAINED_VIEW_COUNT >= self.committed_view)
     }
 
     pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {

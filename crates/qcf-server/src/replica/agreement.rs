@@ -157,7 +157,7 @@ impl<E: Runtime> Replica<E> {
         if let Some(engine) =
             self.engine.as_ref().filter(|_| ledger.epoch == self.network.get_config().epoch)
         {
-            engine.set_penalties(ledger.get_penalties());
+            engine.set_penalties(ledger.get_penalties(), checkpoint.certificate.view);
         }
         let unsaved =
             blocks.iter().filter(|executed| !self.chain.is_saved(&executed.ledger.digest));
