@@ -56,6 +56,8 @@ struct Connection {
 struct Endpoint {
     network: Arc<Mutex<PeerNetwork>>,
     server: usize,
+    /// Tells this run of the server from later ones.
+    inbox: mpsc::UnboundedSender<Inbound>,
 }
 
 impl Default for Conditions {
@@ -84,11 +86,12 @@ impl PeerNetwork {
         server: usize,
     ) -> (Arc<dyn Outbox>, BoxStream<'static, Inbound>) {
         let (inbox, inbound) = mpsc::unbounded();
+        let endpoint = Endpoint { network: network.clone(), server, inbox: inbox.clone() };
         network
             .lock()
             .connections
             .insert(server, Connection { inbox, rosters: Default::default() });
-        (Arc::new(Endpoint { network: network.clone(), server }), inbound.boxed())
+        (Arc::new(endpoint), inbound.boxed())
     }
 
     /// What `server` has sent still arrives.
@@ -164,6 +167,11 @@ impl Outbox for Endpoint {
             bytes.len()
         );
         let mut network = self.network.lock();
+        // An aborted task may still be polled once after the power was cut.
+        let connection = network.connections.get(&self.server);
+        if connection.is_none_or(|connection| !connection.inbox.same_receiver(&self.inbox)) {
+            return;
+        }
         if channel == Channel::Votes {
             let vote = decode_vote(&bytes).expect("an honest server's vote is well-formed");
             let votes = network.votes.entry((self.server, vote.epoch, vote.view)).or_default();
