@@ -32,6 +32,8 @@ pub(crate) struct Router {
     pub(crate) committed_view: u64,
     /// For each server, the highest view that it was elected for while a penalty may have been unknown here.
     guessed_views: Vec<Option<u64>>,
+    /// The engine replays its journal before it sends anything.
+    is_replaying: bool,
     /// This server's latest votes, from its journal and since.
     own_votes: VecDeque<VoteSummary>,
     own_index: Option<ServerIndex>,
@@ -71,6 +73,7 @@ impl Router {
             penalties: Penalties::default(),
             committed_view: 0,
             guessed_views: vec![None; keys.len()],
+            is_replaying: true,
             own_votes: VecDeque::new(),
             entered_views: vec![0; keys.len()],
             certificates: BTreeSet::new(),
@@ -110,6 +113,10 @@ impl Router {
     }
 
     pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {
+        // An earlier engine may have cast this vote under a wrong guess, whoever the true leader is.
+        if self.is_replaying {
+            self.guessed_views.iter_mut().for_each(|view| *view = Some(vote.view).max(*view));
+        }
         if self.own_votes.len() == HISTORY_LENGTH {
             self.own_votes.pop_front();
         }
@@ -129,6 +136,7 @@ impl Router {
 
     /// Routes a message that the engine addressed to every server.
     pub(crate) fn broadcast(&mut self, channel: Channel, content: Bytes, now: SystemTime) {
+        self.is_replaying = false;
         let bytes = prefix_epoch(self.scheme.get_epoch(), &content);
         let deferral = match (self.routing, channel) {
             (VoteRouting::Collectors, Channel::Votes) => {
