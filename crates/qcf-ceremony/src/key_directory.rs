@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity.key
+//! network.toml                               the configurations since the founding, if any
 //! rosters/<roster version>-<ceremony id>/    one for each ceremony that the server joined
 //! votes/                                     the consensus vote journal
 //! ```
@@ -10,15 +11,18 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use qcf_crypto::{ed25519, multisig};
-use qcf_protocol::Roster;
+use qcf_protocol::{Link, Network, Roster};
 use zeroize::Zeroizing;
 
 use crate::Error;
 use crate::attempt::Attempt;
-use crate::files::{create_private_directory, create_signing_key, load_signing_key};
+use crate::files::{
+    create_private_directory, create_signing_key, load_network, load_signing_key, write_atomically,
+};
 use crate::plan::Plan;
 
 const IDENTITY_FILE: &str = "identity.key";
+const NETWORK_FILE: &str = "network.toml";
 const ROSTER_DIRECTORY: &str = "rosters";
 const VOTE_DIRECTORY: &str = "votes";
 
@@ -80,6 +84,20 @@ impl KeyDirectory {
             }
         }
         Ok(())
+    }
+
+    /// Returns the links of the network that was last saved here.
+    pub fn load_links(&self) -> Result<Vec<Link>, Error> {
+        let path = self.path.join(NETWORK_FILE);
+        if !path.try_exists().map_err(Error::wrap_io(&path))? {
+            return Ok(Vec::new());
+        }
+        Ok(load_network(&path)?.list_links())
+    }
+
+    pub fn save_links(&self, network: &Network) -> Result<(), Error> {
+        let path = self.path.join(NETWORK_FILE);
+        write_atomically(&path, network.to_toml().as_bytes(), 0o600).map_err(Error::wrap_io(&path))
     }
 
     /// The directory may not exist yet.

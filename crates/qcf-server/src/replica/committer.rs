@@ -67,7 +67,12 @@ impl Committer {
                 }
             }
             if is_urgent {
-                self.start_snapshot(&context, tip).await?;
+                self.start_snapshot(&context, tip.clone()).await?;
+                // After the snapshot, so that no restart finds an epoch that its intact data has not reached.
+                if tip.network.get_config().epoch > 0 {
+                    let keys = self.keys.clone();
+                    run_blocking(&context, move || keys.save_links(&tip.network)).await?;
+                }
             } else if snapshot.is_none()
                 && tip.ledger.time_ms >= snapshot_time_ms + SNAPSHOT_INTERVAL_MS
             {

@@ -33,7 +33,7 @@ use futures::{
 };
 use qcf_ceremony::{KeyDirectory, RosterKeys};
 use qcf_consensus::{Channel, Engine, Inbound, Outbox, PeerKey, Runtime, Timeouts, Tuning};
-use qcf_protocol::{Certificate, Checkpoint, Digest, Network, Roster};
+use qcf_protocol::{Certificate, Checkpoint, Digest, Link, Network, Roster};
 use tokio::sync::{mpsc, watch};
 
 use self::{
@@ -67,6 +67,11 @@ pub trait KeySource: Send + Sync + 'static {
 
     /// Erases the keys of every roster before `current`.
     fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()>;
+
+    fn load_links(&self) -> anyhow::Result<Vec<Link>>;
+
+    /// Keeps the links of `network`, so that a server that loses its data still knows its peers.
+    fn save_links(&self, network: &Network) -> anyhow::Result<()>;
 }
 
 pub struct ReplicaConfig {
@@ -135,7 +140,7 @@ impl<E: Runtime> Replica<E> {
     /// Reads the data directory, which blocks.
     pub fn open(mut context: E, config: ReplicaConfig) -> anyhow::Result<Self> {
         let ReplicaConfig {
-            network,
+            mut network,
             identity_key,
             keys,
             data_directory,
@@ -144,6 +149,9 @@ impl<E: Runtime> Replica<E> {
             hooks,
             outbox,
         } = config;
+        for link in keys.load_links()? {
+            network.add_link(link).context("key_directory belongs to another network")?;
+        }
         let (disk, Recovered { network, checkpoint, ledger, index, entries }) =
             Disk::open(&data_directory, network).with_context(|| {
                 format!("cannot open data_directory {}", data_directory.display())
@@ -415,6 +423,14 @@ impl KeySource for KeyDirectory {
 
     fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()> {
         Ok(Self::erase_retired_keys(self, current)?)
+    }
+
+    fn load_links(&self) -> anyhow::Result<Vec<Link>> {
+        Ok(Self::load_links(self)?)
+    }
+
+    fn save_links(&self, network: &Network) -> anyhow::Result<()> {
+        Ok(Self::save_links(self, network)?)
     }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::{Timeouts, Tuning};
 use qcf_protocol::{
-    Network, Parameters, Roster, Schedule,
+    Link, Network, Parameters, Roster, Schedule,
     testing::{START_MS, TestNetwork},
 };
 use qcf_server::{
@@ -70,7 +70,11 @@ struct Process {
     observed_height: u64,
 }
 
-struct FixedKeys(RosterKeys);
+/// The same keys in every roster.
+struct FixedKeys {
+    keys: RosterKeys,
+    links: Arc<Mutex<Vec<Link>>>,
+}
 
 impl Setup {
     pub fn new(roster_size: usize) -> Self {
@@ -180,10 +184,13 @@ impl Cluster {
         let config = ReplicaConfig {
             network: self.keys.network.clone(),
             identity_key: keys.identity_key.get_public_key(),
-            keys: Arc::new(FixedKeys(RosterKeys {
-                signing_key: keys.signing_key.clone(),
-                share: keys.share.into(),
-            })),
+            keys: Arc::new(FixedKeys {
+                keys: RosterKeys {
+                    signing_key: keys.signing_key.clone(),
+                    share: keys.share.into(),
+                },
+                links: disk.links.clone(),
+            }),
             data_directory: disk.data.path().to_owned(),
             timeouts: Timeouts { round_trip: Duration::from_millis(100) },
             tuning: self.setup.tuning,
@@ -310,15 +317,24 @@ impl Cluster {
 
 impl KeySource for FixedKeys {
     fn load_roster_keys(&self, roster: &Roster) -> anyhow::Result<Option<RosterKeys>> {
-        let public_key = self.0.signing_key.get_public_key();
+        let public_key = self.keys.signing_key.get_public_key();
         Ok(roster
             .members
             .iter()
             .any(|member| member.signing_key == public_key)
-            .then(|| self.0.clone()))
+            .then(|| self.keys.clone()))
     }
 
     fn erase_retired_keys(&self, _current: &Roster) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn load_links(&self) -> anyhow::Result<Vec<Link>> {
+        Ok(self.links.lock().clone())
+    }
+
+    fn save_links(&self, network: &Network) -> anyhow::Result<()> {
+        *self.links.lock() = network.list_links();
         Ok(())
     }
 }

@@ -1,10 +1,13 @@
-//! The disk of a simulated server: a real data directory, and the vote storage in memory.
+//! The disk of a simulated server: a real data directory, and the key directory in memory.
 
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
+use parking_lot::Mutex;
+use qcf_protocol::Link;
 use tempfile::TempDir;
 
 use crate::context::VoteStorage;
@@ -12,18 +15,20 @@ use crate::context::VoteStorage;
 pub struct DiskImage {
     pub data: TempDir,
     pub votes: VoteStorage,
+    pub links: Arc<Mutex<Vec<Link>>>,
 }
 
 impl DiskImage {
     pub fn create_empty() -> Self {
         // Simulated time stands still during an fsync, so a file system in memory only saves real time.
         let data = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-        Self { data, votes: VoteStorage::default() }
+        Self { data, votes: VoteStorage::default(), links: Arc::default() }
     }
 
     /// Returns a copy that holds only what was synced, as after a power loss.
     pub async fn copy_synced(&self) -> Self {
-        let copy = Self { votes: self.votes.copy_synced().await, ..Self::create_empty() };
+        let links = Arc::new(self.links.lock().clone().into());
+        let copy = Self { votes: self.votes.copy_synced().await, links, ..Self::create_empty() };
         for path in self.list_files() {
             let mut content = fs::read(self.data.path().join(&path)).unwrap();
             // The mailbox store drops unsynced records itself. A segment names its synced size.

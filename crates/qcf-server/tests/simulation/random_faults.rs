@@ -17,6 +17,8 @@ use crate::{
 };
 
 const DEFAULT_SEEDS: Range<u64> = 0..4;
+/// In these, a lagging server expects the wrong leader, before and after a restart.
+const REGRESSION_SEEDS: [u64; 2] = [114, 230];
 const FAULT_COUNT: usize = 20;
 /// From the return of a quorum to the receipt of a new record.
 const RECOVERY_TIMEOUT_MS: u64 = 15_000;
@@ -58,6 +60,13 @@ fn keeps_every_promise_under_random_faults() {
     seeds.for_each(|seed| {
         create_setup(seed).run(async |cluster| run_faults(cluster, FAULT_COUNT).await)
     });
+}
+
+#[test]
+fn passes_the_seeds_that_found_bugs() {
+    for seed in REGRESSION_SEEDS {
+        create_setup(seed).run(async |cluster| run_faults(cluster, FAULT_COUNT).await);
+    }
 }
 
 #[test]
@@ -143,7 +152,22 @@ async fn heal_quorum(cluster: &mut Cluster) -> u64 {
         members.retain(|&server| server != 0);
     }
     members.shuffle(&mut cluster.rng);
-    members.truncate(cluster.network.get_config().roster.get_quorum());
+    // A new member counts only beside a founder that knows the new roster: nobody else can tell it.
+    let (spare, quorum) =
+        (cluster.setup.roster_size, cluster.network.get_config().roster.get_quorum());
+    let knows_new_roster = |&server: &usize| {
+        server != spare
+            && cluster.servers[server]
+                .disk
+                .links
+                .lock()
+                .iter()
+                .any(|link| link.config.roster.version > 0)
+    };
+    if !members[..quorum].iter().any(knows_new_roster) {
+        members.retain(|&server| server != spare);
+    }
+    members.truncate(quorum);
     println!("{} ms, height {}: only {members:?} run", cluster.get_time_ms(), cluster.get_height());
     cluster.peers.lock().conditions = Conditions::default();
     for server in 0..cluster.servers.len() {

@@ -93,6 +93,23 @@ fn transfers_the_largest_summary() {
 }
 
 #[test]
+fn a_wiped_server_transfers_from_a_member_that_its_network_file_lacks() {
+    Setup::new(4).run(async |cluster| {
+        cluster.start_server(4).await;
+        cluster.propose_change(Some(vec![1, 2, 3, 4]));
+        cluster.wait_until("the roster changes", 10_000, |cluster| cluster.is_active(4)).await;
+        cluster.check_convergence().await;
+        for server in [0, 2, 3] {
+            cluster.crash_server(server).await;
+        }
+        wipe_server(cluster, 1).await;
+        cluster
+            .wait_until("server 1 catches up", 10_000, |cluster| cluster.get_status(1).height > 0)
+            .await;
+    });
+}
+
+#[test]
 fn repairs_each_kind_of_damaged_file() {
     Setup::new(4).run(async |cluster| {
         preload_records(cluster, 800).await;
