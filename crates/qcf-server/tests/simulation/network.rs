@@ -123,10 +123,13 @@ impl PeerNetwork {
     /// Returns a server, epoch and view with two votes that an honest server never both signs.
     pub fn find_double_signing(&self) -> Option<(usize, u64, u64)> {
         use VoteSubject::{Finalize, Notarize, Nullify};
-        let are_conflicting = |pair| match pair {
-            (Notarize { .. }, Notarize { .. }) | (Finalize { .. }, Finalize { .. }) => true,
-            (Finalize { .. }, Nullify) | (Nullify, Finalize { .. }) => true,
-            _ => false,
+        let are_conflicting = |pair| {
+            matches!(
+                pair,
+                (Notarize { .. }, Notarize { .. })
+                    | (Finalize { .. }, Finalize { .. } | Nullify)
+                    | (Nullify, Finalize { .. })
+            )
         };
         let has_conflict = |votes: &[VoteSubject]| {
             (0..votes.len()).any(|index| {
