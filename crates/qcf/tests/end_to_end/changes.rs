@@ -1,14 +1,16 @@
 //! Changes of the roster and the parameters of a serving cluster.
 
+use std::ops::Range;
 use std::process::Stdio;
 use std::{fs, thread};
 
 use qcf::cluster::ServerState;
 use qcf_ceremony::{KeyDirectory, load_network};
+use qcf_protocol::{Layout, Roster};
 use serde_json::{Value, json};
 
 use crate::founding::build_command;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{Output, TestCluster, wait_until};
 
 const ADDRESS: &str = "ada@news.example";
 
@@ -16,9 +18,29 @@ fn open_keys(cluster: &TestCluster, index: usize) -> KeyDirectory {
     KeyDirectory::open(&cluster.load_server_config(index).unwrap().key_directory).unwrap()
 }
 
-fn run_in_cluster(cluster: &TestCluster, arguments: &str) -> crate::harness::Output {
+fn run_in_cluster(cluster: &TestCluster, arguments: &str) -> Output {
     let command = build_command(cluster.get_layout().get_root(), arguments);
     command.with_variable("QCF_NETWORK", "network.toml").run_json()
+}
+
+fn wait_for_erasure(cluster: &TestCluster, index: usize, retired: &Roster) {
+    let keys = open_keys(cluster, index);
+    wait_until("the retired keys are erased", || {
+        matches!(keys.load_roster_keys(retired), Ok(None))
+    });
+}
+
+fn join_reshare(cluster: &TestCluster, index: usize) -> Output {
+    let arguments = format!("--config server-{index}/config.toml --output result-{index}.toml");
+    run_in_cluster(cluster, &format!("change join proposal.toml --timeout-s 120 {arguments}"))
+}
+
+fn join_reshare_concurrently(cluster: &TestCluster, indexes: Range<usize>) {
+    thread::scope(|scope| {
+        for index in indexes {
+            scope.spawn(move || join_reshare(cluster, index).expect_json(0));
+        }
+    });
 }
 
 /// Approves `proposal.toml` with the operator keys of `indexes`, and collects the approvals.
@@ -62,9 +84,7 @@ fn sends_continue_through_a_replacement_and_old_clients_keep_working() {
         let is_same =
             keys.load_identity().unwrap().get_public_key() == member.descriptor.identity_key;
         assert_eq!(is_same, ![1, 4].contains(&index));
-        wait_until("the retired keys are erased", || {
-            matches!(keys.load_roster_keys(&old_roster), Ok(None))
-        });
+        wait_for_erasure(&cluster, index, &old_roster);
     }
 
     // Both new servers must now sign and issue shares.
@@ -107,17 +127,11 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
     assert!(proposal["added"][0].as_str().unwrap().starts_with("server 3: successor"));
     assert_eq!(proposal["added"][2], "from period 1, desk: tips@news.example");
 
-    let join = |index: usize| {
-        let arguments = format!("--config server-{index}/config.toml --output result-{index}.toml");
-        run_in_cluster(&cluster, &format!("change join proposal.toml --timeout-s 120 {arguments}"))
-    };
     assert_eq!(approve_proposal(&cluster, &proposal, &[0, 1])["next_step"], "approve");
-    join(0).expect_error(2, "2 of the 3 approvals");
+    join_reshare(&cluster, 0).expect_error(2, "2 of the 3 approvals");
     assert_eq!(approve_proposal(&cluster, &proposal, &[2])["next_step"], "join");
     run_in_cluster(&cluster, "change submit proposal.toml").expect_error(2, "no result");
-    thread::scope(|scope| {
-        (0..4).for_each(|index| _ = scope.spawn(move || join(index).expect_json(0)))
-    });
+    join_reshare_concurrently(&cluster, 0..4);
 
     // Between the ceremony and the handover, a restarted server still has its old keys.
     cluster.kill_servers(&[0]);
@@ -146,6 +160,60 @@ fn reshare_repairs_a_server_whose_share_is_damaged() {
     cluster.wait_for_server(0, ServerState::Active);
     cluster.kill_servers(&[1]);
     assert_eq!(cluster.create_client("reporter").register(ADDRESS)["valid_shares"], 3);
+}
+
+#[test]
+fn server_that_is_down_at_the_handover_switches_keys_when_it_returns() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let old_roster = load_network(&source.network_file).unwrap().get_config().roster.clone();
+    cluster.kill_servers(&[0]);
+    // The new roster has no quorum until the new server has caught up.
+    cluster.run_cluster_command(&["replace", "3"]).expect_json(0);
+    source.send(ADDRESS, "without server 0");
+    assert!(open_keys(&cluster, 0).load_roster_keys(&old_roster).unwrap().is_some());
+
+    cluster.kill_servers(&[1, 2, 3]);
+    [0, 2, 3].into_iter().for_each(|index| _ = cluster.start_server(index).unwrap());
+    [0, 2, 3].into_iter().for_each(|index| cluster.wait_for_server(index, ServerState::Active));
+    assert_eq!(source.send(ADDRESS, "with server 0")["signers"], json!([0, 2, 3]));
+    wait_for_erasure(&cluster, 0, &old_roster);
+}
+
+#[test]
+fn removed_server_erases_its_keys_and_the_others_move_down() {
+    let cluster = TestCluster::launch(5);
+    let reporter = cluster.create_client("reporter");
+    let old_roster = load_network(&reporter.network_file).unwrap().get_config().roster.clone();
+    let proposal = run_in_cluster(&cluster, "change propose --output proposal.toml --remove 0");
+    approve_proposal(&cluster, &proposal.expect_json(0), &[1, 2, 3, 4]);
+    join_reshare_concurrently(&cluster, 1..5);
+    run_in_cluster(&cluster, "change submit result-1.toml").expect_json(0);
+    wait_for_erasure(&cluster, 0, &old_roster);
+
+    cluster.kill_servers(&[0, 1]);
+    assert_eq!(reporter.register(ADDRESS)["valid_shares"], 3);
+    assert_eq!(cluster.create_client("source").send(ADDRESS, "note")["signers"], json!([1, 2, 3]));
+    assert_eq!(reporter.fetch_notes(), ["note"]);
+}
+
+#[test]
+fn mailbox_bits_change_at_a_period_boundary() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 10_000);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    let old_mailbox = source.run(&["address", ADDRESS]).expect_json(0)["mailbox"].as_u64().unwrap();
+    // A whole period is left for the change, however late in this one the send is.
+    let first_period = source.send("other@news.example", "")["period"].as_u64().unwrap() as u32 + 2;
+    let layout = Layout { first_period, mailbox_bits: 0, desks: Default::default() };
+    cluster.change_parameters(|parameters| parameters.layouts.push(layout)).unwrap();
+    reporter.register(ADDRESS);
+    wait_until("the layout's first period has started", || {
+        let sent = source.send(ADDRESS, "note");
+        let has_started = sent["period"].as_u64() >= Some(first_period.into());
+        assert_eq!(sent["mailbox"], if has_started { 0 } else { old_mailbox });
+        assert_eq!(reporter.fetch_notes(), ["note"]);
+        has_started
+    });
 }
 
 #[test]
