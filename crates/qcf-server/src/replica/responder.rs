@@ -16,6 +16,8 @@ use crate::ledger::{Allowance, Summary};
 
 /// Divided among the peers. At 40 servers, 26 of them refill a server with 600 MB in about 5 s.
 const SERVED_KIB_PER_S: u32 = 192 * 1024;
+/// In a small roster, one peer's share would let it keep the replica busy with encoding answers.
+const MAX_PEER_KIB_PER_S: u32 = 8 * 1024;
 /// A lookup costs about as much as sending this many bytes.
 const MIN_ANSWER_SIZE: usize = 16 * 1024;
 /// The same for the disk reads of one page.
@@ -32,9 +34,8 @@ impl<E: Runtime> Replica<E> {
                 .charge_peer(peer, 0)
                 .then(|| Answer::Status(Box::new(self.create_status(peer, epoch)))),
             Query::Blocks { digest, above_height } => {
-                let (blocks, size) = self.list_blocks(digest, above_height);
-                (!blocks.is_empty() && self.charge_peer(peer, size))
-                    .then_some(Answer::Blocks(blocks))
+                let blocks = self.list_blocks(peer, digest, above_height);
+                (!blocks.is_empty()).then_some(Answer::Blocks(blocks))
             }
             Query::Summary => self.create_summary(peer).map(Answer::Summary),
             Query::Pages(requests) if self.admits_pages_query(peer, &requests) => {
@@ -63,22 +64,28 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    /// Returns the block `digest` and its ancestors above `above_height`, with a bound on their encoded size.
-    fn list_blocks(&self, mut digest: Digest, above_height: u64) -> (Vec<Arc<Block>>, usize) {
+    /// Returns the block `digest` and its ancestors above `above_height`, as many as `peer` may be sent.
+    fn list_blocks(
+        &mut self,
+        peer: PeerKey,
+        mut digest: Digest,
+        above_height: u64,
+    ) -> Vec<Arc<Block>> {
         let (mut blocks, mut total_size) = (Vec::new(), 0);
         while let Some(block) = self
             .chain
             .get_block(&digest)
             .filter(|block| blocks.is_empty() || block.header.height > above_height)
+            .cloned()
         {
-            let size = borsh::object_length(block).unwrap_or(usize::MAX);
-            if size > MAX_PEER_MESSAGE_SIZE - 1024 - total_size {
+            let size = borsh::object_length(&block).unwrap_or(usize::MAX);
+            if size > MAX_PEER_MESSAGE_SIZE - 1024 - total_size || !self.charge_peer(peer, size) {
                 break;
             }
             (digest, total_size) = (block.header.parent, total_size + size);
-            blocks.push(block.clone());
+            blocks.push(block);
         }
-        (blocks, total_size)
+        blocks
     }
 
     fn create_summary(&mut self, peer: PeerKey) -> Option<Box<Summary>> {
@@ -113,8 +120,8 @@ impl<E: Runtime> Replica<E> {
 
     /// Returns whether `peer` may be sent `size` more bytes, and if so counts them.
     fn charge_peer(&mut self, peer: PeerKey, size: usize) -> bool {
-        let allowance =
-            Allowance { rate_per_s: SERVED_KIB_PER_S / self.epoch.peers.len() as u32, burst_s: 4 };
+        let share = SERVED_KIB_PER_S / self.epoch.peers.len() as u32;
+        let allowance = Allowance { rate_per_s: share.min(MAX_PEER_KIB_PER_S), burst_s: 4 };
         let full_us = self.served_bytes.0.entry(peer).or_default();
         let next_full_us =
             allowance.take_tokens(*full_us, self.now_ms, size.max(MIN_ANSWER_SIZE) as u64 / 1024);
