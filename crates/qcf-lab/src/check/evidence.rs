@@ -93,10 +93,10 @@ impl Evidence {
                 Entry::Shard(entry) => evidence.initial_lengths.extend(entry.initial_lengths),
                 Entry::Server(entry) => drop(evidence.servers.insert(entry.server, entry)),
                 Entry::Sample(sample) => {
-                    let is_active = sample.status.is_some_and(|status| status.is_active);
-                    if is_active && sample.process == ProcessKind::Server {
-                        activity.push((sample.index, sample.at_us));
-                    }
+                    let status = sample.status.filter(|_| sample.process == ProcessKind::Server);
+                    activity.extend(
+                        status.map(|status| (sample.index, sample.at_us, status.is_active)),
+                    );
                 }
                 Entry::Log(mut entry) => {
                     leaves.extend(entry.leaves.take().map(|leaves| (entry.log, leaves.0)));

@@ -30,6 +30,8 @@ struct ServerState {
     is_stopped: bool,
     is_paused: bool,
     is_byzantine: bool,
+    /// Set from a restart until the process answers.
+    is_starting: bool,
     /// Set from a wipe or rollback until the server is active again.
     has_lost_disk: bool,
     /// The scheduled time of its isolation, which it shares with the servers that it reaches.
@@ -39,16 +41,17 @@ struct ServerState {
 enum Event {
     /// With its scheduled time.
     Fault(Action, i64),
-    Active,
+    /// The server answered a sample.
+    Status { is_active: bool },
 }
 
 impl Timeline {
-    /// `activity` lists the servers and times of the samples that show a server as active.
+    /// `activity` lists each sample that a server answered: the server, the time and whether it was active.
     pub fn new(
         server_count: usize,
         faults: &[Line<FaultEntry>],
         crashes: &[Line<CrashEntry>],
-        activity: &[(usize, i64)],
+        activity: &[(usize, i64, bool)],
     ) -> Self {
         let faults = faults.iter().map(|Line { entry, .. }| {
             (entry.applied_us, entry.server, Event::Fault(entry.action, entry.scheduled_us))
@@ -56,7 +59,9 @@ impl Timeline {
         let crashes = crashes.iter().map(|Line { entry, .. }| {
             (entry.at_us, entry.server, Event::Fault(Action::Kill, entry.at_us))
         });
-        let activity = activity.iter().map(|&(server, at_us)| (at_us, server, Event::Active));
+        let activity = activity
+            .iter()
+            .map(|&(server, at_us, is_active)| (at_us, server, Event::Status { is_active }));
         let mut events: Vec<_> = faults.chain(crashes).chain(activity).collect();
         events.sort_by_key(|(at_us, ..)| *at_us);
 
@@ -93,13 +98,20 @@ impl Timeline {
 
 impl ServerState {
     fn apply_event(&mut self, event: Event) {
-        let Event::Fault(action, scheduled_us) = event else {
-            self.has_lost_disk &= self.is_stopped;
-            return;
-        };
+        match event {
+            Event::Fault(action, scheduled_us) => self.apply_fault(action, scheduled_us),
+            Event::Status { .. } if self.is_stopped => {}
+            Event::Status { is_active } => {
+                self.is_starting = false;
+                self.has_lost_disk &= !is_active;
+            }
+        }
+    }
+
+    fn apply_fault(&mut self, action: Action, scheduled_us: i64) {
         match action {
             Action::Kill => (self.is_stopped, self.is_paused) = (true, false),
-            Action::Restart => self.is_stopped = false,
+            Action::Restart => (self.is_stopped, self.is_starting) = (false, true),
             Action::Pause => self.is_paused = true,
             Action::Resume => self.is_paused = false,
             Action::Isolate => self.group = Some(scheduled_us),
@@ -114,7 +126,11 @@ impl ServerState {
     }
 
     fn is_faulty(&self) -> bool {
-        !self.is_running() || self.is_byzantine || self.has_lost_disk || self.group.is_some()
+        !self.is_running()
+            || self.is_starting
+            || self.is_byzantine
+            || self.has_lost_disk
+            || self.group.is_some()
     }
 }
 

@@ -52,7 +52,7 @@ pub enum ProcessKind {
     Relay,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StatusSample {
     /// `false` while the server is recovering.
     pub is_active: bool,

@@ -194,6 +194,18 @@ impl History {
         }));
     }
 
+    pub fn add_sample(&mut self, at_ms: i64, server: usize, is_active: bool) {
+        self.others.push(Entry::Sample(SampleEntry {
+            process: ProcessKind::Server,
+            index: server,
+            at_us: at_ms * 1000,
+            pid: 1,
+            cpu_ms: 0,
+            memory_bytes: 0,
+            status: Some(StatusSample { is_active, ..StatusSample::default() }),
+        }));
+    }
+
     /// Replaces the server and log lines with the current logs. Server 0 is the reference.
     pub fn dump_logs(&mut self) {
         let create_server = |server| ServerEntry {

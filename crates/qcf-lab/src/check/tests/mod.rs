@@ -230,6 +230,7 @@ fn failures_are_allowed_until_5_s_after_a_quorum_returns() {
             move |history: &mut History| {
                 history.add_fault(20_000, onset, &[2, 3], false);
                 history.add_fault(30_000, undo, &[2], false);
+                history.add_sample(30_001, 2, false);
                 history.advance_time(20_000 + delay_ms);
                 add_failures(history);
             }
@@ -237,6 +238,16 @@ fn failures_are_allowed_until_5_s_after_a_quorum_returns() {
         expect_no_violation(fail_after(4000));
         expect_violation(Promise::P5, "refused although", fail_after(6000));
     }
+}
+
+#[test]
+fn restarted_server_is_faulty_until_it_answers() {
+    expect_no_violation(|history| {
+        history.add_fault(0, Action::Byzantine, &[3], false);
+        history.add_fault(1, Action::Kill, &[2], false);
+        history.add_fault(2, Action::Restart, &[2], false);
+        add_failures(history);
+    });
 }
 
 #[test]
@@ -248,16 +259,13 @@ fn wiped_server_is_faulty_until_it_is_active() {
         }
         add_failures(history);
     };
-    expect_no_violation(fail_during_recovery);
+    expect_no_violation(|history| {
+        fail_during_recovery(history);
+        history.add_sample(1000, 2, false);
+    });
     expect_violation(Promise::P5, "stale although", |history| {
         fail_during_recovery(history);
-        let sample = serde_json::json!({
-            "type": "sample", "process": "server", "index": 2, "at_us": 1_000_000, "pid": 1,
-            "cpu_ms": 0, "memory_bytes": 0,
-            "status": {"is_active": true, "height": 1, "peer_messages_sent": 0, "peer_bytes_sent": 0,
-                "agreement_messages_sent": 0, "agreement_bytes_sent": 0},
-        });
-        history.others.push(serde_json::from_value(sample).unwrap());
+        history.add_sample(1000, 2, true);
     });
 }
 
