@@ -126,6 +126,12 @@ fn measure_stall_ms(spans: &[Span], fault_us: i64) -> Option<u64> {
     let window =
         fault_us.saturating_sub(WINDOW_BEFORE_US)..fault_us.saturating_add(WINDOW_AFTER_US);
     let overlaps = |span: &Span| span.start_us < window.end && window.start <= span.end_us;
-    let spans: Vec<_> = spans.iter().copied().filter(overlaps).collect();
+    // A later fault may cause a stall of its own.
+    let clip = |span: Span| Span {
+        end_us: span.end_us.min(window.end),
+        is_success: span.is_success && span.end_us <= window.end,
+        ..span
+    };
+    let spans: Vec<_> = spans.iter().copied().filter(overlaps).map(clip).collect();
     (spans.len() >= MIN_OPERATION_COUNT).then(|| find_longest_gap_us(&spans).0 as u64 / 1000)
 }
