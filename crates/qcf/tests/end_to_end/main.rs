@@ -10,4 +10,5 @@ mod command_line;
 mod founding;
 mod operations;
 mod registration;
+mod storage;
 mod transport;
