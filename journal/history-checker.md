@@ -47,5 +47,8 @@ Records make the blocks large, and a query for the whole chain then costs megaby
 overstated: under it the flooder's own replica falls behind, and asks for older, smaller blocks.
 One flooding peer also uses up the free allowance, so honest senders pay work while it lasts.
 
-At a load average of 285 the flood test still failed, with a gap of 12 s. The suspected cause is that a
-block of thousands of records outlasts the fixed view timeout, and the next leader proposes as large a one.
+At a load average of 285 the flood test still failed, with a gap of 12 s. Pinning the whole replay to one
+shared core reproduces it: 14 to 20 views fail in a row. The guess was that a large block outlasts the fixed
+timeout under every leader, so a leader halved its block for each failed view. In two runs each, 2 and 46 of 60
+sends failed without that, and 15 and 0 with it, but 20 views still failed in a row. Block size is not the whole
+cause, and the change was dropped. Timeouts that grow with failed views are untried.
