@@ -6,8 +6,7 @@ use anyhow::bail;
 use futures::FutureExt;
 use qcf_consensus::{BlockReply, EngineEvent, PeerKey, Runtime, Slot};
 use qcf_protocol::{
-    Block, Body, Certificate, Checkpoint, Digest, Link, Network,
-    constants::{MAX_BLOCK_RECORD_COUNT, MAX_CLOCK_LEAD_MS},
+    Block, Body, Certificate, Checkpoint, Digest, Link, Network, constants::MAX_CLOCK_LEAD_MS,
 };
 use tokio::sync::oneshot;
 
@@ -189,6 +188,7 @@ impl<E: Runtime> Replica<E> {
                 .placements
                 .iter()
                 .for_each(|(key, position)| self.mempool.resolve(key, Ok(*position)));
+            self.congestion.record_commit(executed.placements.len());
             self.status.blocks_total += 1;
             self.status.records_total += executed.placements.len() as u64;
         }
@@ -271,9 +271,11 @@ impl<E: Runtime> Replica<E> {
         if !self.hooks.admits_nonces() {
             body.nonce_roots.clear();
         }
+        let record_limit =
+            self.congestion.get_record_limit(view.saturating_sub(self.get_committed_view()));
         for candidate in self.mempool.list_entries().map(|entry| &entry.candidate) {
             let (submission, key) = (&candidate.submission, candidate.get_key());
-            if body.submissions.len() == MAX_BLOCK_RECORD_COUNT {
+            if body.submissions.len() == record_limit {
                 break;
             }
             if !self.chain.is_included(parent, &key, submission.record.get_expiry_s())

@@ -11,8 +11,9 @@ use crate::ledger::{Executed, Invalid, Ledger, RecordIndex, RecordKey, execute_b
 
 /// How many committed blocks stay in memory for peers that lag: about 15 s of them.
 pub const RETAINED_BLOCK_COUNT: u64 = 96;
-/// Past this many blocks, a proposal is stored only once the engine needs it.
+/// Past this many blocks, or uncommitted records (70 MB), a proposal is stored only once the engine needs it.
 const MAX_BLOCK_COUNT: usize = 512;
+const MAX_RECORD_COUNT: usize = 200_000;
 
 pub struct Chain {
     committed: Arc<Ledger>,
@@ -61,7 +62,11 @@ impl Chain {
     }
 
     pub fn is_full(&self) -> bool {
+        let uncommitted =
+            self.blocks.values().filter(|block| block.header.height > self.committed.height);
         self.blocks.len() >= MAX_BLOCK_COUNT
+            || uncommitted.map(|block| block.body.submissions.len()).sum::<usize>()
+                >= MAX_RECORD_COUNT
     }
 
     /// Stores `block` and returns its digest, unless its body differs from the one that its header names.

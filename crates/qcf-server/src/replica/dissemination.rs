@@ -1,24 +1,21 @@
-//! Takes records, nonces and changes from clients and peers, and carries them and proposals to the other servers.
+//! Takes records, nonces and changes from clients and peers, and carries them to the other servers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use qcf_consensus::{Channel, Dissemination, Outbox, Runtime};
-use qcf_protocol::{
-    Block, Body, Change, Header, Rejection, ServerIndex, Submission, constants::MAX_CLOCK_LEAD_MS,
-};
+use qcf_protocol::{Change, Rejection, ServerIndex, Submission, constants::MAX_CLOCK_LEAD_MS};
 
 use super::{
     Replica,
     mempool::{Candidate, PositionReply},
-    messages::{CompactBlock, PendingMessage, ProposalMessage, encode_message},
+    messages::{PendingMessage, encode_message},
     to_ms,
 };
-use crate::ledger::Executed;
 
 /// How many of the next leaders get a server's nonce root: the third still has it in time if two fail.
 const TARGET_LEADER_COUNT: usize = 3;
 /// How far ahead of this server's view a leader is looked for, or a proposal is kept.
-const LOOKAHEAD_VIEW_COUNT: u64 = 8;
+pub const LOOKAHEAD_VIEW_COUNT: u64 = 8;
 
 // The following times are in round trips.
 /// The least time between two messages to a peer: it bounds the messages under load at little latency.
@@ -186,76 +183,6 @@ impl<E: Runtime> Replica<E> {
         self.nonces.remove_abandoned(self.subtract_round_trips(MAX_NONCE_ROOT_AGE));
         let oldest_view = self.epoch.view.saturating_sub(LOOKAHEAD_VIEW_COUNT);
         self.epoch.proposals.retain(|&view, _| view >= oldest_view);
-    }
-
-    pub(super) fn send_proposal(&mut self, executed: &Executed) {
-        let Block { header, body } = &*executed.block;
-        let message = match self.tuning.dissemination {
-            Dissemination::WholeBlocks => ProposalMessage::Whole(executed.block.clone()),
-            Dissemination::Gossip => ProposalMessage::Compact(Box::new(CompactBlock {
-                header: header.clone(),
-                records: executed
-                    .placements
-                    .iter()
-                    .zip(&body.submissions)
-                    .map(|((key, _), submission)| (*key, submission.work))
-                    .collect(),
-                nonce_roots: body.nonce_roots.clone(),
-                change: body.change.clone(),
-            })),
-        };
-        // This server's latest records are in the block, so they must not arrive after it.
-        self.next_flush_ms = 0;
-        self.flush_pending();
-        self.peers.send(Channel::Proposals, &self.epoch.list_peer_keys(), encode_message(&message));
-        self.epoch.proposals.insert(header.view, None);
-    }
-
-    pub(super) fn handle_proposal_message(
-        &mut self,
-        sender: ServerIndex,
-        message: ProposalMessage,
-    ) {
-        match message {
-            ProposalMessage::Whole(block) if self.expects_proposal(sender, &block.header) => {
-                self.epoch.proposals.insert(block.header.view, None);
-                self.chain.insert_block(block);
-            }
-            ProposalMessage::Compact(block) if self.expects_proposal(sender, &block.header) => {
-                self.epoch.proposals.insert(block.header.view, Some(block));
-                self.complete_proposals();
-            }
-            _ => {}
-        }
-    }
-
-    /// Rebuilds each compact block whose records have all arrived.
-    pub(super) fn complete_proposals(&mut self) {
-        for proposal in self.epoch.proposals.values_mut() {
-            // The latest records are the ones that may be missing.
-            let is_complete = |block: &mut Box<CompactBlock>| {
-                block.records.iter().rev().all(|(key, _)| self.mempool.get_entry(key).is_some())
-            };
-            let Some(block) = proposal.take_if(is_complete) else { continue };
-            let CompactBlock { header, records, nonce_roots, change } = *block;
-            let find_submission = |(key, work)| {
-                Some(Submission { work, ..self.mempool.get_entry(&key)?.candidate.submission })
-            };
-            let submissions = records.into_iter().filter_map(find_submission).collect();
-            self.chain.insert_block(Arc::new(Block {
-                header,
-                body: Body { submissions, nonce_roots, change },
-            }));
-        }
-    }
-
-    /// A proposal that is not kept is fetched if the engine asks about it.
-    fn expects_proposal(&self, sender: ServerIndex, header: &Header) -> bool {
-        header.epoch == self.network.get_config().epoch
-            && header.view.abs_diff(self.epoch.view) <= LOOKAHEAD_VIEW_COUNT
-            && !self.epoch.proposals.contains_key(&header.view)
-            && !self.chain.is_full()
-            && self.engine.as_ref().is_some_and(|engine| engine.get_leader(header.view) == sender)
     }
 
     /// Returns the next leaders that are up, each with its view.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use qcf_ceremony::RosterKeys;
-use qcf_consensus::{Engine, EngineConfig, Outbox, PeerKey, Runtime};
+use qcf_consensus::{Engine, EngineConfig, Outbox, PeerKey, Runtime, Timeouts};
 use qcf_protocol::{Change, Digest, Network, Rejection, ServerIndex};
 
 use super::{Replica, agreement::Duties, dissemination::Sent, messages::CompactBlock};
@@ -105,6 +105,7 @@ impl<E: Runtime> Replica<E> {
         self.nonces.remove_abandoned(u64::MAX);
         self.finalizations.retain(|&(epoch, _), _| epoch >= config.epoch);
         self.fence.enter_epoch();
+        self.congestion.enter_epoch();
         self.epoch = epoch;
         self.network = Arc::new(network);
         Ok(())
@@ -113,6 +114,24 @@ impl<E: Runtime> Replica<E> {
     /// Returns whether the committed state has reached the latest known epoch.
     pub(super) fn is_in_latest_epoch(&self) -> bool {
         Some(self.chain.get_committed().config_digest) == self.epoch.config_digest
+    }
+
+    /// The engine's timeouts are fixed, so new ones take a new engine.
+    pub(super) fn adjust_timeouts(&mut self) {
+        let fault_limit = self.network.get_config().roster.get_fault_limit();
+        if !self.is_behind()
+            && self.congestion.adjust_timeouts(
+                self.epoch.view,
+                self.get_committed_view(),
+                fault_limit,
+            )
+        {
+            tracing::warn!(
+                factor = self.congestion.get_timeout_factor(),
+                "changed the consensus timeouts; round_trip_ms may be too low"
+            );
+            self.start_engine();
+        }
     }
 
     /// Replaces the engine with one that starts at the committed state, or with none while that state is of an earlier epoch.
@@ -138,7 +157,9 @@ impl<E: Runtime> Replica<E> {
             floor: (committed.digest, certificate),
             penalties: committed.get_penalties().clone(),
             routing: self.tuning.vote_routing,
-            timeouts: self.timeouts,
+            timeouts: Timeouts {
+                round_trip: self.timeouts.round_trip * self.congestion.get_timeout_factor(),
+            },
             outbox: self.peers.clone(),
         };
         // The runtime refuses two metrics of one name, and the predecessor's still exist.

@@ -63,6 +63,11 @@ pub enum Query {
     Summary,
     /// One batch of a state transfer.
     Pages(Vec<PageRequest>),
+    /// The submissions at `indexes` of the block `digest`, which a voter lacks to rebuild it.
+    Records {
+        digest: Digest,
+        indexes: Vec<u32>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -71,6 +76,7 @@ pub enum Answer {
     Blocks(Vec<Arc<Block>>),
     Summary(Box<Summary>),
     Pages(Vec<Page>),
+    Records(Vec<Submission>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

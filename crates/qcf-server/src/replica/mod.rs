@@ -5,6 +5,7 @@
 mod agreement;
 mod chain;
 mod committer;
+mod congestion;
 mod disk;
 mod dissemination;
 mod epoch;
@@ -14,6 +15,7 @@ mod mempool;
 pub mod messages;
 mod nonces;
 mod peers;
+mod proposals;
 mod recovery;
 mod responder;
 mod transfer;
@@ -39,6 +41,7 @@ use tokio::sync::{mpsc, watch};
 use self::{
     chain::Chain,
     committer::{Commit, Committer},
+    congestion::Congestion,
     disk::{Disk, LogEntry, Recovered},
     dissemination::FlushMark,
     epoch::Epoch,
@@ -118,6 +121,7 @@ pub struct Replica<E: Runtime> {
     nonces: NoncePool,
     flush_mark: FlushMark,
     next_flush_ms: u64,
+    congestion: Congestion,
     fence: Fence,
     recovery: Recovery,
     served_bytes: ServedBytes,
@@ -185,6 +189,7 @@ impl<E: Runtime> Replica<E> {
             nonces: NoncePool::default(),
             flush_mark: FlushMark::default(),
             next_flush_ms: 0,
+            congestion: Congestion::default(),
             fence: Fence::default(),
             recovery: Recovery::default(),
             served_bytes: ServedBytes::default(),
@@ -286,6 +291,7 @@ impl<E: Runtime> Replica<E> {
         self.evict_pending();
         self.check_progress();
         self.try_lift_fence();
+        self.adjust_timeouts();
         self.publish_status();
     }
 

@@ -12,9 +12,9 @@ use std::{
 use bytes::Bytes;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
-use qcf_consensus::{Channel, Outbox, PeerKey};
+use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey};
 use qcf_protocol::Roster;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
     Status,
@@ -23,12 +23,28 @@ use super::{
 
 type AnswerReply = oneshot::Sender<Option<Answer>>;
 
+/// Bounds the answers that wait in memory for a peer that reads slowly. It admits the largest one.
+const MAX_UNSENT_SIZE: usize = MAX_PEER_MESSAGE_SIZE;
+
+/// An encoded answer that holds its share of [`MAX_UNSENT_SIZE`] until the network drops it.
+struct UnsentAnswer {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for UnsentAnswer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 pub struct Peers {
     outbox: Arc<dyn Outbox>,
     /// The (messages, bytes) sent on each channel.
     counters: [(AtomicU64, AtomicU64); Channel::ALL.len()],
     next_query_id: AtomicU64,
     queries: Mutex<HashMap<(PeerKey, u64), AnswerReply>>,
+    unsent_budgets: Mutex<HashMap<PeerKey, Arc<Semaphore>>>,
 }
 
 impl Peers {
@@ -39,6 +55,7 @@ impl Peers {
             counters: Default::default(),
             next_query_id: first_query_id.into(),
             queries: Mutex::default(),
+            unsent_budgets: Mutex::default(),
         }
     }
 
@@ -65,6 +82,20 @@ impl Peers {
                 answer = receiver => answer.ok().flatten(),
                 () = timer => None,
             }
+        }
+    }
+
+    /// Drops `answer` if too many bytes of earlier ones still wait for `peer`.
+    pub fn send_answer(&self, peer: PeerKey, id: u64, answer: Option<Answer>) {
+        let bytes = encode_message(&RecoveryMessage::Answer(id, answer));
+        let create_budget = || Arc::new(Semaphore::new(MAX_UNSENT_SIZE));
+        let budget = self.unsent_budgets.lock().entry(peer).or_insert_with(create_budget).clone();
+        if let Ok(permit) = budget.try_acquire_many_owned(bytes.len() as u32) {
+            self.send(
+                Channel::Recovery,
+                &[peer],
+                Bytes::from_owner(UnsentAnswer { bytes, _permit: permit }),
+            );
         }
     }
 

@@ -119,16 +119,16 @@ impl<E: Runtime> Replica<E> {
             let peer_count = if fetch.attempt_count == 0 { 1 } else { RETRY_PEER_COUNT };
             (fetch.due_ms, fetch.attempt_count) = (due_ms, fetch.attempt_count + 1);
             // The leader's own block is all that a voter lacks, unless it is behind as well.
-            let (peers, above_height) = match fetch.source.take() {
-                Some(source) => (vec![source], u64::MAX),
+            let (peers, query) = match fetch.source.take() {
+                Some(source) => (vec![source], self.create_proposal_query(digest)),
                 None => (
                     live_peers.sample(&mut self.context, peer_count).copied().collect(),
-                    self.chain.get_committed().height,
+                    Query::Blocks { digest, above_height: self.chain.get_committed().height },
                 ),
             };
             for peer in peers {
                 self.status.block_fetches_total += 1;
-                self.send_query(peer, Query::Blocks { digest, above_height });
+                self.send_query(peer, query.clone());
             }
         }
         self.recovery.fetches.values().map(|fetch| fetch.due_ms).min()
@@ -168,6 +168,9 @@ impl<E: Runtime> Replica<E> {
             (Query::Status { .. }, Answer::Status(status)) => self.handle_status(peer, *status)?,
             (Query::Blocks { digest, .. }, Answer::Blocks(blocks)) => {
                 self.insert_ancestry(digest, blocks)
+            }
+            (Query::Records { digest, indexes }, Answer::Records(submissions)) => {
+                self.supply_records(&digest, indexes.into_iter().zip(submissions).collect())
             }
             _ => {}
         }

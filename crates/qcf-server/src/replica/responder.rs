@@ -3,13 +3,13 @@
 use std::{collections::HashMap, sync::Arc};
 
 use futures::FutureExt;
-use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey, Runtime};
-use qcf_protocol::{Block, Digest, Head, PageRequest, constants::RECORD_SIZE};
+use qcf_consensus::{MAX_PEER_MESSAGE_SIZE, PeerKey, Runtime};
+use qcf_protocol::{Block, Digest, Head, PageRequest, Submission, constants::RECORD_SIZE};
 
 use super::{
     Completion, Replica,
     disk::{read_page, run_blocking},
-    messages::{Answer, PeerStatus, Query, RecoveryMessage, encode_message},
+    messages::{Answer, PeerStatus, Query},
     transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
 };
 use crate::ledger::{Allowance, Summary};
@@ -42,12 +42,11 @@ impl<E: Runtime> Replica<E> {
                 return self.answer_pages_query(peer, id, requests);
             }
             Query::Pages(_) => None,
+            Query::Records { digest, indexes } => {
+                self.list_records(peer, &digest, &indexes).map(Answer::Records)
+            }
         };
-        self.peers.send(
-            Channel::Recovery,
-            &[peer],
-            encode_message(&RecoveryMessage::Answer(id, answer)),
-        );
+        self.peers.send_answer(peer, id, answer);
     }
 
     fn create_status(&self, peer: PeerKey, peer_epoch: u64) -> PeerStatus {
@@ -88,6 +87,21 @@ impl<E: Runtime> Replica<E> {
         blocks
     }
 
+    fn list_records(
+        &mut self,
+        peer: PeerKey,
+        digest: &Digest,
+        indexes: &[u32],
+    ) -> Option<Vec<Submission>> {
+        let block = self.chain.get_block(digest)?.clone();
+        let submissions = &block.body.submissions;
+        if indexes.len() > submissions.len() || !self.charge_peer(peer, indexes.len() * RECORD_SIZE)
+        {
+            return None;
+        }
+        indexes.iter().map(|&index| submissions.get(index as usize).cloned()).collect()
+    }
+
     fn create_summary(&mut self, peer: PeerKey) -> Option<Box<Summary>> {
         let tip = self.handle.get_tip()?;
         let is_admitted = self.charge_peer(peer, tip.ledger.count_logs() * size_of::<Head>());
@@ -108,11 +122,7 @@ impl<E: Runtime> Replica<E> {
         let answer = move || {
             let pages = requests.iter().map(|request| read_page(&store, request));
             let answer = pages.collect::<Result<Option<_>, _>>()?.map(Answer::Pages);
-            peers.send(
-                Channel::Recovery,
-                &[peer],
-                encode_message(&RecoveryMessage::Answer(id, answer)),
-            );
+            peers.send_answer(peer, id, answer);
             Ok(Completion::Nothing)
         };
         self.tasks.push(run_blocking(&self.context, answer).boxed());
