@@ -1,0 +1,1 @@
+"""An independent verifier of qcf receipts. See docs/auditing.md."""

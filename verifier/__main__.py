@@ -1,0 +1,72 @@
+"""Verifies a receipt against a network file, and optionally decrypts its record."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from .encoding import VerificationError
+from .network import Network
+from .receipt import (
+    compute_record_id,
+    decrypt_record,
+    encode_identity,
+    encode_log,
+    verify_receipt,
+)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m verifier", description=__doc__)
+    parser.add_argument("network_file", type=Path)
+    parser.add_argument("receipt_file", type=Path)
+    parser.add_argument("--address", help="the recipient, as `qcf address` prints it")
+    parser.add_argument(
+        "--key-file",
+        type=Path,
+        help="the recipient's identity key for the record's period, in hexadecimal",
+    )
+    arguments = parser.parse_args()
+    if (arguments.address is None) != (arguments.key_file is None):
+        parser.error("--address and --key-file require each other")
+    return arguments
+
+
+def create_report(arguments: argparse.Namespace) -> dict[str, object]:
+    network = Network(arguments.network_file.read_text("utf-8-sig"))
+    receipt = verify_receipt(network, arguments.receipt_file.read_bytes())
+    log = encode_log(receipt.period, receipt.mailbox)
+    report: dict[str, object] = {
+        "valid": True,
+        "id": compute_record_id(log, receipt.record).hex(),
+        "period": receipt.period,
+        "mailbox": receipt.mailbox,
+        "position": receipt.position,
+        "signers": receipt.checkpoint.signers,
+        "epoch": receipt.checkpoint.epoch,
+        "time_ms": receipt.checkpoint.time_ms,
+    }
+    if arguments.key_file:
+        identity = encode_identity(network.id, receipt.period, arguments.address)
+        key = bytes.fromhex(arguments.key_file.read_text("utf-8-sig"))
+        kind, body = decrypt_record(receipt.record, log, identity, key)
+        note = body.decode(errors="replace") if kind == "request" else None
+        report |= {"kind": kind, "body": body.hex(), "note": note}
+    return report
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    try:
+        print(json.dumps(create_report(arguments)))
+        return 0
+    except KeyError as error:
+        cause = f"the network file lacks the field {error}"
+    except (VerificationError, OSError, OverflowError, TypeError, ValueError) as error:
+        cause = str(error)
+    print(json.dumps({"valid": False, "error": cause}))
+    return 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,239 @@
+"""The network file, checkpoints, and the chain of configurations."""
+
+import tomllib
+from dataclasses import dataclass
+from typing import Any, Self
+
+from .curve import is_signature_valid
+from .encoding import (
+    Reader,
+    encode_integer,
+    encode_list,
+    encode_string,
+    hash_labeled,
+    require,
+)
+
+Table = dict[str, Any]
+FINALIZE_VOTE = b"\x02"
+# The order of the fields in the encoding.
+ALLOWANCE_AND_WORK_FIELDS = (
+    "overall_allowance_per_s",
+    "mailbox_allowance_per_s",
+    "record_difficulty",
+    "challenge_difficulty",
+)
+ADDRESS_FIELDS = ("peer_address", "gateway_address", "ceremony_address")
+HEADER_INTEGER_FIELDS = ("epoch", "view", "height", "time_ms")
+HEADER_DIGEST_FIELDS = (
+    "parent",
+    "body_digest",
+    "config_digest",
+    "nonce_root",
+    "control_digest",
+)
+
+
+@dataclass(frozen=True)
+class Layout:
+    first_period: int
+    mailbox_bits: int
+    desks: list[str]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        first_period, mailbox_bits = reader.read_integer(4), reader.read_integer(1)
+        return cls(first_period, mailbox_bits, reader.read_list(reader.read_string))
+
+
+@dataclass(frozen=True)
+class Config:
+    encoding: bytes
+    epoch: int
+    layouts: list[Layout]
+    master_public_key: bytes
+    signing_keys: list[bytes]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        def read_signing_key() -> bytes:
+            reader.read_string()  # name
+            reader.read_bytes(32 + 32)  # identity_key, operator_key
+            for _ in ADDRESS_FIELDS:
+                reader.read_string()
+            signing_key = reader.read_bytes(96)
+            reader.read_bytes(48 + 2)  # proof_of_possession, share_index
+            return signing_key
+
+        start = reader.offset
+        epoch = reader.read_integer(8)
+        reader.read_bytes(4 * len(ALLOWANCE_AND_WORK_FIELDS))
+        reader.read_list(reader.read_string)  # dkim_domains
+        reader.read_list(reader.read_string)  # intake_addresses
+        layouts = reader.read_list(lambda: Layout.read(reader))
+        reader.read_integer(4)  # roster version
+        polynomial = reader.read_list(lambda: reader.read_bytes(48))
+        keys = reader.read_list(read_signing_key)
+        require(all([layouts, polynomial, keys]), "a configuration has an empty list")
+        encoding = reader.data[start : reader.offset]
+        return cls(encoding, epoch, layouts, polynomial[0], keys)
+
+    def get_layout(self, period: int) -> Layout:
+        started = [layout for layout in self.layouts if layout.first_period <= period]
+        return started[-1] if started else self.layouts[0]
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    epoch: int
+    time_ms: int
+    config_digest: bytes
+    period_roots: list[bytes]
+    signers: list[int]
+    vote: bytes  # What the signers signed, after the label and the network id.
+    signature: bytes
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        start = reader.offset
+        require(reader.read_integer(1) == 1, "the header's version is not 1")
+        epoch, _, _, time_ms = [reader.read_integer(8) for _ in HEADER_INTEGER_FIELDS]
+        digests = {name: reader.read_bytes(32) for name in HEADER_DIGEST_FIELDS}
+        roots = reader.read_digests()
+        digest = hash_labeled("qcf-v1-header", reader.data[start : reader.offset])
+        view, parent_view = reader.read_bytes(8), reader.read_bytes(8)
+        bitmap, signature = reader.read_integer(16), reader.read_bytes(48)
+        signers = [index for index in range(128) if bitmap >> index & 1]
+        vote = encode_integer(epoch, 8) + view + FINALIZE_VOTE + parent_view + digest
+        config_digest = digests["config_digest"]
+        return cls(epoch, time_ms, config_digest, roots, signers, vote, signature)
+
+
+class Network:
+    """A genesis, and the configuration of each epoch whose link has been verified."""
+
+    def __init__(self, network_file: str) -> None:
+        file = tomllib.loads(network_file)
+        require(file["version"] == 1, "the network file's version is not 1")
+        genesis = file["genesis"]
+        self.max_mailbox_bits: int = genesis["max_mailbox_bits"]
+        self.start_ms: int = genesis["schedule"]["start_ms"]
+        self.period_ms: int = genesis["schedule"]["period_ms"]
+        require(self.period_ms > 0, "period_ms is 0")
+        self.configs = [Config.read(Reader(encode_config(genesis["config"])))]
+        self.id = hash_labeled(
+            "qcf-v1-genesis",
+            encode_integer(self.max_mailbox_bits, 1),
+            encode_integer(self.start_ms, 8),
+            encode_integer(self.period_ms, 8),
+            self.configs[0].encoding,
+        )
+        require(
+            self.id == bytes.fromhex(file["network_id"]),
+            "network_id does not match the genesis",
+        )
+        for link in file.get("links", []):
+            encoding = encode_checkpoint(link["checkpoint"])
+            self.read_link(Reader(encoding + encode_config(link["config"])))
+
+    def read_link(self, reader: Reader) -> None:
+        """Verifies a link and adds its epoch, or compares it with the known one."""
+        checkpoint, config = Checkpoint.read(reader), Config.read(reader)
+        self.verify_checkpoint(checkpoint)
+        require(
+            checkpoint.config_digest == hash_labeled("qcf-v1-config", config.encoding),
+            "a link's checkpoint does not commit to its configuration",
+        )
+        require(config.epoch == checkpoint.epoch + 1, "a link skips an epoch")
+        require(
+            config.master_public_key == self.configs[0].master_public_key,
+            "a link changes the master public key",
+        )
+        require(
+            all(item.mailbox_bits <= self.max_mailbox_bits for item in config.layouts),
+            "a link exceeds max_mailbox_bits",
+        )
+        if config.epoch == len(self.configs):
+            self.configs.append(config)
+        require(
+            self.configs[config.epoch] == config,
+            f"epoch {config.epoch} has two configurations",
+        )
+
+    def verify_checkpoint(self, checkpoint: Checkpoint) -> None:
+        epoch, signers = checkpoint.epoch, checkpoint.signers
+        require(epoch < len(self.configs), f"no link leads to epoch {epoch}")
+        keys = self.configs[epoch].signing_keys
+        quorum = len(keys) - (len(keys) - 1) // 3
+        require(len(signers) >= quorum, f"{len(signers)} signers, expected {quorum}")
+        require(signers[-1] < len(keys), f"signer {signers[-1]} is not in the roster")
+        message = encode_string("qcf-v1-vote") + self.id + checkpoint.vote
+        signer_keys = [keys[index] for index in signers]
+        require(
+            is_signature_valid(signer_keys, message, checkpoint.signature),
+            "a checkpoint's signature is invalid",
+        )
+
+    def get_period(self, time_ms: int) -> int:
+        return max(time_ms - self.start_ms, 0) // self.period_ms
+
+    def get_retained_periods(self, time_ms: int) -> range:
+        lifetime_ms = 6000 * min(max(self.period_ms // 6000, 1), 30)
+        current = self.get_period(time_ms)
+        first = max(self.get_period(time_ms - lifetime_ms - 1) - 1, current - 2, 0)
+        return range(first, current + 1)
+
+    def get_mailbox(self, period: int, address: str) -> int:
+        layout = self.configs[-1].get_layout(period)
+        if address in layout.desks:
+            return 1 << layout.mailbox_bits
+        digest = hash_labeled("qcf-v1-mailbox", self.id, encode_string(address))
+        return int.from_bytes(digest, "big") >> 256 - layout.mailbox_bits
+
+
+def encode_set(strings: list[str]) -> bytes:
+    return encode_list(map(encode_string, sorted(set(strings))))
+
+
+def encode_member(member: Table) -> bytes:
+    descriptor = member["descriptor"]
+    return (
+        encode_string(descriptor["name"])
+        + bytes.fromhex(descriptor["identity_key"] + descriptor["operator_key"])
+        + b"".join(encode_string(descriptor[name]) for name in ADDRESS_FIELDS)
+        + bytes.fromhex(member["signing_key"] + member["proof_of_possession"])
+        + encode_integer(member["share_index"], 2)
+    )
+
+
+def encode_config(config: Table) -> bytes:
+    parameters, roster = config["parameters"], config["roster"]
+    return (
+        encode_integer(config["epoch"], 8)
+        + b"".join(encode_integer(parameters[f], 4) for f in ALLOWANCE_AND_WORK_FIELDS)
+        + encode_set(parameters["dkim_domains"])
+        + encode_list(map(encode_string, parameters["intake_addresses"]))
+        + encode_list(
+            encode_integer(layout["first_period"], 4)
+            + encode_integer(layout["mailbox_bits"], 1)
+            + encode_set(layout["desks"])
+            for layout in parameters["layouts"]
+        )
+        + encode_integer(roster["version"], 4)
+        + encode_list(map(bytes.fromhex, roster["polynomial"]))
+        + encode_list(map(encode_member, roster["members"]))
+    )
+
+
+def encode_checkpoint(checkpoint: Table) -> bytes:
+    header, certificate = checkpoint["header"], checkpoint["certificate"]
+    return (
+        encode_integer(header["version"], 1)
+        + b"".join(encode_integer(header[name], 8) for name in HEADER_INTEGER_FIELDS)
+        + b"".join(bytes.fromhex(header[name]) for name in HEADER_DIGEST_FIELDS)
+        + encode_list(map(bytes.fromhex, header["period_roots"]))
+        + encode_integer(certificate["view"], 8)
+        + encode_integer(certificate["parent_view"], 8)
+        + encode_integer(sum(1 << index for index in set(certificate["signers"])), 16)
+        + bytes.fromhex(certificate["signature"])
+    )
