@@ -15,10 +15,7 @@ pub use self::{
     send::SendReport,
     watch::WatchEvent,
 };
-use crate::{
-    Core, Decryptor, Error, Profile, Timing,
-    transport::{Pooling, RelayTransport},
-};
+use crate::{Core, Decryptor, Error, Profile};
 
 /// Sends, fetches and replies for one user. Clones share their state.
 ///
@@ -35,8 +32,7 @@ pub struct Client {
 impl Client {
     /// Uses the relays of the network file. Fails if `profile` belongs to another network.
     pub fn open(network: Network, profile: Profile) -> Result<Self, Error> {
-        let transport = Arc::new(RelayTransport::new(network.get_relays(), Pooling::PerLink));
-        Self::new(Core::new(network, transport, Timing::default()), profile)
+        Self::new(Core::with_standard_transport(network, None, None), profile)
     }
 
     /// Uses the transport and timing of `core`. Fails if `profile` belongs to another network.

@@ -31,7 +31,10 @@ pub use self::{
     records::Note,
     submit::{Outcome, Refusal, solve_work},
 };
-use crate::transport::Transport;
+use crate::transport::{Pooling, RelayTransport, Socks5Transport, Transport};
+
+/// A typical round trip to a server over Tor.
+const SOCKS5_ROUND_TRIP: Duration = Duration::from_millis(600);
 
 /// How long a client waits, and how many servers it asks at once.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +80,24 @@ impl Core {
             timing,
             certificates: CertificateCache::default(),
         }))
+    }
+
+    /// Uses the SOCKS5 proxy at `proxy_address`, or else the network's relays. `round_trip` replaces
+    /// the default of that transport. Does no I/O.
+    pub fn with_standard_transport(
+        network: Network,
+        proxy_address: Option<String>,
+        round_trip: Option<Duration>,
+    ) -> Self {
+        let (transport, default_round_trip): (Arc<dyn Transport>, _) = match proxy_address {
+            Some(address) => (Arc::new(Socks5Transport::new(address)), SOCKS5_ROUND_TRIP),
+            None => (
+                Arc::new(RelayTransport::new(network.get_relays(), Pooling::PerLink)),
+                Timing::default().round_trip,
+            ),
+        };
+        let round_trip = round_trip.unwrap_or(default_round_trip);
+        Self::new(network, transport, Timing { round_trip, ..Timing::default() })
     }
 
     /// Starts a group of calls that share one connection, and so are linkable by the relay.

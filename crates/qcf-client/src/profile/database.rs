@@ -117,6 +117,22 @@ impl Transaction<'_> {
         rows.map(|sealed| self.decode(&sealed?)).collect()
     }
 
+    /// Returns at most `max_count` entries, newest first, after the newest `offset`. Decrypts no others.
+    pub fn list_newest<E: Entry>(&self, offset: u32, max_count: u32) -> StorageResult<Vec<E>> {
+        let mut statement = self.inner.prepare_cached(
+            "SELECT value FROM entry WHERE kind = ? ORDER BY id DESC LIMIT ? OFFSET ?",
+        )?;
+        let rows = statement
+            .query_map(params![E::TABLE, max_count, offset], |row| row.get::<_, Vec<u8>>(0))?;
+        rows.map(|sealed| self.decode(&sealed?)).collect()
+    }
+
+    pub fn count<E: Entry>(&self) -> StorageResult<u32> {
+        let mut statement =
+            self.inner.prepare_cached("SELECT count(*) FROM entry WHERE kind = ?")?;
+        Ok(statement.query_row([E::TABLE], |row| row.get(0))?)
+    }
+
     /// Inserts `entry`, or replaces the one with the same key.
     pub fn put<E: Entry>(&self, entry: &E) -> StorageResult<()> {
         let key = entry.get_key();

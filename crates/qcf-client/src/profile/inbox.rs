@@ -53,6 +53,19 @@ impl Entry for InboxEntry {
     }
 }
 
+/// The id of a notice in the inbox, so that a flood of requests cannot hide it from a paged view.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct NoticeId(Digest);
+
+impl Entry for NoticeId {
+    const TABLE: &'static str = "notice";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.0
+    }
+}
+
 impl Message {
     /// Returns whether this is the notice of a registration that this profile did not make.
     pub fn is_foreign_registration(&self) -> bool {
@@ -81,6 +94,34 @@ impl Profile {
         Ok(entries.into_iter().map(|entry| entry.message).collect())
     }
 
+    /// Returns at most `max_count` messages, newest first, after the newest `offset`. Show
+    /// [`Self::list_foreign_registrations`] beside every page.
+    pub fn list_newest_messages(
+        &self,
+        offset: u32,
+        max_count: u32,
+    ) -> Result<Vec<Message>, ProfileError> {
+        let entries =
+            self.read(|transaction| transaction.list_newest::<InboxEntry>(offset, max_count))?;
+        Ok(entries.into_iter().map(|entry| entry.message).collect())
+    }
+
+    pub fn count_messages(&self) -> Result<u32, ProfileError> {
+        self.read(|transaction| transaction.count::<InboxEntry>())
+    }
+
+    /// Returns every message that [`Message::is_foreign_registration`], without reading the others.
+    pub fn list_foreign_registrations(&self) -> Result<Vec<Message>, ProfileError> {
+        self.read(|transaction| {
+            let mut notices = Vec::new();
+            for NoticeId(id) in transaction.list()? {
+                notices.extend(transaction.get::<InboxEntry>(&id)?.map(|entry| entry.message));
+            }
+            notices.retain(Message::is_foreign_registration);
+            Ok(notices)
+        })
+    }
+
     pub fn get_message(&self, id: &Digest) -> Result<Option<Message>, ProfileError> {
         Ok(self.read(|transaction| transaction.get::<InboxEntry>(id))?.map(|entry| entry.message))
     }
@@ -107,6 +148,7 @@ impl Transaction<'_> {
                 (note, MessageKind::Reply { request_id, session_key }, None)
             }
             Content::Notice(ownership) => {
+                self.put(&NoticeId(id))?;
                 let claim = ownership.get_claim();
                 let (first_period, last_period) = ownership.get_periods().into_inner();
                 let is_own_device = self.is_own_device(&claim.device_key)?;

@@ -99,9 +99,16 @@ impl Profile {
     pub fn delete(&self, id: &Digest) -> Result<(), Error> {
         let existed = self.write(|transaction| {
             transaction.close_request(id)?;
+            transaction.delete::<inbox::NoticeId>(id)?;
             Ok(transaction.delete::<InboxEntry>(id)? | transaction.delete::<OutboxEntry>(id)?)
         })?;
         if existed { Ok(()) } else { Err(InputError::UnknownId.into()) }
+    }
+
+    /// Checks the whole file for damage that could hide an entry. [`Self::list_messages`] does so
+    /// itself; an app that lists pages calls this once after opening the profile.
+    pub fn check_integrity(&self) -> Result<(), ProfileError> {
+        self.read(|transaction| transaction.check_structure())
     }
 
     pub(crate) fn read<T>(

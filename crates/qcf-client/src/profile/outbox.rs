@@ -96,6 +96,19 @@ impl Profile {
         self.read(|transaction| transaction.list())
     }
 
+    /// Returns at most `max_count` entries, newest first, after the newest `offset`.
+    pub fn list_newest_outbox_entries(
+        &self,
+        offset: u32,
+        max_count: u32,
+    ) -> Result<Vec<OutboxEntry>, ProfileError> {
+        self.read(|transaction| transaction.list_newest(offset, max_count))
+    }
+
+    pub fn count_outbox_entries(&self) -> Result<u32, ProfileError> {
+        self.read(|transaction| transaction.count::<OutboxEntry>())
+    }
+
     pub fn get_outbox_entry(&self, id: &Digest) -> Result<Option<OutboxEntry>, ProfileError> {
         self.read(|transaction| transaction.get(id))
     }

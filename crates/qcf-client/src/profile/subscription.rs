@@ -71,6 +71,11 @@ impl Profile {
         let subscriptions = self.read(|transaction| transaction.list_subscriptions())?;
         Ok(subscriptions.into_iter().map(|subscription| subscription.mailbox).collect())
     }
+
+    /// Returns whether downloaded records await trial decryption, so that the inbox may lack messages.
+    pub fn has_undecrypted_records(&self) -> Result<bool, ProfileError> {
+        self.read(|transaction| Ok(transaction.count::<SpooledPage>()? > 0))
+    }
 }
 
 impl Transaction<'_> {

@@ -105,6 +105,26 @@ async fn concurrent_fetches_list_each_message_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn foreign_notice_is_listed_beside_any_page_until_it_is_deleted() {
+    let (simulation, reporter, source) = create_users();
+    simulation.post_notice(&get_ada(), simulation.issue_credential(&get_ada()).certificate);
+    for text in ["first", "second", "third"] {
+        let _ = source.send_saved(&get_ada(), text).await;
+    }
+    reporter.fetch_fresh().await;
+    let profile = reporter.get_profile();
+    let page = profile.list_newest_messages(1, 2).unwrap();
+    assert_eq!(page.iter().map(|message| &message.note).collect::<Vec<_>>(), ["second", "first"]);
+    assert_eq!(profile.count_messages().unwrap(), 4);
+
+    let notices = profile.list_foreign_registrations().unwrap();
+    assert_eq!(notices.len(), 1);
+    assert_eq!(notices, profile.list_newest_messages(3, 50).unwrap());
+    profile.delete(&notices[0].id).unwrap();
+    assert_eq!(profile.list_foreign_registrations().unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn deleted_message_does_not_return() {
     let (_, reporter, source) = create_users();
     let id = source.send_saved(&get_ada(), "burn this").await.id.unwrap();

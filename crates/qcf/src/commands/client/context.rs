@@ -4,24 +4,18 @@ use std::{
     fs::File,
     io::{self, IsTerminal, Read},
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use qcf_client::{
-    Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind, Timing,
-    transport::{Pooling, RelayTransport, Socks5Transport, Transport},
-};
+use qcf_client::{Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind};
 use zeroize::Zeroizing;
 
 use crate::outcome::{CommandError, Exit, OrBadInput, print_diagnostic};
 
 const PASSPHRASE_VARIABLE: &str = "QCF_PASSPHRASE";
 const MAX_PASSPHRASE_FILE_SIZE: usize = 4096;
-/// A typical round trip to a server over Tor.
-const SOCKS5_ROUND_TRIP: Duration = Duration::from_millis(600);
 
 /// The options of every client command. A command reads only those that it needs.
 #[derive(Args)]
@@ -99,17 +93,12 @@ impl ProfileArguments {
 impl ClientArguments {
     /// Returns a core without a profile.
     pub fn create_core(&self) -> Result<Core, CommandError> {
-        let network = self.profile.load_network()?;
-        let mut timing = Timing::default();
-        let transport: Arc<dyn Transport> = match &self.socks5 {
-            Some(proxy_address) => {
-                timing.round_trip = SOCKS5_ROUND_TRIP;
-                Arc::new(Socks5Transport::new(proxy_address.clone()))
-            }
-            None => Arc::new(RelayTransport::new(network.get_relays(), Pooling::PerLink)),
-        };
-        timing.round_trip = self.round_trip_ms.map_or(timing.round_trip, Duration::from_millis);
-        Ok(Core::new(network, transport, timing))
+        let round_trip = self.round_trip_ms.map(Duration::from_millis);
+        Ok(Core::with_standard_transport(
+            self.profile.load_network()?,
+            self.socks5.clone(),
+            round_trip,
+        ))
     }
 
     pub fn open_client(&self) -> Result<Client, CommandError> {
