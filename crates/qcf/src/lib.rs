@@ -10,3 +10,4 @@ pub mod outcome;
 pub mod progress;
 pub mod runtime;
 pub mod terminal;
+mod ui;

@@ -10,7 +10,7 @@ mod mailsink;
 mod plan;
 mod relay;
 pub mod server;
-mod status;
+pub(crate) mod status;
 
 use clap::Subcommand;
 

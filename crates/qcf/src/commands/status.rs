@@ -45,7 +45,7 @@ fn format_row(server: &ServerHealth) -> Vec<String> {
     ]
 }
 
-fn format_summary(health: &NetworkHealth) -> String {
+pub fn format_summary(health: &NetworkHealth) -> String {
     let NetworkHealth { active_count, quorum, servers, .. } = health;
     let consequence = match health.tolerated_failures {
         None => "No quorum answers: sends are refused and fetches are stale.".to_owned(),

@@ -3,6 +3,8 @@
 
 pub mod harness;
 
+#[cfg(feature = "interop-tests")]
+mod bindings;
 mod changes;
 mod client;
 mod cluster;
@@ -12,3 +14,4 @@ mod operations;
 mod registration;
 mod storage;
 mod transport;
+mod ui;

@@ -8,8 +8,9 @@ mod outbox;
 mod passphrase;
 mod receipt;
 mod register;
-mod render;
+pub(crate) mod render;
 mod send;
+mod ui;
 mod watch;
 
 use clap::Subcommand;
@@ -26,6 +27,8 @@ pub enum Command {
     Fetch(fetch::Arguments),
     /// Keep fetching every mailbox of the profile, each on its own random schedule
     Watch(watch::Arguments),
+    /// Serve a local page to register, write, read and reply in a browser
+    Ui(ui::Arguments),
     /// List every fetched message (offline)
     Inbox(inbox::ListArguments),
     /// Answer a request, and print the session key that both sides get
@@ -50,6 +53,7 @@ impl Command {
             Self::Send(arguments) => send::run_send(arguments),
             Self::Fetch(arguments) => fetch::run(arguments, format),
             Self::Watch(arguments) => watch::run(arguments, format),
+            Self::Ui(arguments) => ui::run(arguments, format),
             Self::Inbox(arguments) => inbox::run_list(arguments, format),
             Self::Reply(arguments) => send::run_reply(arguments),
             Self::Outbox(arguments) => outbox::run(arguments),

@@ -1,6 +1,9 @@
 //! Messages and fetch warnings, as JSON and as text.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    ops::Range,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use qcf_client::{Address, Digest, FetchReport, KeyStatus, Message, MessageKind, SessionKey};
 use serde::Serialize;
@@ -97,26 +100,34 @@ pub fn format_message(message: &Message) -> String {
 
 /// Returns what the user should know about a fetch, apart from its messages and its freshness.
 pub fn list_warnings(report: &FetchReport) -> Vec<String> {
-    let missed = &report.missed_periods;
-    let missed_warning = match missed.len() {
-        0 => None,
-        1 => Some(format!("period {}", missed.start)),
-        _ => Some(format!("periods {} to {}", missed.start, missed.end - 1)),
+    let key_warning =
+        report.key_status.and_then(|status| describe_key_status(status, "Run `qcf register`"));
+    describe_missed_periods(&report.missed_periods).into_iter().chain(key_warning).collect()
+}
+
+pub fn describe_missed_periods(missed: &Range<u32>) -> Option<String> {
+    let periods = match missed.len() {
+        0 => return None,
+        1 => format!("period {}", missed.start),
+        _ => format!("periods {} to {}", missed.start, missed.end - 1),
     };
-    let missed_warning = missed_warning.map(|periods| {
-        format!("The servers deleted {periods} before this profile had read to the end; messages may have been missed.")
-    });
-    let key_warning = match report.key_status {
-        Some(KeyStatus::Expiring { end_ms }) => Some(format!(
-            "The keys of this profile run out at {}. Run `qcf register` again before then.",
+    Some(format!(
+        "The servers deleted {periods} before this profile had read to the end; messages may have been missed."
+    ))
+}
+
+/// `action` is the imperative that tells the user to register.
+pub fn describe_key_status(status: KeyStatus, action: &str) -> Option<String> {
+    match status {
+        KeyStatus::Expiring { end_ms } => Some(format!(
+            "The keys of this profile run out at {}. {action} again before then.",
             format_time(end_ms)
         )),
-        Some(KeyStatus::Expired) => {
-            Some("The keys of this profile have run out, so new requests cannot be read. Run `qcf register` again.".to_owned())
-        }
-        Some(KeyStatus::Valid) | None => None,
-    };
-    missed_warning.into_iter().chain(key_warning).collect()
+        KeyStatus::Expired => Some(format!(
+            "The keys of this profile have run out, so new requests cannot be read. {action} again."
+        )),
+        KeyStatus::Valid => None,
+    }
 }
 
 pub fn describe_foreign_registration(message: &Message) -> Option<String> {

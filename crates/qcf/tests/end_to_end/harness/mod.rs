@@ -11,6 +11,22 @@ pub use self::command::{Output, QcfCommand, run_qcf};
 /// Only a failing test waits this long.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Runs a third-party program, and asserts that it succeeds.
+#[track_caller]
+pub fn run_program(command: &mut std::process::Command) {
+    let program = command.get_program().to_owned();
+    let output = command.output().unwrap_or_else(|error| {
+        panic!("cannot run {program:?}, which .ci/install installs: {error}")
+    });
+    let (stdout, stderr) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "{program:?} ended with {}:\n{stdout}\n{stderr}",
+        output.status
+    );
+}
+
 /// Polls `condition` until it holds.
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

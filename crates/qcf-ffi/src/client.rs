@@ -1,0 +1,124 @@
+//! Opening a client, and the conversions of arguments that all calls share.
+
+use std::{sync::Arc, time::Duration};
+
+use qcf_client::{Address, Core, Network, Profile};
+use zeroize::Zeroizing;
+
+use crate::{
+    error::{QcfError, Result},
+    tasks::Tasks,
+};
+
+/// Sends, fetches and replies for one user. Calls may run concurrently, from any thread.
+///
+/// Cancelling a call loses nothing: a record that may have left is in the outbox, and a downloaded
+/// page is in the profile.
+#[derive(uniffi::Object)]
+pub struct Client {
+    inner: qcf_client::Client,
+    tasks: Tasks,
+}
+
+/// The arguments of `Client.open`.
+#[derive(uniffi::Record)]
+pub struct ClientConfig {
+    /// The content of the network file.
+    pub network_toml: String,
+    /// Holds keys and messages; created if it does not exist.
+    pub profile_directory: String,
+    /// Unlocks the profile, or encrypts a new one.
+    #[uniffi(default = None)]
+    pub passphrase: Option<String>,
+    /// HOST:PORT of a SOCKS5 proxy, such as Tor, that replaces the network's relays.
+    #[uniffi(default = None)]
+    pub socks5_proxy: Option<String>,
+    /// The expected round trip to a server, 1 to 10,000: by default 100, or 600 with a proxy.
+    #[uniffi(default = None)]
+    pub round_trip_ms: Option<u32>,
+    /// The number of decryption threads; 0 means one for each core.
+    #[uniffi(default = 0)]
+    pub thread_count: u8,
+}
+
+#[uniffi::export]
+impl Client {
+    /// Opens or creates the profile, and checks it for damage. Uses no network.
+    #[uniffi::constructor]
+    pub async fn open(config: ClientConfig) -> Result<Arc<Self>> {
+        let tasks = Tasks::default();
+        let inner = tasks.run_blocking(|| open_client(config)).await?;
+        Ok(Arc::new(Self { inner, tasks }))
+    }
+
+    /// Ends every pending call of this client with `Cancelled`. Later calls run normally.
+    pub fn cancel_pending_calls(&self) {
+        self.tasks.cancel_all();
+    }
+
+    /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
+    pub async fn set_passphrase(&self, passphrase: Option<String>) -> Result<()> {
+        let passphrase = Zeroizing::new(passphrase);
+        self.run_offline(move |profile| Ok(profile.set_passphrase(passphrase.as_deref())?)).await
+    }
+}
+
+impl Client {
+    pub(crate) async fn run<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(qcf_client::Client) -> F,
+    ) -> Result<T> {
+        self.tasks.run(call(self.inner.clone())).await
+    }
+
+    pub(crate) async fn run_offline<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Profile) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let profile = self.inner.get_profile().clone();
+        self.tasks.run_blocking(move || call(&profile)).await
+    }
+
+    pub(crate) fn get_network(&self) -> Arc<Network> {
+        self.inner.get_core().get_network()
+    }
+}
+
+/// Returns the form of `address` that a send uses. Show it to the user before the send.
+#[uniffi::export]
+pub fn canonicalize_address(address: String) -> Result<String> {
+    parse_address(&address).map(|address| format_address(&address))
+}
+
+pub(crate) fn parse_address(address: &str) -> Result<Address> {
+    Address::parse(address).map_err(|error| QcfError::from_argument("address", error))
+}
+
+pub(crate) fn format_address(address: &Address) -> String {
+    address.as_str().to_owned()
+}
+
+pub(crate) fn parse_id(id: &str) -> Result<qcf_client::Digest> {
+    id.parse().map_err(|_| QcfError::from_argument("id", "expected 64 hexadecimal digits"))
+}
+
+pub(crate) fn parse_network(network_toml: &str) -> Result<Network> {
+    Network::parse(network_toml).map_err(|error| QcfError::from_argument("network_toml", error))
+}
+
+fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
+    let passphrase = Zeroizing::new(config.passphrase);
+    if config.round_trip_ms.is_some_and(|round_trip_ms| !(1..=10_000).contains(&round_trip_ms)) {
+        return Err(QcfError::from_argument("round_trip_ms", "expected 1 to 10,000"));
+    }
+    let round_trip =
+        config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));
+    let core = Core::with_standard_transport(
+        parse_network(&config.network_toml)?,
+        config.socks5_proxy,
+        round_trip,
+    );
+    let profile = Profile::open(config.profile_directory, passphrase.as_deref())?;
+    profile.check_integrity()?;
+    Ok(qcf_client::Client::new(core, profile)?.with_thread_count(config.thread_count.into()))
+}

@@ -1,0 +1,149 @@
+//! Fetching once, and watching.
+
+use std::{sync::Arc, time::Duration};
+
+use qcf_client::{FetchOptions, Freshness, Mailbox};
+
+use crate::{
+    client::{Client, parse_id},
+    error::{QcfError, Result},
+    message::{Message, convert_messages},
+};
+
+/// The result of a fetch.
+#[derive(uniffi::Record)]
+pub struct FetchReport {
+    /// The request whose reply mailbox was read; absent for the profile's own mailbox.
+    pub request_id: Option<String>,
+    /// If false, the messages are verified but later ones may exist. Show that to the user.
+    pub is_fresh: bool,
+    /// The agreed time of the checkpoint, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The messages that are new to the profile, oldest first. They are in the inbox too.
+    pub messages: Vec<Message>,
+    /// Periods that the servers deleted before the profile had read them. Reported once.
+    pub missed_periods: Vec<u32>,
+    /// Present for the profile's own mailbox.
+    pub key_status: Option<KeyStatus>,
+    pub bytes_received: u64,
+}
+
+/// Whether the user must register again.
+#[derive(uniffi::Enum)]
+pub enum KeyStatus {
+    Valid,
+    /// The last key runs out at this agreed time, in Unix milliseconds.
+    Expiring {
+        end_ms: u64,
+    },
+    /// New requests cannot be read.
+    Expired,
+}
+
+/// Counts of records, which never decrease during a fetch.
+#[derive(uniffi::Record)]
+pub struct FetchProgress {
+    pub total_count: u64,
+    pub downloaded_count: u64,
+    pub decrypted_count: u64,
+}
+
+/// Is called on a thread of the library, and must return at once.
+#[uniffi::export(with_foreign)]
+pub trait FetchListener: Send + Sync {
+    fn on_progress(&self, progress: FetchProgress);
+}
+
+/// Is called on a thread of the library, and must return at once.
+#[uniffi::export(with_foreign)]
+pub trait WatchListener: Send + Sync {
+    /// Receives messages that are new to the profile.
+    fn on_messages(&self, messages: Vec<Message>);
+    /// A download has ended. Its messages follow separately, and are not in `report`.
+    fn on_fetched(&self, report: FetchReport);
+    /// No server answered. The mailbox is fetched again at its next time.
+    fn on_unreachable(&self, request_id: Option<String>, reason: String);
+}
+
+#[uniffi::export]
+impl Client {
+    /// Reads one mailbox: that of the replies to `request_id`, or else the profile's own, or else the
+    /// reply mailbox that was polled longest ago. Fetching several in a row links them; `watch` does not.
+    ///
+    /// After `time_budget_ms` and one more batch of decryptions, the fetch ends with a stale result,
+    /// and the next one continues from there.
+    #[uniffi::method(default(request_id = None, time_budget_ms = None, listener = None))]
+    pub async fn fetch(
+        &self,
+        request_id: Option<String>,
+        time_budget_ms: Option<u32>,
+        listener: Option<Arc<dyn FetchListener>>,
+    ) -> Result<FetchReport> {
+        let mut options = FetchOptions::default();
+        if let Some(id) = request_id {
+            options = options.with_mailbox(Mailbox::Reply(parse_id(&id)?));
+        }
+        if let Some(time_budget_ms) = time_budget_ms {
+            options = options.with_time_budget(Duration::from_millis(time_budget_ms.into()));
+        }
+        if let Some(listener) = listener {
+            options = options.with_progress(move |progress| {
+                listener.on_progress(FetchProgress {
+                    total_count: progress.total_count,
+                    downloaded_count: progress.downloaded_count,
+                    decrypted_count: progress.decrypted_count,
+                });
+            });
+        }
+        self.run(|client| async move { Ok(client.fetch(&options).await?.into()) }).await
+    }
+
+    /// Fetches every mailbox, each on its own random schedule, until it is cancelled or the profile fails.
+    #[uniffi::method(default(mean_interval_ms = 10000))]
+    pub async fn watch(
+        &self,
+        listener: Arc<dyn WatchListener>,
+        mean_interval_ms: u32,
+    ) -> Result<()> {
+        use qcf_client::WatchEvent::{Fetched, Messages, Unreachable};
+        if mean_interval_ms == 0 {
+            return Err(QcfError::from_argument("mean_interval_ms", "expected at least 1"));
+        }
+        let on_event = move |event| match event {
+            Messages(messages) => listener.on_messages(convert_messages(messages)),
+            Fetched(report) => listener.on_fetched((*report).into()),
+            Unreachable(mailbox, reason) => {
+                listener.on_unreachable(get_request_id(mailbox), reason.to_string())
+            }
+            _ => {}
+        };
+        let mean_interval = Duration::from_millis(mean_interval_ms.into());
+        self.run(|client| async move { match client.watch(mean_interval, on_event).await? {} })
+            .await
+    }
+}
+
+impl From<qcf_client::FetchReport> for FetchReport {
+    fn from(report: qcf_client::FetchReport) -> Self {
+        Self {
+            request_id: get_request_id(report.mailbox),
+            is_fresh: report.freshness == Freshness::Fresh,
+            time_ms: report.time_ms,
+            messages: convert_messages(report.messages),
+            missed_periods: report.missed_periods.collect(),
+            key_status: report.key_status.map(|status| match status {
+                qcf_client::KeyStatus::Valid => KeyStatus::Valid,
+                qcf_client::KeyStatus::Expiring { end_ms } => KeyStatus::Expiring { end_ms },
+                qcf_client::KeyStatus::Expired => KeyStatus::Expired,
+            }),
+            bytes_received: report.traffic.bytes_received,
+        }
+    }
+}
+
+fn get_request_id(mailbox: Mailbox) -> Option<String> {
+    match mailbox {
+        Mailbox::Own => None,
+        Mailbox::Reply(id) => Some(id.to_string()),
+    }
+}

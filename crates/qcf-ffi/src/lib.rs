@@ -1,0 +1,15 @@
+//! The qcf client library for Kotlin, Swift and Python, through UniFFI.
+//!
+//! This crate only converts types and moves calls to a tokio runtime; all logic is in `qcf-client`.
+//! Its doc comments become those of the generated sources. `docs/bindings.md` is the guide.
+
+mod client;
+mod error;
+mod fetch;
+mod message;
+mod receipt;
+mod register;
+mod send;
+mod tasks;
+
+uniffi::setup_scaffolding!("qcf");

@@ -1,0 +1,93 @@
+//! The inbox.
+
+use crate::{
+    client::{Client, format_address, parse_id},
+    error::Result,
+};
+
+/// A record that this profile has decrypted.
+#[derive(uniffi::Record)]
+pub struct Message {
+    /// Equals the id of the sender's outbox entry.
+    pub id: String,
+    pub period: u32,
+    pub mailbox: u32,
+    pub position: u64,
+    /// Text from a stranger: show it as text, never as markup. Empty for a notice.
+    pub note: String,
+    pub kind: MessageKind,
+}
+
+/// What a message is, with the facts that were verified about it.
+#[derive(uniffi::Enum)]
+pub enum MessageKind {
+    /// `sender` is the proven address of a named request, and absent for an anonymous one.
+    Request { sender: Option<String> },
+    /// An answer to a request of this profile. Its sender has the same 32-byte session key.
+    Reply { request_id: String, session_key: Vec<u8> },
+    /// A device registered the profile's address, and can read its requests of these periods.
+    Notice { is_own_device: bool, time_ms: u64, first_period: u32, last_period: u32 },
+}
+
+/// A part of the inbox.
+#[derive(uniffi::Record)]
+pub struct InboxPage {
+    /// Newest first.
+    pub messages: Vec<Message>,
+    /// The number of messages in the whole inbox.
+    pub total_count: u32,
+    /// Every notice in the whole inbox that another device registered the address. Warn the user.
+    pub foreign_registrations: Vec<Message>,
+}
+
+#[uniffi::export]
+impl Client {
+    /// Returns at most `max_count` messages after the newest `offset`. Uses no network.
+    #[uniffi::method(default(offset = 0, max_count = 50))]
+    pub async fn list_inbox(&self, offset: u32, max_count: u32) -> Result<InboxPage> {
+        self.run_offline(move |profile| {
+            Ok(InboxPage {
+                messages: convert_messages(profile.list_newest_messages(offset, max_count)?),
+                total_count: profile.count_messages()?,
+                foreign_registrations: convert_messages(profile.list_foreign_registrations()?),
+            })
+        })
+        .await
+    }
+
+    /// Overwrites a message or an outbox entry. A deleted request gets no more replies.
+    pub async fn delete(&self, id: String) -> Result<()> {
+        self.run_offline(move |profile| Ok(profile.delete(&parse_id(&id)?)?)).await
+    }
+}
+
+pub(crate) fn convert_messages(messages: Vec<qcf_client::Message>) -> Vec<Message> {
+    let convert_message = |message: qcf_client::Message| Message {
+        id: message.id.to_string(),
+        period: message.log.period,
+        mailbox: message.log.mailbox,
+        position: message.position,
+        note: message.note,
+        kind: message.kind.into(),
+    };
+    messages.into_iter().map(convert_message).collect()
+}
+
+impl From<qcf_client::MessageKind> for MessageKind {
+    fn from(kind: qcf_client::MessageKind) -> Self {
+        use qcf_client::MessageKind::{Notice, Reply, Request};
+        match kind {
+            Request { sender } => Self::Request { sender: sender.as_ref().map(format_address) },
+            Reply { request_id, session_key } => Self::Reply {
+                request_id: request_id.to_string(),
+                session_key: session_key.as_bytes().to_vec(),
+            },
+            Notice { is_own_device, time_s, first_period, last_period } => Self::Notice {
+                is_own_device,
+                time_ms: u64::from(time_s) * 1000,
+                first_period,
+                last_period,
+            },
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Registration.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use qcf_client::register::{self, CodeSource, Event, FixedCodes, MaildirCodes, RegisterOptions};
+
+use crate::{
+    client::{Client, format_address, parse_address},
+    error::Result,
+};
+
+/// How the user proves that the address is theirs.
+#[derive(uniffi::Enum)]
+pub enum Proof {
+    /// The user sends the one message that the listener receives. The network must list the domain.
+    Email,
+    /// Each server mails a code. Pass empty `text` to have them mailed, which ends in `CodesMissing`,
+    /// and then the text that the user pastes.
+    PastedCodes { text: String },
+    /// Each server mails a code, and the library reads them from this Maildir.
+    Maildir { directory: String },
+}
+
+/// The message that the user must send from the address, unchanged.
+#[derive(uniffi::Record)]
+pub struct ProofEmail {
+    pub recipients: Vec<String>,
+    pub subject: String,
+    pub body: String,
+    /// Opens the message in the user's mail app.
+    pub mailto_link: String,
+}
+
+/// How far a registration is. It ends when the valid shares reach the quorum.
+#[derive(uniffi::Record)]
+pub struct RegisterProgress {
+    pub server_count: u32,
+    pub quorum: u32,
+    pub code_count: u32,
+    pub token_count: u32,
+    pub valid_share_count: u32,
+    /// The current step, in English.
+    pub description: String,
+}
+
+/// A finished registration.
+#[derive(uniffi::Record)]
+pub struct Registration {
+    /// The canonical address.
+    pub address: String,
+    pub valid_share_count: u32,
+    /// The indexes of the servers that sent an invalid token or share.
+    pub rejected_servers: Vec<u16>,
+}
+
+/// Is called on a thread of the library, and must return at once.
+#[uniffi::export(with_foreign)]
+pub trait RegisterListener: Send + Sync {
+    /// Is called once in each registration with the email proof.
+    fn on_email(&self, email: ProofEmail);
+    fn on_progress(&self, progress: RegisterProgress);
+}
+
+#[uniffi::export]
+impl Client {
+    /// Registers `address`, or renews its keys. After an error or a cancellation, a call within a day
+    /// continues with the codes that were collected.
+    ///
+    /// `resend` has the missing codes mailed again, and `restart` discards the unfinished registration.
+    /// `timeout_s` limits the wait for mail, by default to 15 minutes.
+    #[uniffi::method(default(resend = false, restart = false, timeout_s = None))]
+    pub async fn register_address(
+        &self,
+        address: String,
+        proof: Proof,
+        listener: Arc<dyn RegisterListener>,
+        resend: bool,
+        restart: bool,
+        timeout_s: Option<u32>,
+    ) -> Result<Registration> {
+        let address = parse_address(&address)?;
+        let mut options = RegisterOptions { resend, restart, ..RegisterOptions::default() };
+        if let Some(timeout_s) = timeout_s {
+            options.proof_timeout = Duration::from_secs(timeout_s.into());
+        }
+        self.run(|client| async move {
+            let mut source = open_code_source(proof);
+            let proof = source.as_mut().map_or(register::Proof::Email, |source| {
+                register::Proof::Challenge(source.as_mut())
+            });
+            let registered = client
+                .register(&address, proof, &options, |event| notify_listener(&*listener, event))
+                .await?;
+            Ok(Registration {
+                address: format_address(&address),
+                valid_share_count: registered.valid_share_count as u32,
+                rejected_servers: registered.rejected_servers,
+            })
+        })
+        .await
+    }
+
+    /// Returns whether the network accepts the email proof for the domain of `address`.
+    pub fn is_email_proof_available(&self, address: String) -> Result<bool> {
+        Ok(register::is_email_proof_available(&self.get_network(), &parse_address(&address)?))
+    }
+
+    /// Returns the registered address.
+    pub async fn get_address(&self) -> Result<Option<String>> {
+        self.run_offline(|profile| Ok(profile.get_address()?.as_ref().map(format_address))).await
+    }
+}
+
+fn open_code_source(proof: Proof) -> Option<Box<dyn CodeSource>> {
+    match proof {
+        Proof::Email => None,
+        Proof::PastedCodes { text } => Some(Box::new(FixedCodes::from_text(&text))),
+        Proof::Maildir { directory } => Some(Box::new(MaildirCodes::new(PathBuf::from(directory)))),
+    }
+}
+
+fn notify_listener(listener: &dyn RegisterListener, event: Event) {
+    match event {
+        Event::SendEmail(email) => listener.on_email(ProofEmail {
+            recipients: email.recipients.iter().map(format_address).collect(),
+            subject: email.text.get_subject(),
+            body: email.text.get_body(),
+            mailto_link: email.build_mailto_link(),
+        }),
+        Event::Progress(progress) => listener.on_progress(RegisterProgress {
+            server_count: progress.server_count as u32,
+            quorum: progress.quorum as u32,
+            code_count: progress.code_count as u32,
+            token_count: progress.token_count as u32,
+            valid_share_count: progress.valid_share_count as u32,
+            description: progress.to_string(),
+        }),
+    }
+}

@@ -1,0 +1,171 @@
+"""Tests of the Python bindings on the local cluster in CLUSTER_DIRECTORY."""
+
+# UniFFI attaches the variants of QcfError at run time, where mypy does not see them.
+# mypy: disable-error-code="attr-defined"
+
+import asyncio
+import os
+import socket
+import tempfile
+import unittest
+from pathlib import Path
+
+import qcf
+
+CLUSTER_DIRECTORY = Path(os.environ["CLUSTER_DIRECTORY"])
+NETWORK_TOML = (CLUSTER_DIRECTORY / "network.toml").read_text()
+NOTE = "Grüße \0 \U0001f5de\nsecond line"
+# Only a failing test waits this long.
+TIMEOUT_S = 120
+
+
+class RegisterRecorder(qcf.RegisterListener):
+    def __init__(self) -> None:
+        self.events: list[qcf.RegisterProgress] = []
+
+    def on_email(self, email: qcf.ProofEmail) -> None:
+        raise AssertionError("the challenge proof needs no email")
+
+    def on_progress(self, progress: qcf.RegisterProgress) -> None:
+        self.events.append(progress)
+
+
+class FetchRecorder(qcf.FetchListener):
+    def __init__(self) -> None:
+        self.events: list[qcf.FetchProgress] = []
+
+    def on_progress(self, progress: qcf.FetchProgress) -> None:
+        self.events.append(progress)
+
+
+class WatchQueue(qcf.WatchListener):
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.messages: asyncio.Queue[qcf.Message] = asyncio.Queue()
+
+    def on_messages(self, messages: list[qcf.Message]) -> None:
+        for message in messages:
+            self.loop.call_soon_threadsafe(self.messages.put_nowait, message)
+
+    def on_fetched(self, report: qcf.FetchReport) -> None:
+        pass
+
+    def on_unreachable(self, request_id: str | None, reason: str) -> None:
+        pass
+
+
+class BindingsTest(unittest.IsolatedAsyncioTestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    async def open_client(
+        self, name: str, passphrase: str | None = None, proxy: str | None = None
+    ) -> qcf.Client:
+        config = qcf.ClientConfig(
+            network_toml=NETWORK_TOML,
+            profile_directory=str(self.directory / name),
+            passphrase=passphrase,
+            socks5_proxy=proxy,
+        )
+        return await qcf.Client.open(config)
+
+    async def register_client(self, address: str) -> qcf.Client:
+        client, recorder = await self.open_client(address), RegisterRecorder()
+        proof = qcf.Proof.MAILDIR(str(CLUSTER_DIRECTORY / "mail" / address))
+        registration = await client.register_address(address, proof, recorder)
+        self.assertGreaterEqual(
+            registration.valid_share_count, recorder.events[-1].quorum
+        )
+        self.assertEqual(await client.get_address(), address)
+        return client
+
+    async def test_request_and_reply_share_a_session_key(self) -> None:
+        reporter = await self.register_client("ada@news.example")
+        source = await self.open_client("source")
+        sent = await source.send(" Ada@News.Example ", NOTE)
+        self.assertEqual(sent.outcome, qcf.Outcome.SAVED)
+
+        recorder = FetchRecorder()
+        report = await reporter.fetch(listener=recorder)
+        self.assertTrue(report.is_fresh)
+        self.assertGreaterEqual(recorder.events[-1].decrypted_count, 2)
+        notice, request = report.messages
+        self.assertTrue(notice.kind.is_notice())
+        self.assertEqual((request.id, request.note), (sent.id, NOTE))
+
+        replied = await reporter.reply(request.id, "Go on.")
+        (reply,) = (await source.fetch(request_id=request.id)).messages
+        assert replied.session_key is not None
+        self.assertEqual(
+            reply.kind, qcf.MessageKind.REPLY(request.id, replied.session_key)
+        )
+
+        page = await reporter.list_inbox(max_count=1)
+        self.assertEqual((page.messages, page.total_count), ([request], 2))
+        await reporter.delete(request.id)
+        self.assertEqual((await reporter.list_inbox()).messages, [notice])
+
+    async def test_receipt_verifies_unless_it_is_altered(self) -> None:
+        source = await self.open_client("source")
+        receipt = (await source.send("nobody@news.example", "")).receipt
+        assert receipt is not None
+        self.assertEqual(qcf.verify_receipt(NETWORK_TOML, receipt.encoded), receipt)
+        self.assertEqual(await source.get_receipt(receipt.id), receipt)
+        (entry,) = await source.resolve_outbox()
+        self.assertEqual((entry.id, entry.outcome), (receipt.id, qcf.Outcome.SAVED))
+        altered = receipt.encoded[:-1] + bytes([receipt.encoded[-1] ^ 1])
+        with self.assertRaises(qcf.QcfError.InvalidReceipt):
+            qcf.verify_receipt(NETWORK_TOML, altered)
+
+    async def test_fetch_without_time_budget_left_is_not_fresh(self) -> None:
+        reporter = await self.register_client("bo@news.example")
+        try:
+            self.assertFalse((await reporter.fetch(time_budget_ms=0)).is_fresh)
+        except qcf.QcfError.Unreachable:
+            pass  # The budget ended before the first checkpoint.
+        self.assertTrue((await reporter.fetch()).is_fresh)
+        self.assertEqual((await reporter.list_inbox()).total_count, 1)
+
+    async def test_watch_delivers_until_it_is_cancelled(self) -> None:
+        reporter, queue = await self.register_client("cy@news.example"), WatchQueue()
+        watch = asyncio.create_task(reporter.watch(queue, mean_interval_ms=100))
+        await reporter.send_named("cy@news.example", "Named")
+        async with asyncio.timeout(TIMEOUT_S):
+            while (message := await queue.messages.get()).kind.is_notice():
+                pass
+        self.assertEqual(message.kind, qcf.MessageKind.REQUEST("cy@news.example"))
+        reporter.cancel_pending_calls()
+        with self.assertRaises(qcf.QcfError.Cancelled):
+            await watch
+        self.assertTrue((await reporter.fetch()).is_fresh)
+
+    async def test_cancelling_a_task_closes_its_connections(self) -> None:
+        loop = asyncio.get_running_loop()
+        silent_proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        silent_proxy.setblocking(False)
+        proxy = f"127.0.0.1:{silent_proxy.getsockname()[1]}"
+        source = await self.open_client("source", proxy=proxy)
+        send = asyncio.create_task(source.send("ada@news.example", "Never sent"))
+        connection = self.enterContext((await loop.sock_accept(silent_proxy))[0])
+        send.cancel()
+        with self.assertRaises(asyncio.CancelledError):
+            await send
+        async with asyncio.timeout(TIMEOUT_S):
+            while await loop.sock_recv(connection, 1024):
+                pass
+        self.assertEqual(await source.list_outbox(), [])
+
+    async def test_errors_name_their_cause(self) -> None:
+        client = await self.open_client("encrypted", passphrase="correct")
+        with self.assertRaisesRegex(qcf.QcfError.Passphrase, "wrong"):
+            await self.open_client("encrypted", passphrase="incorrect")
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "257 bytes"):
+            await client.send("ada@news.example", "x" * 257)
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "invalid address"):
+            await client.send("no address", "")
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "no mailbox"):
+            await client.fetch()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,170 @@
+//! The frame of every page, and the elements that pages share.
+
+use axum::{
+    http::StatusCode,
+    response::{Html, IntoResponse, Response},
+};
+use maud::{DOCTYPE, Markup, html};
+use qcf_client::{Address, Error, InputError};
+
+use super::{App, format::render_address};
+use crate::{commands::client::render::describe_foreign_registration, terminal::escape_text};
+
+/// The inbox lists every notice; a banner on each page needs only the latest.
+const MAX_NOTICE_BANNER_COUNT: usize = 3;
+const SECTIONS: [(Section, &str); 5] = [
+    (Section::Inbox, "./"),
+    (Section::Write, "write"),
+    (Section::Sent, "sent"),
+    (Section::Servers, "servers"),
+    (Section::Address, "register"),
+];
+
+pub type PageResult = Result<Response, PageError>;
+
+/// An entry of the navigation. Its name is the page's title, so the browser's history holds no note or address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    Inbox,
+    Write,
+    Sent,
+    Servers,
+    Address,
+}
+
+/// The colour of a badge or banner. Its text always says the same.
+#[derive(Clone, Copy)]
+pub enum Tone {
+    Good,
+    Neutral,
+    Caution,
+    Danger,
+}
+
+/// A request that no page answers.
+pub struct PageError {
+    status: StatusCode,
+    text: String,
+}
+
+impl App {
+    /// Puts `content` in the frame, below the warnings that every page shows.
+    pub(super) async fn render_page(&self, section: Section, content: Markup) -> PageResult {
+        let (address, notices) = self
+            .use_profile(|profile| {
+                Ok((profile.get_address()?, profile.list_foreign_registrations()?))
+            })
+            .await?;
+        let content = html! {
+            @for notice in notices.iter().rev().take(MAX_NOTICE_BANNER_COUNT) {
+                .banner.danger role="alert" {
+                    (describe_foreign_registration(notice).unwrap_or_default()) " "
+                    a href={ "message?id=" (notice.id) } { "Open the notice" }
+                }
+            }
+            @for warning in self.polling.list_warnings() { (render_banner(Tone::Caution, &warning)) }
+            (content)
+        };
+        Ok(render_frame(Some(section), address.as_ref(), content))
+    }
+
+    /// Shows a form again, below the reason why it had no effect.
+    pub(super) async fn render_rejected_form(
+        &self,
+        section: Section,
+        cause: &str,
+        form: Markup,
+    ) -> PageResult {
+        let page =
+            self.render_page(section, html! { (render_banner(Tone::Caution, cause)) (form) });
+        Ok((StatusCode::UNPROCESSABLE_ENTITY, page.await?).into_response())
+    }
+}
+
+impl Tone {
+    pub fn get_class(self) -> &'static str {
+        match self {
+            Self::Good => "good",
+            Self::Neutral => "neutral",
+            Self::Caution => "caution",
+            Self::Danger => "danger",
+        }
+    }
+}
+
+impl PageError {
+    pub fn not_found(text: &str) -> Self {
+        Self { status: StatusCode::NOT_FOUND, text: text.to_owned() }
+    }
+}
+
+impl<E: Into<anyhow::Error>> From<E> for PageError {
+    fn from(error: E) -> Self {
+        let error = error.into();
+        let status = match error.downcast_ref() {
+            Some(Error::Input(InputError::UnknownId)) => StatusCode::NOT_FOUND,
+            Some(Error::Input(_)) => StatusCode::UNPROCESSABLE_ENTITY,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self { status, text: format!("The action failed: {error}.") }
+    }
+}
+
+impl IntoResponse for PageError {
+    fn into_response(self) -> Response {
+        (self.status, render_frame(None, None, render_banner(Tone::Caution, &self.text)))
+            .into_response()
+    }
+}
+
+pub fn render_badge(tone: Tone, text: &str) -> Markup {
+    html! { span.badge.(tone.get_class()) { (text) } }
+}
+
+pub fn render_banner(tone: Tone, text: &str) -> Markup {
+    html! { .banner.(tone.get_class()) role="alert" { (escape_text(text)) } }
+}
+
+/// Renders a button that posts an empty form to `action`.
+pub fn render_action(action: &str, text: &str) -> Markup {
+    html! { form method="post" action=(action) { button.secondary { (text) } } }
+}
+
+/// Renders a button that posts to `action`, behind a step that explains the `consequence`.
+pub fn render_delete_form(action: &str, consequence: &str) -> Markup {
+    html! {
+        details.card {
+            summary { "Delete" }
+            p.muted { (consequence) }
+            form method="post" action=(action) { button.destructive { "Delete permanently" } }
+        }
+    }
+}
+
+fn render_frame(current: Option<Section>, address: Option<&Address>, content: Markup) -> Response {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" translate="no" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { @if let Some(section) = current { (format!("{section:?} · ")) } "qcf" }
+                link rel="stylesheet" href="style.css";
+                link rel="icon" href="icon.svg";
+            }
+            body {
+                header {
+                    a.brand href="./" { img src="icon.svg" alt="" width="24" height="24"; "qcf" }
+                    nav {
+                        @for (section, link) in SECTIONS {
+                            a href=(link) aria-current=[(current == Some(section)).then_some("page")] { (format!("{section:?}")) }
+                        }
+                    }
+                    @if let Some(address) = address { span.identity { (render_address(address)) } }
+                }
+                main { (content) }
+            }
+        }
+    };
+    Html(page.into_string()).into_response()
+}

@@ -1,0 +1,80 @@
+//! The local page of `qcf ui`: HTML without JavaScript, served on loopback.
+//!
+//! Every path is `/TOKEN/NAME`, so links are relative and only the guard and the launch URL know the token.
+
+mod format;
+mod guard;
+mod layout;
+mod pages;
+mod polling;
+mod registration;
+mod submissions;
+
+use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+
+use axum::{Router, middleware};
+use qcf_client::{Client, Error, Profile};
+use tokio::net::TcpListener;
+
+use self::{
+    guard::Guard, layout::PageError, polling::Polling, registration::Registration,
+    submissions::Submissions,
+};
+
+/// A bound listener whose URL is known, and which does not serve yet.
+pub struct Ui {
+    listener: TcpListener,
+    guard: Guard,
+}
+
+/// What the pages share.
+struct App {
+    client: Client,
+    polling: Polling,
+    registration: Registration,
+    submissions: Submissions,
+}
+
+impl Ui {
+    /// Binds to `port` on 127.0.0.1; 0 selects a free one.
+    pub async fn bind(port: u16) -> io::Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
+        let guard = Guard::new(listener.local_addr()?.port());
+        Ok(Self { listener, guard })
+    }
+
+    /// Returns the URL with the token, which gives full access to the profile.
+    pub fn get_launch_url(&self) -> String {
+        self.guard.get_launch_url()
+    }
+
+    /// Serves the pages, and fetches each mailbox about every `mean_interval`, until the future is dropped.
+    pub async fn serve(self, client: Client, mean_interval: Duration) -> io::Result<()> {
+        let app = Arc::new(App {
+            client,
+            polling: Polling::new(mean_interval),
+            registration: Registration::default(),
+            submissions: Submissions::default(),
+        });
+        let router = Router::new()
+            .nest("/{token}/", pages::create_router())
+            .fallback(async || PageError::not_found("There is no such page."))
+            .with_state(app.clone())
+            .layer(middleware::from_fn_with_state(Arc::new(self.guard), guard::check_request));
+        tokio::select! {
+            result = axum::serve(self.listener, router) => result,
+            never = app.polling.run(&app.client) => match never {},
+        }
+    }
+}
+
+impl App {
+    /// Runs `task`, which waits for the disk, off the async threads.
+    async fn use_profile<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&Profile) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, PageError> {
+        let profile = self.client.get_profile().clone();
+        Ok(tokio::task::spawn_blocking(move || task(&profile)).await??)
+    }
+}

@@ -1,0 +1,185 @@
+//! Registering an address, by one email or by pasted codes.
+
+use axum::{
+    Form,
+    http::{HeaderValue, header::REFRESH},
+    response::{IntoResponse, Redirect},
+};
+use maud::{Markup, html};
+use qcf_client::{
+    Address,
+    register::{FixedCodes, ProofEmail, RegisterOptions, is_email_proof_available},
+};
+use serde::Deserialize;
+
+use super::AppState;
+use crate::ui::{
+    format::{format_time, render_address},
+    layout::{PageError, PageResult, Section, Tone, render_action, render_badge, render_banner},
+    registration::Status,
+};
+
+const REFRESH_INTERVAL_S: u16 = 5;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct StartForm {
+    address: String,
+    uses_codes: bool,
+    resend: bool,
+}
+
+#[derive(Deserialize)]
+pub struct CodesForm {
+    text: String,
+}
+
+pub async fn show_status(app: AppState) -> PageResult {
+    let status = app.registration.get_status();
+    let mut response =
+        app.render_page(Section::Address, render_status(&app, status.as_ref()).await?).await?;
+    // A reload would discard what the user is pasting.
+    if status.is_some_and(|status| status.result.is_none() && !is_awaiting_codes(&status)) {
+        response.headers_mut().insert(REFRESH, HeaderValue::from(REFRESH_INTERVAL_S));
+    }
+    Ok(response)
+}
+
+pub async fn start_registration(app: AppState, Form(form): Form<StartForm>) -> PageResult {
+    let address = match Address::parse(&form.address) {
+        Ok(address) => address,
+        Err(error) => {
+            let (cause, content) = (
+                format!("The address is not valid: {error}."),
+                render_start(&app, &form.address).await?,
+            );
+            return app.render_rejected_form(Section::Address, &cause, content).await;
+        }
+    };
+    let uses_email = !form.uses_codes
+        && is_email_proof_available(&app.client.get_core().get_network(), &address);
+    let options = RegisterOptions { resend: form.resend, ..RegisterOptions::default() };
+    app.registration.start(app.client.clone(), address, uses_email, options);
+    redirect_when_settled(&app).await
+}
+
+pub async fn add_codes(app: AppState, Form(form): Form<CodesForm>) -> PageResult {
+    let FixedCodes(codes) = FixedCodes::from_text(&form.text);
+    let cause = if codes.is_empty() {
+        "The pasted text holds no code. Copy the whole mails."
+    } else if app.registration.add_codes(codes) {
+        return redirect_when_settled(&app).await;
+    } else {
+        "No registration is waiting for codes. Continue it, and then paste them again."
+    };
+    let content = render_status(&app, app.registration.get_status().as_ref()).await?;
+    app.render_rejected_form(Section::Address, cause, content).await
+}
+
+pub async fn cancel_registration(app: AppState) -> Redirect {
+    app.registration.cancel();
+    Redirect::to("register")
+}
+
+async fn redirect_when_settled(app: &AppState) -> PageResult {
+    app.registration.wait_until_settled(app.client.get_core().get_timing().round_trip).await;
+    Ok(Redirect::to("register").into_response())
+}
+
+fn is_awaiting_codes(status: &Status) -> bool {
+    !status.uses_email && !status.progress.is_notice_saved
+}
+
+async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup, PageError> {
+    match status {
+        Some(status @ Status { result: None, .. }) => Ok(render_running(status)),
+        Some(Status { address, result: Some(Err(cause)), .. }) => Ok(html! {
+            (render_banner(Tone::Caution, &format!("The registration stopped: {cause}.")))
+            (render_start(app, address.as_str()).await?)
+        }),
+        Some(Status { result: Some(Ok(())), .. }) | None => render_start(app, "").await,
+    }
+}
+
+async fn render_start(app: &AppState, typed_address: &str) -> Result<Markup, PageError> {
+    let (address, key_periods) =
+        app.use_profile(|profile| Ok((profile.get_address()?, profile.get_key_periods()?))).await?;
+    let schedule = *app.client.get_core().get_network().get_schedule();
+    let keys_end_ms =
+        key_periods.map(|periods| schedule.get_period_start_ms(periods.end().saturating_add(1)));
+    Ok(html! {
+        .heading { h1 { "Your address" } }
+        @if let Some(address) = &address {
+            p.status role="status" { (render_badge(Tone::Good, "Registered")) " Sources can reach you at " strong { (render_address(address)) } "." }
+        } @else {
+            p.status { "Prove that an email address is yours, and this device gets the keys that read its requests." }
+        }
+        form.card method="post" action="register" autocomplete="off" {
+            @if let Some(address) = &address {
+                input type="hidden" name="address" value=(address.as_str());
+                p {
+                    @if let Some(end_ms) = keys_end_ms {
+                        "The keys of this device read requests up to " (format_time(end_ms)) ". Renew them before then."
+                    } @else { "The keys of this device have run out." }
+                }
+            } @else {
+                label for="address" { "Email address" }
+                input #address type="text" inputmode="email" name="address" value=(typed_address) required
+                    spellcheck="false" autocapitalize="none" placeholder="name@example.org";
+            }
+            label.choice {
+                input type="checkbox" name="uses_codes" value="true";
+                span { "I cannot send mail from this address" small { "Each server then mails you a code, even if one email from you would do." } }
+            }
+            button { @if address.is_some() { "Renew the keys" } @else { "Register" } }
+        }
+    })
+}
+
+fn render_running(status: &Status) -> Markup {
+    let progress = &status.progress;
+    html! {
+        .heading { h1.compact { "Registering " (render_address(&status.address)) } (render_action("cancel-registration", "Cancel")) }
+        p.status role="status" {
+            @if progress.server_count == 0 { "Contacting the servers." } @else {
+                progress value=(progress.token_count) max=(progress.quorum) {} " " (progress)
+            }
+            " " a href="register" { "Reload" }
+        }
+        @if let Some(cause) = progress.email_refusal {
+            (render_banner(Tone::Caution, &format!("A server refused the email: {cause}.")))
+        }
+        @if progress.foreign_code_count > 0 {
+            (render_banner(Tone::Caution, "Some of the codes belong to an earlier registration. Paste the newest mails."))
+        }
+        @if let Some(email) = &status.email { (render_email(email)) }
+        @if is_awaiting_codes(status) {
+            form.card method="post" action="codes" autocomplete="off" {
+                label for="text" { "The mails with your codes" }
+                textarea #text name="text" rows="8" spellcheck="false" required {}
+                p.hint { "Each server mails you one code. Copy the whole thread and paste it here, at once or in parts. Look in the junk folder too." }
+                button { "Add codes" }
+            }
+            form method="post" action="register" {
+                input type="hidden" name="address" value=(status.address.as_str());
+                input type="hidden" name="uses_codes" value="true";
+                button.secondary name="resend" value="true" { "Mail the missing codes again" }
+            }
+        }
+    }
+}
+
+fn render_email(email: &ProofEmail) -> Markup {
+    let recipients: Vec<_> = email.recipients.iter().map(Address::as_str).collect();
+    html! {
+        article.card {
+            p { "Send this email from that address, unchanged and as a new message. This page continues by itself." }
+            dl {
+                dt { "To" } dd { code.copyable { (recipients.join(", ")) } }
+                dt { "Subject" } dd { code.copyable { (email.text.get_subject()) } }
+                dt { "Text" } dd { code.copyable { (email.text.get_body()) } }
+            }
+            a.button href=(email.build_mailto_link()) { "Open in my mail app" }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The outbox and its receipts.
+
+use axum::{
+    extract::Query,
+    http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    response::{IntoResponse, Redirect, Response},
+};
+use maud::{Markup, html};
+use qcf_client::{Digest, OutboxEntry, Receipt, SendStatus, SessionKey};
+
+use super::{
+    AppState, IdQuery,
+    pagination::{PAGE_SIZE, PageQuery, Pagination},
+};
+use crate::{
+    commands::client::render::encode_session_key,
+    ui::{
+        format::{format_short_id, format_time, render_address},
+        layout::{
+            PageError, PageResult, Section, Tone, render_action, render_badge, render_delete_form,
+        },
+    },
+};
+
+pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageResult {
+    let read_page = app.use_profile(move |profile| {
+        let pagination = Pagination::new(&query, profile.count_outbox_entries()?);
+        Ok((profile.list_newest_outbox_entries(pagination.get_offset(), PAGE_SIZE)?, pagination))
+    });
+    let (entries, pagination) = read_page.await?;
+    let content = html! {
+        .heading {
+            h1 { "Sent" }
+            @if entries.iter().any(|entry| entry.status == SendStatus::Unknown) { (render_resolve_action()) }
+        }
+        p.status { "This device keeps the receipts, but not the notes." }
+        @if entries.is_empty() {
+            .card.empty { p.muted { "Nothing has been sent." } }
+        } @else {
+            ol.list {
+                @for entry in &entries {
+                    @let (id, (tone, name, _)) = (entry.get_id(), describe_status(&entry.status));
+                    li { a href={ "record?id=" (id) } { .row {
+                        span { strong { (render_title(entry)) } " " (render_badge(tone, name)) }
+                        code.muted { (format_short_id(&id)) }
+                    } } }
+                }
+            }
+        }
+        (pagination.render())
+    };
+    app.render_page(Section::Sent, content).await
+}
+
+pub async fn resolve_outbox(app: AppState) -> PageResult {
+    app.client.resolve_outbox().await?;
+    Ok(Redirect::to("sent").into_response())
+}
+
+pub async fn show_entry(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
+    let (entry, receipt) = load_entry(&app, id).await?;
+    let (tone, name, explanation) = describe_status(&entry.status);
+    let consequence = match entry.session_key {
+        Some(_) => {
+            "The receipt and the session key are overwritten on this device. The reply is not withdrawn."
+        }
+        None => {
+            "The receipt is overwritten on this device, and no reply can be read. The request is not withdrawn."
+        }
+    };
+    let content = html! {
+        .heading {
+            h1.compact { (render_title(&entry)) }
+            @if entry.status == SendStatus::Unknown { (render_resolve_action()) }
+        }
+        p.status role="status" { (render_badge(tone, name)) " " (explanation) }
+        article.card {
+            dl {
+                @if let Some(receipt) = &receipt { (render_receipt(receipt)) }
+                @if let Some(session_key) = &entry.session_key { (render_session_key(session_key)) }
+                dt { "Id" } dd { code { (id) } }
+            }
+            @if receipt.is_some() { a.button.secondary href={ "receipt?id=" (id) } { "Download the receipt" } }
+        }
+        (render_delete_form(&format!("delete-record?id={id}"), consequence))
+    };
+    app.render_page(Section::Sent, content).await
+}
+
+pub async fn download_receipt(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
+    let (_, receipt) = load_entry(&app, id).await?;
+    let receipt = receipt
+        .ok_or_else(|| PageError::not_found("The record is not saved, so it has no receipt."))?;
+    let disposition = format!("attachment; filename=\"{}.receipt\"", format_short_id(&id));
+    let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, &disposition)];
+    Ok((headers, receipt.to_file(&app.client.get_core().get_network()).encode()).into_response())
+}
+
+pub async fn delete_entry(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
+    app.use_profile(move |profile| profile.delete(&id)).await?;
+    Ok(Redirect::to("sent").into_response())
+}
+
+pub fn redirect_to_entry(id: &Digest) -> Response {
+    Redirect::to(&format!("record?id={id}")).into_response()
+}
+
+pub fn render_session_key(key: &SessionKey) -> Markup {
+    html! {
+        dt { "Session key" }
+        dd { details { summary { "Show" } code.copyable { (encode_session_key(key)) } } }
+    }
+}
+
+/// Returns the entry, and its receipt verified again.
+async fn load_entry(
+    app: &AppState,
+    id: Digest,
+) -> Result<(OutboxEntry, Option<Receipt>), PageError> {
+    let entry = app.use_profile(move |profile| Ok(profile.get_outbox_entry(&id)?)).await?;
+    let entry = entry.ok_or_else(|| PageError::not_found("The outbox has no such record."))?;
+    let receipt = entry.get_receipt(&app.client.get_core().get_network())?;
+    Ok((entry, receipt))
+}
+
+fn describe_status(status: &SendStatus) -> (Tone, &'static str, &'static str) {
+    match status {
+        SendStatus::Saved(_) => (
+            Tone::Good,
+            "Saved",
+            "A quorum of servers signed for it. That does not say whether anyone reads it.",
+        ),
+        SendStatus::Refused => {
+            (Tone::Danger, "Refused", "It will never arrive, so it is safe to send the note again.")
+        }
+        SendStatus::Unknown => (
+            Tone::Caution,
+            "Unknown",
+            "It may or may not arrive. Do not send it again; check the outcome later.",
+        ),
+        SendStatus::Unresolvable => (
+            Tone::Caution,
+            "Unknown",
+            "The servers deleted its period before the outcome was known.",
+        ),
+    }
+}
+
+fn render_resolve_action() -> Markup {
+    render_action("sent", "Check unknown outcomes")
+}
+
+fn render_title(entry: &OutboxEntry) -> Markup {
+    html! {
+        @if entry.session_key.is_some() || entry.address.is_none() { "Reply to " } @else { "To " }
+        @match &entry.address {
+            Some(address) => (render_address(address)),
+            None => "an anonymous source",
+        }
+    }
+}
+
+fn render_receipt(receipt: &Receipt) -> Markup {
+    let proof = receipt.get_proof();
+    let signers: Vec<_> =
+        receipt.get_checkpoint().get_signers().iter().map(|index| index.to_string()).collect();
+    html! {
+        dt { "Saved by" } dd { (format_time(proof.checkpoint.header.time_ms)) }
+        dt { "Stored at" }
+        dd { "Period " (proof.log.period) ", mailbox " (proof.log.mailbox) ", position " (proof.position) }
+        dt { "Signed by" } dd { (signers.len()) " servers: " span.muted { (signers.join(", ")) } }
+    }
+}

@@ -1,0 +1,112 @@
+//! The one registration that runs in the background, across page loads.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use qcf_client::{
+    Address, Client,
+    register::{
+        Code, CodeSource, Event, Progress, Proof, ProofEmail, RegisterOptions, SourceError,
+    },
+};
+use tokio::{
+    sync::{mpsc, watch},
+    task::AbortHandle,
+    time::timeout,
+};
+
+const MAX_QUEUED_PASTE_COUNT: usize = 8;
+/// A form's response waits until the registration has been unchanged for this many round trips.
+const SETTLE_ROUND_TRIPS: u32 = 10;
+
+#[derive(Default)]
+pub struct Registration(Mutex<Option<Task>>);
+
+/// The state of the latest registration.
+#[derive(Clone)]
+pub struct Status {
+    pub address: Address,
+    pub uses_email: bool,
+    pub email: Option<ProofEmail>,
+    pub progress: Progress,
+    /// `None` while it runs.
+    pub result: Option<Result<(), String>>,
+}
+
+struct Task {
+    status: watch::Receiver<Status>,
+    codes: mpsc::Sender<BTreeSet<Code>>,
+    handle: AbortHandle,
+}
+
+struct PastedCodes(mpsc::Receiver<BTreeSet<Code>>);
+
+impl Registration {
+    /// Replaces the running registration. The client resumes an unfinished one for the same address.
+    pub fn start(
+        &self,
+        client: Client,
+        address: Address,
+        uses_email: bool,
+        options: RegisterOptions,
+    ) {
+        let (sender, status) = watch::channel(Status {
+            address: address.clone(),
+            uses_email,
+            email: None,
+            progress: Progress::default(),
+            result: None,
+        });
+        let (codes, receiver) = mpsc::channel(MAX_QUEUED_PASTE_COUNT);
+        let task = tokio::spawn(async move {
+            let mut source = PastedCodes(receiver);
+            let proof = if uses_email { Proof::Email } else { Proof::Challenge(&mut source) };
+            let on_event = |event| {
+                sender.send_modify(|status| match event {
+                    Event::SendEmail(email) => status.email = Some(email),
+                    Event::Progress(progress) => status.progress = progress,
+                });
+            };
+            let result = client.register(&address, proof, &options, on_event).await;
+            sender.send_modify(|status| {
+                status.result = Some(result.map(drop).map_err(|error| error.to_string()))
+            });
+        });
+        *self.0.lock() = Some(Task { status, codes, handle: task.abort_handle() });
+    }
+
+    /// Returns whether a running registration took the codes.
+    pub fn add_codes(&self, codes: BTreeSet<Code>) -> bool {
+        self.0.lock().as_ref().is_some_and(|task| task.codes.try_send(codes).is_ok())
+    }
+
+    pub fn cancel(&self) {
+        *self.0.lock() = None;
+    }
+
+    pub fn get_status(&self) -> Option<Status> {
+        self.0.lock().as_ref().map(|task| task.status.borrow().clone())
+    }
+
+    /// Returns once the registration has ended, or seems to wait for the user.
+    pub async fn wait_until_settled(&self, round_trip: Duration) {
+        let Some(mut status) = self.0.lock().as_ref().map(|task| task.status.clone()) else {
+            return;
+        };
+        while let Ok(Ok(())) = timeout(round_trip * SETTLE_ROUND_TRIPS, status.changed()).await {}
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.handle.abort();
+    }
+}
+
+#[async_trait]
+impl CodeSource for PastedCodes {
+    async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError> {
+        Ok(self.0.recv().await)
+    }
+}

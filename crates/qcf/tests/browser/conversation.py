@@ -1,0 +1,152 @@
+"""Drives two instances of `qcf ui` in Chromium, with JavaScript disabled.
+
+Arguments: QCF_PROGRAM CLUSTER_DIRECTORY REPORTER_URL SOURCE_URL
+"""
+
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from playwright.sync_api import Page, expect, sync_playwright
+
+QCF_PROGRAM, CLUSTER_DIRECTORY = sys.argv[1], Path(sys.argv[2])
+REPORTER_URL, SOURCE_URL = sys.argv[3:]
+ADDRESS = "ada@news.example"
+NOTE = '<img src="missing.png"><b>bold</b>\n\u202egnp.exe ' + "W" * 150
+PHONE_WIDTH = 360
+# Only a failing test waits this long.
+TIMEOUT_S = 120
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, "timed out"
+        time.sleep(0.2)
+
+
+def run_qcf(*arguments: str | Path) -> None:
+    network_file = CLUSTER_DIRECTORY / "network.toml"
+    subprocess.run([QCF_PROGRAM, *arguments, "--network", network_file], check=True)
+
+
+def click(page: Page, name: str) -> None:
+    """Clicks a link or a button, and checks that the resulting page fits a phone."""
+    button = page.get_by_role("button", name=name, exact=True)
+    button.or_(page.get_by_role("link", name=name, exact=True)).click()
+    page.wait_for_load_state()
+    assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_WIDTH, name
+
+
+def reload_until(page: Page, text: str) -> None:
+    def has_text() -> bool:
+        page.reload()
+        return page.get_by_text(text).count() > 0
+
+    wait_until(has_text)
+
+
+def open_message(page: Page, title: str) -> None:
+    click(page, "Inbox")
+    click(page, "Check now")
+    reload_until(page, title)
+    page.get_by_text(title).click()
+
+
+def read_session_key(page: Page) -> str:
+    page.get_by_text("Show", exact=True).click()
+    return page.locator("details code").inner_text()
+
+
+def register(page: Page) -> None:
+    click(page, "Register your email address")
+    page.get_by_label("Email address").fill(ADDRESS)
+    click(page, "Register")
+    maildir = CLUSTER_DIRECTORY / "mail" / ADDRESS
+    wait_until(lambda: len(list(maildir.glob("new/*"))) >= 3)
+    mails = "".join(path.read_text() for path in maildir.glob("new/*"))
+    page.get_by_label("The mails with your codes").fill(mails)
+    click(page, "Add codes")
+    reload_until(page, "Sources can reach you at")
+
+
+def send_request(page: Page) -> None:
+    click(page, "Write")
+    page.get_by_label("To").fill("Ada@News.Example")
+    page.get_by_label("Note").fill(NOTE)
+    click(page, "Send")
+    expect(page.get_by_label("To")).to_have_value(ADDRESS)
+    expect(page.get_by_label("Note")).to_have_value(NOTE)
+    click(page, "Send")
+    expect(page.get_by_role("status")).to_contain_text("Saved")
+    with page.expect_download() as download:
+        page.get_by_text("Download the receipt").click()
+    run_qcf("receipt", "verify", download.value.path())
+
+
+def read_and_reply(reporter: Page, source: Page) -> None:
+    open_message(reporter, "Anonymous source")
+    assert reporter.locator(".note").inner_text() == NOTE.replace("\u202e", r"\u{202e}")
+    expect(reporter.locator(".note *")).to_have_count(0)
+    reporter.get_by_label("Your reply").fill("Go on.")
+    click(reporter, "Send reply")
+    open_message(source, "Reply to your request")
+    expect(source.locator(".note")).to_have_text("Go on.")
+    session_key = read_session_key(source)
+    assert len(session_key) == 64 and session_key == read_session_key(reporter)
+
+
+def send_named_and_delete(page: Page) -> None:
+    click(page, "Write")
+    page.get_by_label("To", exact=True).fill(ADDRESS)
+    page.get_by_label("Prove that this is from").check()
+    click(page, "Send")
+    open_message(page, "Verified sender")
+    page.get_by_text("Delete", exact=True).click()
+    click(page, "Delete permanently")
+    expect(page.get_by_text("Anonymous source")).to_be_visible()
+    expect(page.get_by_text("Verified sender")).to_have_count(0)
+
+
+def check_notice_warning(page: Page) -> None:
+    expect(page.get_by_role("alert")).to_have_count(0)
+    profile, mail = CLUSTER_DIRECTORY / "other-device", CLUSTER_DIRECTORY / "mail"
+    run_qcf("register", ADDRESS, "--profile", profile, "--maildir-root", mail)
+    reload_until(page, "Another device registered")
+    click(page, "Servers")
+    expect(page.get_by_role("alert")).to_contain_text("Another device registered")
+    expect(page.locator(".servers li")).to_have_count(4)
+
+
+def main() -> None:
+    chromium_path = shutil.which("chromium")
+    assert chromium_path, "chromium is not on PATH"
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=chromium_path)
+        context = browser.new_context(
+            java_script_enabled=False, viewport={"width": PHONE_WIDTH, "height": 740}
+        )
+        context.set_default_timeout(TIMEOUT_S * 1000)
+        expect.set_options(timeout=TIMEOUT_S * 1000)
+        urls: list[str] = []
+        context.on("request", lambda request: urls.append(request.url))
+        reporter, source = context.new_page(), context.new_page()
+        reporter.goto(REPORTER_URL)
+        source.goto(SOURCE_URL)
+
+        register(reporter)
+        send_request(source)
+        read_and_reply(reporter, source)
+        send_named_and_delete(reporter)
+        check_notice_warning(reporter)
+
+        assert all(url.startswith((REPORTER_URL, SOURCE_URL)) for url in urls), urls
+        assert not any("missing.png" in url for url in urls)
+        assert context.cookies() == []
+
+
+if __name__ == "__main__":
+    main()

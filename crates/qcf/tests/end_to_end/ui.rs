@@ -1,0 +1,166 @@
+//! `qcf ui` over HTTP, and in Chromium.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
+
+use crate::harness::{TestClient, TestCluster, wait_until};
+
+const REPORTER: &str = "ada@news.example";
+
+/// A running `qcf ui`, which is killed on drop.
+struct TestUi {
+    process: Child,
+    host: String,
+    token: String,
+}
+
+struct Response {
+    status: u16,
+    /// The headers and the body.
+    text: String,
+}
+
+impl TestUi {
+    fn launch(client: &TestClient) -> Self {
+        let mut command = client.build_command(&["ui", "--interval-s", "1"]).0;
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut line = String::new();
+        BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        let url = line.trim_end().strip_prefix("Open http://").expect(&line);
+        let (host, token) = url.trim_end_matches('/').split_once('/').unwrap();
+        Self { host: host.to_owned(), token: token.to_owned(), process }
+    }
+
+    /// Sends a request with exactly these `headers`, apart from those of the body.
+    fn send_raw(&self, method: &str, path: &str, headers: &str, body: &str) -> Response {
+        let mut stream = TcpStream::connect(&self.host).unwrap();
+        let request = format!(
+            "{method} {path} HTTP/1.1\r\n{headers}\r\nConnection: close\r\nContent-Length: {}\r\n\
+             Content-Type: application/x-www-form-urlencoded\r\n\r\n{body}",
+            body.len()
+        );
+        // A refusal may reset the connection before the whole body is read.
+        let _ = stream.write_all(request.as_bytes());
+        let mut text = String::new();
+        let _ = stream.read_to_string(&mut text);
+        Response { status: text.split(' ').nth(1).unwrap().parse().unwrap(), text }
+    }
+
+    fn get(&self, page: &str) -> Response {
+        self.send_raw(
+            "GET",
+            &format!("/{}/{page}", self.token),
+            &format!("Host: {}", self.host),
+            "",
+        )
+    }
+
+    fn post(&self, page: &str, form: &str) -> Response {
+        let headers = format!("Host: {0}\r\nOrigin: http://{0}", self.host);
+        self.send_raw("POST", &format!("/{}/{page}", self.token), &headers, form)
+    }
+}
+
+impl Drop for TestUi {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+impl Response {
+    #[track_caller]
+    fn expect(&self, status: u16, part: &str) {
+        assert!(
+            self.status == status && self.text.contains(part),
+            "expected {status} with {part:?}: {}",
+            self.text
+        );
+    }
+}
+
+#[test]
+fn requests_without_the_token_or_from_elsewhere_are_refused() {
+    let cluster = TestCluster::launch(4);
+    let ui = TestUi::launch(&cluster.create_client("reporter"));
+    let (path, host) = (format!("/{}/write", ui.token), format!("Host: {}", ui.host));
+    let port = ui.host.strip_prefix("127.0.0.1:").unwrap();
+    ui.get("").expect(200, "content-security-policy: default-src 'none';");
+    ui.send_raw("GET", &path, &format!("Host: localhost:{port}"), "").expect(200, "no-store");
+
+    let short_token = format!("/{}/", &ui.token[1..]);
+    for path in ["/", "/write", "/style.css", "//write", &short_token, &format!("/x/..{path}")] {
+        ui.send_raw("GET", path, &host, "").expect(403, "token is missing or wrong");
+    }
+    for other_host in [format!("other.example:{port}"), "127.0.0.1".to_owned(), String::new()] {
+        ui.send_raw("GET", &path, &format!("Host: {other_host}"), "").expect(403, "Host header");
+    }
+    for header in [
+        "Origin: null",
+        "Origin: http://127.0.0.1",
+        "Origin: http://other.example",
+        "Sec-Fetch-Site: same-site",
+    ] {
+        for method in ["GET", "POST"] {
+            ui.send_raw(method, &path, &format!("{host}\r\n{header}"), "").expect(403, "origin");
+        }
+    }
+    ui.send_raw("POST", &path, &host, "").expect(403, "another origin");
+}
+
+#[test]
+fn bad_input_is_named_and_keeps_the_draft() {
+    let cluster = TestCluster::launch(4);
+    let ui = TestUi::launch(&cluster.create_client("source"));
+    let post_note = |note: &str| ui.post("write", &format!("address={REPORTER}&note={note}"));
+    post_note(&"x".repeat(257)).expect(422, "257 bytes");
+    post_note(&"x".repeat(66_000)).expect(413, "limit");
+    ui.post("write", "address=nobody&note=</textarea>").expect(422, "&lt;/textarea&gt;</textarea>");
+    ui.post("write", "address=Ada@News.Example").expect(422, &format!("value=\"{REPORTER}\""));
+    ui.post("write", &format!("address={REPORTER}&is_named=true")).expect(422, "no registered");
+    ui.post("codes", &format!("text={}", "x".repeat(100_000))).expect(422, "holds no code");
+    ui.get(&format!("message?id={}", "0".repeat(64))).expect(404, "no such message");
+    ui.get("message?id=1").expect(400, "id");
+    ui.get("delete-message").expect(405, "POST");
+    ui.get("?page=4294967295").expect(200, "Nothing here yet");
+    ui.get("sent").expect(200, "Nothing has been sent");
+}
+
+#[test]
+fn form_is_sent_once_and_the_label_follows_the_network() {
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let ui = TestUi::launch(&reporter);
+    let form = format!("form_id=1&address={REPORTER}&note=first%0D%0Asecond");
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| ui.post("write", &form).expect(303, "location: record?id="));
+        }
+    });
+    let outbox = reporter.run(&["outbox"]).expect_json(0);
+    assert_eq!(outbox["entries"].as_array().unwrap().len(), 1);
+    wait_until("a background fetch lists the note", || {
+        let text = ui.get("").text;
+        text.contains(">first\nsecond<") && text.contains(">Fresh<")
+    });
+
+    cluster.kill_servers(&[0, 1, 2, 3]);
+    wait_until("the label is stale", || ui.get("").text.contains(">Stale<"));
+    ui.get("servers").expect(200, "0 of 4 servers are active");
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn reporter_and_source_converse_in_chromium() {
+    let cluster = TestCluster::launch(4);
+    let uis = ["reporter", "source"].map(|name| TestUi::launch(&cluster.create_client(name)));
+    crate::harness::run_program(
+        std::process::Command::new("python3")
+            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser/conversation.py"))
+            .arg(env!("CARGO_BIN_EXE_qcf"))
+            .arg(cluster.get_path(""))
+            .args(uis.iter().map(|ui| format!("http://{}/{}/", ui.host, ui.token))),
+    );
+}
