@@ -77,13 +77,18 @@ Dev profile, on a machine with a load average above 100 on 32 cores:
 | Server CPU for one registration, with gateway, SMTP and consensus (4 servers, 300 registrations, idle use subtracted) | 11 ms, so 100 a second take 1.1 cores |
 | CPU of one `qcf register` process against 4 servers, with proof of work and profile | 260 ms |
 
-`qcf-lab replay --rtt-ms 100 --relay-delay-ms 0` with 40 servers, 7 of them in `forge_share` and 6 in
-`slow_share`, on the same machine. No registration failed, and `check` found no violation. The wait follows
-the machine's other load, so these are upper bounds.
+`qcf-lab replay --rtt-ms 100 --relay-delay-ms 0` with 40 servers, on the same machine. No registration
+failed, and `check` found no violation. The machine's other load dominates the spread.
 
-| Registrations | Load average at the start | p50 | p99 |
-|---|---|---|---|
-| 80, at 2 a second | 82 | 1.4 s | 1.9 s |
-| 80, at 2 a second | 50 | 1.7 s | 2.6 s |
-| 80, at 2 a second | 374 | 3.9 s | 6.7 s |
-| 100, at 5 a second | 125 | 8.4 s | 14.0 s |
+| Faulty servers | Build | Registrations | Load average at the start | p50 | p99 |
+|---|---|---|---|---|---|
+| 7 `forge_share`, 6 `slow_share` | release | 80, at 2 a second | 48 | 1.7 s | 3.4 s |
+| The same | release | 80, at 2 a second | 84 | 1.9 s | 2.9 s |
+| None | dev | 80, at 2 a second | 82 | 1.4 s | 1.9 s |
+| None | dev | 80, at 2 a second | 50 | 1.7 s | 2.6 s |
+| None | dev | 80, at 2 a second | 374 | 3.9 s | 6.7 s |
+| None | dev | 100, at 5 a second | about 125 | 8.4 s | 14.0 s |
+
+Each of the 160 registrations in the first two rows named exactly the seven forging servers. The other rows
+were first recorded as runs with 13 liars. Their empty `rejected_servers` showed that the lab binary was
+older than its Byzantine modes, and had accepted the fault lines without effect.
