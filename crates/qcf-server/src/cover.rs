@@ -101,11 +101,14 @@ fn choose_mailbox(layout: &Layout, rng: &mut impl Rng) -> u32 {
     rng.random_range(0..count_used_mailboxes(layout))
 }
 
-async fn send_cover(core: Core) {
+/// Sends one cover record to a uniform mailbox.
+pub async fn send_cover(core: Core) {
     let operation = core.start_operation();
     if let Ok(checkpoint) = operation.get_fresh_checkpoint().await {
         let mailbox = choose_mailbox(checkpoint.get_layout(), &mut rand::rng());
-        operation.submit(&checkpoint.create_cover(mailbox)).await;
+        let submission = checkpoint.create_cover(mailbox);
+        checkpoint.wait_for_submit_time().await;
+        operation.submit(&submission).await;
     }
 }
 

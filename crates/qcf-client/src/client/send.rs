@@ -142,6 +142,7 @@ impl Client {
             }
         };
         let entry = self.store_draft(create_draft(&checkpoint)?, address).await?;
+        checkpoint.wait_for_submit_time().await;
         let outcome = submit_until(&operation, &entry.submission, deadline).await;
         // If the profile fails now, the entry stays unknown and resolves later. An error would hide
         // a receipt, and make the user send the note twice.

@@ -1,14 +1,18 @@
 //! Checkpoints with the heads of one mailbox, fresh or not.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use qcf_protocol::{
     Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Request,
     Response, ServerIndex, VerifiedCheckpoint, VerifiedHead, mailbox::verify_heads,
 };
 use rand::RngExt;
+use tokio::time::{Instant, sleep_until};
 
 use super::{Fault, Operation, Unanswered, race::COMMIT_DELAY_ROUND_TRIPS};
+
+/// Exceeds the time to encrypt a record and sync it to the outbox.
+const SUBMIT_DELAY: Duration = Duration::from_millis(100);
 
 /// A verified checkpoint, and the heads of one mailbox under it.
 #[derive(Clone, Debug)]
@@ -26,6 +30,7 @@ pub struct Snapshot {
 pub struct FreshCheckpoint {
     snapshot: Snapshot,
     network: Arc<Network>,
+    arrival_time: Instant,
 }
 
 impl Snapshot {
@@ -65,6 +70,12 @@ impl FreshCheckpoint {
         self.network.get_config().parameters.get_layout(self.get_period())
     }
 
+    /// Waits until a fixed time after this checkpoint's arrival. Call it before submitting: a request
+    /// takes longer to prepare than cover, so the time between the two calls would reveal the kind.
+    pub async fn wait_for_submit_time(&self) {
+        sleep_until(self.arrival_time + SUBMIT_DELAY).await;
+    }
+
     /// Returns the log for a record to `selector` that is created now.
     pub fn select_log(&self, selector: &MailboxSelector) -> LogId {
         LogId { period: self.get_period(), mailbox: self.get_layout().get_mailbox(selector) }
@@ -75,7 +86,7 @@ impl Operation {
     /// Gets a fresh checkpoint without naming a mailbox.
     pub async fn get_fresh_checkpoint(&self) -> Result<FreshCheckpoint, Unanswered> {
         let snapshot = self.get_fresh_snapshot(None).await?.1;
-        Ok(FreshCheckpoint { snapshot, network: self.get_network() })
+        Ok(FreshCheckpoint { snapshot, network: self.get_network(), arrival_time: Instant::now() })
     }
 
     pub(super) async fn get_fresh_snapshot(

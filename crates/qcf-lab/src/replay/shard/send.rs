@@ -62,11 +62,12 @@ impl Shard {
         body_size: usize,
         entry: &mut SendEntry,
     ) {
-        let start_us = self.clock.get_time_us();
         let (submission, note_digest) = match &self.ramp {
             Some((_, cover)) => (cover.create_submission(&checkpoint, task.mailbox), None),
-            None => encrypt_note(checkpoint, task.address.clone(), body_size).await,
+            None => encrypt_note(checkpoint.clone(), task.address.clone(), body_size).await,
         };
+        checkpoint.wait_for_submit_time().await;
+        let start_us = self.clock.get_time_us();
         let outcome = operation.submit(&submission).await;
         (entry.outcome, entry.receipt) = self.record_outcome(&outcome);
         let (log, record) = (submission.log, Encoded(submission.record));
