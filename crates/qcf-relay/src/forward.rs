@@ -109,7 +109,7 @@ impl Service for Forwarder {
 }
 
 /// Samples the exponential distribution by inversion. The result is at most 37 times `mean`.
-fn sample_delay(mean: Duration, rng: &mut impl Rng) -> Duration {
+pub fn sample_delay(mean: Duration, rng: &mut impl Rng) -> Duration {
     mean.mul_f64((1.0 - rng.random::<f64>()).ln().abs())
 }
 

@@ -22,6 +22,7 @@ use tokio::{
 
 pub use config::RelayConfig;
 use forward::Forwarder;
+pub use forward::sample_delay;
 pub use key_file::{create_key_file, load_key_file};
 use roster::RosterFollower;
 

@@ -1,6 +1,8 @@
 //! The `qcf-lab` command line.
 
+mod audit;
 mod check;
+mod flood;
 mod generate;
 mod host;
 mod options;
@@ -34,6 +36,10 @@ enum Command {
     Replay(replay::Arguments),
     /// Check a history against each promise; exit with 1 on any violation
     Check(check::Arguments),
+    /// Measure what servers, relays and sources learn; exit with 1 on a leak
+    Audit(audit::Arguments),
+    /// Measure what proof of work costs honest senders and a flooder
+    Flood(flood::Arguments),
     /// Write the keys and configuration for a replay on several hosts
     Prepare(prepare::Arguments),
     /// Run this host's part of a replay on several hosts
@@ -65,6 +71,8 @@ impl Command {
             Self::Generate(arguments) => generate::run(arguments),
             Self::Replay(arguments) => replay::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::Audit(arguments) => audit::run(arguments),
+            Self::Flood(arguments) => flood::run(arguments),
             Self::Prepare(arguments) => prepare::run(arguments),
             Self::Host(arguments) => host::run(arguments),
             Self::Report(arguments) => report::run(arguments),

@@ -1,6 +1,8 @@
 //! Runs the `qcf-lab` executable on small clusters of real processes.
 
+mod audit;
 mod byzantine;
 mod check;
+mod flood;
 mod harness;
 mod replay;

@@ -1,0 +1,88 @@
+//! A small cluster of unmodified processes in a temporary directory.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use qcf::cluster::{Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, Topology};
+use qcf_client::register::{MaildirCodes, Proof, RegisterOptions, Registered};
+use qcf_client::transport::{Pooling, RelayTransport};
+use qcf_client::{Client, Core, Profile};
+use qcf_mail::read::get_maildir_path;
+use qcf_protocol::{Address, Network, Parameters};
+use tempfile::TempDir;
+
+pub const SERVER_COUNT: usize = 4;
+const CONNECTIONS_PER_RELAY: usize = 8;
+
+/// Dropping it kills the processes and removes their files.
+pub struct TemporaryCluster {
+    pub cluster: Cluster,
+    pub network: Network,
+    _guard: Guard,
+    _ports: Option<PortRange>,
+    directory: TempDir,
+}
+
+impl TemporaryCluster {
+    /// Starts the servers, one relay and the mail sink. The relay adds no delay, which would hide
+    /// timing differences.
+    pub fn start(parameters: Parameters, log_level: &str, base_port: Option<u16>) -> Result<Self> {
+        let (base_port, ports) = match base_port {
+            Some(port) => (port, None),
+            None => {
+                let ports = PortRange::reserve(Topology::count_ports(SERVER_COUNT))?;
+                (ports.get_base_port(), Some(ports))
+            }
+        };
+        let variable = format!("{}={log_level}", qcf::logging::LEVEL_VARIABLE);
+        let executable = std::env::current_exe()?;
+        let program = Program::new("env", &[&variable, &executable.to_string_lossy(), "qcf"]);
+        let directory = tempfile::tempdir()?;
+        let guard = Guard::spawn(&program, directory.path(), Cleanup::RemoveDirectory)?;
+        let spec = ClusterSpec {
+            parameters,
+            relay_delay_ms: 0,
+            qcf_program: Some(program),
+            ..ClusterSpec::default()
+        };
+        let cluster = Cluster::create(
+            directory.path(),
+            spec,
+            Topology::on_loopback(base_port, SERVER_COUNT, 1)?,
+        )?;
+        cluster.start(|_| Ok(()))?;
+        let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file())?;
+        Ok(Self { cluster, network, _guard: guard, _ports: ports, directory })
+    }
+
+    /// Returns a transport whose operations share their connections.
+    pub fn create_transport(&self) -> Arc<RelayTransport> {
+        let pooling = Pooling::Shared { connections_per_relay: CONNECTIONS_PER_RELAY };
+        Arc::new(RelayTransport::new(self.network.get_relays(), pooling))
+    }
+
+    /// Returns a client with a new profile in the cluster's `profiles` directory.
+    pub fn create_client(&self, core: &Core, name: &str) -> Result<Client> {
+        let profile = Profile::open(self.directory.path().join("profiles").join(name), None)?;
+        Ok(Client::new(core.clone(), profile)?.with_thread_count(1))
+    }
+
+    pub fn watch_maildir(&self, address: &Address) -> MaildirCodes {
+        MaildirCodes::new(get_maildir_path(&self.cluster.get_layout().get_maildir_root(), address))
+    }
+
+    pub async fn register(&self, client: &Client, address: &Address) -> Result<Registered> {
+        let mut codes = self.watch_maildir(address);
+        Ok(client
+            .register(address, Proof::Challenge(&mut codes), &RegisterOptions::default(), |_| {})
+            .await?)
+    }
+
+    pub fn get_mailbox(&self, address: &Address) -> u32 {
+        self.network
+            .get_config()
+            .parameters
+            .get_layout(0)
+            .get_mailbox(&self.network.select_mailbox(address))
+    }
+}

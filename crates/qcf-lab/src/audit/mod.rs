@@ -1,0 +1,141 @@
+//! `qcf-lab audit`: measures what servers, relays and sources learn. docs/privacy.md has the method.
+
+mod classifier;
+pub(crate) mod cluster;
+mod cursors;
+mod experiment;
+mod linkability;
+mod plot;
+mod registration;
+mod report;
+mod seizure;
+mod tap;
+mod traffic;
+mod volume;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use qcf::outcome::print_diagnostic;
+use qcf_client::{Core, Timing};
+use qcf_protocol::Parameters;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use self::cluster::TemporaryCluster;
+use self::experiment::{Experiment, Results};
+use self::linkability::Linkability;
+pub use self::plot::draw_linkability;
+pub use self::report::Audit;
+use self::report::Question;
+use self::tap::Tap;
+use self::traffic::Phone;
+use self::volume::ExtraRequest;
+
+/// The reference deployment, which the simulations use.
+const REFERENCE_SERVER_COUNT: usize = 40;
+const SEIZED_SERVER_COUNT: usize = 13;
+pub(crate) const MAILBOX_BITS: u8 = 11;
+/// One hour at the reference peak is 1.8 million sends, for 10,000 pairs.
+const SKEWED_SENDS_PER_PAIR: usize = 180;
+/// A control's leak is larger than the tolerance, so fewer pairs show it.
+const PAIRS_PER_CONTROL_PAIR: usize = 25;
+const MIN_CONTROL_PAIR_COUNT: usize = 50;
+
+pub struct AuditOptions {
+    pub pair_count: usize,
+    pub registration_pair_count: usize,
+    pub base_port: Option<u16>,
+}
+
+pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
+    let start = Instant::now();
+    let report_progress =
+        |step: &str| print_diagnostic(&format!("{:4} s  {step}", start.elapsed().as_secs()));
+    let runtime = tokio::runtime::Runtime::new()?;
+    report_progress("Scanning a cluster that logs at trace level");
+    let seizure = runtime.block_on(seizure::audit_seizure(options.base_port))?;
+
+    // Proof of work depends on nothing secret, and would only add noise to the times.
+    let parameters = Parameters {
+        overall_allowance_per_s: 1_000_000,
+        challenge_difficulty: 4,
+        ..Parameters::new(MAILBOX_BITS)
+    };
+    let cluster = TemporaryCluster::start(parameters, "info", options.base_port)?;
+    let (questions, has_identical_sizes) =
+        runtime.block_on(run_experiments(&cluster, options, &report_progress))?;
+    let network = cluster.network.clone();
+    drop(cluster);
+
+    report_progress("Simulating 40 servers");
+    let (pair_count, rng) = (options.pair_count, &mut StdRng::seed_from_u64(1));
+    let mut audit = Audit {
+        failures: Vec::new(),
+        questions,
+        has_identical_sizes,
+        seizure,
+        linkability: Linkability::simulate(pair_count.max(classifier::REFERENCE_PAIR_COUNT), rng),
+        cursor_linkage: cursors::simulate_cursor_linkage(2 * pair_count, rng),
+        extra_requests: [(1, 0.1), (24, 0.02)]
+            .map(|(hours, goal)| ExtraRequest::simulate(hours, goal, 10 * pair_count, rng))
+            .into(),
+        desk_lists: volume::compare_desk_lists(&network, SKEWED_SENDS_PER_PAIR * pair_count, rng),
+    };
+    audit.failures = audit.list_failures();
+    Ok(audit)
+}
+
+/// Returns the results of the real code with their controls, and whether the sizes were identical.
+async fn run_experiments(
+    cluster: &TemporaryCluster,
+    options: &AuditOptions,
+    report_progress: &impl Fn(&str),
+) -> Result<(Vec<Question>, bool)> {
+    let tap = Tap { inner: cluster.create_transport(), network: cluster.network.clone() };
+    // The cluster is saturated, and an operation that times out would end the audit.
+    let timing = Timing {
+        round_trip: Duration::from_millis(300),
+        timeout: Duration::from_secs(60),
+        ..Timing::default()
+    };
+    let core = Core::new(cluster.network.clone(), Arc::new(tap), timing);
+    let real = Experiment { cluster, core, pair_count: options.pair_count, is_leaky: false };
+    let control_pair_count =
+        (options.pair_count / PAIRS_PER_CONTROL_PAIR).max(MIN_CONTROL_PAIR_COUNT);
+    let leaky = Experiment { pair_count: control_pair_count, is_leaky: true, ..real.clone() };
+
+    let phones = real.create_phones((options.pair_count / 25).clamp(16, 400)).await?;
+    let (results, has_identical_sizes) =
+        run_variant(&real, &phones, options.registration_pair_count, report_progress).await?;
+    let (controls, _) =
+        run_variant(&leaky, &phones, MIN_CONTROL_PAIR_COUNT, report_progress).await?;
+    let questions = results
+        .0
+        .into_iter()
+        .zip(controls.0)
+        .map(|((question, result), (_, control))| Question { question, result, control });
+    Ok((questions.collect(), has_identical_sizes))
+}
+
+async fn run_variant(
+    experiment: &Experiment<'_>,
+    phones: &[Phone],
+    registration_pair_count: usize,
+    report_progress: &impl Fn(&str),
+) -> Result<(Results, bool)> {
+    let variant = if experiment.is_leaky { "leaky variant" } else { "real code" };
+    report_progress(&format!("Recording sends and probes ({variant})"));
+    let (mut results, has_identical_sizes) = experiment.observe_traffic(phones)?;
+    report_progress(&format!("Recording fetches ({variant})"));
+    results.0.extend(experiment.observe_cursors(phones.len()).await?.0);
+    report_progress(&format!("Recording registrations ({variant})"));
+    let registrations = Experiment { pair_count: registration_pair_count, ..experiment.clone() };
+    results.0.extend(
+        registrations.observe_registrations((registration_pair_count / 10).clamp(16, 100))?.0,
+    );
+    report_progress(&format!("Recording challenges ({variant})"));
+    results.0.extend(experiment.observe_challenges(&phones[..phones.len().min(32)])?.0);
+    Ok((results, has_identical_sizes))
+}

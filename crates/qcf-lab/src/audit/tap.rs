@@ -1,0 +1,173 @@
+//! Records every call of an operation, between the real client and the real transport.
+//!
+//! The recording holds more than any one party sees: the opened requests to all servers, grouped by
+//! operation, with times that no relay delay has blurred. A distinguisher that fails on it fails on
+//! the view of f servers, of a relay and of a source.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportError};
+use qcf_protocol::{Descriptor, Network, Record, Request, ServerIndex};
+use tokio::time::Instant;
+
+use super::cluster::SERVER_COUNT;
+
+const KIND_COUNT: usize = 5;
+
+tokio::task_local! {
+    static RECORDER: Arc<Recorder>;
+}
+
+pub struct Tap {
+    pub inner: Arc<RelayTransport>,
+    pub network: Network,
+}
+
+/// The calls of one operation, in the order of their starts.
+#[derive(Default)]
+pub struct View(Vec<Call>);
+
+struct Recorder {
+    calls: Mutex<Vec<Call>>,
+    lookup_delay: Duration,
+}
+
+struct Call {
+    server: ServerIndex,
+    request: Request,
+    request_size: usize,
+    start: Instant,
+    /// The time and padded size of the response. `None` for a cancelled or failed call.
+    response: Option<(Instant, usize)>,
+}
+
+/// Runs `future` and returns the calls that it made through a [`Tap`].
+///
+/// A nonzero `lookup_delay` is a positive control: a server that is slower for an address that it
+/// finds in a directory.
+pub async fn record_calls<T>(lookup_delay: Duration, future: impl Future<Output = T>) -> (T, View) {
+    let recorder = Arc::new(Recorder { calls: Mutex::default(), lookup_delay });
+    let output = RECORDER.scope(recorder.clone(), future).await;
+    (output, View(std::mem::take(&mut recorder.calls.lock())))
+}
+
+#[async_trait]
+impl Transport for Tap {
+    async fn call(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        link: LinkId,
+    ) -> Result<Reply, TransportError> {
+        let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
+            return self.inner.call(server, request, link).await;
+        };
+        let index = {
+            let mut calls = recorder.calls.lock();
+            calls.push(Call {
+                server: self
+                    .network
+                    .get_config()
+                    .roster
+                    .find_index(&server.identity_key)
+                    .expect("the roster never changes"),
+                request: request.clone(),
+                request_size: request.encode().len(),
+                start: Instant::now(),
+                response: None,
+            });
+            calls.len() - 1
+        };
+        let reply = self.inner.call(server, request, link).await?;
+        if !recorder.lookup_delay.is_zero()
+            && matches!(request, Request::Submit(_) | Request::Registration(_))
+        {
+            tokio::time::sleep(recorder.lookup_delay).await;
+        }
+        recorder.calls.lock()[index].response =
+            Some((Instant::now(), reply.response.encode().len()));
+        Ok(reply)
+    }
+}
+
+impl View {
+    /// Returns the counts, sizes, times, servers and positions of the calls. Every view gives the same
+    /// number of features, with -1 for an absent one.
+    pub fn extract_features(&self) -> Vec<f32> {
+        let origin = self.0.first().map_or_else(Instant::now, |call| call.start);
+        let to_seconds = |time: Instant| (time - origin).as_secs_f32();
+        let mut features = vec![self.0.len() as f32];
+        for kind in 0..KIND_COUNT {
+            let calls = || self.0.iter().filter(move |call| call.get_kind() == kind);
+            let responses = || calls().filter_map(|call| Some((call, call.response?)));
+            features.extend(summarize(calls().map(|call| to_seconds(call.start))));
+            features.extend(summarize(calls().map(|call| call.request_size as f32)));
+            features.extend(summarize(calls().map(|call| self.measure_reaction_time(call))));
+            features.extend(summarize(responses().map(|(_, (end, _))| to_seconds(end))));
+            features.extend(summarize(responses().map(|(_, (_, size))| size as f32)));
+            features.extend(summarize(
+                responses().map(|(call, (end, _))| (end - call.start).as_secs_f32()),
+            ));
+            features.push(calls().next().map_or(-1.0, |call| call.server.into()));
+            features.extend(
+                (0..SERVER_COUNT as ServerIndex)
+                    .map(|server| calls().filter(|call| call.server == server).count() as f32),
+            );
+        }
+        let pages = || {
+            self.0.iter().filter_map(|call| match call.request {
+                Request::Page(page) => Some(page),
+                _ => None,
+            })
+        };
+        features.extend(summarize(pages().map(|page| page.start as f32)));
+        features.extend(summarize(pages().map(|page| (page.end - page.start) as f32)));
+        features
+    }
+
+    /// Returns each distinct pair of request and response size.
+    pub fn list_sizes(&self) -> BTreeSet<(usize, usize)> {
+        self.0.iter().filter_map(|call| Some((call.request_size, call.response?.1))).collect()
+    }
+
+    pub fn find_record(&self) -> Option<Record> {
+        self.0.iter().find_map(|call| match &call.request {
+            Request::Submit(submission) => Some(submission.record),
+            _ => None,
+        })
+    }
+
+    /// Returns the seconds from the latest earlier response to `call`, which is the client's own time.
+    fn measure_reaction_time(&self, call: &Call) -> f32 {
+        let ends = self.0.iter().filter_map(|other| Some(other.response?.0));
+        ends.filter(|end| *end <= call.start)
+            .max()
+            .map_or(-1.0, |end| (call.start - end).as_secs_f32())
+    }
+}
+
+impl Call {
+    fn get_kind(&self) -> usize {
+        match self.request {
+            Request::Head(_) => 0,
+            Request::Fresh(..) => 1,
+            Request::Submit(_) => 2,
+            Request::Page(_) => 3,
+            _ => 4,
+        }
+    }
+}
+
+/// Returns the count, minimum, maximum and sum.
+fn summarize(values: impl Iterator<Item = f32>) -> [f32; 4] {
+    values
+        .map(|value| [1.0, value, value, value])
+        .reduce(|left, right| {
+            [left[0] + 1.0, left[1].min(right[1]), left[2].max(right[2]), left[3] + right[3]]
+        })
+        .unwrap_or([0.0, -1.0, -1.0, -1.0])
+}

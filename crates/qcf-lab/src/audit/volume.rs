@@ -1,0 +1,131 @@
+//! What the public lengths of mailboxes reveal: one extra request under cover, and skewed traffic
+//! with and without the desk mailbox.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use qcf_client::retry::draw_poisson_interval;
+use qcf_protocol::constants::RECORD_SIZE;
+use qcf_protocol::{Address, Layout, Network};
+use qcf_server::cover::CoverConfig;
+use rand::rngs::StdRng;
+use serde::Serialize;
+
+use super::{MAILBOX_BITS, REFERENCE_SERVER_COUNT, SEIZED_SERVER_COUNT};
+use crate::generate::recipients::{RecipientModel, format_user_address};
+
+const USER_COUNT: u64 = 2_000_000;
+const REPORTER_COUNT: u64 = 7_500;
+const DESK_COUNTS: [usize; 4] = [0, 10, 100, 300];
+
+/// Did this reporter get one extra request, on an idle network?
+#[derive(Serialize)]
+pub struct ExtraRequest {
+    pub window_hours: u32,
+    pub goal: f64,
+    /// The true positive rate minus the false positive rate of the likelihood-ratio test.
+    pub advantage: f64,
+    /// Half of its 95% confidence interval.
+    pub margin: f64,
+    /// The same from the Poisson distribution.
+    pub exact_advantage: f64,
+    /// The positive control: no cover.
+    pub control_advantage: f64,
+}
+
+/// Skewed traffic, with the busiest `desk_count` reporters in the desk mailbox.
+#[derive(Serialize)]
+pub struct DeskResult {
+    pub desk_count: usize,
+    /// The median, 99th percentile and largest download of a hashed mailbox.
+    pub download_bytes: [usize; 3],
+    pub desk_download_bytes: usize,
+    /// The fraction of the requests to reporters whose recipient is the busiest reporter in their
+    /// mailbox, which is the best guess.
+    pub guess_rate: f64,
+}
+
+impl ExtraRequest {
+    pub fn simulate(window_hours: u32, goal: f64, pair_count: usize, rng: &mut StdRng) -> Self {
+        // The seized servers subtract their own cover.
+        let honest_fraction = 1.0 - SEIZED_SERVER_COUNT as f64 / REFERENCE_SERVER_COUNT as f64;
+        let mean_count =
+            f64::from(CoverConfig::default().records_per_mailbox_per_hour * window_hours)
+                * honest_fraction;
+        let advantage = simulate_advantage(mean_count, pair_count, rng);
+        let log_factorial: f64 = (1..=mean_count as u64).map(|factor| (factor as f64).ln()).sum();
+        Self {
+            window_hours,
+            goal,
+            advantage,
+            margin: 1.96 * (advantage * (1.0 - advantage) / pair_count as f64).sqrt(),
+            exact_advantage: (mean_count.floor() * mean_count.ln() - mean_count - log_factorial)
+                .exp(),
+            control_advantage: simulate_advantage(0.0, pair_count, rng),
+        }
+    }
+
+    pub fn is_leak(&self) -> bool {
+        self.exact_advantage > self.goal || self.advantage - 2.0 * self.margin > self.goal
+    }
+}
+
+/// The likelihood ratio of a count k is k / `mean_count`. Both windows of a pair have the same cover.
+fn simulate_advantage(mean_count: f64, pair_count: usize, rng: &mut StdRng) -> f64 {
+    let window = Duration::from_secs_f64(mean_count);
+    let is_positive = |count: usize| count as f64 > mean_count;
+    let is_pair_separated = |_: &usize| {
+        let intervals =
+            std::iter::repeat_with(|| draw_poisson_interval(Duration::from_secs(1), rng));
+        let count = intervals
+            .scan(window, |remaining, interval| {
+                remaining.checked_sub(interval).map(|rest| *remaining = rest)
+            })
+            .count();
+        is_positive(count + 1) && !is_positive(count)
+    };
+    (0..pair_count).filter(is_pair_separated).count() as f64 / pair_count as f64
+}
+
+/// Maps `send_count` sends of the benchmark's distribution to mailboxes.
+pub fn compare_desk_lists(
+    network: &Network,
+    send_count: usize,
+    rng: &mut StdRng,
+) -> Vec<DeskResult> {
+    let model = RecipientModel::new(USER_COUNT, REPORTER_COUNT);
+    let mut counts = HashMap::<String, usize>::new();
+    for _ in 0..send_count {
+        *counts.entry(model.draw_address(rng)).or_default() += 1;
+    }
+    let parse = |text: &str| Address::parse(text).expect("the model's addresses are valid");
+    let select =
+        |text: &str| (network.select_mailbox(&parse(text)), counts.get(text).copied().unwrap_or(0));
+    let recipients: Vec<_> = counts.keys().map(|text| select(text)).collect();
+    let reporters: Vec<_> =
+        (0..REPORTER_COUNT).map(|index| select(&format_user_address(index))).collect();
+    let measure_layout = |desk_count| {
+        let desks =
+            (0..desk_count as u64).map(|index| parse(&format_user_address(index))).collect();
+        let layout = Layout { first_period: 0, mailbox_bits: MAILBOX_BITS, desks };
+        let mut sizes = vec![0; layout.get_mailbox_count() as usize];
+        let mut best_counts = sizes.clone();
+        for (selector, count) in &recipients {
+            sizes[layout.get_mailbox(selector) as usize] += count * RECORD_SIZE;
+        }
+        for (selector, count) in &reporters {
+            let best_count = &mut best_counts[layout.get_mailbox(selector) as usize];
+            *best_count = *count.max(best_count);
+        }
+        let desk_download_bytes = sizes.remove(layout.get_desk_mailbox() as usize);
+        sizes.sort_unstable();
+        DeskResult {
+            desk_count,
+            download_bytes: [50, 99, 100].map(|percent| sizes[(sizes.len() - 1) * percent / 100]),
+            desk_download_bytes,
+            guess_rate: best_counts.iter().sum::<usize>() as f64
+                / reporters.iter().map(|(_, count)| count).sum::<usize>() as f64,
+        }
+    };
+    DESK_COUNTS.map(measure_layout).into()
+}

@@ -1,0 +1,41 @@
+//! `qcf-lab audit`: what each party learns.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use qcf::outcome::{CommandResult, Exit, Report};
+
+use crate::audit::{AuditOptions, draw_linkability, run_audit};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The pairs of observations for each question
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(50..=100_000))]
+    pairs: u32,
+    /// The pairs of whole registrations, each of which costs as much as 20 sends [default: PAIRS / 10]
+    #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
+    registration_pairs: Option<u32>,
+    /// Write the plot of linkability against relay delay and load
+    #[arg(long, value_name = "FILE.svg")]
+    plot: Option<PathBuf>,
+    /// The first port of the cluster [default: a free range]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let audit = run_audit(&AuditOptions {
+        pair_count: arguments.pairs as usize,
+        registration_pair_count: arguments
+            .registration_pairs
+            .unwrap_or(arguments.pairs / 10)
+            .max(50) as usize,
+        base_port: arguments.base_port,
+    })?;
+    if let Some(path) = &arguments.plot {
+        std::fs::write(path, draw_linkability(&audit.linkability.points))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let exit = if audit.failures.is_empty() { Exit::Done } else { Exit::Failed };
+    Ok(Report::new(&audit, audit.to_string()).with_exit(exit))
+}

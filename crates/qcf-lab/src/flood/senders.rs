@@ -1,0 +1,111 @@
+//! Honest senders: the real client, which solves a puzzle when a server asks for one.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use qcf_client::core::{Core, Outcome, Timing};
+use qcf_client::retry::draw_poisson_interval;
+use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportError};
+use qcf_protocol::{Address, Descriptor, Digest, Request};
+use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::audit::cluster::TemporaryCluster;
+
+pub struct Senders {
+    core: Core,
+    transport: Arc<WorkTap>,
+    duration: Duration,
+}
+
+#[derive(Serialize)]
+pub struct Sends {
+    pub count: usize,
+    pub saved: usize,
+    /// The sends that carried proof of work.
+    pub paid: usize,
+    /// From the submission to its outcome, work included.
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+/// Notes the records that are submitted with work.
+struct WorkTap {
+    inner: Arc<RelayTransport>,
+    paid_ids: Mutex<HashSet<Digest>>,
+}
+
+impl Senders {
+    pub fn new(cluster: &TemporaryCluster, duration_s: u32) -> Self {
+        let transport =
+            Arc::new(WorkTap { inner: cluster.create_transport(), paid_ids: Mutex::default() });
+        let core = Core::new(cluster.network.clone(), transport.clone(), Timing::default());
+        Self { core, transport, duration: Duration::from_secs(duration_s.into()) }
+    }
+
+    /// Starts sends at Poisson times, whether or not earlier ones have ended. The records are cover,
+    /// which costs the servers as much as a request.
+    pub async fn send_at_rate(
+        &self,
+        sends_per_s: u32,
+        draw_address: impl Fn() -> String,
+    ) -> Result<Sends> {
+        let (start, mut sends) = (Instant::now(), JoinSet::new());
+        let mut send_time = start;
+        while send_time < start + self.duration {
+            sleep_until(send_time).await;
+            sends.spawn(send_record(self.core.clone(), draw_address().parse()?));
+            send_time +=
+                draw_poisson_interval(Duration::from_secs(1) / sends_per_s, &mut rand::rng());
+        }
+        let outcomes = sends.join_all().await;
+        let mut latencies_ms: Vec<_> = outcomes
+            .iter()
+            .map(|outcome| {
+                outcome.map_or(f64::INFINITY, |(_, latency)| latency.as_secs_f64() * 1000.0)
+            })
+            .collect();
+        latencies_ms.sort_unstable_by(f64::total_cmp);
+        let paid_ids = self.transport.paid_ids.lock();
+        Ok(Sends {
+            count: outcomes.len(),
+            saved: outcomes.iter().flatten().count(),
+            paid: outcomes.iter().flatten().filter(|(id, _)| paid_ids.contains(id)).count(),
+            p50_ms: latencies_ms[latencies_ms.len() / 2],
+            p99_ms: latencies_ms[latencies_ms.len() * 99 / 100],
+        })
+    }
+}
+
+/// Returns the id and the latency of a saved record.
+async fn send_record(core: Core, address: Address) -> Option<(Digest, Duration)> {
+    let operation = core.start_operation();
+    let checkpoint = operation.get_fresh_checkpoint().await.ok()?;
+    let submission = checkpoint
+        .create_cover(checkpoint.select_log(&core.get_network().select_mailbox(&address)).mailbox);
+    let start = Instant::now();
+    matches!(operation.submit(&submission).await, Outcome::Saved(_))
+        .then(|| (submission.compute_id(), start.elapsed()))
+}
+
+#[async_trait]
+impl Transport for WorkTap {
+    async fn call(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        link: LinkId,
+    ) -> Result<Reply, TransportError> {
+        if let Request::Submit(submission) = request
+            && submission.work.is_some()
+        {
+            self.paid_ids.lock().insert(submission.compute_id());
+        }
+        self.inner.call(server, request, link).await
+    }
+}
