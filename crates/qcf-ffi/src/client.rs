@@ -43,7 +43,7 @@ pub struct ClientConfig {
 
 #[uniffi::export]
 impl Client {
-    /// Opens or creates the profile, and checks it for damage. Uses no network.
+    /// Opens or creates the profile. Uses no network.
     #[uniffi::constructor]
     pub async fn open(config: ClientConfig) -> Result<Arc<Self>> {
         let tasks = Tasks::default();
@@ -54,6 +54,12 @@ impl Client {
     /// Ends every pending call of this client with `Cancelled`. Later calls run normally.
     pub fn cancel_pending_calls(&self) {
         self.tasks.cancel_all();
+    }
+
+    /// Reads the whole profile, and fails if damage could hide a message from the inbox's pages. Call
+    /// it once after showing the first page; a background fetch does not need it.
+    pub async fn check_integrity(&self) -> Result<()> {
+        self.run_offline(|profile| Ok(profile.check_integrity()?)).await
     }
 
     /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
@@ -119,6 +125,5 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
         round_trip,
     );
     let profile = Profile::open(config.profile_directory, passphrase.as_deref())?;
-    profile.check_integrity()?;
     Ok(qcf_client::Client::new(core, profile)?.with_thread_count(config.thread_count.into()))
 }

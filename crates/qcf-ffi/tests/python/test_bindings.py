@@ -102,6 +102,7 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
 
         page = await reporter.list_inbox(max_count=1)
         self.assertEqual((page.messages, page.total_count), ([request], 2))
+        await reporter.check_integrity()
         await reporter.delete(request.id)
         self.assertEqual((await reporter.list_inbox()).messages, [notice])
 

@@ -46,7 +46,8 @@ fn kotlin_bindings_work_on_a_cluster() {
     .unwrap();
     run_program(
         Command::new("kotlinc")
-            .args(["-J-XX:TieredStopAtLevel=1", "-nowarn", "-d", "classes", "-classpath"])
+            .args(["-J-XX:TieredStopAtLevel=1", "-J-XX:ReservedCodeCacheSize=128m"])
+            .args(["-nowarn", "-d", "classes", "-classpath"])
             .arg(&class_path)
             .args(["uniffi/qcf/qcf.kt", &format!("{TEST_DIRECTORY}/kotlin/BindingsTest.kt")])
             .current_dir(bindings.path()),

@@ -151,6 +151,19 @@ fn form_is_sent_once_and_the_label_follows_the_network() {
     ui.get("servers").expect(200, "0 of 4 servers are active");
 }
 
+#[test]
+fn listed_domain_gets_the_one_email_until_the_registration_is_cancelled() {
+    let cluster = TestCluster::launch_with(4, |spec| {
+        spec.parameters.dkim_domains = ["news.example".to_owned()].into();
+    });
+    let ui = TestUi::launch(&cluster.create_client("reporter"));
+    ui.post("register", &format!("address={REPORTER}")).expect(303, "location: register");
+    wait_until("the page shows the email", || ui.get("register").text.contains("href=\"mailto:"));
+    ui.get("register").expect(200, "refresh: 5");
+    ui.post("cancel-registration", "").expect(303, "location: register");
+    ui.get("register").expect(200, "Email address");
+}
+
 #[cfg(feature = "interop-tests")]
 #[test]
 fn reporter_and_source_converse_in_chromium() {

@@ -72,7 +72,7 @@ fn render_label(label: &Label) -> Markup {
         Label::Checking => (
             Tone::Neutral,
             "Checking",
-            "Messages may still be on their way. Reload in a moment.".to_owned(),
+            "Some requests or replies are not fetched yet. Reload in a moment.".to_owned(),
         ),
         Label::Fresh { time_ms } => {
             (Tone::Good, "Fresh", format!("Verified complete up to {}.", format_time(*time_ms)))

@@ -142,7 +142,7 @@ fn render_running(status: &Status) -> Markup {
         .heading { h1.compact { "Registering " (render_address(&status.address)) } (render_action("cancel-registration", "Cancel")) }
         p.status role="status" {
             @if progress.server_count == 0 { "Contacting the servers." } @else {
-                progress value=(progress.token_count) max=(progress.quorum) {} " " (progress)
+                progress value=(progress.token_count) max=(progress.quorum) {} (progress) "."
             }
             " " a href="register" { "Reload" }
         }

@@ -78,7 +78,7 @@ async fn render_form(app: &AppState, draft: &Draft) -> Result<Markup, PageError>
     let own_address = app.use_profile(|profile| Ok(profile.get_address()?)).await?;
     Ok(html! {
         .heading { h1 { "Write" } }
-        p.status { "The servers learn neither the note nor whom it is for. You learn that the recipient uses qcf only if they reply." }
+        p.status { "The servers cannot read the note, and see only a mailbox that the recipient shares with others. You learn that the recipient uses qcf only if they reply." }
         form.card method="post" autocomplete="off" {
             label for="address" { "To" }
             input #address type="text" inputmode="email" name="address" value=(draft.address) required
