@@ -10,6 +10,7 @@ from py_ecc.bls import g2_primitives, hash_to_curve
 from .encoding import VerificationError, require
 
 Point = Any  # A projective point of py-ecc, in G1 or G2.
+SHA256: Any = hashlib.sha256  # py-ecc annotates the constructor as an instance.
 SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 IDENTITY_TAG = b"QCF-V1-IBE_BLS12381G2_XMD:SHA-256_SSWU_RO_"
 
@@ -31,7 +32,7 @@ def decode_point(data: Any) -> Point:
 
 
 def hash_identity(identity: bytes) -> Point:
-    return hash_to_curve.hash_to_G2(identity, IDENTITY_TAG, hashlib.sha256)
+    return hash_to_curve.hash_to_G2(identity, IDENTITY_TAG, SHA256)
 
 
 def compute_pairing(g1_point: Point, g2_point: Point) -> bytes:
@@ -51,6 +52,6 @@ def compute_pairing(g1_point: Point, g2_point: Point) -> bytes:
 def is_signature_valid(keys: list[bytes], message: bytes, signature: bytes) -> bool:
     """Verifies the aggregate `signature` in G1 of all `keys` on one `message`."""
     aggregate_key = reduce(bls.add, map(decode_point, keys))
-    point = hash_to_curve.hash_to_G1(message, SIGNATURE_TAG, hashlib.sha256)
+    point = hash_to_curve.hash_to_G1(message, SIGNATURE_TAG, SHA256)
     expected = compute_pairing(point, aggregate_key)
     return compute_pairing(decode_point(signature), bls.G2) == expected

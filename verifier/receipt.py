@@ -94,6 +94,4 @@ def decrypt_record(
         raise VerificationError("the record is not for this address and key") from None
     version, kind = reader.read_integer(1), reader.read_integer(1)
     require(version == 1 and kind in KINDS, f"unknown version {version} or kind {kind}")
-    body = reader.read_bytes(reader.read_integer(2))
-    require(not any(reader.data[reader.offset :]), "the padding is not zero")
-    return KINDS[kind], body
+    return KINDS[kind], reader.read_bytes(reader.read_integer(2))

@@ -84,6 +84,15 @@ impl Profile {
         Ok(identity.and_then(|identity| Some(*identity.keys.keys().next()?..=identity.last_period)))
     }
 
+    /// Returns the identity key of `period`, for an audit. It opens every record to the registered
+    /// address in that period, and a copy outlives the profile's erasure of old keys.
+    pub fn export_identity_key(&self, period: u32) -> Result<Option<IdentityKey>, ProfileError> {
+        self.read(|transaction| match transaction.get::<Identity>(&())? {
+            Some(identity) => identity.get_identity_key(period),
+            None => Ok(None),
+        })
+    }
+
     /// Marks a device key as this profile's, so that its notice raises no warning.
     pub fn add_device_key(&self, key: ed25519::PublicKey) -> Result<(), ProfileError> {
         self.write(|transaction| transaction.put(&OwnDevice(key)))

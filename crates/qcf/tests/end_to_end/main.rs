@@ -9,9 +9,12 @@ mod changes;
 mod client;
 mod cluster;
 mod command_line;
+mod fixtures;
 mod founding;
 mod operations;
 mod registration;
 mod storage;
 mod transport;
 mod ui;
+#[cfg(feature = "interop-tests")]
+mod verifier;

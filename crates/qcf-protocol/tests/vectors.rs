@@ -1,0 +1,217 @@
+//! Computes the published test vectors and compares them with `vectors/*.json`. Their inputs are
+//! `network.toml`, `receipt.bin` and `identity.key` in that directory, which a real cluster made.
+//!
+//! A difference is a change of the protocol. `QCF_WRITE_VECTORS=1` writes the files, for new cases.
+
+use std::{env, fs, ops::ControlFlow, path::PathBuf};
+
+use qcf_crypto::{
+    hash::hash_labeled,
+    ibe::{Ephemeral, IdentityKey, hash_identity},
+    work::Work,
+};
+use qcf_protocol::{
+    Address, Heads, MailboxQuery, Network, Nonce, Page, PageRequest, Plaintext, ReceiptFile,
+    Record, RecordKind, Rejection, Request, Response, Submission, VoteSubject,
+    codec::encode,
+    merkle::{compute_root, hash_leaf, list_proof_subtrees},
+    record::compute_record_id,
+};
+use serde_json::{Value, json};
+
+const RECIPIENT: &str = "ada@news.example";
+const ADDRESSES: [&str; 4] =
+    [RECIPIENT, "tips@news.example", "bücher@news.example", "a+b@xn--bcher-kva.example"];
+
+fn get_path(name: &str) -> PathBuf {
+    [env!("CARGO_MANIFEST_DIR"), "../../vectors", name].iter().collect()
+}
+
+fn load_network() -> Network {
+    Network::parse(&fs::read_to_string(get_path("network.toml")).unwrap()).unwrap()
+}
+
+fn load_receipt_file() -> ReceiptFile {
+    ReceiptFile::decode(&fs::read(get_path("receipt.bin")).unwrap()).unwrap()
+}
+
+#[track_caller]
+fn assert_published(name: &str, cases: impl IntoIterator<Item = Value>) {
+    let (path, computed) = (get_path(name), Value::from_iter(cases));
+    if env::var_os("QCF_WRITE_VECTORS").is_some() {
+        fs::write(&path, format!("{computed:#}\n")).unwrap();
+    }
+    let published: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    assert_eq!(computed, published, "{name}");
+}
+
+#[test]
+fn addresses_match() {
+    let inputs = [
+        " Ada.Reed+Tips@News.Example\r\n",
+        "Ada Reed <ada@news.example>",
+        "mailto:ada%2Btips@news.example?subject=Hi",
+        "\u{feff}ada@news.example\u{200b}",
+        "bu\u{308}cher@Bücher.example",
+        "Ünal@faß.example",
+        "\u{212a}im@news.example",
+        "\"ada reed\"@news.example",
+        "ada@[192.0.2.1]",
+        "ada@news.example, bob@news.example",
+        "ada@localhost",
+    ];
+    let describe = |input| json!({ "input": input, "canonical": Address::parse(input).ok() });
+    assert_published("addresses.json", inputs.map(describe));
+}
+
+#[test]
+fn identities_and_mailboxes_match() {
+    let network = load_network();
+    let describe = |text, period| {
+        let address = Address::parse(text).unwrap();
+        let identity = network.encode_identity(period, &address);
+        let layout = network.get_config().parameters.get_layout(period);
+        json!({
+            "address": address,
+            "period": period,
+            "identity": hex::encode(&identity),
+            "point": hex::encode(hash_identity(&identity).to_compressed()),
+            "mailbox": layout.get_mailbox(&network.select_mailbox(&address)),
+        })
+    };
+    let cases = ADDRESSES.iter().flat_map(|text| [0, 3].map(|period| describe(text, period)));
+    assert_published("identities.json", cases);
+}
+
+#[test]
+fn periods_match() {
+    let schedule = *load_network().get_schedule();
+    let describe = |offset_ms: u64| {
+        let time_ms = schedule.start_ms + offset_ms;
+        json!({
+            "time_ms": time_ms,
+            "period": schedule.get_period(time_ms),
+            "retained": Vec::from_iter(schedule.get_retained_periods(time_ms)),
+        })
+    };
+    assert_published("periods.json", [0, 59_999, 60_000, 180_000, 180_001].map(describe));
+}
+
+#[test]
+fn records_match() {
+    let (network, address) = (load_network(), Address::parse(RECIPIENT).unwrap());
+    let proof = load_receipt_file().proof;
+    let (log, expiry_s) = (proof.log, proof.record.get_expiry_s());
+    let key_text = fs::read_to_string(get_path("identity.key")).unwrap();
+    let key = IdentityKey::from_bytes(&hex::FromHex::from_hex(key_text.trim()).unwrap()).unwrap();
+    let key = key.prepare(&network.encode_identity(log.period, &address));
+    let describe = |(seed, note): (u8, String)| {
+        let ephemeral = Ephemeral::from_seed(&[seed; 32]);
+        let plaintext = Plaintext::new(RecordKind::Request, note.as_bytes()).unwrap();
+        let (record, secret) =
+            Record::encrypt(&network, &address, log, expiry_s, &ephemeral, &plaintext);
+        assert!(record.decrypt(&key, log).unwrap().0 == plaintext);
+        json!({
+            "address": address,
+            "period": log.period,
+            "mailbox": log.mailbox,
+            "expiry_s": expiry_s,
+            "note": note,
+            "ephemeral_scalar": hex::encode(ephemeral.as_bytes()),
+            "identity_key": key_text.trim(),
+            "secret": hex::encode(*secret),
+            "record": hex::encode(record.0),
+            "id": compute_record_id(log, &record.hash_leaf()),
+        })
+    };
+    let cases = [(1, String::new()), (2, "Können wir reden?".into()), (3, "x".repeat(256))];
+    assert_published("records.json", cases.map(describe));
+}
+
+#[test]
+fn merkle_proofs_match() {
+    let describe = |(size, start, end): (u8, u64, u64)| {
+        let leaves: Vec<_> = (0..size).map(|index| hash_leaf(&[index])).collect();
+        let subtrees = list_proof_subtrees(size.into(), &(start..end)).into_iter();
+        let proof = subtrees.map(|s| compute_root(&leaves[s.start as usize..s.end as usize]));
+        let (proof, root) = (Vec::from_iter(proof), compute_root(&leaves));
+        json!({ "size": size, "start": start, "end": end, "proof": proof, "root": root })
+    };
+    let cases =
+        [(1, 0, 1), (2, 1, 2), (7, 0, 7), (7, 2, 5), (7, 6, 7), (100, 32, 64), (255, 99, 100)];
+    assert_published("merkle.json", cases.map(describe));
+}
+
+#[test]
+fn checkpoints_and_receipt_match() {
+    let (network, file) = (load_network(), load_receipt_file());
+    let receipt = file.clone().verify(&network).unwrap();
+    let checkpoints = file.links.iter().map(|link| &link.checkpoint);
+    let cases = checkpoints.chain([&file.proof.checkpoint]).map(|checkpoint| {
+        let (header, certificate) = (&checkpoint.header, &checkpoint.certificate);
+        let block = header.compute_digest();
+        let vote = VoteSubject::Finalize { parent_view: certificate.parent_view, block };
+        let message = vote.encode_message(network.get_id(), header.epoch, certificate.view);
+        json!({
+            "checkpoint": checkpoint,
+            "encoding": hex::encode(encode(checkpoint)),
+            "signed_message": hex::encode(message),
+        })
+    });
+    assert_published("checkpoints.json", cases);
+    let expected = json!({
+        "id": receipt.compute_record_id(),
+        "period": file.proof.log.period,
+        "mailbox": file.proof.log.mailbox,
+        "position": file.proof.position,
+        "signers": receipt.get_checkpoint().get_signers(),
+    });
+    assert_published("receipt.json", [expected]);
+}
+
+#[test]
+fn work_matches() {
+    let describe = |difficulty: u32| {
+        let challenge = hash_labeled("example", &difficulty);
+        let solution = Work::solve(&challenge, difficulty, || ControlFlow::Continue(())).unwrap();
+        let [a, b, c, d] = solution.0;
+        [[a, b, c, d], [a, b, c, d + 1], [a, b, c, c], [b, a, c, d]].map(|counters| {
+            let valid = Work(counters).verify(&challenge, difficulty);
+            json!({ "challenge": challenge, "difficulty": difficulty, "counters": counters, "valid": valid })
+        })
+    };
+    assert_published("work.json", [1, 258].into_iter().flat_map(describe));
+}
+
+#[test]
+fn messages_match() {
+    let ReceiptFile { links, proof, .. } = load_receipt_file();
+    let (log, record) = (proof.log, proof.record);
+    let query = MailboxQuery(vec![log]);
+    let heads = Heads { checkpoint: proof.checkpoint.clone(), proofs: vec![proof.head.clone()] };
+    let page = |count| Page { proof: proof.path.clone(), records: vec![Record([0; _]); count] };
+    let submission = Submission { log, record, work: Some(Work([1, 2, 3, 4])) };
+    let requests = [
+        ("Head", Request::Head(query.clone())),
+        ("Fresh", Request::Fresh(Nonce([7; 32]), query)),
+        ("Submit", Request::Submit(submission.into())),
+        ("Page", Request::Page(PageRequest { log, length: 300, start: 32, end: 256 })),
+        ("Link", Request::Link(1)),
+    ];
+    let responses = [
+        ("Heads", Response::Heads(heads)),
+        ("Page", Response::Page(page(1))),
+        ("Page", Response::Page(page(10))),
+        ("Receipt", Response::Receipt(proof.into())),
+        ("Link", Response::Link(Some(links[0].clone().into()))),
+        ("Rejected", Response::Rejected(Rejection::WorkRequired)),
+    ];
+    let describe = |direction, variant, bytes: Vec<u8>| {
+        let end = bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+        let prefix = hex::encode(&bytes[..end]);
+        json!({ "direction": direction, "variant": variant, "prefix": prefix, "size": bytes.len() })
+    };
+    let requests = requests.map(|(name, message)| describe("request", name, message.encode()));
+    let responses = responses.map(|(name, message)| describe("response", name, message.encode()));
+    assert_published("messages.json", requests.into_iter().chain(responses));
+}

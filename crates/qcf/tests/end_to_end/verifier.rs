@@ -1,0 +1,46 @@
+//! The Python verifier, which shares no code with qcf, against the vectors and a live cluster.
+
+use std::fs;
+use std::process::Command;
+
+use qcf_client::Profile;
+use serde_json::Value;
+
+use crate::harness::{TestCluster, run_program};
+
+fn create_python_command(module: &str) -> Command {
+    let mut command = Command::new("python3");
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).args(["-m", module]);
+    command
+}
+
+#[test]
+fn verifier_agrees_with_the_vectors() {
+    run_program(create_python_command("unittest").arg("verifier.test_vectors"));
+}
+
+#[test]
+fn verifier_follows_a_link_and_decrypts_a_live_record() {
+    let (address, note) = ("ada@news.example", "Können wir reden?");
+    let cluster = TestCluster::launch(4);
+    let [network_file, receipt_file, key_file] =
+        ["genesis.toml", "receipt", "key"].map(|name| cluster.get_path(name));
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    fs::copy(&source.network_file, &network_file).unwrap();
+    reporter.register(address);
+    cluster.run_cluster_command(&["replace", "1"]).expect_json(0);
+    let send = source.build_command(&["send", address, "--note", note]);
+    let sent = send.with_option("--receipt", &receipt_file).run_json().expect_json(0);
+    let key = Profile::open(&reporter.profile, None).unwrap().export_identity_key(0);
+    fs::write(&key_file, hex::encode(key.unwrap().unwrap().as_bytes())).unwrap();
+
+    let mut command = create_python_command("verifier");
+    command.args([network_file, receipt_file]).args(["--address", address, "--key-file"]);
+    let output = command.arg(key_file).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    for field in ["id", "period", "mailbox", "position", "signers"] {
+        assert_eq!(report[field], sent[field], "{field}");
+    }
+    assert_eq!((&report["epoch"], &report["note"]), (&1.into(), &note.into()));
+}

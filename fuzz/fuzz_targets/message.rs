@@ -1,0 +1,54 @@
+//! Requests, responses and record bodies, with the checks that their receivers run.
+
+#![no_main]
+
+use qcf_fuzz::{CHECKPOINT, NETWORK};
+use qcf_protocol::registration::verify_notice;
+use qcf_protocol::{Address, LogId, Nonce, ReceiptFile, Request, Response};
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Ok(request) = Request::decode(bytes) {
+        check_request(request);
+    }
+    if let Ok(response) = Response::decode(bytes) {
+        check_response(response);
+    }
+    let _ = verify_notice(&NETWORK, &Address::parse("ada@news.example").unwrap(), bytes);
+});
+
+fn check_request(request: Request) {
+    assert_eq!(Request::decode(&request.encode()).unwrap(), request);
+    match request {
+        Request::Head(query) | Request::Fresh(_, query) => _ = query.get_mailbox(0),
+        Request::Page(page) => _ = page.is_valid(),
+        Request::Submit(submission) => {
+            let (time_ms, period) = (CHECKPOINT.get_header().time_ms, submission.log.period);
+            NETWORK.get_schedule().admits_record(time_ms, period, submission.record.get_expiry_s());
+        }
+        Request::SubmitChange(change) => _ = change.verify(&NETWORK),
+        Request::Link(epoch) => _ = NETWORK.get_link(epoch),
+        Request::Registration(_) => {}
+    }
+}
+
+fn check_response(response: Response) {
+    assert_eq!(Response::decode(&response.encode()).unwrap(), response);
+    match response {
+        Response::Heads(heads) => {
+            let _ = heads.checkpoint.verify(&NETWORK);
+            for (proof, period) in heads.proofs.into_iter().zip(0..) {
+                let _ = proof.verify(&NETWORK, &CHECKPOINT, LogId { period, mailbox: 0 });
+            }
+        }
+        Response::Fresh(_, proof) => _ = proof.verify(&Nonce([0; 32]), &CHECKPOINT),
+        Response::Receipt(proof) => _ = proof.verify_under(&NETWORK, CHECKPOINT.clone()),
+        Response::Page(page) => {
+            let file = ReceiptFile::decode(include_bytes!("../../vectors/receipt.bin"));
+            let receipt = file.unwrap().proof;
+            let head = receipt.head.verify(&NETWORK, &CHECKPOINT, receipt.log).unwrap();
+            let _ = head.verify_page(0..page.records.len() as u64, page);
+        }
+        Response::Link(Some(link)) => _ = NETWORK.clone().add_link(*link),
+        Response::Link(None) | Response::Registration(_) | Response::Rejected(_) => {}
+    }
+}

@@ -1,0 +1,166 @@
+"""Checks vectors/ with the verifier. It needs argon2-cffi besides requirements.txt."""
+
+import json
+import unittest
+from pathlib import Path
+from typing import Any
+
+from argon2.low_level import Type, hash_secret_raw
+from py_ecc.bls.g2_primitives import G1_to_pubkey, G2_to_signature
+from py_ecc.optimized_bls12_381 import G1, multiply
+
+from .curve import compute_pairing, decode_point, hash_identity
+from .encoding import (
+    Reader,
+    VerificationError,
+    compute_root,
+    encode_integer,
+    encode_list,
+    encode_string,
+)
+from .network import Checkpoint, Network, encode_checkpoint
+from .receipt import (
+    compute_record_id,
+    decrypt_record,
+    derive_key,
+    encode_identity,
+    encode_log,
+    verify_receipt,
+)
+
+DIRECTORY = Path(__file__).parent.parent / "vectors"
+NETWORK_FILE = (DIRECTORY / "network.toml").read_text("utf-8")
+RECEIPT_FILE = (DIRECTORY / "receipt.bin").read_bytes()
+NETWORK = Network(NETWORK_FILE)
+
+
+def load_cases(name: str) -> list[Any]:
+    cases: list[Any] = json.loads((DIRECTORY / f"{name}.json").read_text("utf-8"))
+    assert cases, f"{name}.json is empty"
+    return cases
+
+
+def is_work_valid(challenge: bytes, difficulty: int, counters: list[int]) -> bool:
+    hashes = (
+        hash_secret_raw(encode_integer(counter, 4), challenge, 1, 256, 1, 8, Type.ID)
+        for counter in counters
+    )
+    target = (2**64 - 1) // max(1, difficulty // 4)
+    is_increasing = counters == sorted(set(counters))
+    return is_increasing and all(int.from_bytes(h, "little") <= target for h in hashes)
+
+
+class VectorTest(unittest.TestCase):
+    def test_identities_and_mailboxes(self) -> None:
+        for case in load_cases("identities"):
+            period, address = case["period"], case["address"]
+            identity = encode_identity(NETWORK.id, period, address)
+            point = G2_to_signature(hash_identity(identity))
+            self.assertEqual(identity.hex(), case["identity"])
+            self.assertEqual(point.hex(), case["point"])
+            self.assertEqual(NETWORK.get_mailbox(period, address), case["mailbox"])
+
+    def test_periods(self) -> None:
+        for case in load_cases("periods"):
+            retained = NETWORK.get_retained_periods(case["time_ms"])
+            self.assertEqual(NETWORK.get_period(case["time_ms"]), case["period"])
+            self.assertEqual(list(retained), case["retained"])
+
+    def test_records(self) -> None:
+        master_public_key = decode_point(NETWORK.configs[0].master_public_key)
+        for case in load_cases("records"):
+            record = bytes.fromhex(case["record"])
+            key = bytes.fromhex(case["identity_key"])
+            log = encode_log(case["period"], case["mailbox"])
+            identity = encode_identity(NETWORK.id, case["period"], case["address"])
+            scalar = int(case["ephemeral_scalar"], 16)
+            point = G1_to_pubkey(multiply(G1, scalar))
+            value = compute_pairing(
+                multiply(master_public_key, scalar), hash_identity(identity)
+            )
+            secret = derive_key("qcf-v1-kem", value, point + identity)
+            self.assertEqual(record[:52], encode_integer(case["expiry_s"], 4) + point)
+            self.assertEqual(secret.hex(), case["secret"])
+            self.assertEqual(compute_record_id(log, record).hex(), case["id"])
+            self.assertEqual(
+                decrypt_record(record, log, identity, key),
+                ("request", case["note"].encode()),
+            )
+        with self.assertRaisesRegex(VerificationError, "not for this address"):
+            decrypt_record(record, encode_log(0, 99), identity, key)
+
+    def test_merkle_proofs(self) -> None:
+        for case in load_cases("merkle"):
+            size, start = case["size"], case["start"]
+            leaves = [bytes([index]) for index in range(size)]
+            proof = [bytes.fromhex(digest) for digest in case["proof"]]
+            root = compute_root(size, start, leaves[start : case["end"]], proof)
+            self.assertEqual(root.hex(), case["root"])
+            self.assertEqual(compute_root(size, 0, leaves, []), root)
+
+    def test_checkpoints(self) -> None:
+        for case in load_cases("checkpoints"):
+            encoding = encode_checkpoint(case["checkpoint"])
+            checkpoint = Checkpoint.read(Reader(encoding))
+            message = encode_string("qcf-v1-vote") + NETWORK.id + checkpoint.vote
+            self.assertEqual(encoding.hex(), case["encoding"])
+            self.assertEqual(message.hex(), case["signed_message"])
+
+    def test_receipt(self) -> None:
+        receipt = verify_receipt(NETWORK, RECEIPT_FILE)
+        log = encode_log(receipt.period, receipt.mailbox)
+        computed = {
+            "id": compute_record_id(log, receipt.record).hex(),
+            "period": receipt.period,
+            "mailbox": receipt.mailbox,
+            "position": receipt.position,
+            "signers": receipt.checkpoint.signers,
+        }
+        self.assertEqual([computed], load_cases("receipt"))
+
+    def test_altered_receipts_are_refused(self) -> None:
+        checkpoint = bytes.fromhex(load_cases("checkpoints")[-1]["encoding"])
+        start = RECEIPT_FILE.index(checkpoint)
+        end = start + len(checkpoint)
+        offsets = {
+            "does not commit to its configuration": start - 1,  # A link's share_index.
+            "signature is invalid": start + 17,  # The header's height.
+            "head is not in the checkpoint": end + 8,  # The head's length.
+            "record is not at position": len(RECEIPT_FILE) - 1,
+        }
+        for cause, offset in offsets.items():
+            altered = bytearray(RECEIPT_FILE)
+            altered[offset] ^= 1
+            with self.assertRaisesRegex(VerificationError, cause):
+                verify_receipt(NETWORK, bytes(altered))
+        one_signer = checkpoint[:-64] + encode_integer(1, 16) + checkpoint[-48:]
+        with self.assertRaisesRegex(VerificationError, "1 signers, expected 3"):
+            NETWORK.verify_checkpoint(Checkpoint.read(Reader(one_signer)))
+
+    def test_work(self) -> None:
+        for case in load_cases("work"):
+            challenge = bytes.fromhex(case["challenge"])
+            valid = is_work_valid(challenge, case["difficulty"], case["counters"])
+            self.assertEqual(valid, case["valid"], case)
+
+    def test_messages(self) -> None:
+        receipt = verify_receipt(NETWORK, RECEIPT_FILE)
+        log = encode_log(receipt.period, receipt.mailbox)
+        work = b"".join(encode_integer(counter, 4) for counter in (1, 2, 3, 4))
+        page = b"".join(encode_integer(value, 8) for value in (300, 32, 256))
+        checkpoint = bytes.fromhex(load_cases("checkpoints")[-1]["encoding"])
+        proof = RECEIPT_FILE[RECEIPT_FILE.index(checkpoint) :]
+        contents = {
+            ("request", "Head"): b"\x00" + encode_list([log]),
+            ("request", "Fresh"): b"\x01" + b"\x07" * 32 + encode_list([log]),
+            ("request", "Submit"): b"\x02" + log + receipt.record + b"\x01" + work,
+            ("request", "Page"): b"\x03" + log + page,
+            ("request", "Link"): b"\x04" + encode_integer(1, 8),
+            ("response", "Receipt"): b"\x02" + proof,
+            ("response", "Rejected"): b"\x06\x04",
+        }
+        cases = {(c["direction"], c["variant"]): c for c in load_cases("messages")}
+        for (direction, variant), content in contents.items():
+            case = cases[direction, variant]
+            self.assertEqual((b"\x01" + content).rstrip(b"\0").hex(), case["prefix"])
+            self.assertEqual(case["size"], 384 if direction == "request" else 3072)
