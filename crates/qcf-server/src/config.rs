@@ -49,11 +49,16 @@ pub struct ServerConfig {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LogLevel {
+    #[serde(alias = "ERROR")]
     Error,
+    #[serde(alias = "WARN")]
     Warn,
     #[default]
+    #[serde(alias = "INFO")]
     Info,
+    #[serde(alias = "DEBUG")]
     Debug,
+    #[serde(alias = "TRACE")]
     Trace,
 }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::checksum::compute_checksum;
 use crate::error::{Error, Result};
 use crate::file::DataFile;
-use crate::layout::{GROUP_EXTENT_COUNT, OWNER_SIZE, get_owner_offset};
+use crate::layout::{EXTENT_RECORD_COUNT, GROUP_EXTENT_COUNT, OWNER_SIZE, get_owner_offset};
 
 /// Takes 4 bytes for each extent of 32 records, and is the only memory that grows with the logs.
 #[derive(Default)]
@@ -35,6 +35,9 @@ pub(crate) struct IndexSnapshot {
 impl Index {
     /// Rebuilds the index of `file` as it was at `snapshot`.
     pub fn load(file: &DataFile, snapshot: &IndexSnapshot) -> Result<Self> {
+        if get_owner_offset(snapshot.extent_count.saturating_sub(1)) > file.get_size()? {
+            return Err(Error::corrupt(file.get_path(), "extent_count exceeds the file"));
+        }
         let mut owners = vec![0; snapshot.extent_count as usize * OWNER_SIZE];
         let offsets = (0..).step_by(GROUP_EXTENT_COUNT as usize).map(get_owner_offset);
         let tables = owners.chunks_mut(GROUP_EXTENT_COUNT as usize * OWNER_SIZE);
@@ -46,6 +49,9 @@ impl Index {
         let mut logs: HashMap<_, _> = snapshot.lengths.iter().map(create_log).collect();
         for (extent, &owner) in (0..).zip(owners.as_chunks().0) {
             logs.entry(u32::from_le_bytes(owner)).or_default().extents.push(extent);
+        }
+        if logs.values().any(|log| log.length > log.extents.len() as u64 * EXTENT_RECORD_COUNT) {
+            return Err(Error::corrupt(file.get_path(), "a log's length exceeds its extents"));
         }
         let IndexSnapshot { extent_count, owner_checksum, .. } = *snapshot;
         Ok(Self { logs, extent_count, owner_checksum })

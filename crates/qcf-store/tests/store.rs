@@ -283,3 +283,23 @@ fn refuses_a_directory_in_use_and_a_later_format() {
     fs::write(directory.path().join("snapshot"), frame).unwrap();
     assert!(matches!(Store::open(&directory), Err(Error::UnsupportedVersion { version: 2, .. })));
 }
+
+#[test]
+fn a_snapshot_that_contradicts_its_period_file_is_corrupt() {
+    // The offsets of the most significant bytes of the extent count and of the log's length.
+    for offset in [31, 51] {
+        let directory = tempdir().unwrap();
+        let (store, _) = Store::open(&directory).unwrap();
+        store.append(PERIOD, 0, 0, &[Record([0; _])]).unwrap();
+        store.snapshot(0, &[]).unwrap();
+        drop(store);
+        let path = directory.path().join("snapshot");
+        let mut frame = fs::read(&path).unwrap();
+        frame.truncate(frame.len() - 4);
+        frame[offset] = 0x7f;
+        frame.extend(crc32fast::hash(&frame).to_le_bytes());
+        fs::write(&path, frame).unwrap();
+        let error = Store::open(&directory).err().unwrap();
+        assert!(error.is_corrupt() && error.to_string().contains("exceeds"), "{error}");
+    }
+}

@@ -11,7 +11,6 @@ use std::{
     path::Path,
 };
 
-use mail_parser::{Message, MessageParser, PartType};
 pub use maildir::{MaildirReader, get_maildir_path};
 
 use crate::code::{Code, extract_codes};
@@ -49,27 +48,24 @@ pub fn read_codes(mut reader: impl BufRead) -> io::Result<BTreeSet<Code>> {
 
 /// Returns the codes in one message, in any of its MIME parts, or in plain text.
 pub fn extract_codes_from_message(bytes: &[u8]) -> BTreeSet<Code> {
-    let bytes = remove_byte_order_mark(bytes);
-    // Extraction ignores the zero bytes of ASCII in UTF-16, which some editors save.
-    let mut codes = extract_codes(&String::from_utf8_lossy(bytes));
-    if let Some(message) = MessageParser::default().parse(bytes) {
-        extract_codes_from_parts(&message, MAX_NESTING_DEPTH, &mut codes);
-    }
+    let mut codes = BTreeSet::new();
+    collect_codes(remove_byte_order_mark(bytes), MAX_NESTING_DEPTH, &mut codes);
     codes
 }
 
-fn extract_codes_from_parts(message: &Message, depth: usize, codes: &mut BTreeSet<Code>) {
-    for part in &message.parts {
-        match &part.body {
-            PartType::Text(text) | PartType::Html(text) => codes.extend(extract_codes(text)),
+/// Uses `mailparse`, which limits the depth of multiparts and leaves attached messages closed.
+/// `mail-parser` opens all of them, so a stranger's deeply nested message overflows the stack.
+fn collect_codes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
+    // Extraction ignores the zero bytes of ASCII in UTF-16, which some editors save.
+    codes.extend(extract_codes(&String::from_utf8_lossy(bytes)));
+    let Ok(message) = mailparse::parse_mail(bytes) else { return };
+    for part in message.parts().filter(|part| part.subparts.is_empty()) {
+        let Ok(body) = part.get_body_raw() else { continue };
+        match part.ctype.mimetype.split('/').next() {
+            Some("message") if depth > 0 => collect_codes(&body, depth - 1, codes),
+            Some("text") => codes.extend(extract_codes(&part.get_body().unwrap_or_default())),
             // Some mail programs attach `.eml` files as application/octet-stream.
-            PartType::Binary(bytes) | PartType::InlineBinary(bytes) => {
-                codes.extend(extract_codes(&String::from_utf8_lossy(bytes)));
-            }
-            PartType::Message(attached) if depth > 0 => {
-                extract_codes_from_parts(attached, depth - 1, codes);
-            }
-            PartType::Message(_) | PartType::Multipart(_) => {}
+            _ => codes.extend(extract_codes(&String::from_utf8_lossy(&body))),
         }
     }
 }

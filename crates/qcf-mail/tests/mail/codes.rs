@@ -123,3 +123,10 @@ proptest! {
         prop_assert_eq!(extract_codes_from_message(text.as_bytes()), [build_code(5)].into());
     }
 }
+
+#[test]
+fn finds_a_code_in_deeply_nested_messages() {
+    let code = build_code(3);
+    let nested = "Content-Type: message/rfc822\n\n".repeat(100_000) + &code.to_text();
+    assert_eq!(extract_codes_from_message(nested.as_bytes()), BTreeSet::from([code]));
+}

@@ -219,3 +219,12 @@ fn mailto_link_holds_the_proof_text() {
     ];
     assert_eq!(fields, expected);
 }
+
+#[tokio::test]
+async fn refuses_deeply_nested_messages() {
+    let level = "Content-Type:message/rfc822\n\n";
+    let nested = level.repeat(1500) + "Subject: text\n\ntext";
+    let headers = "Content-Type: message/rfc822\r\nContent-Transfer-Encoding: quoted-printable";
+    let message = format!("{headers}\r\n\r\n{}{nested}", level.repeat(700));
+    assert_eq!(Fixture::start().await.get_refusal(&message).await, Some(MalformedMessage));
+}

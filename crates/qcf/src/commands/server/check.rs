@@ -86,9 +86,9 @@ async fn run_checks(config_file: &Path, config: &ServerConfig) -> Vec<Check> {
 }
 
 async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, Finding)> {
-    let network = match load_network(&config.network_file) {
+    let network = match load_latest_network(config) {
         Ok(network) => network,
-        Err(error) => return vec![("network", Err(error.into()))],
+        Err(error) => return vec![("network", Err(error))],
     };
     // The clock check follows roster changes, so that the keys are checked against the latest.
     let (clock, network) = match connect_to_network(network.clone(), None) {
@@ -96,6 +96,18 @@ async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, Finding)>
         Err(error) => (Ok((Verdict::Warning, format!("not checked: {error}"))), network),
     };
     vec![("clock", clock), ("keys", check_keys(&config.key_directory, &network))]
+}
+
+/// Adds the changes that the server has seen, for when no other server answers. A key directory
+/// that cannot be opened is the finding of other checks.
+fn load_latest_network(config: &ServerConfig) -> Result<Network> {
+    let mut network = load_network(&config.network_file)?;
+    if let Ok(keys) = KeyDirectory::open(&config.key_directory) {
+        for link in keys.load_links()? {
+            network.add_link(link).context("key_directory belongs to another network")?;
+        }
+    }
+    Ok(network)
 }
 
 fn check_permissions(config_file: &Path, config: &ServerConfig) -> Finding {
