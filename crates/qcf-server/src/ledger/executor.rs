@@ -24,7 +24,9 @@ pub struct Executed {
     pub ledger: Arc<Ledger>,
     /// The key and position of each of the block's submissions.
     pub placements: Vec<(RecordKey, u64)>,
-    pub keys: HashSet<RecordKey>,
+    /// Each key with its expiry, as in the `RecordIndex`, so that a commit changes no verdict on two
+    /// records with one key.
+    pub keys: HashSet<(RecordKey, u32)>,
     /// The configuration that the block's change leads to.
     pub next_config: Option<Config>,
 }
@@ -35,7 +37,7 @@ pub struct Executor<'a> {
     parent_digest: Digest,
     ledger: Ledger,
     placements: Vec<(RecordKey, u64)>,
-    keys: HashSet<RecordKey>,
+    keys: HashSet<(RecordKey, u32)>,
     changed_logs: BTreeSet<LogId>,
 }
 
@@ -124,13 +126,10 @@ impl<'a> Executor<'a> {
         leaf: Digest,
     ) -> Result<(), Invalid> {
         let (log, time_ms) = (submission.log, self.ledger.time_ms);
+        let expiry_s = submission.record.get_expiry_s();
         require(self.placements.len() < MAX_BLOCK_RECORD_COUNT, "the block has too many records")?;
-        require(!self.keys.contains(&key), "the block holds a record twice")?;
-        let is_admitted = self.network.get_schedule().admits_record(
-            time_ms,
-            log.period,
-            submission.record.get_expiry_s(),
-        );
+        require(!self.keys.contains(&(key, expiry_s)), "the block holds a record twice")?;
+        let is_admitted = self.network.get_schedule().admits_record(time_ms, log.period, expiry_s);
         require(is_admitted, "the record's period or expiry is not open")?;
         let unknown_mailbox = Invalid::Invalid("the mailbox does not exist");
         let mut mailbox_full_us =
@@ -154,7 +153,7 @@ impl<'a> Executor<'a> {
         self.placements.push((key, mailbox.frontier.get_length()));
         mailbox.frontier.push(leaf);
         mailbox.head.allowance_full_us = mailbox_full_us;
-        self.keys.insert(key);
+        self.keys.insert((key, expiry_s));
         self.changed_logs.insert(log);
         Ok(())
     }

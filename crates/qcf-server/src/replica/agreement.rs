@@ -238,7 +238,9 @@ impl<E: Runtime> Replica<E> {
         if (block.header.view, block.header.parent) != (slot.view, slot.parent) {
             return refuse("the header names another view or parent");
         }
-        if block.header.time_ms > self.now_ms + MAX_CLOCK_LEAD_MS {
+        // A faulty leader can put the parent at the limit of the fastest clocks, and time must increase.
+        let earliest_ms = self.execute_branch(slot.parent, Some(slot.leader))?.ledger.time_ms + 1;
+        if block.header.time_ms > earliest_ms.max(self.now_ms + MAX_CLOCK_LEAD_MS) {
             return Ok(None);
         }
         self.execute_branch(digest, Some(slot.leader))?;

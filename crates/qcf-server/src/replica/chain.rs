@@ -134,7 +134,7 @@ impl Chain {
 
     /// Returns whether `branch` or the committed chain holds the unexpired record with `key`.
     pub fn is_included(&self, branch: &Branch, key: &RecordKey, expiry_s: u32) -> bool {
-        branch.blocks.iter().any(|block| block.keys.contains(key))
+        branch.blocks.iter().any(|block| block.keys.contains(&(*key, expiry_s)))
             || self.index.get_position(key, expiry_s).is_some()
     }
 

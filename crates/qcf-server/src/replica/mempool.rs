@@ -95,7 +95,7 @@ impl Mempool {
     }
 
     pub fn is_work_verified(&self, key: &RecordKey, submission: &Submission) -> bool {
-        self.get_entry(key).is_some_and(|entry| entry.candidate.submission.work == submission.work)
+        self.get_entry(key).is_some_and(|entry| entry.candidate.submission == *submission)
     }
 
     pub fn has_room(&self, origin: Option<ServerIndex>) -> bool {

@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use super::{
     Completion, Replica,
     chain::{ChainError, RETAINED_BLOCK_COUNT},
+    dissemination::LOOKAHEAD_VIEW_COUNT,
     messages::{Answer, PeerStatus, Query, RecoveryMessage, encode_message},
     transfer::{Transfer, Transferred},
 };
@@ -233,13 +234,25 @@ impl<E: Runtime> Replica<E> {
             .push(answer.map(move |answer| Ok(Completion::Answered(peer, query, answer))).boxed());
     }
 
+    /// A faulty leader chooses `digest`, and so every ancestor. The chain keeps a block until its view is
+    /// committed, so it takes one at most for each view that has begun.
     fn insert_ancestry(&mut self, mut digest: Digest, blocks: Vec<Arc<Block>>) {
+        let epoch = self.network.get_config().epoch;
+        let finalized = self.finalizations.range(..=(epoch, u64::MAX)).next_back();
+        let last_view = finalized.map_or(0, |(&(_, view), _)| view).max(self.epoch.view);
+        let mut views = self.get_committed_view() + 1..last_view + LOOKAHEAD_VIEW_COUNT;
         for block in blocks {
-            let parent = block.header.parent;
-            if block.header.compute_digest() != digest || self.chain.insert_block(block).is_none() {
+            let header = &block.header;
+            if header.epoch != epoch
+                || !views.contains(&header.view)
+                || header.compute_digest() != digest
+            {
                 break;
             }
-            digest = parent;
+            (digest, views.end) = (header.parent, header.view);
+            if self.chain.insert_block(block).is_none() {
+                break;
+            }
         }
     }
 

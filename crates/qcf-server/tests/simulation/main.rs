@@ -5,6 +5,7 @@ mod clients;
 mod cluster;
 mod context;
 mod disk;
+mod faulty_leader;
 mod history;
 mod network;
 mod random_faults;
