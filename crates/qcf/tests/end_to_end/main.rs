@@ -12,6 +12,7 @@ mod command_line;
 mod fixtures;
 mod founding;
 mod operations;
+mod outage;
 mod registration;
 mod storage;
 mod transport;
