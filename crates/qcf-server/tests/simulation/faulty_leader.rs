@@ -105,7 +105,10 @@ fn a_block_time_at_the_limit_of_the_fastest_clocks_fails_no_later_view() {
                 }
                 return own_views.contains(&vote.view).then_some(message);
             }
-            Some(message)
+            // Its certificates would carry the withheld votes.
+            let has_certificate =
+                matches!(message.channel, Channel::Certificates | Channel::Resolver);
+            (message.sender != FAULTY_SERVER || !has_certificate).then_some(message)
         }));
         let first = cluster.history.headers[&cluster.get_height()].clone();
         let last_height = first.height + 60;
