@@ -84,3 +84,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn sets_have_one_encoding() {
+    let decode_set = |elements: &[u8]| {
+        qcf_protocol::codec::decode::<BTreeSet<u8>>(&qcf_protocol::codec::encode(&elements), 16)
+    };
+    assert!(decode_set(&[1, 2]).is_ok());
+    assert!(decode_set(&[2, 1]).is_err());
+    assert!(decode_set(&[1, 1]).is_err());
+}
