@@ -93,9 +93,10 @@ impl Client {
         mean_interval: Duration,
         mut starts_at_once: bool,
     ) -> Result<Mailbox, Error> {
+        let mut rng = self.core.create_schedule_rng();
         loop {
             if !std::mem::take(&mut starts_at_once) {
-                let interval = draw_poisson_interval(mean_interval, &mut rand::rng());
+                let interval = draw_poisson_interval(mean_interval, &mut rng);
                 sleep_until(Instant::now() + interval).await;
             }
             match self.download_mailbox(Some(mailbox), None, &watch.spooled, |_| {}).await {

@@ -101,7 +101,8 @@ impl Operation {
             Ok((self.request_head(server, &plan.selector).await?, call_start.elapsed()))
         };
         let request_fresh = |server| self.request_fresh(server, Some(&plan.selector));
-        let mut head_race = Race::new(self, picker.clone(), READ_DELAY_ROUND_TRIPS, request_head);
+        let mut head_race =
+            Race::new(self, picker.copy_order(self), READ_DELAY_ROUND_TRIPS, request_head);
         let mut fresh_race = Some(Race::new(self, picker, COMMIT_DELAY_ROUND_TRIPS, request_fresh));
         let mut download = Download::new(self);
         let mut best: Option<Snapshot> = None;

@@ -19,8 +19,9 @@ mod submit;
 
 use std::{sync::Arc, time::Duration};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use qcf_protocol::{Link, Network, VerifyError};
+use rand::{SeedableRng, rngs::StdRng};
 
 use self::certificates::CertificateCache;
 pub use self::{
@@ -56,6 +57,8 @@ struct State {
     transport: Arc<dyn Transport>,
     timing: Timing,
     certificates: CertificateCache,
+    /// Seeds the choice of servers and delays. Keys and nonces never come from it.
+    schedule_rng: Mutex<StdRng>,
 }
 
 impl Default for Timing {
@@ -79,6 +82,7 @@ impl Core {
             transport,
             timing,
             certificates: CertificateCache::default(),
+            schedule_rng: Mutex::new(StdRng::from_rng(&mut rand::rng())),
         }))
     }
 
@@ -124,5 +128,16 @@ impl Core {
 
     pub fn get_timing(&self) -> &Timing {
         &self.0.timing
+    }
+
+    /// Returns an independent generator for the choice of servers and delays.
+    pub(crate) fn create_schedule_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.0.schedule_rng.lock())
+    }
+
+    /// Makes the choice of servers and delays reproducible.
+    #[cfg(test)]
+    pub(crate) fn seed_schedule(&self, seed: u64) {
+        *self.0.schedule_rng.lock() = StdRng::seed_from_u64(seed);
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use qcf_protocol::ServerIndex;
-use rand::{RngExt, seq::SliceRandom};
+use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Fault, Operation, Unanswered};
@@ -23,11 +23,11 @@ const RETRY_CAP_ROUND_TRIPS: u32 = 20;
 const IMMEDIATE_REJECTION_COUNT: usize = 4;
 
 /// Draws servers uniformly without replacement, in rounds.
-#[derive(Clone)]
 pub(super) struct ServerPicker {
     remaining: Vec<ServerIndex>,
     round_count: usize,
     backoff: Backoff,
+    rng: StdRng,
 }
 
 type Attempt<'a, T> =
@@ -51,7 +51,13 @@ impl ServerPicker {
     pub fn new(operation: &Operation) -> Self {
         let round_trip = operation.get_timing().round_trip;
         let backoff = Backoff::new(2 * round_trip, RETRY_CAP_ROUND_TRIPS * round_trip);
-        Self { remaining: shuffle_roster(operation), round_count: 1, backoff }
+        let mut rng = operation.core.create_schedule_rng();
+        Self { remaining: shuffle_roster(operation, &mut rng), round_count: 1, backoff, rng }
+    }
+
+    /// Returns a picker that finishes this round in the same order, with independent delays.
+    pub fn copy_order(&self, operation: &Operation) -> Self {
+        Self { remaining: self.remaining.clone(), ..Self::new(operation) }
     }
 
     /// Returns a server that `is_eligible` and has not been drawn before.
@@ -69,7 +75,7 @@ impl ServerPicker {
         is_eligible: impl Fn(ServerIndex) -> bool,
     ) -> Option<ServerIndex> {
         self.draw_from_round(&is_eligible).or_else(|| {
-            self.remaining = shuffle_roster(operation);
+            self.remaining = shuffle_roster(operation, &mut self.rng);
             self.round_count += 1;
             self.draw_from_round(&is_eligible)
         })
@@ -77,7 +83,7 @@ impl ServerPicker {
 
     /// Returns the delay before a server is asked again, or `None` while some have not been asked.
     pub fn draw_retry_delay(&mut self) -> Option<Duration> {
-        (self.round_count > 1).then(|| self.backoff.draw_delay(&mut rand::rng()))
+        (self.round_count > 1).then(|| self.backoff.draw_delay(&mut self.rng))
     }
 
     fn draw_from_round(
@@ -158,7 +164,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
             let max_delay = MAX_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip;
             self.hedge_delay = max_delay.min(2 * self.hedge_delay);
         }
-        let delay = self.hedge_delay.mul_f64(rand::rng().random_range(0.9..1.1));
+        let delay = self.hedge_delay.mul_f64(self.picker.rng.random_range(0.9..1.1));
         self.next_hedge = Instant::now() + self.picker.draw_retry_delay().unwrap_or(delay);
         self.is_suspended = false;
     }
@@ -197,9 +203,9 @@ impl Operation {
     }
 }
 
-fn shuffle_roster(operation: &Operation) -> Vec<ServerIndex> {
+fn shuffle_roster(operation: &Operation, rng: &mut StdRng) -> Vec<ServerIndex> {
     let server_count = operation.get_network().get_config().roster.members.len();
     let mut servers: Vec<_> = (0..server_count as ServerIndex).collect();
-    servers.shuffle(&mut rand::rng());
+    servers.shuffle(rng);
     servers
 }

@@ -87,6 +87,8 @@ pub struct State {
     pub calls: Vec<Call>,
     /// Includes responses to calls that the client cancels while they are on the downlink.
     pub response_bytes: u64,
+    /// Seeds the next client's choice of servers and delays, and then increments.
+    next_seed: u64,
     link_free_time: Instant,
     pages: HashMap<(LogId, u64, u64, u64), Page>,
 }
@@ -105,6 +107,7 @@ impl Simulation {
             bytes_per_s: None,
             calls: Vec::new(),
             response_bytes: 0,
+            next_seed: std::env::var("QCF_CLIENT_SEED").map_or(0, |seed| seed.parse().unwrap()),
             link_free_time: Instant::now(),
             pages: HashMap::new(),
         };
@@ -112,7 +115,11 @@ impl Simulation {
     }
 
     pub fn create_core(self: &Arc<Self>) -> Core {
-        Core::new(self.initial_network.clone(), self.clone(), Timing::default())
+        let core = Core::new(self.initial_network.clone(), self.clone(), Timing::default());
+        let mut state = self.lock();
+        core.seed_schedule(state.next_seed);
+        state.next_seed += 1;
+        core
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
