@@ -1,12 +1,22 @@
 //! Writes traces, runs `qcf-lab` in a temporary directory, and reads its results.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 
 use qcf_lab::history::{Entry, read_history};
 use serde_json::{Value, json};
 
-pub struct Lab(tempfile::TempDir);
+use crate::slot::acquire_slot;
+
+/// Replay is open-loop, so a cluster that lacks cores falls behind and misses its timeouts.
+const CORES_PER_CLUSTER: usize = 4;
+
+/// A temporary directory, and permission to run one cluster. A test holds at most one at a time.
+pub struct Lab {
+    directory: tempfile::TempDir,
+    _slot: File,
+}
 
 /// The results of one trace.
 pub struct Replayed {
@@ -16,11 +26,11 @@ pub struct Replayed {
 
 impl Lab {
     pub fn create() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self { _slot: acquire_slot(CORES_PER_CLUSTER), directory: tempfile::tempdir().unwrap() }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.directory.path().join(name)
     }
 
     /// Writes `NAME.jsonl`, with `events` sorted by time.
@@ -34,7 +44,7 @@ impl Lab {
     /// `arguments` are separated by spaces.
     pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_qcf-lab"));
-        command.args(arguments.split_whitespace()).current_dir(self.0.path());
+        command.args(arguments.split_whitespace()).current_dir(self.directory.path());
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }

@@ -6,3 +6,5 @@ mod check;
 mod flood;
 mod harness;
 mod replay;
+#[path = "../../../qcf/tests/end_to_end/harness/slot.rs"]
+mod slot;

@@ -4,23 +4,22 @@ use std::fs::{self, File};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::Duration;
 
 use qcf::cluster::{
-    Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, ServerState, Topology,
-    kill_processes, poll_until,
+    Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, ServerState, Topology, kill_processes,
 };
 use qcf_protocol::Parameters;
 use serde_json::Value;
 use tempfile::TempDir;
 
 use super::command::QCF_PATH;
+use super::slot::acquire_slot;
 use super::{Output, QcfCommand, wait_until};
 
 const RELAY_COUNT: usize = 2;
 const MAILBOX_BITS: u8 = 4;
-/// Long enough for every other test to finish first.
-const SLOT_TIMEOUT: Duration = Duration::from_secs(3600);
+/// These clusters serve one command at a time.
+const CORES_PER_CLUSTER: usize = 1;
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
 /// A directory, free ports and permission to run one cluster. Whatever runs in the directory is
@@ -51,13 +50,7 @@ pub struct TestClient {
 impl ClusterSlot {
     /// Blocks while the machine runs as many test clusters as its cores allow.
     pub fn acquire(server_count: usize) -> Self {
-        let slot_count = (thread::available_parallelism().unwrap().get() / 2).clamp(2, 12);
-        let try_lock_slot = |index| {
-            let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{index}.lock"));
-            Some(File::create(path).unwrap()).filter(|file| file.try_lock().is_ok())
-        };
-        let lock = poll_until(SLOT_TIMEOUT, || Ok((0..slot_count).find_map(try_lock_slot)));
-        let lock = lock.unwrap().expect("no cluster slot became free");
+        let lock = acquire_slot(CORES_PER_CLUSTER);
         let directory = tempfile::Builder::new().prefix("qcf-test-").tempdir().unwrap();
         let qcf = Program::new(QCF_PATH, &[]);
         Self {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command;
+mod slot;
 
 use std::time::Duration;
 

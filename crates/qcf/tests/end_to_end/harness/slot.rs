@@ -1,0 +1,26 @@
+//! Limits the number of concurrent test clusters. The tests of `qcf-lab` include this file too.
+
+use std::fs::File;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use qcf::cluster::poll_until;
+
+/// More clusters than this wait for the disk, however many cores there are.
+const MAX_SLOT_COUNT: usize = 8;
+/// Long enough for every other test to finish first.
+const SLOT_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Blocks until another cluster can have `cores_per_cluster` of the available cores, or until no
+/// other runs. Closing the returned lock file releases the slot.
+pub fn acquire_slot(cores_per_cluster: usize) -> File {
+    let core_count = thread::available_parallelism().unwrap().get();
+    let slot_count = (core_count / cores_per_cluster).clamp(1, MAX_SLOT_COUNT);
+    let try_lock_slot = |index| {
+        let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{index}.lock"));
+        Some(File::create(path).unwrap()).filter(|file| file.try_lock().is_ok())
+    };
+    let lock = poll_until(SLOT_TIMEOUT, || Ok((0..slot_count).find_map(try_lock_slot)));
+    lock.unwrap().expect("no cluster slot became free")
+}
