@@ -2,6 +2,7 @@
 //!
 //! The canonical form is the IBE identity, so two spellings of one address must give the same
 //! bytes, and two addresses must never do so. Ambiguous input is refused rather than guessed at.
+//! Changing the result for an accepted input changes identities, and requires a new protocol version.
 
 use std::{fmt, io, str::FromStr};
 
@@ -14,9 +15,6 @@ use icu_properties::{
 use idna::uts46::{AsciiDenyList, DnsLength, Hyphens, Uts46};
 use percent_encoding::percent_decode_str;
 
-/// Version of the canonicalization rules. Changing the result for an accepted input changes
-/// identities, and requires a new version.
-pub const ADDRESS_VERSION: u8 = 1;
 /// Longest canonical address: the SMTP path limit without its angle brackets (RFC 5321, 4.5.3.1.3).
 pub const MAX_ADDRESS_BYTES: usize = 254;
 /// RFC 5321, 4.5.3.1.1.

@@ -31,11 +31,6 @@ impl Progress {
         self.0.set_message(escape_line(message));
     }
 
-    /// Shows `label: done/total`.
-    pub fn set_count(&self, label: &str, done: usize, total: usize) {
-        self.set_message(&format!("{label}: {done}/{total}"));
-    }
-
     /// Hides the line while `action` prints or prompts.
     pub fn suspend<T>(&self, action: impl FnOnce() -> T) -> T {
         self.0.suspend(action)
