@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::terminal::{escape_json, escape_text};
 
@@ -44,7 +44,8 @@ impl Format {
 /// escaped when it is printed.
 #[derive(Debug)]
 pub struct Report {
-    pub json: Value,
+    /// One object in compact form.
+    pub json: String,
     pub text: String,
     pub exit: Exit,
 }
@@ -52,10 +53,11 @@ pub struct Report {
 impl Report {
     /// `json` must serialize to an object. An empty `text` prints nothing.
     pub fn new(json: impl Serialize, text: impl Into<String>) -> Self {
-        match serde_json::to_value(json) {
+        match serde_json::to_string(&json) {
             Ok(json) => Self { json, text: text.into(), exit: Exit::Done },
             Err(error) => Self {
-                json: json!({ "error": format!("cannot encode the result as JSON: {error}") }),
+                json: json!({ "error": format!("cannot encode the result as JSON: {error}") })
+                    .to_string(),
                 text: text.into(),
                 exit: Exit::Failed,
             },
@@ -137,7 +139,7 @@ pub fn print_result(result: CommandResult, format: Format) -> ExitCode {
             .with_exit(error.exit)
     });
     let output = match format {
-        Format::Json => escape_json(&report.json.to_string()),
+        Format::Json => escape_json(&report.json),
         Format::Text => escape_text(report.text.trim_end_matches('\n')),
     };
     let written = if output.is_empty() { Ok(()) } else { writeln!(io::stdout(), "{output}") };

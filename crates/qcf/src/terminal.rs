@@ -42,27 +42,27 @@ pub fn format_optional(value: Option<impl ToString>) -> String {
 
 /// Escapes the control characters that JSON permits inside a string. The value is unchanged.
 pub(crate) fn escape_json(compact_json: &str) -> String {
-    let mut escaped = String::with_capacity(compact_json.len());
-    for character in compact_json.chars() {
-        if is_control(character) {
-            escaped.push_str(&format!("\\u{:04x}", u32::from(character)));
-        } else {
-            escaped.push(character);
-        }
-    }
-    escaped
+    replace_matching(compact_json, is_control, |character| {
+        format!("\\u{:04x}", u32::from(character))
+    })
 }
 
 fn escape_matching(text: &str, needs_escape: impl Fn(char) -> bool) -> String {
-    let mut escaped = String::with_capacity(text.len());
-    for character in text.chars() {
-        if needs_escape(character) {
-            escaped.extend(character.escape_default());
-        } else {
-            escaped.push(character);
-        }
+    replace_matching(text, needs_escape, |character| character.escape_default().collect())
+}
+
+fn replace_matching(
+    text: &str,
+    is_match: impl Fn(char) -> bool,
+    get_replacement: impl Fn(char) -> String,
+) -> String {
+    let (mut replaced, mut copied_length) = (String::with_capacity(text.len()), 0);
+    for (offset, character) in text.char_indices().filter(|(_, character)| is_match(*character)) {
+        replaced += &text[copied_length..offset];
+        replaced += &get_replacement(character);
+        copied_length = offset + character.len_utf8();
     }
-    escaped
+    replaced + &text[copied_length..]
 }
 
 /// Matches C0, DEL, C1, the line and paragraph separators, and the bidirectional embeddings,

@@ -77,7 +77,9 @@ impl Demo {
 
         self.print_step("The reporter fetches her mailbox, verifies it and decrypts.");
         let fetch = self.show_command("reporter", &["fetch"], &[])?;
-        let inbox = self.run_command("reporter", &["inbox"], &[], Format::Json)?.json;
+        let inbox: Value = serde_json::from_str(
+            &self.run_command("reporter", &["inbox"], &[], Format::Json)?.json,
+        )?;
         let messages = inbox["messages"].as_array().context("the inbox lists no messages")?;
         for (request, note) in requests.iter().zip([FIRST_NOTE, SECOND_NOTE]) {
             let is_match = |message: &Value| {
@@ -151,7 +153,7 @@ impl Demo {
         let report = self.run_command(profile, arguments, path_options, self.format)?;
         self.print_detail(report.text.trim_end());
         ensure!(report.exit == Exit::Done, "`qcf {}` ended as {:?}", arguments[0], report.exit);
-        Ok(report.json)
+        Ok(serde_json::from_str(&report.json)?)
     }
 
     /// Runs a client command on a thread of this process, so that it cannot outlive the demo and an
