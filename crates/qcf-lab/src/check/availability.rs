@@ -13,7 +13,8 @@ const MAX_STALL_ROUND_TRIPS: u64 = 30;
 const MIN_ROUND_TRIP_MS: u64 = 100;
 /// The stall is measured over the operations that overlap this window around the fault.
 const WINDOW_BEFORE_US: i64 = 1_000_000;
-const WINDOW_AFTER_US: i64 = 5_000_000;
+/// The window outlasts the limit by this much, so that clipping hides no stall that exceeds the limit.
+const WINDOW_MARGIN_US: i64 = 2_000_000;
 /// With fewer operations in the window, a gap shows one client's retries and not a stall.
 const MIN_OPERATION_COUNT: usize = 100;
 
@@ -40,10 +41,14 @@ pub fn check_leader_stalls(evidence: &Evidence) -> Findings {
     let limit_ms = evidence.run.added_round_trip_ms.max(MIN_ROUND_TRIP_MS) * MAX_STALL_ROUND_TRIPS;
 
     let mut findings = Findings::default();
-    for line in evidence.faults.iter().filter(|line| is_leader_failure(evidence, &line.entry)) {
+    for line in &evidence.faults {
         let FaultEntry { server, applied_us, .. } = line.entry;
+        let end_us = applied_us.saturating_add(limit_ms as i64 * 1000 + WINDOW_MARGIN_US);
+        if !is_leader_failure(evidence, &line.entry, end_us) {
+            continue;
+        }
         for (kind, spans) in &kinds {
-            let Some(stall_ms) = measure_stall_ms(spans, applied_us) else { continue };
+            let Some(stall_ms) = measure_stall_ms(spans, applied_us, end_us) else { continue };
             let at_ms = applied_us / 1000;
             let text = format!("leader {server} at {at_ms} ms stalled {kind} for {stall_ms} ms");
             if stall_ms > limit_ms {
@@ -104,12 +109,11 @@ fn check_fetch(evidence: &Evidence, fetch: &FetchEntry) -> Result<()> {
     }
 }
 
-fn is_leader_failure(evidence: &Evidence, fault: &FaultEntry) -> bool {
-    let window = fault.applied_us..fault.applied_us.saturating_add(WINDOW_AFTER_US);
+fn is_leader_failure(evidence: &Evidence, fault: &FaultEntry, end_us: i64) -> bool {
     fault.is_leader
         && matches!(fault.action, Action::Kill | Action::Pause | Action::Isolate)
         && evidence.run.trace.ramp.is_none()
-        && evidence.timeline.has_quorum(window)
+        && evidence.timeline.has_quorum(fault.applied_us..end_us)
 }
 
 fn list_spans<'a>(calls: impl Iterator<Item = (&'a Call, bool)>) -> Vec<Span> {
@@ -122,9 +126,8 @@ fn list_spans<'a>(calls: impl Iterator<Item = (&'a Call, bool)>) -> Vec<Span> {
 }
 
 /// Returns the longest time around `fault_us` in which operations were pending and none succeeded.
-fn measure_stall_ms(spans: &[Span], fault_us: i64) -> Option<u64> {
-    let window =
-        fault_us.saturating_sub(WINDOW_BEFORE_US)..fault_us.saturating_add(WINDOW_AFTER_US);
+fn measure_stall_ms(spans: &[Span], fault_us: i64, end_us: i64) -> Option<u64> {
+    let window = fault_us.saturating_sub(WINDOW_BEFORE_US)..end_us;
     let overlaps = |span: &Span| span.start_us < window.end && window.start <= span.end_us;
     // A later fault may cause a stall of its own.
     let clip = |span: Span| Span {
