@@ -19,7 +19,7 @@ The first 100 seeds passed. Of seeds 100 to 899, 23 failed.
 | 510 | Double signing | The simulation's fault: an aborted task was polled once more, and voted after its disk had been copied | A crashed run's messages are discarded |
 | 760 | A quorum made no progress | The test asked the impossible. Only two servers had seen the roster change finalized, both were down, and the "quorum" counted the new member. | A new member counts only beside a founder that knows the new roster |
 
-The last two changed the test. Their author judged them; nobody else has reviewed that.
+The last two changed the test. [promise-check.md](promise-check.md) reviews them.
 
 The cost of the first two fixes: a peer that sends invalid votes is not disconnected while it has that
 immunity. Its votes are still refused.

@@ -1,0 +1,70 @@
+# The independent promise check
+
+Done by someone who wrote none of the code, with a recorder and a checker that share nothing with
+`qcf-lab check`. Both are Python scripts outside the repository.
+
+## Promises and rules
+
+| Promise | Rule on the record |
+|---|---|
+| P1 | Each saved record has n - f signers, a receipt that verifies offline, and the same position in the period files of every server, which the checker parses itself. No log holds a record twice. Each note reaches its recipient once, and nobody else. |
+| P2 | The ranges of a profile's fetches have no gap and never move back. A fresh fetch covers every receipt that existed when it began. Deleted periods are reported. |
+| P3 | Sizes and latencies of sends to registered and unregistered addresses, compared by eye only |
+| P4 | A registration has n - f valid shares, and names no honest server |
+| P5 | Without a quorum a send is refused and a fetch is not fresh. A refused record is on no disk. The outbox resolves each unknown or killed send truthfully, unless its period was deleted. |
+| P6 | With a quorum, every command succeeds, and receipts are never 3 s apart |
+| P7 | No file of a server or relay holds an address or a note as text |
+| P8 | Each registration's notice is in its inbox |
+| Recovery | A restarted, wiped or restored server is active within 15 s, and none panics |
+| Commands | One JSON object with the documented fields, the exit code of its outcome, and an end within 30 s. Both sides of a reply have one session key. |
+
+## Method
+
+About 20 concurrent loops of real `qcf` commands send, fetch, reply and register. Some are killed at a
+random moment, and some fetches share a profile. That is about 10 sends a second, so P6 is not checked
+at 500. The machine's load average was 75 to 190 on 32 cores.
+
+| Scenario | Servers | Faults | Saved sends, fetches | After the fixes |
+|---|---|---|---|---|
+| Faults | 7 | Leader kills, f paused, wipes, restored data and whole image, a lost vote journal, kills during recovery, relays killed and paused | 857, 421 | 755, 384 |
+| Outage | 10 | All killed five times, twice with f damaged disks; f + 1 killed for 36 s; f + 1 paused for 14 s | 268, 187 | 260, 168 |
+| Periods | 7 | 30 s periods, with an outage and a restored image across period ends | 977, 443 | 783, 396 |
+| Large | 40 | 13 killed with the leader, 6 wiped, 14 killed, all killed | 387, 260 | Not repeated |
+| Liars | 7 | Two servers in each of the ten Byzantine modes in turn | 1,541, 670 | Not repeated |
+
+No run lost a record or gave a wrong answer. The first runs had two violations of availability, both
+from finding 1, and the runs after the fixes had none. Five edits of a history (a position, a refusal,
+a lost message, a short fetch, a false `fresh`) were each caught.
+
+Two rules were wrong at first. A fetch need not start at the end of another, because concurrent fetches
+share one cursor; their union must have no gap. And the engine logs `ERROR ... mailbox closed` or
+`receiver closed` when it is stopped on purpose, which breaks no promise but will alarm an operator.
+
+## Findings, all fixed
+
+| # | Found by | Finding |
+|---|---|---|
+| 1 | The record | A paused server read nothing current for about as long again after it resumed, while its state was `active`. After a 14 s pause of f + 1, nothing was saved for 12 s more. The peer network blocks a connection on its ping rate limit, and a ping a second had queued. With one ping in 300 s, the first fresh fetch came after 0.2 s. Builds with different ping intervals cannot share a network. |
+| 2 | Reading, then a test | A leader could answer a block query with forged ancestors of a far epoch. The voter kept up to 5 MB a turn forever, and past 512 blocks it stored no proposal without fetching it. |
+| 3 | Reading, then a test | A leader could put its block time at the limit of the fastest clocks. The slowest voter then refused the next honest blocks, whose time must be later: 29 of 89 views failed at 2 s of skew. The parent's time plus 1 ms is now always accepted. The first test passed without the fix, since the liar's certificates carried the votes that it withheld. |
+| 4 | Reading | Two records with one 128-bit key (2^64 hashes for their sender) made a block's validity depend on what a server had committed or held in its mempool. A server exits on a finalized block that it finds invalid. There is no test, as that needs a collision. |
+
+Seeds 0 to 103 of the simulation pass with these fixes.
+
+## Open, from reading only
+
+- **Inbound bytes have no quota.** A peer may send 256 messages of 5 MB a second on a channel, the replica
+  hashes each pending record before it checks for room, and a channel queues 8,256 messages. Liars with
+  fast links could saturate the replica and fill memory.
+- **Liars can probably get an honest leader penalized.** A liar gives its block to only f + 1 honest servers.
+  The next leader asks one random peer for it, and three more after two round trips, and then has no time
+  left: about one turn in six at 40 servers. The cap of f exclusions keeps most leaders honest.
+
+## Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| Seed 510: a crashed run's messages are discarded | As strict. The cut precedes the copy of the disk, so each vote that left earlier is still checked. |
+| Seed 760: a new member counts only beside a founder that knows the new roster | Justified, since no running server could know of the change. It is a real limit, though: more than f of the old roster may not stop before the new one has learned of the handover. `docs/ceremony.md` now says so. |
+| A restarted server is faulty until it answers | As strict as the design, which counts it among the f until it has caught up. The checker no longer notices a slow start. |
+| P6 clips operations to the leader's window | Weaker. The window was 5 s and the limit 30 round trips, so from about 200 ms even an endless stall could pass. The window is now the limit plus 2 s, which is unchanged at 100 ms. |
