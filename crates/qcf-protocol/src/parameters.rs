@@ -14,8 +14,9 @@ use crate::{
 
 /// Twice the reference peak of 500 requests a second.
 const DEFAULT_OVERALL_ALLOWANCE_PER_S: u32 = 1000;
-/// The busiest reporter gets 26 requests a second at the reference peak.
-const DEFAULT_MAILBOX_ALLOWANCE_PER_S: u32 = 40;
+/// The busiest reporter gets 26 requests a second at the reference peak. A flooder gets the same
+/// allowance, so it is little more (`journal/flood-pricing.md`).
+const DEFAULT_MAILBOX_ALLOWANCE_PER_S: u32 = 30;
 /// About a quarter of a second on one server core.
 const DEFAULT_RECORD_DIFFICULTY: u32 = 2048;
 const DEFAULT_CHALLENGE_DIFFICULTY: u32 = 1024;

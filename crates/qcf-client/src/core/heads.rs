@@ -10,9 +10,12 @@ use rand::RngExt;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Fault, Operation, Unanswered, race::COMMIT_DELAY_ROUND_TRIPS};
+use crate::retry::draw_poisson_interval;
 
-/// Exceeds the time to encrypt a record and sync it to the outbox.
-const SUBMIT_DELAY: Duration = Duration::from_millis(100);
+/// Exceeds the usual time to encrypt a record and sync it to the outbox.
+const MIN_SUBMIT_DELAY: Duration = Duration::from_millis(100);
+/// The mean of the exponential delay after that, which blurs a slower preparation.
+const SUBMIT_JITTER: Duration = Duration::from_millis(100);
 
 /// A verified checkpoint, and the heads of one mailbox under it.
 #[derive(Clone, Debug)]
@@ -70,10 +73,11 @@ impl FreshCheckpoint {
         self.network.get_config().parameters.get_layout(self.get_period())
     }
 
-    /// Waits until a fixed time after this checkpoint's arrival. Call it before submitting: a request
+    /// Waits until a random time after this checkpoint's arrival. Call it before submitting: a request
     /// takes longer to prepare than cover, so the time between the two calls would reveal the kind.
     pub async fn wait_for_submit_time(&self) {
-        sleep_until(self.arrival_time + SUBMIT_DELAY).await;
+        let jitter = draw_poisson_interval(SUBMIT_JITTER, &mut rand::rng());
+        sleep_until(self.arrival_time + MIN_SUBMIT_DELAY + jitter).await;
     }
 
     /// Returns the log for a record to `selector` that is created now.

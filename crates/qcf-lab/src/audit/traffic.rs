@@ -1,6 +1,7 @@
 //! The experiments on sends and fetches: is the address registered, and of what kind is the record?
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -15,6 +16,10 @@ use rayon::prelude::*;
 use super::classifier::Samples;
 use super::experiment::{Experiment, Results, TrialQueue};
 use super::tap::{View, record_calls};
+
+/// A trial ends with a block. Without a random pause of about two blocks, the next one would start at
+/// a known phase of the block cycle, which no real send does.
+const MAX_IDLE_TIME: Duration = Duration::from_millis(300);
 
 /// A registered reporter and a source who writes to her mailbox. No other phone reads it.
 pub struct Phone {
@@ -128,6 +133,7 @@ impl Experiment<'_> {
     async fn run_trials(&self, phone: &Phone, queue: &TrialQueue<Kind>) -> Result<Vec<Trial>> {
         let mut trials: Vec<Trial> = Vec::new();
         while let Some(kind) = queue.pop() {
+            tokio::time::sleep(MAX_IDLE_TIME.mul_f64(rand::random())).await;
             let delay = self.get_lookup_delay(kind == Kind::ToRegistered);
             let (result, view) = record_calls(delay, self.send_record(phone, kind)).await;
             result?;

@@ -45,6 +45,8 @@ pub struct FloodReport {
     pub priced: Flood,
     /// The same flooder on a cluster whose allowance has no limit.
     pub unpriced: Flood,
+    /// The allowance plus what the flooder's threads buy if each has a whole core.
+    pub sustained_per_s: f64,
 }
 
 pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
@@ -113,10 +115,13 @@ pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
     ))?;
     drop(cluster);
 
+    let work = measure_work(parameters.record_difficulty, 10 * duration_s as usize);
     Ok(FloodReport {
+        sustained_per_s: f64::from(parameters.mailbox_allowance_per_s)
+            + f64::from(core_count) * 1000.0 / work.mean_ms,
         mailbox_allowance_per_s: parameters.mailbox_allowance_per_s,
         record_difficulty: parameters.record_difficulty,
-        work: measure_work(parameters.record_difficulty, 10 * duration_s as usize),
+        work,
         ordinary,
         hot_spot,
         baseline,
@@ -167,11 +172,12 @@ impl fmt::Display for FloodReport {
             "Priced flood: {:.1} free and {:.1} paid records/s, with {:.1} cores of work",
             priced.free_per_s, priced.paid_per_s, priced.work_cores
         )?;
-        let percent = 100.0 * (priced.free_per_s + priced.paid_per_s) / unpriced.free_per_s;
+        writeln!(formatter, "Unpriced flood: {:.0} records/s", unpriced.free_per_s)?;
+        let percent = 100.0 * self.sustained_per_s / unpriced.free_per_s;
         write!(
             formatter,
-            "Unpriced flood: {:.0} records/s, of which the priced flood is {percent:.2}%",
-            unpriced.free_per_s
+            "Sustained priced flood on whole cores: {:.1} records/s, or {percent:.2}% of unpriced",
+            self.sustained_per_s
         )
     }
 }
