@@ -43,3 +43,15 @@ it from the disk. The resolver therefore marks an entry first, and a send that f
 ## Size
 A profile with 100,000 messages of 200 bytes has 57 MB. In a development build on a machine at a load above
 100, listing them took 0.9 s, of which 0.3 s is SQLite's integrity check, and `qcf inbox` took 1.9 s as text.
+
+Release binaries, median of 5 alternating runs at a load of about 40, with 100,000 messages:
+
+| Command | Before | After | Change |
+|---|---|---|---|
+| `qcf inbox --json` | 1.13 s, 245 MB | 0.87 s, 134 MB | Serialize straight to text, without a tree of values |
+| `qcf inbox` | 1.07 s, 122 MB | 0.96 s, 139 MB | Copy the runs between escapes; a 16 MiB page cache |
+| `qcf reply` with a short id | 1.21 s | 0.92 s | Check the file's integrity only if no id matches |
+
+The changes were timed together, and all three commands have the cache. `send`, `fetch` and `outbox` take the same
+time with 10 and with 100,000 messages. The rest is reading and decrypting each row, with no hot spot above 10%.
+A short id needs that scan because the index holds keyed hashes of the ids; a full id does not.

@@ -68,7 +68,7 @@ fn replace_matching(
 /// Matches C0, DEL, C1, the line and paragraph separators, and the bidirectional embeddings,
 /// overrides and isolates. Joiners and direction marks are part of ordinary writing and pass.
 fn is_control(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    matches!(character, '\0'..='\x1f' | '\x7f'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 #[cfg(test)]

@@ -23,9 +23,11 @@ const SCHEMA: &str = "
     CREATE INDEX entry_by_kind ON entry (kind);";
 
 /// A write-ahead log would keep deleted rows in a second file, so the profile uses a rollback journal.
+/// The cache of at most 16 MiB holds the indexes of 100,000 entries, which the integrity check reads at random.
 const SETTINGS: &str = "
     PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON;
-    PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON; PRAGMA trusted_schema = OFF;";
+    PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON; PRAGMA trusted_schema = OFF;
+    PRAGMA cache_size = -16384;";
 
 pub(crate) type StorageResult<T> = Result<T, ProfileErrorKind>;
 

@@ -88,10 +88,15 @@ impl Profile {
         {
             return Err(InputError::MalformedId.into());
         }
-        let message_ids = self.list_messages()?.into_iter().map(|message| message.id);
+        let inbox = self.read(|transaction| transaction.list::<InboxEntry>())?;
+        let message_ids = inbox.iter().map(|entry| entry.message.id);
         let ids = message_ids.chain(self.list_outbox()?.into_iter().map(|entry| entry.get_id()));
         let mut matches = ids.filter(|id| id.to_string().starts_with(&prefix));
-        let id = matches.next().ok_or(InputError::UnknownId)?;
+        let Some(id) = matches.next() else {
+            // Damage may have hidden the entry.
+            self.check_integrity()?;
+            return Err(InputError::UnknownId.into());
+        };
         if matches.any(|other| other != id) { Err(InputError::AmbiguousId.into()) } else { Ok(id) }
     }
 
