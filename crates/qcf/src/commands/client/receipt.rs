@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -80,6 +80,10 @@ pub fn describe_receipt(receipt: &Receipt) -> String {
 
 fn verify_file(path: &Path, network: &Network) -> CommandResult {
     let file = File::open(path)
+        .and_then(|file| match file.metadata()?.is_dir() {
+            true => Err(io::ErrorKind::IsADirectory.into()),
+            false => Ok(file),
+        })
         .with_context(|| format!("cannot read the receipt {}", path.display()))
         .or_bad_input()?;
     let receipt = read_bytes(Ok(file), MAX_FILE_SIZE)
