@@ -56,7 +56,7 @@ impl Relay {
             let mut terminate = signal(SignalKind::terminate())?;
             let address = self.config.listen;
             let listener = qcf_channel::bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
-            tracing::info!(%address, key = %self.key.get_public_key(), self.config.delay_ms, "relay started");
+            tracing::info!(%address, key = %self.key.get_public_key(), delay_ms = self.config.delay_ms, "relay started");
             tokio::select! {
                 result = self.serve(listener) => match result? {},
                 _ = interrupt.recv() => Ok(()),
