@@ -94,7 +94,8 @@ impl Operation {
     ) -> Result<Fetched, Unanswered> {
         let (start, timeout) = (Instant::now(), self.get_timing().timeout);
         let budget_end = plan.time_budget.and_then(|budget| start.checked_add(budget));
-        // Both races draw the same servers first, so that few servers learn of the fetch.
+        // Both races start with the same single server: few servers learn of the fetch, and a storm of
+        // fetches costs half the small calls. A silent server shows within the hedging delay of the head.
         let picker = ServerPicker::new(self);
         let request_head = |server| async move {
             let call_start = Instant::now();
@@ -102,8 +103,9 @@ impl Operation {
         };
         let request_fresh = |server| self.request_fresh(server, Some(&plan.selector));
         let mut head_race =
-            Race::new(self, picker.copy_order(self), READ_DELAY_ROUND_TRIPS, request_head);
-        let mut fresh_race = Some(Race::new(self, picker, COMMIT_DELAY_ROUND_TRIPS, request_fresh));
+            Race::new(self, picker.copy_order(self), 1, READ_DELAY_ROUND_TRIPS, request_head);
+        let mut fresh_race =
+            Some(Race::new(self, picker, 1, COMMIT_DELAY_ROUND_TRIPS, request_fresh));
         let mut download = Download::new(self);
         let mut best: Option<Snapshot> = None;
         let mut logs = BTreeMap::<LogId, LogProgress>::new();

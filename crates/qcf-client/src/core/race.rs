@@ -95,10 +95,11 @@ impl ServerPicker {
 }
 
 impl<'a, T: Send + 'a> Race<'a, T> {
-    /// Nothing is sent before [`Self::wait_for_answer`] is polled.
+    /// Asks `first_width` servers. Nothing is sent before [`Self::wait_for_answer`] is polled.
     pub fn new<F: Future<Output = Result<T, Fault>> + Send + 'a>(
         operation: &'a Operation,
         picker: ServerPicker,
+        first_width: usize,
         delay_round_trips: u32,
         attempt: impl Fn(ServerIndex) -> F + Send + Sync + 'a,
     ) -> Self {
@@ -114,7 +115,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
             is_suspended: false,
             rejection_count: 0,
         };
-        race.start_wave(operation.get_timing().hedge_width);
+        race.start_wave(first_width);
         race
     }
 
@@ -196,7 +197,13 @@ impl Operation {
         delay_round_trips: u32,
         attempt: impl Fn(ServerIndex) -> F + Send + Sync + 'a,
     ) -> Result<(ServerIndex, T), Unanswered> {
-        let mut race = Race::new(self, ServerPicker::new(self), delay_round_trips, attempt);
+        let mut race = Race::new(
+            self,
+            ServerPicker::new(self),
+            self.get_timing().hedge_width,
+            delay_round_trips,
+            attempt,
+        );
         timeout(self.get_timing().timeout, race.wait_for_answer())
             .await
             .map_err(|_| self.describe_timeout(subject))
