@@ -5,7 +5,7 @@
 //! the view of f servers, of a relay and of a source.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -33,6 +33,9 @@ pub struct View(Vec<Call>);
 
 struct Recorder {
     calls: Mutex<Vec<Call>>,
+    idle_time: Duration,
+    /// `idle_time` after the first call.
+    release_time: OnceLock<Instant>,
     lookup_delay: Duration,
 }
 
@@ -50,7 +53,21 @@ struct Call {
 /// A nonzero `lookup_delay` is a positive control: a server that is slower for an address that it
 /// finds in a directory.
 pub async fn record_calls<T>(lookup_delay: Duration, future: impl Future<Output = T>) -> (T, View) {
-    let recorder = Arc::new(Recorder { calls: Mutex::default(), lookup_delay });
+    record_calls_after(Duration::ZERO, lookup_delay, future).await
+}
+
+/// Like [`record_calls`], with the first calls held for `idle_time`, as if the user had started later.
+pub async fn record_calls_after<T>(
+    idle_time: Duration,
+    lookup_delay: Duration,
+    future: impl Future<Output = T>,
+) -> (T, View) {
+    let recorder = Arc::new(Recorder {
+        calls: Mutex::default(),
+        idle_time,
+        release_time: OnceLock::new(),
+        lookup_delay,
+    });
     let output = RECORDER.scope(recorder.clone(), future).await;
     (output, View(std::mem::take(&mut recorder.calls.lock())))
 }
@@ -66,6 +83,11 @@ impl Transport for Tap {
         let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
             return self.inner.call(server, request, link).await;
         };
+        let release_time =
+            *recorder.release_time.get_or_init(|| Instant::now() + recorder.idle_time);
+        if Instant::now() < release_time {
+            tokio::time::sleep_until(release_time).await;
+        }
         let index = {
             let mut calls = recorder.calls.lock();
             calls.push(Call {

@@ -15,10 +15,10 @@ use rayon::prelude::*;
 
 use super::classifier::Samples;
 use super::experiment::{Experiment, Results, TrialQueue};
-use super::tap::{View, record_calls};
+use super::tap::{View, record_calls, record_calls_after};
 
-/// A trial ends with a block. Without a random pause of about two blocks, the next one would start at
-/// a known phase of the block cycle, which no real send does.
+/// The phones share a processor that is busiest after each block. Without a random pause of about two
+/// blocks, a send's first call would leave at a phase of the block cycle that depends on its kind.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(300);
 
 /// A registered reporter and a source who writes to her mailbox. No other phone reads it.
@@ -133,9 +133,10 @@ impl Experiment<'_> {
     async fn run_trials(&self, phone: &Phone, queue: &TrialQueue<Kind>) -> Result<Vec<Trial>> {
         let mut trials: Vec<Trial> = Vec::new();
         while let Some(kind) = queue.pop() {
-            tokio::time::sleep(MAX_IDLE_TIME.mul_f64(rand::random())).await;
+            let idle_time = MAX_IDLE_TIME.mul_f64(rand::random());
             let delay = self.get_lookup_delay(kind == Kind::ToRegistered);
-            let (result, view) = record_calls(delay, self.send_record(phone, kind)).await;
+            let (result, view) =
+                record_calls_after(idle_time, delay, self.send_record(phone, kind)).await;
             result?;
             let mut fetches = Vec::new();
             if matches!(kind, Kind::ToRegistered | Kind::ToUnregistered) {

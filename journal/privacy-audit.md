@@ -1,0 +1,69 @@
+# Measuring privacy
+
+The design says what each party must not learn. `qcf-lab audit` tries to learn it. All runs were on a
+shared 32-core machine, in the dev profile.
+
+## Method
+
+**Where to record.** A tap in 13 servers would need each request matched to its trial afterwards, and
+would blur the times by the relay's delay. A tap between the client and its transport sees a superset of
+what servers, relay and source see, so that was chosen. It does not see peer messages, which hold only
+records and nonce roots. The cluster has 4 servers, as the 100,000 operations of one audit would not fit
+in minutes at 40.
+
+**The distinguisher** is one learner for all questions, so that nobody picks the statistic that passes.
+On a synthetic shift whose best AUC is 0.539, it is within its confidence interval of that (unit test).
+
+**Whole registrations** default to 1,000 pairs. One run of 10,000 pairs gave 0.502 and took 211 s.
+
+## The leak: a send's two calls told requests from cover
+
+A request is encrypted and synced to the outbox between its checkpoint and its submission. Cover is not.
+
+| Variant | Pairs | Request or cover | Reply or cover |
+|---|---|---|---|
+| As built | 2,000 | 0.821 | 0.813 |
+| Both submit 100 ms after the checkpoint | 10,000 | 0.536 | 0.541 |
+| Plus an exponential delay with a mean of 100 ms | 10,000 | 0.513 | 0.537 |
+| The same; the harness pauses at random before each send | 10,000, twice | 0.506, 0.502 | 0.529, 0.529 |
+| The same, with only replies and cover in the run | 10,000 | | 0.506 |
+| The pause moved to just before the first call | 10,000 | 0.502 | 0.503 |
+
+The first guess at the remainder was that preparation overran the fixed delay. Ranking single features
+showed that for replies the strongest was the latency of the *checkpoint* call, before any record exists.
+Its latency depends on the phase of the block cycle. The simulated phones share a processor that is
+busiest after each block, and a reply alone waits for a thread (to read its ticket) before its first
+call. So its calls left at a biased phase, which is an artifact of the harness. Pausing after that
+wait, instead of before it, removed the difference (one run).
+The fixed delay was not measured again with the corrected harness, so the gain of the random delay by
+itself is uncertain. It stays because it also blurs a slow phone and a distant one.
+
+Making cover do the same work was set aside: a server's pairing and disk are not a phone's. Still open:
+a phone's round trip to the relay is longer than a server's, and one machine cannot measure that.
+
+Matching a send's nonce to its submission by time gives a server nothing else: the nonce is new for each
+call and names no mailbox.
+
+## A missed goal: cursors link fetches
+
+Two cursors in one block of 32 records are indistinguishable, but the block is visible. Against a random
+other fetch from the same four hours, the AUC is 0.87 on an idle mailbox and 0.99 at the peak's median,
+where the goal was the timing bound. Among all candidates, the previous fetch is named 0.4% and 8% of the
+time (11% and 71% with exact cursors), and 96% in the busiest mailbox.
+
+Any cursor has this leak. A block of 256 records would give about 8 times the candidates, for 42 kB more in
+the mean fetch, against a budget of 16 kB. The alignment stays, the docs state the limit, and the audit
+prints it without failing on it.
+
+## Cover
+
+Thirteen servers subtract their own cover, which leaves 20.25 of 30 records an hour. The advantage for one
+extra request is then 0.089 in an hour and 0.018 in a day, just inside 0.1 and 0.02. A rate under 25
+would miss the second.
+
+## The desk mailbox
+
+Listing the 100 busiest reporters cut the neighbours' p99 download for a peak hour from 1.6 MB to 0.47 MB,
+the largest from 31 MB to under 0.8 MB, and the best guess of the reporter from 80% to 38%. The median did
+not move, and each desk downloads 161 MB. It stays off by default, because the list is public and only
+operators can write it.
