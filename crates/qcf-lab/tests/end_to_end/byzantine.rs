@@ -12,9 +12,8 @@ const FIRST_OPERATION_MS: u64 = 300;
 /// A client draws its first server at random. All of 60 calls miss one of four with probability 3e-8.
 const CALL_COUNT: u64 = 60;
 
-/// A server that started late may have lost its turns, so the liar is one that is about to lead.
-fn create_mode_fault(mode: Mode) -> Value {
-    let mut fault = create_fault(0, "byzantine", json!("leader"));
+fn create_mode_fault(mode: Mode, nodes: Value) -> Value {
+    let mut fault = create_fault(0, "byzantine", nodes);
     fault["mode"] = json!(mode);
     fault
 }
@@ -33,9 +32,9 @@ fn create_registrations(count: u64) -> Vec<Value> {
 }
 
 /// Expects that the server lied in `mode`, that every operation succeeded, and no violation.
-fn replay_with_header(mode: Mode, header: Value, mut events: Vec<Value>) -> Replayed {
+fn replay_with_header(mode: Mode, liar: Value, header: Value, mut events: Vec<Value>) -> Replayed {
     let lab = Lab::create();
-    events.push(create_mode_fault(mode));
+    events.push(create_mode_fault(mode, liar));
     lab.write_trace("lie", header, events);
     let replayed = lab.replay("lie", "--relay-delay-ms 0");
 
@@ -58,7 +57,8 @@ fn replay_with_header(mode: Mode, header: Value, mut events: Vec<Value>) -> Repl
 fn replay_with_liar(mode: Mode, server_count: usize, events: Vec<Value>) -> Replayed {
     // 2,000 users have two mailboxes.
     let header = json!({"nodes": server_count, "users": 2000, "history_s": 10, "history_rate": 4});
-    replay_with_header(mode, header, events)
+    // A server that started late may have lost its turns, so the liar is one that is about to lead.
+    replay_with_header(mode, json!("leader"), header, events)
 }
 
 /// Wipes a server twice: when it can fetch the blocks, and when it must transfer the state.
@@ -68,9 +68,12 @@ fn replay_recovery(mode: Mode) {
         let actions = ["kill", "wipe", "restart"].into_iter().zip(at_ms..);
         events.extend(actions.map(|(action, at_ms)| create_fault(at_ms, action, json!([0]))));
     }
-    // This backlog makes more batches than the transfer has sources, so the liar is asked too.
+    // A transfer may end before every peer has connected. For the second one, the liar is at first
+    // the only peer, so that it is certainly asked.
+    events.push(create_fault(15_900, "isolate", json!([0, 1])));
+    events.push(create_fault(20_000, "heal", json!([0, 1])));
     let header = json!({"nodes": 7, "users": 2_000_000, "history_s": 100, "history_rate": 20});
-    replay_with_header(mode, header, events);
+    replay_with_header(mode, json!([1]), header, events);
 }
 
 fn get_liar(replayed: &Replayed) -> u16 {
@@ -193,7 +196,8 @@ fn wiped_server_recovers_while_a_peer_serves_old_state() {
 #[test]
 fn service_continues_while_a_peer_floods_every_channel() {
     // With many mailboxes, the phones do not spend the test on decrypting the flood.
-    replay_with_header(Mode::Flood, json!({"nodes": 4, "users": 2_000_000}), create_traffic());
+    let header = json!({"nodes": 4, "users": 2_000_000});
+    replay_with_header(Mode::Flood, json!("leader"), header, create_traffic());
 }
 
 #[test]
