@@ -3,10 +3,12 @@
 //! Automatic responders and mailing lists sign text that a stranger chose, and not all of them say
 //! so in a header. So the subject and the body must be the proof text with nothing before it.
 
+use std::{panic, thread};
+
 use mail_parser::{HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType};
 use qcf_protocol::address::Address;
 
-use crate::proof::{ProofError, ProofText, remove_white_space};
+use crate::proof::{MAX_INTAKE_BYTES, ProofError, ProofText, remove_white_space};
 
 /// A verifier and a reader may pick different instances of a repeated header (RFC 6376, 8.15).
 const SINGLE_HEADERS: [&str; 8] = [
@@ -36,6 +38,9 @@ const DERIVED_MESSAGE_HEADERS: [&str; 10] = [
 const SIGNATURE_BLOCK_PREFIXES: [&str; 2] = ["--", "Sentfrom"];
 /// The only preamble of a multipart body that is accepted, in lower case without punctuation.
 const MIME_PREAMBLE: &str = "thisisamultipartmessageinmimeformat";
+/// The MIME parser recurses once for each attached message, whose header takes over 20 bytes of
+/// the input. This leaves each level 10 kB, and only the pages in use are backed by memory.
+const PARSER_STACK_BYTES: usize = 512 * MAX_INTAKE_BYTES;
 
 /// Returns the author of `raw_message` and its proof text. The signature is not checked here.
 pub(super) fn check_message(
@@ -43,6 +48,16 @@ pub(super) fn check_message(
     intakes: &[impl AsRef<str>],
 ) -> Result<(Address, ProofText), ProofError> {
     check_header_section(raw_message)?;
+    let intakes: Vec<_> = intakes.iter().map(AsRef::as_ref).collect();
+    thread::scope(|scope| {
+        let builder = thread::Builder::new().stack_size(PARSER_STACK_BYTES);
+        let parser = builder.spawn_scoped(scope, || check_content(raw_message, &intakes));
+        let result = parser.expect("the system can start a thread").join();
+        result.unwrap_or_else(|payload| panic::resume_unwind(payload))
+    })
+}
+
+fn check_content(raw_message: &[u8], intakes: &[&str]) -> Result<(Address, ProofText), ProofError> {
     let message = MessageParser::default().parse(raw_message);
     let message = message.ok_or(ProofError::MalformedMessage)?;
     let authors = get_addresses(&message, "From").unwrap_or_default();
@@ -98,8 +113,8 @@ fn check_origin(message: &Message, author: &Address) -> Result<(), ProofError> {
     if is_derived || !names_only_author { Err(ProofError::NotOriginal) } else { Ok(()) }
 }
 
-fn check_recipients(message: &Message, intakes: &[impl AsRef<str>]) -> Result<(), ProofError> {
-    let is_intake = |address: &Address| intakes.iter().any(|i| i.as_ref() == address.as_str());
+fn check_recipients(message: &Message, intakes: &[&str]) -> Result<(), ProofError> {
+    let is_intake = |address: &Address| intakes.contains(&address.as_str());
     match (get_addresses(message, "To"), get_addresses(message, "Cc")) {
         (Some(to), Some(cc)) if !to.is_empty() && to.iter().chain(&cc).all(is_intake) => Ok(()),
         _ => Err(ProofError::WrongRecipient),
