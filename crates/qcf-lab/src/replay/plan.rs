@@ -18,6 +18,11 @@ use crate::serve::control::{read_json, write_json};
 use crate::trace::Header;
 
 const PLAN_VERSION: u32 = 1;
+/// The ports that a topology has for relays.
+const MAX_HOST_RELAY_COUNT: usize = 8;
+/// A mail takes several round trips to a sink on another host, so the default of 8 connections would
+/// limit a server to about 23 challenges a second. The sink takes 1,000 connections in all.
+const SMTP_CONNECTION_COUNT: usize = 24;
 const PLAN_FILE: &str = "lab.json";
 /// Holds the parts of histories while a replay runs.
 pub(super) const WORK_DIRECTORY: &str = "lab-work";
@@ -82,7 +87,16 @@ impl Plan {
             server_program: Some(program.with_arguments(&["serve"])),
             ..ClusterSpec::default()
         };
-        Cluster::create(directory, spec, topology)?;
+        let cluster = Cluster::create(directory, spec, topology)?;
+        for index in 0..self.hosts.servers.len() {
+            cluster.edit_server_config(index, |config| {
+                config
+                    .mail
+                    .smtp
+                    .iter_mut()
+                    .for_each(|smtp| smtp.max_connections = SMTP_CONNECTION_COUNT);
+            })?;
+        }
         write_json(&directory.join(PLAN_FILE), self)
     }
 
@@ -129,7 +143,7 @@ impl Plan {
             "base port {} leaves fewer than {port_count} ports",
             self.base_port
         );
-        let mut topology = Topology::on_loopback(self.base_port, servers.len(), relays.len())?;
+        let mut topology = Topology::on_loopback(self.base_port, servers.len(), 1)?;
         let assign_host = |endpoint: &mut Endpoint, host: &String| {
             *endpoint = self.build_endpoint(host, endpoint.listen.port());
         };
@@ -137,7 +151,17 @@ impl Plan {
             let endpoints = [&mut server.peer, &mut server.gateway, &mut server.ceremony];
             endpoints.into_iter().for_each(|endpoint| assign_host(endpoint, host));
         }
-        topology.relays.iter_mut().zip(relays).for_each(|(relay, host)| assign_host(relay, host));
+        let first_relay_port = topology.relays[0].listen.port();
+        topology.relays.clear();
+        for (index, host) in relays.iter().enumerate() {
+            let local_index = relays[..index].iter().filter(|earlier| *earlier == host).count();
+            ensure!(
+                local_index < MAX_HOST_RELAY_COUNT,
+                "host {host} has more than {MAX_HOST_RELAY_COUNT} relays"
+            );
+            topology.relays.push(self.build_endpoint(host, first_relay_port + local_index as u16));
+        }
+        ensure!(!relays.is_empty(), "the plan has no relay");
         assign_host(&mut topology.sink_smtp, collector);
         Ok(topology)
     }

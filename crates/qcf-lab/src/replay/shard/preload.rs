@@ -21,8 +21,8 @@ use crate::history::{
 use crate::replay::Host;
 use crate::replay::exchange::Exchange;
 
-/// The records in flight from all shards: one full block.
-const TOTAL_RECORD_WINDOW: usize = 8192;
+/// The records in flight from all shards: two full blocks.
+const TOTAL_RECORD_WINDOW: usize = 16384;
 /// The records in flight for each core of a shard, which limits a small machine that also runs the servers.
 const RECORD_WINDOW_PER_CORE: usize = 256;
 const HEAD_WINDOW: usize = 256;
