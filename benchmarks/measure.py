@@ -1,0 +1,211 @@
+#!/usr/bin/env python3
+"""Measures local clusters for journal/baseline.md and journal/vote-routing.md.
+
+Each subcommand prints one JSON object for each measurement. It needs Linux, for /proc.
+"""
+
+import argparse
+import json
+import os
+import re
+import resource
+import shutil
+import statistics
+import subprocess
+import tempfile
+import time
+import urllib.request
+from contextlib import contextmanager
+from pathlib import Path
+
+ROUTINGS = ["all_to_all", "lazy_certificates", "collectors"]
+COUNTERS = ["blocks", "peer_messages", "peer_bytes", "agreement_messages", "agreement_bytes"]
+ADDRESS = "reporter@example.org"
+TRACE_DURATION_MS = 20_000
+# Moves the faults of `leader-crash` from 20, 40 and 60 s to 5, 10 and 15 s.
+FAULT_TIME_DIVISOR = 4
+
+
+def run_program(program, *arguments):
+    command = [str(part) for part in (program, *arguments)]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def run_qcf(options, *arguments):
+    return json.loads(run_program(options.binaries / "qcf", *arguments, "--json"))
+
+
+def time_qcf(options, *arguments):
+    """Returns the command's output, wall time in ms and CPU time in ms."""
+    start_cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    start_s = time.monotonic()
+    output = run_qcf(options, *arguments)
+    wall_s = time.monotonic() - start_s
+    cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_cpu_s
+    return output, round(wall_s * 1000), round(cpu_s * 1000)
+
+
+def print_result(**fields):
+    print(json.dumps(fields, separators=(",", ":")), flush=True)
+
+
+@contextmanager
+def start_cluster(options, directory, *arguments):
+    """Yields the cluster's status and start time in ms, and then stops the cluster."""
+    status, start_ms, _ = time_qcf(options, "cluster", "up", "--dir", directory, *arguments)
+    try:
+        yield status, start_ms
+    finally:
+        run_qcf(options, "cluster", "down", "--dir", directory)
+
+
+def set_vote_routing(directory, routing):
+    for path in directory.glob("server-*/config.toml"):
+        path.write_text(re.sub("vote_routing = .*", f'vote_routing = "{routing}"', path.read_text()))
+
+
+def read_cpu_s(processes):
+    stats = [Path(f"/proc/{process['pid']}/stat").read_text() for process in processes]
+    user_and_system = [stat.rpartition(")")[2].split()[11:13] for stat in stats]
+    return sum(int(ticks) for pair in user_and_system for ticks in pair) / os.sysconf("SC_CLK_TCK")
+
+
+def read_counters(servers):
+    """Returns each counter's sum over `servers`."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    statuses = [json.load(opener.open(f"http://{s['admin_address']}/status")) for s in servers]
+    totals = {name: sum(status[f"{name}_total"] for status in statuses) for name in COUNTERS}
+    return totals | {"cpu_ms": read_cpu_s(servers) * 1000, "time_s": time.monotonic()}
+
+
+def replay_trace(options, directory, lines, *arguments):
+    with tempfile.TemporaryDirectory() as scratch:
+        trace, history, report = (Path(scratch, name) for name in ["trace", "history", "report"])
+        trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
+        outputs = ["--history", history, "--report", report]
+        lab = options.binaries / "qcf-lab"
+        run_program(lab, "replay", trace, "--dir", directory, *outputs, *arguments)
+        return json.loads(report.read_text())
+
+
+def time_first_use(options, directory, profile, send_count):
+    """Registers, sends `send_count` requests and fetches. Returns the times of each step."""
+    network = ["--network", directory / "network.toml", "--profile"]
+    maildir = ["--maildir-root", directory / "mail"]
+    _, register_ms, _ = time_qcf(options, "register", ADDRESS, *maildir, *network, profile)
+    send_ms = [
+        time_qcf(options, "send", ADDRESS, "--note", "Hello", *network, f"{profile}-{index}")[1]
+        for index in range(send_count)
+    ]
+    fetch, fetch_ms, fetch_cpu_ms = time_qcf(options, "fetch", *network, profile)
+    return dict(
+        register_ms=register_ms,
+        send_ms=statistics.median(send_ms),
+        fetch_ms=fetch_ms,
+        fetch_cpu_ms=fetch_cpu_ms,
+        fetch_bytes=fetch["bytes_received"],
+        records=sum(mailbox["end"] - mailbox["start"] for mailbox in fetch["mailboxes"]),
+    )
+
+
+def measure_first_use(options, scratch):
+    """A new cluster's start time and idle CPU, and the times of register, send and fetch."""
+    directory = scratch / "cluster"
+    arguments = ["--servers", options.servers, "--base-port", options.base_port]
+    with start_cluster(options, directory, *arguments) as (status, start_ms):
+        processes = status["servers"] + status["relays"] + [status["mail_sink"]]
+        time.sleep(2)
+        start_cpu_s = read_cpu_s(processes)
+        time.sleep(options.window_s)
+        idle_cores = round((read_cpu_s(processes) - start_cpu_s) / options.window_s, 2)
+        offline_ms = time_qcf(options, "address", ADDRESS, "--network", status["network_file"])[1]
+        times = time_first_use(options, directory, scratch / "profile", send_count=9)
+    print_result(start_ms=start_ms, idle_cores=idle_cores, offline_ms=offline_ms, **times)
+
+
+def measure_fetch(options, scratch):
+    """A fetch of a backlog of --records, in a network with one mailbox."""
+    directory = scratch / "cluster"
+    header = dict(op="config", nodes=options.servers, users=1000, history_s=1)
+    lines = [header | {"history_rate": options.records}]
+    replay_trace(options, directory, lines, "--base-port", options.base_port)
+    with start_cluster(options, directory):
+        print_result(**time_first_use(options, directory, scratch / "profile", send_count=1))
+
+
+def measure_block_cost(options, scratch):
+    """What one block of an idle cluster costs each server."""
+    directory = options.cluster or scratch / "cluster"
+    arguments = ["--servers", options.servers, "--base-port", options.base_port]
+    with start_cluster(options, directory, *arguments):
+        pass
+    for routing in options.routings:
+        set_vote_routing(directory, routing)
+        with start_cluster(options, directory) as (status, _):
+            time.sleep(2)
+            before = read_counters(status["servers"])
+            time.sleep(options.window_s)
+            after = read_counters(status["servers"])
+        change = {name: after[name] - before[name] for name in after}
+        block_count, elapsed_s = change.pop("blocks"), change.pop("time_s")
+        costs = {name: round(value / block_count, 1) for name, value in change.items()}
+        rate = round(block_count / options.servers / elapsed_s, 2)
+        print_result(servers=options.servers, routing=routing, blocks_per_s=rate, **costs)
+
+
+def generate_short_trace(options):
+    arguments = ["--scale", options.scale, "--seed", options.seed, "--servers", options.servers]
+    text = run_program(options.binaries / "qcf-lab", "generate", options.profile, *arguments)
+    header, *events = map(json.loads, text.splitlines())
+    for event in events:
+        if event["op"] == "fault":
+            event["at_ms"] //= FAULT_TIME_DIVISOR
+    events = [event for event in events if event["at_ms"] < TRACE_DURATION_MS]
+    return [header, *sorted(events, key=lambda event: event["at_ms"])]
+
+
+def measure_latency(options, scratch):
+    """The first 20 s of --profile, with a round trip of 100 ms."""
+    lines, founded = generate_short_trace(options), options.cluster or scratch / "founded"
+    if not founded.exists():
+        replay_trace(options, founded, lines[:1], "--base-port", options.base_port)
+    for routing in options.routings:
+        directory = shutil.copytree(founded, scratch / routing)
+        set_vote_routing(directory, routing)
+        delays = ["--rtt-ms", 100, "--relay-delay-ms", 0]
+        report = replay_trace(options, directory, lines, "--reuse", *delays)
+        servers = [server for server in report["servers"] if "blocks_per_s" in server]
+        costs = {
+            name: round(statistics.mean(server[name] for server in servers), 2)
+            for name in ["blocks_per_s", "cpu_ms_per_block", "agreement_messages_per_block"]
+        }
+        fields = {name: report[name] for name in ["violations", "longest_write_gap_ms", "submit"]}
+        print_result(profile=options.profile, routing=routing, **fields, **costs)
+
+
+def main():
+    measurements = {
+        "first-use": measure_first_use,
+        "fetch": measure_fetch,
+        "block-cost": measure_block_cost,
+        "latency": measure_latency,
+    }
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurement", choices=measurements)
+    parser.add_argument("--binaries", type=Path, default=Path("target/release"))
+    parser.add_argument("--cluster", type=Path, help="a directory to keep, to skip later ceremonies")
+    parser.add_argument("--servers", type=int, default=40)
+    parser.add_argument("--base-port", type=int, default=27000)
+    parser.add_argument("--window-s", type=float, default=8)
+    parser.add_argument("--records", type=int, default=10_000)
+    parser.add_argument("--routings", nargs="*", choices=ROUTINGS, default=ROUTINGS)
+    parser.add_argument("--profile", choices=["peak", "leader-crash"], default="peak")
+    parser.add_argument("--scale", type=float, default=0.2)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        measurements[options.measurement](options, Path(scratch))
+
+
+if __name__ == "__main__":
+    main()
