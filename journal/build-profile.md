@@ -22,5 +22,5 @@ every procedural macro, at 15 to 35 s each.
 ## Conclusion
 Level 0 looked best after a first run in which every cluster test passed. That was a wrong guess: a
 cluster that falls behind does more work, so on a busy machine it saves nothing and fails. The second
-profile is the best of the three. It totals 40 min of CPU as measured here, so a cold run on two cores
+profile is the best of the three, and is the one in `Cargo.toml`. It totals 40 min of CPU as measured here, so a cold run on two cores
 probably still misses 15 minutes; that run was not made. On the 32 cores it took 7 min.
