@@ -19,7 +19,13 @@ from contextlib import contextmanager
 from pathlib import Path
 
 ROUTINGS = ["all_to_all", "lazy_certificates", "collectors"]
-COUNTERS = ["blocks", "peer_messages", "peer_bytes", "agreement_messages", "agreement_bytes"]
+COUNTERS = [
+    "blocks",
+    "peer_messages",
+    "peer_bytes",
+    "agreement_messages",
+    "agreement_bytes",
+]
 ADDRESS = "reporter@example.org"
 TRACE_DURATION_MS = 20_000
 # Moves the faults of `leader-crash` from 20, 40 and 60 s to 5, 10 and 15 s.
@@ -52,7 +58,9 @@ def print_result(**fields):
 @contextmanager
 def start_cluster(options, directory, *arguments):
     """Yields the cluster's status and start time in ms, and then stops the cluster."""
-    status, start_ms, _ = time_qcf(options, "cluster", "up", "--dir", directory, *arguments)
+    status, start_ms, _ = time_qcf(
+        options, "cluster", "up", "--dir", directory, *arguments
+    )
     try:
         yield status, start_ms
     finally:
@@ -61,26 +69,36 @@ def start_cluster(options, directory, *arguments):
 
 def set_vote_routing(directory, routing):
     for path in directory.glob("server-*/config.toml"):
-        path.write_text(re.sub("vote_routing = .*", f'vote_routing = "{routing}"', path.read_text()))
+        path.write_text(
+            re.sub("vote_routing = .*", f'vote_routing = "{routing}"', path.read_text())
+        )
 
 
 def read_cpu_s(processes):
     stats = [Path(f"/proc/{process['pid']}/stat").read_text() for process in processes]
     user_and_system = [stat.rpartition(")")[2].split()[11:13] for stat in stats]
-    return sum(int(ticks) for pair in user_and_system for ticks in pair) / os.sysconf("SC_CLK_TCK")
+    return sum(int(ticks) for pair in user_and_system for ticks in pair) / os.sysconf(
+        "SC_CLK_TCK"
+    )
 
 
 def read_counters(servers):
     """Returns each counter's sum over `servers`."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    statuses = [json.load(opener.open(f"http://{s['admin_address']}/status")) for s in servers]
-    totals = {name: sum(status[f"{name}_total"] for status in statuses) for name in COUNTERS}
+    statuses = [
+        json.load(opener.open(f"http://{s['admin_address']}/status")) for s in servers
+    ]
+    totals = {
+        name: sum(status[f"{name}_total"] for status in statuses) for name in COUNTERS
+    }
     return totals | {"cpu_ms": read_cpu_s(servers) * 1000, "time_s": time.monotonic()}
 
 
 def replay_trace(options, directory, lines, *arguments):
     with tempfile.TemporaryDirectory() as scratch:
-        trace, history, report = (Path(scratch, name) for name in ["trace", "history", "report"])
+        trace, history, report = (
+            Path(scratch, name) for name in ["trace", "history", "report"]
+        )
         trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
         outputs = ["--history", history, "--report", report]
         lab = options.binaries / "qcf-lab"
@@ -92,20 +110,26 @@ def time_first_use(options, directory, profile, send_count):
     """Registers, sends `send_count` requests and fetches. Returns the times of each step."""
     network = ["--network", directory / "network.toml", "--profile"]
     maildir = ["--maildir-root", directory / "mail"]
-    _, register_ms, _ = time_qcf(options, "register", ADDRESS, *maildir, *network, profile)
+    _, register_ms, _ = time_qcf(
+        options, "register", ADDRESS, *maildir, *network, profile
+    )
     send_ms = [
-        time_qcf(options, "send", ADDRESS, "--note", "Hello", *network, f"{profile}-{index}")[1]
+        time_qcf(
+            options, "send", ADDRESS, "--note", "Hello", *network, f"{profile}-{index}"
+        )[1]
         for index in range(send_count)
     ]
     fetch, fetch_ms, fetch_cpu_ms = time_qcf(options, "fetch", *network, profile)
-    return dict(
-        register_ms=register_ms,
-        send_ms=statistics.median(send_ms),
-        fetch_ms=fetch_ms,
-        fetch_cpu_ms=fetch_cpu_ms,
-        fetch_bytes=fetch["bytes_received"],
-        records=sum(mailbox["end"] - mailbox["start"] for mailbox in fetch["mailboxes"]),
-    )
+    return {
+        "register_ms": register_ms,
+        "send_ms": statistics.median(send_ms),
+        "fetch_ms": fetch_ms,
+        "fetch_cpu_ms": fetch_cpu_ms,
+        "fetch_bytes": fetch["bytes_received"],
+        "records": sum(
+            mailbox["end"] - mailbox["start"] for mailbox in fetch["mailboxes"]
+        ),
+    }
 
 
 def measure_first_use(options, scratch):
@@ -118,19 +142,25 @@ def measure_first_use(options, scratch):
         start_cpu_s = read_cpu_s(processes)
         time.sleep(options.window_s)
         idle_cores = round((read_cpu_s(processes) - start_cpu_s) / options.window_s, 2)
-        offline_ms = time_qcf(options, "address", ADDRESS, "--network", status["network_file"])[1]
+        offline_ms = time_qcf(
+            options, "address", ADDRESS, "--network", status["network_file"]
+        )[1]
         times = time_first_use(options, directory, scratch / "profile", send_count=9)
-    print_result(start_ms=start_ms, idle_cores=idle_cores, offline_ms=offline_ms, **times)
+    print_result(
+        start_ms=start_ms, idle_cores=idle_cores, offline_ms=offline_ms, **times
+    )
 
 
 def measure_fetch(options, scratch):
     """A fetch of a backlog of --records, in a network with one mailbox."""
     directory = scratch / "cluster"
-    header = dict(op="config", nodes=options.servers, users=1000, history_s=1)
+    header = {"op": "config", "nodes": options.servers, "users": 1000, "history_s": 1}
     lines = [header | {"history_rate": options.records}]
     replay_trace(options, directory, lines, "--base-port", options.base_port)
     with start_cluster(options, directory):
-        print_result(**time_first_use(options, directory, scratch / "profile", send_count=1))
+        print_result(
+            **time_first_use(options, directory, scratch / "profile", send_count=1)
+        )
 
 
 def measure_block_cost(options, scratch):
@@ -150,12 +180,23 @@ def measure_block_cost(options, scratch):
         block_count, elapsed_s = change.pop("blocks"), change.pop("time_s")
         costs = {name: round(value / block_count, 1) for name, value in change.items()}
         rate = round(block_count / options.servers / elapsed_s, 2)
-        print_result(servers=options.servers, routing=routing, blocks_per_s=rate, **costs)
+        print_result(
+            servers=options.servers, routing=routing, blocks_per_s=rate, **costs
+        )
 
 
 def generate_short_trace(options):
-    arguments = ["--scale", options.scale, "--seed", options.seed, "--servers", options.servers]
-    text = run_program(options.binaries / "qcf-lab", "generate", options.profile, *arguments)
+    arguments = [
+        "--scale",
+        options.scale,
+        "--seed",
+        options.seed,
+        "--servers",
+        options.servers,
+    ]
+    text = run_program(
+        options.binaries / "qcf-lab", "generate", options.profile, *arguments
+    )
     header, *events = map(json.loads, text.splitlines())
     for event in events:
         if event["op"] == "fault":
@@ -166,7 +207,10 @@ def generate_short_trace(options):
 
 def measure_latency(options, scratch):
     """The first 20 s of --profile, with a round trip of 100 ms."""
-    lines, founded = generate_short_trace(options), options.cluster or scratch / "founded"
+    lines, founded = (
+        generate_short_trace(options),
+        options.cluster or scratch / "founded",
+    )
     if not founded.exists():
         replay_trace(options, founded, lines[:1], "--base-port", options.base_port)
     for routing in options.routings:
@@ -177,9 +221,16 @@ def measure_latency(options, scratch):
         servers = [server for server in report["servers"] if "blocks_per_s" in server]
         costs = {
             name: round(statistics.mean(server[name] for server in servers), 2)
-            for name in ["blocks_per_s", "cpu_ms_per_block", "agreement_messages_per_block"]
+            for name in [
+                "blocks_per_s",
+                "cpu_ms_per_block",
+                "agreement_messages_per_block",
+            ]
         }
-        fields = {name: report[name] for name in ["violations", "longest_write_gap_ms", "submit"]}
+        fields = {
+            name: report[name]
+            for name in ["violations", "longest_write_gap_ms", "submit"]
+        }
         print_result(profile=options.profile, routing=routing, **fields, **costs)
 
 
@@ -193,7 +244,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--binaries", type=Path, default=Path("target/release"))
-    parser.add_argument("--cluster", type=Path, help="a directory to keep, to skip later ceremonies")
+    parser.add_argument(
+        "--cluster", type=Path, help="a directory to keep, to skip later ceremonies"
+    )
     parser.add_argument("--servers", type=int, default=40)
     parser.add_argument("--base-port", type=int, default=27000)
     parser.add_argument("--window-s", type=float, default=8)
