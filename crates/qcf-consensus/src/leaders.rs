@@ -2,8 +2,9 @@
 //!
 //! The penalties follow from the finalized chain alone: a view counts against its leader only if the
 //! chain skips it, which takes a quorum of nullify votes. The servers that may lie are too few to
-//! cast them, so they cannot penalize an honest leader on a timely network. Servers that disagree on
-//! a leader lose that view and nothing else.
+//! cast them, so an honest leader is penalized only if f + 1 honest servers time out on it. Liars may
+//! provoke that by spreading the times at which servers enter a view, so at most f servers are ever
+//! excluded. Servers that disagree on a leader lose that view and nothing else.
 
 use std::collections::BTreeMap;
 

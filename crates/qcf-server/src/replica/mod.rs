@@ -11,6 +11,7 @@ mod dissemination;
 mod epoch;
 mod fence;
 mod handle;
+mod inbound;
 mod mempool;
 pub mod messages;
 mod nonces;
@@ -47,6 +48,7 @@ use self::{
     epoch::Epoch,
     fence::Fence,
     handle::Command,
+    inbound::InboundQuota,
     mempool::Mempool,
     messages::{Answer, Query, RecoveryMessage, decode_message},
     nonces::NoncePool,
@@ -125,6 +127,7 @@ pub struct Replica<E: Runtime> {
     fence: Fence,
     recovery: Recovery,
     served_bytes: ServedBytes,
+    inbound_quota: InboundQuota,
 }
 
 /// The result of a background task.
@@ -193,6 +196,7 @@ impl<E: Runtime> Replica<E> {
             fence: Fence::default(),
             recovery: Recovery::default(),
             served_bytes: ServedBytes::default(),
+            inbound_quota: InboundQuota::default(),
             context,
             identity_key,
             keys,
@@ -295,7 +299,11 @@ impl<E: Runtime> Replica<E> {
         self.publish_status();
     }
 
-    fn handle_peer_message(&mut self, Inbound { channel, sender, bytes }: Inbound) {
+    fn handle_peer_message(&mut self, message: Inbound) {
+        if !self.inbound_quota.admit_message(&message, self.epoch.peers.len(), self.now_ms) {
+            return;
+        }
+        let Inbound { channel, sender, bytes } = message;
         let index = self.epoch.indexes.get(&sender).copied();
         if let Some(index) = index {
             self.epoch.peers[usize::from(index)].heard_ms = self.now_ms;
