@@ -21,7 +21,12 @@ pub fn initialize_logging(level: impl Into<LevelFilter>) {
         LevelFilter::DEBUG => LevelFilter::INFO,
         _ => level.min(LevelFilter::ERROR),
     };
-    let targets = Targets::new().with_target("qcf", level).with_target("commonware", engine_level);
+    // The resolver reports each replacement of an engine, which is routine, as an error.
+    let resolver_level = if level >= LevelFilter::DEBUG { engine_level } else { LevelFilter::OFF };
+    let targets = Targets::new()
+        .with_target("qcf", level)
+        .with_target("commonware", engine_level)
+        .with_target("commonware_resolver", resolver_level);
     let output = tracing_subscriber::fmt::layer()
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())

@@ -14,7 +14,7 @@ use super::{Replica, agreement::Duties, dissemination::Sent, messages::CompactBl
 #[derive(Default)]
 pub struct Epoch {
     pub config_digest: Option<Digest>,
-    /// This server's place in the roster.
+    /// This server's index in the roster.
     pub index: Option<ServerIndex>,
     pub keys: Option<Arc<RosterKeys>>,
     /// By roster index.

@@ -86,7 +86,7 @@ impl<E: Runtime> Replica<E> {
         if let Some((_, (digest, _))) = self.finalizations.range(..=(epoch, u64::MAX)).next_back()
             && let Err(ChainError::Missing(missing)) = self.chain.list_ancestry(*digest)
         {
-            // A block that is already being fetched keeps its place, although later finalizations arrive.
+            // A block that is already being fetched stays requested when later finalizations arrive.
             if let Some((_, (first_digest, _))) = self.finalizations.first_key_value()
                 && let Err(ChainError::Missing(first_missing)) =
                     self.chain.list_ancestry(*first_digest)

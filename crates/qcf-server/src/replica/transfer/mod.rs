@@ -107,14 +107,11 @@ impl Transfer {
                 assignments.into_iter().map(|(peer, batch)| self.fetch_batch(context, peer, batch)),
             );
             let first = tokio::select! {
-                            biased;
-                            Some(result) = syncs.next() => {
-             result?;
-             None
-            }
-                            Some(result) = queries.next() => Some(result),
-                            () = context.sleep(self.timeouts.round_trip) => None,
-                        };
+                biased;
+                Some(result) = syncs.next() => result.map(|_| None)?,
+                Some(result) = queries.next() => Some(result),
+                () = context.sleep(self.timeouts.round_trip) => None,
+            };
             for result in
                 first.into_iter().chain(std::iter::from_fn(|| queries.next().now_or_never()?))
             {
