@@ -159,7 +159,9 @@ impl Plan {
                 local_index < MAX_HOST_RELAY_COUNT,
                 "host {host} has more than {MAX_HOST_RELAY_COUNT} relays"
             );
-            topology.relays.push(self.build_endpoint(host, first_relay_port + local_index as u16));
+            // Two names may denote one machine, so ports repeat only if there are too few.
+            let offset = if relays.len() <= MAX_HOST_RELAY_COUNT { index } else { local_index };
+            topology.relays.push(self.build_endpoint(host, first_relay_port + offset as u16));
         }
         ensure!(!relays.is_empty(), "the plan has no relay");
         assign_host(&mut topology.sink_smtp, collector);
