@@ -108,7 +108,10 @@ impl Transfer {
             );
             let first = tokio::select! {
                 biased;
-                Some(result) = syncs.next() => result.map(|_| None)?,
+                Some(result) = syncs.next() => {
+                    result?;
+                    None
+                }
                 Some(result) = queries.next() => Some(result),
                 () = context.sleep(self.timeouts.round_trip) => None,
             };
