@@ -28,6 +28,8 @@ COUNTERS = [
 ]
 ADDRESS = "reporter@example.org"
 TRACE_DURATION_MS = 20_000
+# A server starts its cover up to 10 s after it starts, and cover raises the block rate.
+WARMUP_S = 12
 # Moves the faults of `leader-crash` from 20, 40 and 60 s to 5, 10 and 15 s.
 FAULT_TIME_DIVISOR = 4
 
@@ -138,7 +140,7 @@ def measure_first_use(options, scratch):
     arguments = ["--servers", options.servers, "--base-port", options.base_port]
     with start_cluster(options, directory, *arguments) as (status, start_ms):
         processes = status["servers"] + status["relays"] + [status["mail_sink"]]
-        time.sleep(2)
+        time.sleep(WARMUP_S)
         start_cpu_s = read_cpu_s(processes)
         time.sleep(options.window_s)
         idle_cores = round((read_cpu_s(processes) - start_cpu_s) / options.window_s, 2)
@@ -172,7 +174,7 @@ def measure_block_cost(options, scratch):
     for routing in options.routings:
         set_vote_routing(directory, routing)
         with start_cluster(options, directory) as (status, _):
-            time.sleep(2)
+            time.sleep(WARMUP_S)
             before = read_counters(status["servers"])
             time.sleep(options.window_s)
             after = read_counters(status["servers"])

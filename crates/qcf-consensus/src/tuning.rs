@@ -23,8 +23,8 @@ pub enum VoteRouting {
     #[default]
     LazyCertificates,
     /// Votes go to the next three leaders, who send the certificates. Its messages grow linearly with
-    /// the roster. Off: it adds a round trip to each receipt and hides which leaders are down. Turn it
-    /// on where servers lack the CPU for all votes, at about 100 servers.
+    /// the roster. Off: it adds half a round trip to the median receipt, and more at p99. Turn it on
+    /// at about 100 servers, where it halves each server's CPU time per block.
     Collectors,
 }
 
