@@ -67,3 +67,19 @@ Listing the 100 busiest reporters cut the neighbours' p99 download for a peak ho
 the largest from 31 MB to under 0.8 MB, and the best guess of the reporter from 80% to 38%. The median did
 not move, and each desk downloads 161 MB. It stays off by default, because the list is public and only
 operators can write it.
+
+## Repeat after the last fixes
+
+`qcf-lab audit` ran once with its default pair counts on the release build of 9ce1470, concurrently with the
+promise check. It took under 150 s, found no leak beyond the known limits, and caught every control.
+
+| Measurement | Result | Limit |
+|---|---|---|
+| Ten distinguishers, 10,000 pairs each | AUC 0.493 to 0.503 (± 0.011); controls at least 0.999 | 0.520 |
+| Whole registrations, 1,000 pairs | AUC 0.495 (± 0.036); control 0.990 | 0.563 |
+| Sizes for registered and unregistered addresses | Identical | Identical |
+| Disks, logs, metrics and errors | No match for 140 patterns in 1.3 MB | No match |
+| Record linked to its client at 1, 17, 100 and 500 sends/s (simulated) | 0.956, 0.570, 0.185, 0.045 | 0.976, 0.702, 0.286, 0.074 |
+| Advantage for one extra request in an hour and in a day (simulated) | 0.089, 0.018 | 0.1, 0.02 |
+
+Cursors still link fetches, with an AUC of 0.87 on an idle mailbox and 0.99 at the peak's median.

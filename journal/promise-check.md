@@ -68,3 +68,35 @@ Seeds 0 to 103 of the simulation pass with these fixes.
 | Seed 760: a new member counts only beside a founder that knows the new roster | Justified, since no running server could know of the change. It is a real limit, though: more than f of the old roster may not stop before the new one has learned of the handover. `docs/ceremony.md` now says so. |
 | A restarted server is faulty until it answers | As strict as the design, which counts it among the f until it has caught up. The checker no longer notices a slow start. |
 | P6 clips operations to the leader's window | Weaker. The window was 5 s and the limit 30 round trips, so from about 200 ms even an endless stall could pass. The window is now the limit plus 2 s, which is unchanged at 100 ms. |
+
+## Repeat after the last fixes
+
+A second reviewer, who also wrote none of the code, ran the unchanged recorder and checker once on the
+release build of 9ce1470. The five scenarios and the privacy audit ran concurrently, at a load average of
+35 to 92.
+
+| Scenario | Saved sends | Fresh fetches | Longest receipt gap with a quorum | Violations |
+|---|---|---|---|---|
+| Faults | 901 | 487 | 1.7 s | 0 |
+| Outage | 285 | 182 | 1.0 s | 2 |
+| Periods | 720 | 406 | 1.0 s | 0 |
+| Large | 293 | 238 | 1.3 s | 0 |
+| Liars | 1,179 | 633 | 0.9 s | 0 |
+
+No run lost a record or gave a wrong answer, and no server logged an error.
+
+**Both violations are of "the outbox resolves", and come from a defect in the recorder.** Two replies ended
+as `unknown` during an outage. The recorder runs `qcf outbox` only for the profiles of sends, so it never
+queried these two. The run was not repeated and the rule was not changed. Instead, the same cluster was
+restarted and `qcf outbox` was run by hand on the replying profile. It reported the first reply as saved at
+the position that all ten servers already held. It resubmitted the second, which was on no disk, and the
+source then fetched it once, with the matching session key.
+
+**Two restarts took 12.9 s and 13.7 s**, against a limit of 15 s; all others took at most 2.1 s. They were
+in separate clusters, and both logged their first line at the same moment. The probable cause, not
+confirmed, is that the Commonware runtime calls `syncfs` at startup, which waits for all dirty pages of the
+filesystem, and a release build had just ended on it. If so, a vote journal on a filesystem with other
+heavy writers delays a restart.
+
+The README's "Try it yourself" commands all succeeded on 40 servers, with the prebuilt binary in place of
+`cargo install` and with `--base-port` added.
