@@ -39,9 +39,9 @@ benchmarks/plot_trade_off.py target/release/qcf docs/images/anonymity-trade-off.
 
 At 256 mailboxes the p99 phone needs 21 s of the roughly 30 s that a background task gets, and each
 server needs 3.6 Gbit/s in a storm. At 16,384 the median wait improves by only 60 ms over 2,048, since
-round trips dominate, while the anonymity set shrinks to 122 and cover doubles the disk. 2,048 is the
-fewest mailboxes at which a fast client meets the goal of 1 s at p50 and 3 s at p99 with a margin. The
-modelled phone misses that p99 by 0.45 s, and we accept that rather than halve the set.
+round trips dominate, while the anonymity set shrinks to 122 and cover doubles the disk. At 1,024 a fast
+client would still meet the p99 goal of 3 s (2.4 s, modelled), but the phone would wait 6.3 s. At 2,048
+the phone misses that goal by 0.45 s, and we accept that rather than halve the set again.
 
 The default is a rule, so that it follows the user count: the most bits that leave a mean of 900 users.
 The aim is about a thousand, and a limit of exactly 1,000 would reject the 977 of the reference
