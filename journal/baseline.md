@@ -23,7 +23,7 @@ one: 40 servers on loopback, and a mean relay delay of 50 ms in each direction.
 | `fetch` of 10 records, 24 to 27 kB | 288 ms (255 to 334) | 301 ms (287 to 363) |
 | `fetch` of 10,000 records, 3.4 MB, from 4 servers | 738 ms (728 to 909) | 816 ms (807 to 1,018) |
 
-Only `send` differs by more than its range. It now waits a mean of 200 ms before it submits, so that a
+Only the ranges of `send` are disjoint. It now waits a mean of 200 ms before it submits, so that a
 request cannot be told from cover by timing (`privacy-audit.md`). The large fetch uses all 32 cores and
 10 s of CPU in both commits. On 4 cores a record costs 0.7 ms (`mailbox-size.md`).
 
@@ -35,6 +35,7 @@ The figures cover all servers, the relays and the mail sink.
 |---|---|---|---|---|
 | The first 7 s, before cover starts | About 3.6 | 3.01 cores (2.95 to 3.06) | 2.46 (2.17 to 2.48) | Idle, three runs |
 | Steady, with the default cover | About 6 | **5.9** | **4.9** | Shared, one run of 25 s |
+| The same | | 5.9 (5.5 to 6.5) | 5.7 (5.0 to 6.2) | Shared and busy, three runs |
 | The same, servers only | 6.6 | | 4.2 | Idle, one run |
 | Steady, with `collectors` | 5.8 | | 3.6 | Shared and busy, one run |
 | Steady, without cover | 3.2 | | 2.3 | Shared and busy, one run |
