@@ -55,7 +55,8 @@ Seeds 0 to 103 of the simulation pass with these fixes.
 
 - **Inbound bytes have no quota.** A peer may send 256 messages of 5 MB a second on a channel, the replica
   hashes each pending record before it checks for room, and a channel queues 8,256 messages. Liars with
-  fast links could saturate the replica and fill memory.
+  fast links could saturate the replica and fill memory. Commit e82aee2 has since added a byte quota for each
+  peer, with a unit test; no flood of that size was run against it.
 - **Liars can probably get an honest leader penalized.** A liar gives its block to only f + 1 honest servers.
   The next leader asks one random peer for it, and three more after two round trips, and then has no time
   left: about one turn in six at 40 servers. The cap of f exclusions keeps most leaders honest.
@@ -100,3 +101,9 @@ heavy writers delays a restart.
 
 The README's "Try it yourself" commands all succeeded on 40 servers, with the prebuilt binary in place of
 `cargo install` and with `--base-port` added.
+
+## Review of a later test change
+
+Commit 6cbfc61 makes the lying peer the only source of a wiped server for four seconds, because a small
+transfer could end before that peer had connected. Reviewed by someone other than its author: it keeps
+every assertion and adds a partition, so it is at least as strict.
