@@ -16,3 +16,9 @@ Each row is one full-size run on separate machines, with a new seed. Times are p
 Run 3 changed three things at once for lack of time, so the gain of starting at one server is known only as a count: two calls and 6 kB fewer for each fetch. The SMTP connections affect only registration: 8 connections to a sink 100 ms away limited each server to about 23 mails a second.
 
 **What runs 1 and 2 show about qcf.** Agreement held: the longest gap between receipts was 0.6 and 1.0 s. But when the read path is saturated, hedging multiplies the calls by four or five and the waits grow for as long as the load lasts. Clients back off, yet nothing sheds reads early enough. Operators must provide the bandwidth in `docs/capacity.md`; admission control for reads is the next thing to build.
+
+## Repeats
+
+Two more runs at commit 9ce1470 gave inboxes of 0.56 / 2.50 s and 0.56 / 2.36 s. They reused the first run's logs, which `ramp` had meanwhile grown to about 3 million records, on restarted servers with warm page caches. The second had a 1.7 s gap in receipts after the kill, against 0.4 and 0.6 s in the others, which pushed its pages, submissions and registrations over their goals.
+
+The gap was not traced. A dead leader is skipped at once only after 5.6 round trips of silence, so the first two cost a full timeout each, and with exactly 27 servers left every view also waits for the slowest. Treating a closed connection as silence would shorten this; the engine has no input for it.
