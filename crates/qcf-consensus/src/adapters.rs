@@ -31,7 +31,7 @@ use crate::{
     engine::{BlockReply, Slot},
     p2p::to_peer_key,
     router::Router,
-    scheme::Scheme,
+    scheme::{Scheme, unpack_certificate},
     votes::{get_signer, prefix_epoch, summarize_vote, to_certificate},
 };
 
@@ -127,10 +127,12 @@ impl Reporter for Application {
                 });
             }
             Activity::Notarization(notarization) => {
-                return self.emit(EngineEvent::Entered { view: notarization.view().get() + 1 });
+                let (signers, _) = unpack_certificate(&notarization.certificate);
+                return self
+                    .emit(EngineEvent::Notarized { view: notarization.view().get(), signers });
             }
             Activity::Nullification(nullification) => {
-                return self.emit(EngineEvent::Entered { view: nullification.view().get() + 1 });
+                return self.emit(EngineEvent::Nullified { view: nullification.view().get() });
             }
             Activity::Notarize(vote) => Vote::Notarize(vote),
             Activity::Nullify(vote) => Vote::Nullify(vote),

@@ -24,7 +24,7 @@ use commonware_runtime::{
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use parking_lot::Mutex;
 use qcf_crypto::multisig::SigningKey;
-use qcf_protocol::{Certificate, Digest, Network, ServerIndex, VoteSubject};
+use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers, VoteSubject};
 use rand::CryptoRng;
 use tokio::sync::{mpsc, oneshot};
 
@@ -80,13 +80,29 @@ pub struct BlockReply(pub(crate) oneshot::Sender<sha256::Digest>);
 
 pub enum EngineEvent {
     /// This server leads the view.
-    Propose { slot: Slot, reply: BlockReply },
+    Propose {
+        slot: Slot,
+        reply: BlockReply,
+    },
     /// The reply is `true` once the block is valid and on disk, and `false` if it can never be valid.
-    Verify { slot: Slot, block: Digest, reply: oneshot::Sender<bool> },
-    /// The view before `view` has a certificate.
-    Entered { view: u64 },
+    Verify {
+        slot: Slot,
+        block: Digest,
+        reply: oneshot::Sender<bool>,
+    },
+    /// `signers` have a block of `view` and its ancestors, unless they lie.
+    Notarized {
+        view: u64,
+        signers: Signers,
+    },
+    Nullified {
+        view: u64,
+    },
     /// The certificate is verified and in the vote journal.
-    Finalized { block: Digest, certificate: Certificate },
+    Finalized {
+        block: Digest,
+        certificate: Certificate,
+    },
 }
 
 /// A running engine. It stops when dropped.

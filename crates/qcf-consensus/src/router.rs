@@ -143,7 +143,7 @@ impl Router {
                 self.route_vote_to_collectors(content, &bytes)
             }
             (VoteRouting::Collectors | VoteRouting::LazyCertificates, Channel::Certificates) => {
-                self.defer_certificate(content)
+                self.defer_certificate(content, &bytes)
             }
             _ => None,
         };
@@ -197,7 +197,7 @@ impl Router {
         Some((view, is_final))
     }
 
-    fn defer_certificate(&mut self, content: Bytes) -> Option<(u64, bool)> {
+    fn defer_certificate(&mut self, content: Bytes, bytes: &Bytes) -> Option<(u64, bool)> {
         let key = match Certificate::<Scheme, sha256::Digest>::decode_cfg(content, &()).ok()? {
             Certificate::Notarization(notarization) => (notarization.view().get(), false),
             Certificate::Finalization(finalization) => (finalization.view().get(), true),
@@ -210,7 +210,15 @@ impl Router {
         }
         let is_collector = self.routing == VoteRouting::Collectors
             && self.own_index.is_some_and(|index| self.list_collectors(key.0).contains(&index));
-        (is_first && !is_collector).then_some(key)
+        if !is_first || is_collector {
+            return None;
+        }
+        // Faulty servers can withhold their votes from the next leader, which must not enter its view late.
+        if let (view, false) = key {
+            let next_leader = self.get_leader(view + 1);
+            self.send(Channel::Certificates, bytes.clone(), |server| server == next_leader);
+        }
+        Some(key)
     }
 
     fn list_collectors(&self, view: u64) -> Vec<ServerIndex> {

@@ -19,7 +19,8 @@ pub enum VoteRouting {
     /// Every server sends its votes and every certificate to every other. Off: it doubles the
     /// messages of `LazyCertificates` for no lower latency. It is the engine's own pattern, kept to compare.
     AllToAll,
-    /// Votes go to everyone; a certificate goes only to servers whose votes show that they lack it.
+    /// Votes go to everyone; a certificate goes only to the next leader, and to servers whose votes
+    /// show that they lack it.
     #[default]
     LazyCertificates,
     /// Votes go to the next three leaders, who send the certificates. Its messages grow linearly with
@@ -57,7 +58,7 @@ impl Timeouts {
         self.scale(2.6)
     }
 
-    /// The idle wait, one hop for the proposal and slack for skewed view entries.
+    /// One hop for the leader to enter the view, the idle wait, one hop for the proposal, and slack.
     pub fn get_leader_timeout(&self) -> Duration {
         self.scale(4.0)
     }
@@ -67,9 +68,10 @@ impl Timeouts {
         self.scale(5.5)
     }
 
-    /// A leader that was silent this long is skipped at once. The engine needs it above the other timeouts.
+    /// A leader that was silent this long is skipped at once. An honest server votes at least once in
+    /// each certification timeout.
     pub fn get_skip_timeout(&self) -> Duration {
-        self.scale(5.6)
+        self.scale(6.0)
     }
 
     /// The time after which a vote or a request to a peer is repeated.

@@ -39,9 +39,16 @@ impl<E: Runtime> Replica<E> {
             EngineEvent::Verify { slot, block, reply } => {
                 self.epoch.duties.verification = Some((slot, block, reply))
             }
-            EngineEvent::Entered { view } => self.epoch.view = self.epoch.view.max(view),
+            EngineEvent::Notarized { view, signers } => {
+                self.leave_view(view);
+                if view > self.epoch.last_notarization.0 {
+                    self.epoch.last_notarization = (view, signers);
+                }
+            }
+            EngineEvent::Nullified { view } => self.leave_view(view),
             EngineEvent::Finalized { block, certificate } => {
-                self.epoch.view = self.epoch.view.max(certificate.view + 1);
+                self.leave_view(certificate.view);
+                self.backoff.record_finalization();
                 self.add_finalization(self.network.get_config().epoch, block, certificate);
             }
         }
@@ -72,7 +79,7 @@ impl<E: Runtime> Replica<E> {
         let (slot, reply, request_ms) =
             self.epoch.duties.proposal.take().filter(|(_, reply, _)| !reply.is_closed())?;
         let mut due_ms = None;
-        match self.execute_branch(slot.parent, None) {
+        match self.execute_branch(slot.parent, &self.list_parent_holders()) {
             Ok(branch) if branch.ends_epoch() => {
                 self.save_block(branch.blocks.last()?.block.clone(), move || {
                     reply.send(slot.parent)
@@ -128,12 +135,10 @@ impl<E: Runtime> Replica<E> {
             }
             let (digest, certificate) = (*digest, certificate.clone());
             if view > self.get_committed_view() {
-                match self.chain.execute_branch(&self.network, digest, |key, submission| {
-                    self.mempool.is_work_verified(key, submission)
-                }) {
+                match self.execute_branch(digest, &[]) {
                     Ok(branch) => self.commit_branch(branch, certificate)?,
                     Err(ChainError::Missing(_)) => {
-                        self.fetch_finalized_blocks();
+                        self.fetch_last_finalized_block();
                         break;
                     }
                     Err(ChainError::Invalid(error)) => {
@@ -202,17 +207,33 @@ impl<E: Runtime> Replica<E> {
         self.publish_commit(checkpoint, branch.blocks)
     }
 
-    /// Fetches what is missing, from `source` first.
+    fn leave_view(&mut self, view: u64) {
+        if view >= self.epoch.view {
+            self.epoch.view = view + 1;
+            self.backoff.record_view();
+        }
+    }
+
+    /// Returns f + 1 voters of the block that a leader builds on. Its proposer may have withheld it, and
+    /// the leader has no time to ask one server after another.
+    fn list_parent_holders(&self) -> Vec<PeerKey> {
+        let (_, signers) = self.epoch.last_notarization;
+        let holders = self.epoch.list_peers().filter(|&(index, _)| signers.contains(index));
+        let fault_limit = self.network.get_config().roster.get_fault_limit();
+        holders.map(|(_, peer)| peer.key).take(fault_limit + 1).collect()
+    }
+
+    /// Fetches what is missing, from `holders` first.
     fn execute_branch(
         &mut self,
         digest: Digest,
-        source: Option<PeerKey>,
+        holders: &[PeerKey],
     ) -> Result<Branch, ChainError> {
         let result = self.chain.execute_branch(&self.network, digest, |key, submission| {
             self.mempool.is_work_verified(key, submission)
         });
         if let Err(ChainError::Missing(missing)) = result {
-            self.fetch_block(missing, source);
+            self.fetch_block(missing, holders);
         }
         result
     }
@@ -224,26 +245,28 @@ impl<E: Runtime> Replica<E> {
         digest: Digest,
     ) -> Result<Option<Arc<Block>>, ChainError> {
         let refuse = |reason| Err(ChainError::Invalid(Invalid::Invalid(reason)));
+        // The parent and the block are fetched at the same time.
+        let parent = self.execute_branch(slot.parent, &[slot.leader]);
         if digest == slot.parent {
-            let branch = self.execute_branch(digest, Some(slot.leader))?;
-            return match branch.blocks.last() {
-                Some(last) if branch.ends_epoch() => Ok(Some(last.block.clone())),
+            let parent = parent?;
+            return match parent.blocks.last() {
+                Some(last) if parent.ends_epoch() => Ok(Some(last.block.clone())),
                 _ => refuse("the leader proposed the parent again"),
             };
         }
         let Some(block) = self.chain.get_block(&digest).cloned() else {
-            self.fetch_block(digest, Some(slot.leader));
+            self.fetch_block(digest, &[slot.leader]);
             return Err(ChainError::Missing(digest));
         };
         if (block.header.view, block.header.parent) != (slot.view, slot.parent) {
             return refuse("the header names another view or parent");
         }
         // A faulty leader can put the parent at the limit of the fastest clocks, and time must increase.
-        let earliest_ms = self.execute_branch(slot.parent, Some(slot.leader))?.ledger.time_ms + 1;
+        let earliest_ms = parent?.ledger.time_ms + 1;
         if block.header.time_ms > earliest_ms.max(self.now_ms + MAX_CLOCK_LEAD_MS) {
             return Ok(None);
         }
-        self.execute_branch(digest, Some(slot.leader))?;
+        self.execute_branch(digest, &[slot.leader])?;
         Ok(Some(block))
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::{Engine, EngineConfig, Outbox, PeerKey, Runtime, Timeouts};
-use qcf_protocol::{Change, Digest, Network, Rejection, ServerIndex};
+use qcf_protocol::{Change, Digest, Network, Rejection, ServerIndex, Signers};
 
 use super::{Replica, agreement::Duties, dissemination::Sent, messages::CompactBlock};
 
@@ -22,6 +22,8 @@ pub struct Epoch {
     pub indexes: HashMap<PeerKey, ServerIndex>,
     /// The highest view that the engine has entered.
     pub view: u64,
+    /// The view and the signers of the highest notarization.
+    pub last_notarization: (u64, Signers),
     /// The views whose leader has sent a proposal, with the proposal while some of its records are missing.
     pub proposals: BTreeMap<u64, Option<Box<CompactBlock>>>,
     pub duties: Duties,
@@ -105,7 +107,7 @@ impl<E: Runtime> Replica<E> {
         self.nonces.remove_abandoned(u64::MAX);
         self.finalizations.retain(|&(epoch, _), _| epoch >= config.epoch);
         self.fence.enter_epoch();
-        self.congestion.enter_epoch();
+
         self.epoch = epoch;
         self.network = Arc::new(network);
         Ok(())
@@ -119,15 +121,9 @@ impl<E: Runtime> Replica<E> {
     /// The engine's timeouts are fixed, so new ones take a new engine.
     pub(super) fn adjust_timeouts(&mut self) {
         let fault_limit = self.network.get_config().roster.get_fault_limit();
-        if !self.is_behind()
-            && self.congestion.adjust_timeouts(
-                self.epoch.view,
-                self.get_committed_view(),
-                fault_limit,
-            )
-        {
+        if self.backoff.adjust_factor(fault_limit) {
             tracing::warn!(
-                factor = self.congestion.get_timeout_factor(),
+                factor = self.backoff.get_factor(),
                 "changed the consensus timeouts; round_trip_ms may be too low"
             );
             self.start_engine();
@@ -157,9 +153,7 @@ impl<E: Runtime> Replica<E> {
             floor: (committed.digest, certificate),
             penalties: committed.get_penalties().clone(),
             routing: self.tuning.vote_routing,
-            timeouts: Timeouts {
-                round_trip: self.timeouts.round_trip * self.congestion.get_timeout_factor(),
-            },
+            timeouts: Timeouts { round_trip: self.timeouts.round_trip * self.backoff.get_factor() },
             outbox: self.peers.clone(),
         };
         // The runtime refuses two metrics of one name, and the predecessor's still exist.

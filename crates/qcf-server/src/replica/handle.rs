@@ -54,6 +54,8 @@ pub struct Status {
     /// The peers that sent a message in the last 20 round trips.
     pub peers_heard: u64,
     pub pending_records: u64,
+    /// The multiple of `round_trip_ms` that the consensus timeouts derive from.
+    pub timeout_factor: u32,
     pub blocks_total: u64,
     pub records_total: u64,
     pub block_fetches_total: u64,

@@ -3,6 +3,8 @@
 //! It takes time, randomness and tasks only from its runtime, so a simulation runs the same code.
 
 mod agreement;
+mod backoff;
+mod block_fetches;
 mod chain;
 mod committer;
 mod congestion;
@@ -40,6 +42,8 @@ use qcf_protocol::{Certificate, Checkpoint, Digest, Link, Network, Roster};
 use tokio::sync::{mpsc, watch};
 
 use self::{
+    backoff::Backoff,
+    block_fetches::BlockFetches,
     chain::Chain,
     committer::{Commit, Committer},
     congestion::Congestion,
@@ -124,6 +128,8 @@ pub struct Replica<E: Runtime> {
     flush_mark: FlushMark,
     next_flush_ms: u64,
     congestion: Congestion,
+    backoff: Backoff,
+    block_fetches: BlockFetches,
     fence: Fence,
     recovery: Recovery,
     served_bytes: ServedBytes,
@@ -193,6 +199,8 @@ impl<E: Runtime> Replica<E> {
             flush_mark: FlushMark::default(),
             next_flush_ms: 0,
             congestion: Congestion::default(),
+            backoff: Backoff::default(),
+            block_fetches: BlockFetches::default(),
             fence: Fence::default(),
             recovery: Recovery::default(),
             served_bytes: ServedBytes::default(),
@@ -402,6 +410,7 @@ impl<E: Runtime> Replica<E> {
             agreed_time_ms: committed.time_ms,
             peers_heard: self.list_live_peers().len() as u64,
             pending_records: self.mempool.get_count() as u64,
+            timeout_factor: self.backoff.get_factor(),
             ..self.status
         };
         self.peers.write_counters(&mut self.status);

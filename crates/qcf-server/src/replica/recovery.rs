@@ -1,16 +1,15 @@
-//! Catching up: asks peers for their status, and fetches missing blocks or starts a state transfer.
+//! Catching up: asks peers for their status, and starts a state transfer when fetching blocks is not enough.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use futures::FutureExt;
 use qcf_consensus::{Channel, Outbox, PeerKey, Runtime};
-use qcf_protocol::{Block, Checkpoint, Digest, Link, Network};
+use qcf_protocol::{Checkpoint, Link, Network};
 use rand::seq::IndexedRandom;
 
 use super::{
     Completion, Replica,
-    chain::{ChainError, RETAINED_BLOCK_COUNT},
-    dissemination::LOOKAHEAD_VIEW_COUNT,
+    chain::RETAINED_BLOCK_COUNT,
     messages::{Answer, PeerStatus, Query, RecoveryMessage, encode_message},
     transfer::{Transfer, Transferred},
 };
@@ -19,19 +18,14 @@ use super::{
 const MAX_FETCHED_BLOCK_COUNT: u64 = RETAINED_BLOCK_COUNT * 2 / 3;
 /// The peers asked for their status in one round, once the fence is lifted.
 const STATUS_PEER_COUNT: usize = 4;
-/// The peers asked for a block at once after the first has failed. A third of them may be faulty.
-const RETRY_PEER_COUNT: usize = 3;
 
 // The following times are in round trips.
 /// Without a commit for this long, the network or this server is stalled.
 const STALL_DURATION: f64 = 10.0;
-/// A block often arrives just after the vote that names it, so it is fetched only after this long.
-const FETCH_DELAY: f64 = 0.15;
-const FETCH_RETRY_INTERVAL: f64 = 2.0;
 const STATUS_INTERVAL: f64 = 3.0;
 const QUERY_TIMEOUT: f64 = 20.0;
 /// A peer that sent a message this recently counts as up.
-pub const HEARD_DURATION: f64 = 20.0;
+const HEARD_DURATION: f64 = 20.0;
 
 #[derive(Default)]
 pub struct Recovery {
@@ -39,17 +33,8 @@ pub struct Recovery {
     known_height: u64,
     /// When the committed height was last at `known_height`, or last grew.
     progress_ms: u64,
-    fetches: BTreeMap<Digest, Fetch>,
     next_status_ms: u64,
     is_transferring: bool,
-}
-
-struct Fetch {
-    source: Option<PeerKey>,
-    attempt_count: usize,
-    due_ms: u64,
-    /// When the block was last found missing.
-    needed_ms: u64,
 }
 
 impl Recovery {
@@ -68,71 +53,6 @@ impl<E: Runtime> Replica<E> {
         self.recovery.known_height > self.chain.get_committed().height
             || !self.finalizations.is_empty()
             || !self.is_in_latest_epoch()
-    }
-
-    /// Notes that the block `digest` is needed. `source` probably has it.
-    pub(super) fn fetch_block(&mut self, digest: Digest, source: Option<PeerKey>) {
-        let due_ms = self.add_round_trips(FETCH_DELAY);
-        self.recovery
-            .fetches
-            .entry(digest)
-            .or_insert(Fetch { source, attempt_count: 0, due_ms, needed_ms: 0 })
-            .needed_ms = self.now_ms;
-    }
-
-    /// Fetches below the latest finalization, whose ancestors include every other finalized block.
-    pub(super) fn fetch_finalized_blocks(&mut self) {
-        let epoch = self.network.get_config().epoch;
-        if let Some((_, (digest, _))) = self.finalizations.range(..=(epoch, u64::MAX)).next_back()
-            && let Err(ChainError::Missing(missing)) = self.chain.list_ancestry(*digest)
-        {
-            // A block that is already being fetched stays requested when later finalizations arrive.
-            if let Some((_, (first_digest, _))) = self.finalizations.first_key_value()
-                && let Err(ChainError::Missing(first_missing)) =
-                    self.chain.list_ancestry(*first_digest)
-            {
-                self.fetch_block(first_missing, None);
-            }
-            self.fetch_block(missing, None);
-        }
-    }
-
-    /// Sends the block queries that are due. Returns when the next one is.
-    pub(super) fn send_block_queries(&mut self) -> Option<u64> {
-        let oldest_ms = self.subtract_round_trips(FETCH_RETRY_INTERVAL);
-        self.recovery.fetches.retain(|digest, fetch| {
-            fetch.needed_ms >= oldest_ms && self.chain.get_block(digest).is_none()
-        });
-        if self.recovery.is_transferring {
-            return None;
-        }
-        let due_digests: Vec<_> = self
-            .recovery
-            .fetches
-            .iter()
-            .filter(|(_, fetch)| fetch.due_ms <= self.now_ms)
-            .map(|(digest, _)| *digest)
-            .collect();
-        for digest in due_digests {
-            let (due_ms, live_peers) =
-                (self.add_round_trips(FETCH_RETRY_INTERVAL), self.list_live_peers());
-            let fetch = self.recovery.fetches.get_mut(&digest)?;
-            let peer_count = if fetch.attempt_count == 0 { 1 } else { RETRY_PEER_COUNT };
-            (fetch.due_ms, fetch.attempt_count) = (due_ms, fetch.attempt_count + 1);
-            // The leader's own block is all that a voter lacks, unless it is behind as well.
-            let (peers, query) = match fetch.source.take() {
-                Some(source) => (vec![source], self.create_proposal_query(digest)),
-                None => (
-                    live_peers.sample(&mut self.context, peer_count).copied().collect(),
-                    Query::Blocks { digest, above_height: self.chain.get_committed().height },
-                ),
-            };
-            for peer in peers {
-                self.status.block_fetches_total += 1;
-                self.send_query(peer, query.clone());
-            }
-        }
-        self.recovery.fetches.values().map(|fetch| fetch.due_ms).min()
     }
 
     /// Asks for the peers' status while this server is fenced or stalled, and transfers the state if blocks do not help.
@@ -223,7 +143,7 @@ impl<E: Runtime> Replica<E> {
             .collect()
     }
 
-    fn send_query(&mut self, peer: PeerKey, query: Query) {
+    pub(super) fn send_query(&mut self, peer: PeerKey, query: Query) {
         let answer = self.peers.send_query(
             &self.context,
             peer,
@@ -232,28 +152,6 @@ impl<E: Runtime> Replica<E> {
         );
         self.tasks
             .push(answer.map(move |answer| Ok(Completion::Answered(peer, query, answer))).boxed());
-    }
-
-    /// A faulty leader chooses `digest`, and so every ancestor. The chain keeps a block until its view is
-    /// committed, so it takes one at most for each view that has begun.
-    fn insert_ancestry(&mut self, mut digest: Digest, blocks: Vec<Arc<Block>>) {
-        let epoch = self.network.get_config().epoch;
-        let finalized = self.finalizations.range(..=(epoch, u64::MAX)).next_back();
-        let last_view = finalized.map_or(0, |(&(_, view), _)| view).max(self.epoch.view);
-        let mut views = self.get_committed_view() + 1..last_view + LOOKAHEAD_VIEW_COUNT;
-        for block in blocks {
-            let header = &block.header;
-            if header.epoch != epoch
-                || !views.contains(&header.view)
-                || header.compute_digest() != digest
-            {
-                break;
-            }
-            (digest, views.end) = (header.parent, header.view);
-            if self.chain.insert_block(block).is_none() {
-                break;
-            }
-        }
     }
 
     fn handle_status(&mut self, peer: PeerKey, status: PeerStatus) -> anyhow::Result<()> {

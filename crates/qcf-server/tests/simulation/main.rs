@@ -7,6 +7,7 @@ mod context;
 mod disk;
 mod faulty_leader;
 mod history;
+mod liveness;
 mod network;
 mod random_faults;
 mod restore;

@@ -1,0 +1,115 @@
+//! What crashes and faulty servers cost in time, at the longest delay that the timeouts allow for.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+};
+
+use qcf_consensus::{Channel, votes::decode_vote};
+use qcf_protocol::VoteSubject;
+use qcf_server::replica::messages::{ProposalMessage, decode_message};
+
+use crate::{
+    cluster::{Cluster, Setup},
+    network::Filter,
+};
+
+const ONE_WAY_DELAY_MS: u64 = 50;
+
+#[test]
+fn a_server_that_missed_many_views_keeps_its_timeouts() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.peers.lock().conditions.delay_ms = ONE_WAY_DELAY_MS..=ONE_WAY_DELAY_MS;
+        // Each return meets another phase of the view. The first status queries are lost, as they are
+        // before a restarted server has connected.
+        for down_ms in [2000, 2030, 2060, 2090, 2120] {
+            cluster.crash_server(0).await;
+            cluster.run_for(down_ms).await;
+            cluster.peers.lock().conditions.cut_links = (1..4).map(|peer| (0, peer)).collect();
+            cluster.start_server(0).await;
+            cluster.run_for(60).await;
+            cluster.peers.lock().conditions.cut_links.clear();
+
+            cluster.check_convergence().await;
+            assert_eq!(cluster.get_status(0).timeout_factor, 1, "after {down_ms} ms");
+        }
+    });
+}
+
+#[test]
+fn timeouts_grow_until_a_slow_network_commits() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.peers.lock().conditions.delay_ms = 600..=600;
+        cluster.run_for(2000).await;
+        wait_for_blocks(cluster, 5).await;
+        assert!(cluster.get_status(0).timeout_factor > 1);
+    });
+}
+
+#[test]
+fn faulty_servers_that_withhold_blocks_and_votes_fail_no_view_of_an_honest_leader() {
+    const FAULT_LIMIT: usize = 3;
+    Setup::new(3 * FAULT_LIMIT + 1).run(async |cluster| {
+        cluster.check_convergence().await;
+        let leaders = Arc::default();
+        {
+            let conditions = &mut cluster.peers.lock().conditions;
+            conditions.delay_ms = ONE_WAY_DELAY_MS..=ONE_WAY_DELAY_MS;
+            conditions.filter = Some(create_withholding_filter(FAULT_LIMIT, Arc::clone(&leaders)));
+        }
+        wait_for_blocks(cluster, 3).await;
+        let first_view = cluster.history.headers[&cluster.get_height()].view;
+        wait_for_blocks(cluster, 100).await;
+
+        let headers = cluster.history.headers.values();
+        let committed_views: BTreeSet<_> = headers.map(|header| header.view).collect();
+        let leaders = leaders.lock().unwrap();
+        let is_faulty = |view| leaders.get(&view).is_some_and(|&leader| leader < FAULT_LIMIT);
+        let views = first_view..*committed_views.last().unwrap();
+        let failed_views: Vec<_> = views
+            .clone()
+            .filter(|view| !committed_views.contains(view) && !is_faulty(*view))
+            .collect();
+        assert_eq!(failed_views, [0; 0]);
+        let withheld_count =
+            views.filter(|view| committed_views.contains(view) && is_faulty(*view));
+        assert!(withheld_count.count() >= 10, "too few withheld blocks were notarized");
+    });
+}
+
+async fn wait_for_blocks(cluster: &mut Cluster, block_count: u64) {
+    let height = cluster.get_height() + block_count;
+    cluster.wait_until("more blocks", 60_000, |cluster| cluster.get_height() >= height).await;
+}
+
+/// The first `fault_limit` servers are faulty. They send nothing to as many honest ones, which so lack
+/// their blocks and enter the next view late. They answer no query, and notarize only their own blocks.
+/// `leaders` receives the proposer of each view.
+fn create_withholding_filter(
+    fault_limit: usize,
+    leaders: Arc<Mutex<BTreeMap<u64, usize>>>,
+) -> Filter {
+    Box::new(move |message| {
+        let mut leaders = leaders.lock().unwrap();
+        if message.channel == Channel::Proposals
+            && let Some(ProposalMessage::Compact(block)) = decode_message(&message.bytes)
+        {
+            leaders.insert(block.header.view, message.sender);
+        }
+        if message.sender >= fault_limit || message.recipient < fault_limit {
+            return Some(message);
+        }
+        let is_sent = match message.channel {
+            _ if message.recipient < 2 * fault_limit => false,
+            Channel::Proposals | Channel::Pending => true,
+            Channel::Votes => decode_vote(&message.bytes).is_some_and(|vote| {
+                !matches!(vote.subject, VoteSubject::Notarize { .. })
+                    || leaders.get(&vote.view).is_some_and(|&leader| leader < fault_limit)
+            }),
+            Channel::Certificates | Channel::Resolver | Channel::Recovery => false,
+        };
+        is_sent.then_some(message)
+    })
+}
