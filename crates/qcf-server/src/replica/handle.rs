@@ -8,10 +8,10 @@ use qcf_protocol::{
     PageRequest, ReceiptProof, Rejection, ServerIndex, Submission,
 };
 use qcf_store::Store;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
+    Status,
     disk::read_page,
     mempool::{Candidate, PositionReply},
     nonces::NonceReply,
@@ -26,46 +26,6 @@ pub struct Tip {
     /// This server's index and keys in the latest roster, if it has them.
     pub membership: Option<(ServerIndex, Arc<RosterKeys>)>,
     pub(crate) ledger: Arc<Ledger>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum State {
-    /// Votes and answers.
-    Active,
-    /// Catches up, waits until it is safe to sign, or has no keys in the roster.
-    #[default]
-    Recovering,
-}
-
-/// Refreshed several times a second.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Status {
-    pub state: State,
-    /// Whether the server answers clients. A recovering server does once no peer shows a later checkpoint.
-    pub is_serving: bool,
-    pub index: Option<ServerIndex>,
-    pub epoch: u64,
-    pub height: u64,
-    pub view: u64,
-    /// The leader of the first view whose proposal this server has not seen.
-    pub leader: Option<ServerIndex>,
-    pub agreed_time_ms: u64,
-    /// The peers that sent a message in the last 20 round trips.
-    pub peers_heard: u64,
-    pub pending_records: u64,
-    /// The multiple of `round_trip_ms` that the consensus timeouts derive from.
-    pub timeout_factor: u32,
-    pub blocks_total: u64,
-    pub records_total: u64,
-    pub block_fetches_total: u64,
-    pub state_transfers_total: u64,
-    /// Votes, certificates and the engine's requests, once for each recipient.
-    pub agreement_messages_total: u64,
-    pub agreement_bytes_total: u64,
-    /// Every message to a peer, once for each recipient.
-    pub peer_messages_total: u64,
-    pub peer_bytes_total: u64,
 }
 
 /// Every method works on any runtime. The futures wait without a timeout; drop them to give up.

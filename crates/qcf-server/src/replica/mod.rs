@@ -13,14 +13,16 @@ mod dissemination;
 mod epoch;
 mod fence;
 mod handle;
-mod inbound;
+mod key_source;
 mod mempool;
 pub mod messages;
 mod nonces;
 mod peers;
 mod proposals;
+mod quotas;
 mod recovery;
 mod responder;
+mod status;
 mod transfer;
 
 use std::{
@@ -36,9 +38,8 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream::{self, BoxStream, FuturesUnordered},
 };
-use qcf_ceremony::{KeyDirectory, RosterKeys};
 use qcf_consensus::{Channel, Engine, Inbound, Outbox, PeerKey, Runtime, Timeouts, Tuning};
-use qcf_protocol::{Certificate, Checkpoint, Digest, Link, Network, Roster};
+use qcf_protocol::{Certificate, Checkpoint, Digest, Network};
 use tokio::sync::{mpsc, watch};
 
 use self::{
@@ -52,36 +53,24 @@ use self::{
     epoch::Epoch,
     fence::Fence,
     handle::Command,
-    inbound::InboundQuota,
     mempool::Mempool,
     messages::{Answer, Query, RecoveryMessage, decode_message},
     nonces::NoncePool,
     peers::Peers,
+    quotas::Quotas,
     recovery::Recovery,
-    responder::ServedBytes,
     transfer::Transferred,
 };
 use crate::Hooks;
-pub use handle::{ReplicaHandle, State, Status, Tip};
+pub use handle::{ReplicaHandle, Tip};
+pub use key_source::KeySource;
+pub use status::{State, Status};
 
 const COMMAND_QUEUE_CAPACITY: usize = 4096;
 /// The checkpoints that may wait for the disk. Beyond them the replica falls behind instead.
 const COMMIT_QUEUE_CAPACITY: usize = 64;
 /// The interval of the periodic checks, in round trips.
 const TICK_INTERVAL: f64 = 0.5;
-
-/// Where a server keeps the keys of its roster versions.
-pub trait KeySource: Send + Sync + 'static {
-    fn load_roster_keys(&self, roster: &Roster) -> anyhow::Result<Option<RosterKeys>>;
-
-    /// Erases the keys of every roster before `current`.
-    fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()>;
-
-    fn load_links(&self) -> anyhow::Result<Vec<Link>>;
-
-    /// Keeps the links of `network`, so that a server that loses its data still knows its peers.
-    fn save_links(&self, network: &Network) -> anyhow::Result<()>;
-}
 
 pub struct ReplicaConfig {
     pub network: Network,
@@ -132,8 +121,7 @@ pub struct Replica<E: Runtime> {
     block_fetches: BlockFetches,
     fence: Fence,
     recovery: Recovery,
-    served_bytes: ServedBytes,
-    inbound_quota: InboundQuota,
+    quotas: Quotas,
 }
 
 /// The result of a background task.
@@ -203,8 +191,7 @@ impl<E: Runtime> Replica<E> {
             block_fetches: BlockFetches::default(),
             fence: Fence::default(),
             recovery: Recovery::default(),
-            served_bytes: ServedBytes::default(),
-            inbound_quota: InboundQuota::default(),
+            quotas: Quotas::default(),
             context,
             identity_key,
             keys,
@@ -308,7 +295,7 @@ impl<E: Runtime> Replica<E> {
     }
 
     fn handle_peer_message(&mut self, message: Inbound) {
-        if !self.inbound_quota.admit_message(&message, self.epoch.peers.len(), self.now_ms) {
+        if !self.quotas.admit_message(&message, self.epoch.peers.len(), self.now_ms) {
             return;
         }
         let Inbound { channel, sender, bytes } = message;
@@ -388,35 +375,6 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    fn publish_status(&mut self) {
-        let is_current = self.is_in_latest_epoch() && !self.recovery.is_transferring();
-        let is_active = is_current
-            && self.fence.is_lifted()
-            && self.epoch.keys.is_some()
-            && self.checkpoint.is_some();
-        let committed = self.chain.get_committed();
-        self.status = Status {
-            state: if is_active { State::Active } else { State::Recovering },
-            // Without a quorum the fence may stand for long, and stale reads are better than none.
-            is_serving: is_active || (is_current && self.is_stalled() && !self.is_behind()),
-            index: self.epoch.index,
-            epoch: self.network.get_config().epoch,
-            height: committed.height,
-            view: self.epoch.view,
-            leader: self
-                .engine
-                .as_ref()
-                .map(|engine| engine.get_leader(self.epoch.get_open_view())),
-            agreed_time_ms: committed.time_ms,
-            peers_heard: self.list_live_peers().len() as u64,
-            pending_records: self.mempool.get_count() as u64,
-            timeout_factor: self.backoff.get_factor(),
-            ..self.status
-        };
-        self.peers.write_counters(&mut self.status);
-        self.status_sender.send_replace(self.status.clone());
-    }
-
     fn read_clock(&mut self) {
         self.now_ms = to_unix_ms(self.context.current());
     }
@@ -429,31 +387,6 @@ impl<E: Runtime> Replica<E> {
     /// Returns the time that lies `count` round trips back.
     fn subtract_round_trips(&self, count: f64) -> u64 {
         self.now_ms.saturating_sub(to_ms(self.timeouts.scale(count)))
-    }
-}
-
-impl KeySource for KeyDirectory {
-    fn load_roster_keys(&self, roster: &Roster) -> anyhow::Result<Option<RosterKeys>> {
-        match Self::load_roster_keys(self, roster) {
-            // The server must keep following to reach the roster that repairs its share.
-            Err(error @ qcf_ceremony::Error::InvalidFile { .. }) => {
-                tracing::error!(%error, "the roster keys are damaged; a reshare replaces them");
-                Ok(None)
-            }
-            result => Ok(result?),
-        }
-    }
-
-    fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()> {
-        Ok(Self::erase_retired_keys(self, current)?)
-    }
-
-    fn load_links(&self) -> anyhow::Result<Vec<Link>> {
-        Ok(Self::load_links(self)?)
-    }
-
-    fn save_links(&self, network: &Network) -> anyhow::Result<()> {
-        Ok(Self::save_links(self, network)?)
     }
 }
 

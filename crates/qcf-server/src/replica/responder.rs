@@ -1,6 +1,6 @@
 //! Answers the queries of peers that catch up, within a share of bytes for each.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use futures::FutureExt;
 use qcf_consensus::{MAX_PEER_MESSAGE_SIZE, PeerKey, Runtime};
@@ -12,20 +12,10 @@ use super::{
     messages::{Answer, PeerStatus, Query},
     transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
 };
-use crate::ledger::{Allowance, Summary};
+use crate::ledger::Summary;
 
-/// Divided among the peers. At 40 servers, 26 of them refill a server with 600 MB in about 5 s.
-const SERVED_KIB_PER_S: u32 = 192 * 1024;
-/// In a small roster, one peer's share would let it keep the replica busy with encoding answers.
-const MAX_PEER_KIB_PER_S: u32 = 8 * 1024;
-/// A lookup costs about as much as sending this many bytes.
-const MIN_ANSWER_SIZE: usize = 16 * 1024;
-/// The same for the disk reads of one page.
+/// The disk reads of one page cost about as much as sending this many bytes.
 const PAGE_OVERHEAD_SIZE: usize = 2 * 1024;
-
-/// The state of each peer's token bucket of served KiB.
-#[derive(Default)]
-pub struct ServedBytes(HashMap<PeerKey, u64>);
 
 impl<E: Runtime> Replica<E> {
     pub(super) fn answer_query(&mut self, peer: PeerKey, id: u64, query: Query) {
@@ -128,14 +118,7 @@ impl<E: Runtime> Replica<E> {
         self.tasks.push(run_blocking(&self.context, answer).boxed());
     }
 
-    /// Returns whether `peer` may be sent `size` more bytes, and if so counts them.
     fn charge_peer(&mut self, peer: PeerKey, size: usize) -> bool {
-        let share = SERVED_KIB_PER_S / self.epoch.peers.len() as u32;
-        let allowance = Allowance { rate_per_s: share.min(MAX_PEER_KIB_PER_S), burst_s: 4 };
-        let full_us = self.served_bytes.0.entry(peer).or_default();
-        let next_full_us =
-            allowance.take_tokens(*full_us, self.now_ms, size.max(MIN_ANSWER_SIZE) as u64 / 1024);
-        *full_us = next_full_us.unwrap_or(*full_us);
-        next_full_us.is_some()
+        self.quotas.admit_answer(peer, size, self.epoch.peers.len(), self.now_ms)
     }
 }
