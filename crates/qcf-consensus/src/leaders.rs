@@ -1,10 +1,10 @@
 //! Who proposes in each view, and how a server that wastes its turn loses the next ones.
 //!
 //! The penalties follow from the finalized chain alone: a view counts against its leader only if the
-//! chain skips it, which takes a quorum of nullify votes. The servers that may lie are too few to
-//! cast them, so an honest leader is penalized only if f + 1 honest servers time out on it. Liars may
-//! provoke that by spreading the times at which servers enter a view, so at most f servers are ever
-//! excluded. Servers that disagree on a leader lose that view and nothing else.
+//! chain skips it. While honest servers reach each other within `round_trip_ms`, the timeouts cover
+//! every delay that liars can add (`docs/architecture.md`), so an honest leader's view is not skipped.
+//! On a slower network it may be, so at most f servers are ever excluded. Servers that disagree on a
+//! leader lose that view and nothing else.
 
 use std::collections::BTreeMap;
 
@@ -78,10 +78,11 @@ impl LeaderSchedule {
                 };
             }
         }
-        // At most f servers are excluded, so most leaders are honest whoever was penalized.
+        // At most f servers are excluded, so most leaders are honest whoever was penalized. Beyond f,
+        // some of them work, most likely those that failed longest ago.
         let mut active: Vec<_> =
             next.0.values_mut().filter(|penalty| penalty.end_view > start_view).collect();
-        active.sort_by_key(|penalty| std::cmp::Reverse(penalty.end_view));
+        active.sort_by_key(|penalty| std::cmp::Reverse(penalty.start_view));
         active
             .into_iter()
             .skip(get_fault_limit(self.server_count))
@@ -146,6 +147,17 @@ mod tests {
         );
         // Without penalties, 1,300 of the 4,000 views are wasted.
         assert!((13..=60).contains(&wasted_count), "{wasted_count} views were wasted");
+    }
+
+    #[test]
+    fn old_penalties_make_room_for_servers_that_fail_later() {
+        const CHANGE_VIEW: u64 = 600;
+        let is_down = |server, view| server / 13 == ServerIndex::from(view >= CHANGE_VIEW);
+        run_views(CHANGE_VIEW + 200, is_down, |penalties, view| {
+            if view > CHANGE_VIEW + 100 {
+                assert!((13..26).all(|server| penalties.excludes(server, view)), "view {view}");
+            }
+        });
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use qcf_ceremony::RosterKeys;
+use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
     Change, Checkpoint, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page,
     PageRequest, ReceiptProof, Rejection, ServerIndex, Submission,
@@ -51,6 +52,11 @@ impl Tip {
     /// Returns what a state transfer starts from.
     pub fn create_summary(&self) -> Summary {
         Summary::new(&self.checkpoint, &self.ledger)
+    }
+
+    /// Returns the leader penalties after this checkpoint.
+    pub fn get_penalties(&self) -> &Penalties {
+        self.ledger.get_penalties()
     }
 
     pub fn prove_heads(&self, query: &MailboxQuery) -> Heads {
