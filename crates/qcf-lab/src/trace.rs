@@ -25,7 +25,10 @@ pub struct Header {
     pub history_rate: f64,
     #[serde(default)]
     pub history_skewed: bool,
-    /// Seeds the backlog and the choice of sampled phones.
+    /// Whether every server restarts before time 0, with its data evicted from the page cache.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cold_start: bool,
+    /// Seeds the backlog.
     #[serde(default)]
     pub seed: u64,
     /// The reporter count of the model that generated the sends. With it, a skewed backlog is drawn
@@ -231,6 +234,13 @@ impl Header {
     /// Returns the number of records that the log holds before time 0.
     pub fn count_backlog_records(&self) -> u64 {
         (self.history_s as f64 * self.history_rate).round() as u64
+    }
+}
+
+impl Ramp {
+    /// Returns the limit of a whole send, so that waiting in its first step cannot hide an overload.
+    pub fn get_send_limit_ms(&self) -> u64 {
+        2 * self.p99_limit_ms
     }
 }
 

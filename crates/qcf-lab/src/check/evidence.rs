@@ -1,7 +1,6 @@
 //! A history in memory, with every certificate and proof verified once.
 
 use std::collections::{BTreeMap, HashMap};
-use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use qcf_protocol::{
@@ -13,7 +12,7 @@ use super::logs::AgreedLogs;
 use super::timeline::Timeline;
 use crate::history::{
     Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, LogEntry, ProcessKind,
-    ReceiptEvidence, RegisterEntry, Run, SendEntry, SendOutcome, ServerEntry, read_history,
+    ReceiptEvidence, RegisterEntry, Run, SendEntry, SendOutcome, ServerEntry,
 };
 
 /// An entry with its line number in the history file.
@@ -58,8 +57,7 @@ impl<T> Line<T> {
 }
 
 impl Evidence {
-    pub fn load(history_file: &Path) -> Result<Self> {
-        let (run, entries) = read_history(history_file)?;
+    pub fn load(run: Run, entries: impl Iterator<Item = Result<(usize, Entry)>>) -> Result<Self> {
         let network = Network::parse(&run.network).context("the network of history line 1")?;
         let server_count = network.get_config().roster.members.len();
         let mut evidence = Self {
@@ -92,6 +90,7 @@ impl Evidence {
                 Entry::Crash(entry) => evidence.crashes.push(Line { number, entry }),
                 Entry::Shard(entry) => evidence.initial_lengths.extend(entry.initial_lengths),
                 Entry::Server(entry) => drop(evidence.servers.insert(entry.server, entry)),
+                Entry::Commit(_) => {}
                 Entry::Sample(sample) => {
                     let status = sample.status.filter(|_| sample.process == ProcessKind::Server);
                     activity.extend(

@@ -24,10 +24,20 @@ use rayon::prelude::*;
 use self::evidence::Evidence;
 use self::verdict::Findings;
 pub use self::verdict::{Promise, Status, Verdict, Verdicts};
+use crate::history::{Entry, Run, read_history};
 
 /// Fails only if `history_file` is not a well-formed history.
 pub fn check_history(history_file: &Path) -> Result<Verdicts> {
-    let evidence = Evidence::load(history_file)?;
+    let (run, entries) = read_history(history_file)?;
+    check_entries(run, entries)
+}
+
+/// Checks the history that [`read_history`] returned as `run` and `entries`.
+pub fn check_entries(
+    run: Run,
+    entries: impl Iterator<Item = Result<(usize, Entry)>>,
+) -> Result<Verdicts> {
+    let evidence = Evidence::load(run, entries)?;
     let verdicts = Promise::ALL
         .into_par_iter()
         .map(|promise| Verdict::new(promise, run_validator(promise, &evidence)));

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use qcf::outcome::{CommandResult, Exit, OrBadInput, Report};
+use qcf::outcome::{CommandResult, OrBadInput, Report};
 
+use super::get_exit;
 use crate::check::check_history;
 
 #[derive(clap::Args)]
@@ -14,6 +15,5 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let verdicts = check_history(&arguments.history).or_bad_input()?;
-    let exit = if verdicts.violations > 0 { Exit::Failed } else { Exit::Done };
-    Ok(Report::new(&verdicts, verdicts.to_string()).with_exit(exit))
+    Ok(Report::new(&verdicts, verdicts.to_string()).with_exit(get_exit(verdicts.violations)))
 }

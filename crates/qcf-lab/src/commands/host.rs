@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use qcf::outcome::{CommandResult, Exit, OrBadInput, Report};
+use qcf::outcome::{CommandResult, OrBadInput, Report};
 use serde_json::json;
 
+use super::get_exit;
 use super::options::{DelayArguments, check_writable};
-use super::replay::{get_exit, write_report};
+use super::replay::get_trace_name;
 use crate::replay::files::copy_directory;
 use crate::replay::plan::Plan;
-use crate::replay::{HostOptions, Job, run_host};
+use crate::replay::{HostOptions, Job, Outputs, run_host};
 use crate::trace::Trace;
 
 #[derive(clap::Args)]
@@ -49,7 +50,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let mut jobs = Vec::new();
     for (path, output) in arguments.traces.iter().zip(&outputs) {
         let trace = load_trace(path, &plan).or_bad_input()?;
-        jobs.push(Job { trace, history_file: output.history_file.clone() });
+        jobs.push(Job { trace, outputs: output.clone() });
     }
     if plan.hosts.collector != name {
         outputs.clear();
@@ -57,30 +58,20 @@ pub fn run(arguments: Arguments) -> CommandResult {
     clear_outputs(&outputs).or_bad_input()?;
     let start_unix_ms = arguments.start_at.map(|start_s| u64::from(start_s) * 1000);
     let options = HostOptions { name, delays: arguments.delays.into(), start_unix_ms };
-    let result = run_host(&arguments.directory, options, jobs);
+    let reports = run_host(&arguments.directory, options, jobs)?;
 
-    // The traces that finished get their reports even if a later one failed.
-    let (mut text, mut violations, mut exit) = (String::new(), BTreeMap::new(), Exit::Done);
-    for output in outputs.iter().filter(|output| output.history_file.exists()) {
-        let report = write_report(&output.history_file, &output.report_file)?;
-        text += &format!("{}\n{report}\n", output.name);
-        exit = if exit == Exit::Done { get_exit(&report) } else { exit };
-        violations.insert(&output.name, report.violations);
+    let (mut text, mut violations) = (String::new(), BTreeMap::new());
+    for (Outputs { name, .. }, report) in outputs.iter().zip(&reports) {
+        text += &format!("{name}\n{report}\n");
+        violations.insert(name, report.violations);
     }
-    result?;
+    let exit = get_exit(violations.values().sum());
     Ok(Report::new(json!({ "violations": violations }), text).with_exit(exit))
-}
-
-/// The result files of one trace.
-struct Outputs {
-    name: String,
-    history_file: PathBuf,
-    report_file: PathBuf,
 }
 
 impl Arguments {
     fn name_outputs(&self, trace: &Path) -> Outputs {
-        let name = trace.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let name = get_trace_name(trace);
         let histories = self.histories.as_ref().unwrap_or(&self.directory);
         Outputs {
             history_file: histories.join(format!("{name}.history.jsonl")),

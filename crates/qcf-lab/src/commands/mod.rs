@@ -15,7 +15,7 @@ use std::ffi::OsString;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use qcf::outcome::{CommandResult, Format};
+use qcf::outcome::{CommandResult, Exit, Format};
 
 /// Load, faults and history checks for qcf.
 #[derive(Parser)]
@@ -79,4 +79,8 @@ impl Command {
             Self::Serve(arguments) => serve::run(arguments),
         }
     }
+}
+
+fn get_exit(violation_count: usize) -> Exit {
+    if violation_count > 0 { Exit::Failed } else { Exit::Done }
 }

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use qcf::cluster::{DEFAULT_RELAY_COUNT, PortRange};
-use qcf::outcome::{CommandResult, Exit, OrBadInput, Report};
+use qcf::outcome::{CommandResult, OrBadInput, Report};
 
+use super::get_exit;
 use super::options::{DelayArguments, PeriodArgument, check_writable};
 use crate::replay::plan::{Hosts, Plan};
-use crate::replay::{HostOptions, Job, run_host};
+use crate::replay::{HostOptions, Job, Outputs, run_host};
 use crate::report;
 use crate::trace::Trace;
 
@@ -63,22 +64,19 @@ pub fn run(arguments: Arguments) -> CommandResult {
         plan.create_directory(directory, arguments.period.get_period_ms()).or_bad_input()?;
     }
     let options = HostOptions { name, delays: arguments.delays.into(), start_unix_ms: None };
-    run_host(directory, options, vec![Job { trace, history_file: arguments.history.clone() }])?;
-    let report = write_report(&arguments.history, &arguments.report)?;
-    Ok(Report::new(&report, report.to_string()).with_exit(get_exit(&report)))
+    let outputs = Outputs {
+        name: get_trace_name(&arguments.trace),
+        history_file: arguments.history,
+        report_file: arguments.report,
+    };
+    let report = run_host(directory, options, vec![Job { trace, outputs }])?.pop();
+    Ok(render_report(&report.context("the replay wrote no report")?))
 }
 
-/// Checks a history and writes its report.
-pub(super) fn write_report(
-    history_file: &Path,
-    report_file: &Path,
-) -> anyhow::Result<report::Report> {
-    let report = report::build_report(history_file)?;
-    std::fs::write(report_file, serde_json::to_string_pretty(&report)? + "\n")
-        .with_context(|| format!("cannot write {}", report_file.display()))?;
-    Ok(report)
+pub(super) fn get_trace_name(trace_file: &Path) -> String {
+    trace_file.file_stem().unwrap_or_default().to_string_lossy().into_owned()
 }
 
-pub(super) fn get_exit(report: &report::Report) -> Exit {
-    if report.violations > 0 { Exit::Failed } else { Exit::Done }
+pub(super) fn render_report(report: &report::Report) -> Report {
+    Report::new(report, report.to_string()).with_exit(get_exit(report.violations))
 }

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use qcf::outcome::{CommandResult, OrBadInput, Report};
+use qcf::outcome::{CommandResult, OrBadInput};
 
-use super::replay::{get_exit, write_report};
+use super::replay::render_report;
+use crate::report::write_report;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,5 +17,5 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let report = write_report(&arguments.history, &arguments.report).or_bad_input()?;
-    Ok(Report::new(&report, report.to_string()).with_exit(get_exit(&report)))
+    Ok(render_report(&report))
 }

@@ -63,6 +63,24 @@ impl FaultSchedule {
         self.events
     }
 
+    /// Makes 7 servers forge their shares and 6 delay them, from time 0.
+    pub fn build_onboarding(mut self) -> Vec<Event> {
+        let mut forging = self.draw_servers(self.fault_limit);
+        let slow = forging.split_off(self.fault_limit.div_ceil(2));
+        self.push(0, Action::Byzantine, Target::Indexes(forging), Some(Mode::ForgeShare));
+        self.push(0, Action::Byzantine, Target::Indexes(slow), Some(Mode::SlowShare));
+        self.events
+    }
+
+    /// Kills one server, and restarts it with an empty data directory.
+    pub fn build_recovery(mut self) -> Vec<Event> {
+        let target = Target::Indexes(self.draw_servers(1));
+        self.push(2_000, Action::Kill, target.clone(), None);
+        self.push(2_000, Action::Wipe, target.clone(), None);
+        self.push(5_000, Action::Restart, target, None);
+        self.events
+    }
+
     pub fn build_leader_crash(mut self) -> Vec<Event> {
         self.push(20_000, Action::Kill, Target::Role(Role::Leader), None);
         if self.fault_limit >= 2 {

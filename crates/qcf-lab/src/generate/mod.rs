@@ -19,6 +19,9 @@ const REPORTER_COUNT: f64 = 7_500.0;
 const SEND_RATE: f64 = 500.0;
 const FETCH_RATE: f64 = 200.0;
 const REGISTRATION_RATE: f64 = 20.0;
+const ONBOARDING_RATE: f64 = 100.0;
+const ONBOARDING_S: u64 = 60;
+const RECOVERY_S: u64 = 60;
 const PEAK_S: u64 = 120;
 const STORM_S: u64 = 60;
 const STORM_PHONE_COUNT: f64 = 300_000.0;
@@ -35,6 +38,8 @@ pub enum Profile {
     Storm,
     /// The storm, but the 13 servers lie
     StormByzantine,
+    /// The storm on servers that have just restarted with an empty page cache
+    StormCold,
     /// 500 sends, 200 fetches and 20 registrations a second for 120 s
     Peak,
     /// The peak while leaders and then 11 more servers fail
@@ -43,20 +48,35 @@ pub enum Profile {
     Chaos,
     /// Sends rise until p99 passes 1 s, then double, then return to 500 a second
     Ramp,
+    /// 100 registrations and 500 sends a second for 60 s; 13 servers forge or delay their shares
+    Onboarding,
+    /// The peak for 60 s on the storm's backlog; one server is killed, wiped and restarted
+    Recovery,
 }
 
 /// Builds the trace of `profile`. `scale` multiplies users, rates and backlog.
 pub fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usize) -> Trace {
     let mut generator = Generator::new(scale, seed, server_count);
     match profile {
-        Profile::Storm | Profile::StormByzantine => generator.add_storm(),
-        Profile::Peak | Profile::LeaderCrash | Profile::Chaos => generator.add_peak(),
+        Profile::Storm | Profile::StormByzantine | Profile::StormCold => generator.add_storm(),
+        Profile::Peak | Profile::LeaderCrash | Profile::Chaos => generator.add_peak(PEAK_S),
         Profile::Ramp => generator.add_ramp(),
+        Profile::Onboarding => {
+            generator.add_sends(0..ONBOARDING_S, SEND_RATE);
+            generator.add_registrations(0..ONBOARDING_S, ONBOARDING_RATE);
+        }
+        Profile::Recovery => {
+            generator.add_backlog();
+            generator.add_peak(RECOVERY_S);
+        }
     }
     let schedule = FaultSchedule::new(server_count, generator.rng.random());
     let mut trace = generator.trace;
+    trace.header.cold_start = profile == Profile::StormCold;
     trace.events.extend(match profile {
-        Profile::Storm => schedule.build_storm(),
+        Profile::Onboarding => schedule.build_onboarding(),
+        Profile::Recovery => schedule.build_recovery(),
+        Profile::Storm | Profile::StormCold => schedule.build_storm(),
         Profile::StormByzantine => schedule.build_byzantine_storm(),
         Profile::LeaderCrash => schedule.build_leader_crash(),
         Profile::Chaos => schedule.build_chaos(PEAK_S * 1000),
@@ -87,27 +107,32 @@ impl Generator {
         }
     }
 
-    fn add_storm(&mut self) {
+    fn add_backlog(&mut self) {
         let header = &mut self.trace.header;
         header.history_s = STORM_OFFLINE_S;
         header.history_rate = SEND_RATE * self.scale;
         header.history_skewed = true;
+    }
+
+    fn add_storm(&mut self) {
+        self.add_backlog();
+        let user_count = self.trace.header.users as usize;
         let phone_count = (STORM_PHONE_COUNT * self.scale).round() as usize;
-        for user in rand::seq::index::sample(&mut self.rng, header.users as usize, phone_count) {
+        for user in rand::seq::index::sample(&mut self.rng, user_count, phone_count) {
             let address = format_user_address(user as u64);
             self.push(0..STORM_S, Operation::Fetch { address, offline_s: STORM_OFFLINE_S });
         }
         self.add_sends(0..STORM_S, SEND_RATE);
-        self.add_registrations(0..STORM_S);
+        self.add_registrations(0..STORM_S, REGISTRATION_RATE);
     }
 
-    fn add_peak(&mut self) {
-        for _ in 0..self.count_arrivals(0..PEAK_S, FETCH_RATE) {
+    fn add_peak(&mut self, duration_s: u64) {
+        for _ in 0..self.count_arrivals(0..duration_s, FETCH_RATE) {
             let address = format_user_address(self.rng.random_range(0..self.trace.header.users));
-            self.push(0..PEAK_S, Operation::Fetch { address, offline_s: PEAK_S });
+            self.push(0..duration_s, Operation::Fetch { address, offline_s: PEAK_S });
         }
-        self.add_sends(0..PEAK_S, SEND_RATE);
-        self.add_registrations(0..PEAK_S);
+        self.add_sends(0..duration_s, SEND_RATE);
+        self.add_registrations(0..duration_s, REGISTRATION_RATE);
     }
 
     fn add_ramp(&mut self) {
@@ -135,8 +160,8 @@ impl Generator {
         }
     }
 
-    fn add_registrations(&mut self, window_s: Range<u64>) {
-        for index in 0..self.count_arrivals(window_s.clone(), REGISTRATION_RATE) {
+    fn add_registrations(&mut self, window_s: Range<u64>, rate: f64) {
+        for index in 0..self.count_arrivals(window_s.clone(), rate) {
             let address = format_user_address(self.trace.header.users + index);
             self.push(window_s.clone(), Operation::Register { address });
         }
@@ -198,6 +223,40 @@ mod tests {
             |op| matches!(op, Operation::Send { to, .. } if to == "user0@example.org"),
         );
         assert!((160..260).contains(&top_count), "{top_count}");
+    }
+
+    #[test]
+    fn cold_storm_differs_from_the_storm_only_in_its_start() {
+        let mut expected = generate_trace(Profile::Storm, 0.01, 1, 40);
+        expected.header.cold_start = true;
+        assert_eq!(generate_trace(Profile::StormCold, 0.01, 1, 40), expected);
+    }
+
+    #[test]
+    fn onboarding_has_13_servers_that_forge_or_delay_shares_from_the_start() {
+        let trace = generate_trace(Profile::Onboarding, 1.0, 1, 40);
+        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Register { .. })), 6_000);
+        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Send { .. })), 30_000);
+        let (mut liars, mut modes) = (BTreeSet::new(), Vec::new());
+        for (at_ms, fault) in trace.list_faults() {
+            let Some(Target::Indexes(indexes)) = fault.nodes else { panic!("{fault:?}") };
+            modes.push((at_ms, fault.mode.unwrap(), indexes.len()));
+            liars.extend(indexes);
+        }
+        assert_eq!(modes, [(0, Mode::ForgeShare, 7), (0, Mode::SlowShare, 6)]);
+        assert_eq!(liars.len(), 13);
+    }
+
+    #[test]
+    fn recovery_wipes_one_server_that_holds_the_storm_backlog() {
+        let trace = generate_trace(Profile::Recovery, 0.1, 1, 40);
+        assert_eq!(trace.header, generate_trace(Profile::Storm, 0.1, 1, 40).header);
+        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Fetch { .. })), 1_200);
+        let faults = trace.list_faults();
+        let actions = Vec::from_iter(faults.iter().map(|(_, fault)| fault.action));
+        assert_eq!(actions, [Action::Kill, Action::Wipe, Action::Restart]);
+        assert!(matches!(&faults[0].1.nodes, Some(Target::Indexes(list)) if list.len() == 1));
+        assert!(faults.iter().all(|(_, fault)| fault.nodes == faults[0].1.nodes));
     }
 
     #[test]

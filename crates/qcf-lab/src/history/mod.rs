@@ -9,12 +9,13 @@ mod servers;
 mod writer;
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::Checkpoint;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use self::encoded::Encoded;
@@ -24,6 +25,8 @@ pub use self::writer::HistoryWriter;
 use crate::trace;
 
 pub const HISTORY_VERSION: u32 = 1;
+/// In lines.
+const PARSE_BATCH_SIZE: usize = 8192;
 
 qcf_crypto::define_byte_array!(
     /// Names a checkpoint within a history. One header can have several certificates.
@@ -43,6 +46,7 @@ pub enum Entry {
     Fault(FaultEntry),
     Crash(CrashEntry),
     Sample(SampleEntry),
+    Commit(CommitEntry),
     Server(ServerEntry),
     Log(LogEntry),
 }
@@ -89,17 +93,27 @@ pub fn read_history(
     path: &Path,
 ) -> Result<(Run, impl Iterator<Item = Result<(usize, Entry)>> + use<>)> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    let lines = BufReader::new(file).lines().zip(1..);
-    let mut entries = lines
-        .filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()))
-        .map(|(line, line_number)| {
-            let parse = || anyhow::Ok(serde_json::from_str(line?.trim_start_matches('\u{feff}'))?);
-            Ok((line_number, parse().with_context(|| format!("history line {line_number}"))?))
-        });
+    let mut lines = BufReader::new(file).lines().zip(1..);
+    let read_batch = move || {
+        Some(Vec::from_iter(lines.by_ref().take(PARSE_BATCH_SIZE)))
+            .filter(|batch| !batch.is_empty())
+    };
+    let mut entries = std::iter::from_fn(read_batch).flat_map(parse_lines);
     let first: Option<Result<(usize, Entry)>> = entries.next();
     let Some((_, Entry::Run(run))) = first.transpose()? else {
         bail!("{} does not start with a line of type \"run\"", path.display());
     };
     ensure!(run.version == HISTORY_VERSION, "history version {} is not supported", run.version);
     Ok((run, entries))
+}
+
+/// Parses `lines`, each with its number, in parallel.
+fn parse_lines(lines: Vec<(io::Result<String>, usize)>) -> Vec<Result<(usize, Entry)>> {
+    (lines.into_par_iter())
+        .filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()))
+        .map(|(line, line_number)| {
+            let parse = || anyhow::Ok(serde_json::from_str(line?.trim_start_matches('\u{feff}'))?);
+            Ok((line_number, parse().with_context(|| format!("history line {line_number}"))?))
+        })
+        .collect()
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use qcf_protocol::{Digest, LogId};
+use qcf_protocol::{Digest, LogId, ServerIndex};
 use serde::{Deserialize, Serialize};
 
 use super::Encoded;
@@ -41,6 +41,9 @@ pub struct SampleEntry {
     pub pid: i32,
     pub cpu_ms: u64,
     pub memory_bytes: u64,
+    /// Read from storage, not from the page cache.
+    #[serde(default)]
+    pub disk_read_bytes: u64,
     /// `None` for a relay, and for a server that did not answer.
     pub status: Option<StatusSample>,
 }
@@ -62,6 +65,23 @@ pub struct StatusSample {
     /// The part of the peer traffic that is votes and certificates.
     pub agreement_messages_sent: u64,
     pub agreement_bytes_sent: u64,
+}
+
+/// A checkpoint at the time that one server began to serve it. A server can skip checkpoints.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitEntry {
+    pub server: usize,
+    /// The server does not know time 0.
+    pub unix_ms: u64,
+    pub epoch: u64,
+    pub view: u64,
+    pub height: u64,
+    /// The block's agreed time in Unix milliseconds, which is when its leader proposed it.
+    pub time_ms: u64,
+    /// The leaders of the views since this server's previous commit. The last is that of `view`.
+    pub leaders: Vec<ServerIndex>,
+    /// The servers that a penalty excludes from leading the next view.
+    pub excluded_leaders: Vec<ServerIndex>,
 }
 
 /// The state of one server after the faults were undone.

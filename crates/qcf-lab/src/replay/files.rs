@@ -35,3 +35,17 @@ pub fn measure_disk_bytes(path: &Path) -> u64 {
     let own_bytes = fs::symlink_metadata(path).map_or(0, |metadata| metadata.blocks() * 512);
     own_bytes + entries.map(|entry| measure_disk_bytes(&entry.path())).sum::<u64>()
 }
+
+/// Drops every file of the tree at `path` from the page cache. It has no effect on a tmpfs, or on
+/// a system other than Linux.
+pub fn evict_from_page_cache(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| evict_from_page_cache(&entry?.path()));
+    }
+    let file = fs::File::open(path)?;
+    // The kernel keeps dirty pages.
+    file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}

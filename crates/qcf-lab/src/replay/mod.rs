@@ -6,35 +6,45 @@ mod clock;
 mod collector;
 mod exchange;
 pub mod files;
+mod mail;
 pub mod plan;
 mod relay;
+mod results;
 mod sampler;
 mod shard;
 mod supervisor;
 mod transport;
 
+use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use qcf::cluster::{Cleanup, Cluster, Guard, Process, Program};
 use qcf::progress::Progress;
-use qcf_protocol::Network;
+use qcf_crypto::hash::hash_parts;
+use qcf_protocol::{Digest, Network};
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
-use self::exchange::{Exchange, Topic, serve_exchange};
+use self::exchange::{Exchange, Session, Topic, serve_exchange};
+use self::mail::MailSink;
 use self::plan::{Delays, Plan, WORK_DIRECTORY};
+pub use self::results::Outputs;
+use self::results::ResultWriter;
+use crate::report::Report;
 use crate::trace::Trace;
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// One trace, and where the collector writes its history.
+/// One trace, and where the collector writes its results.
 pub struct Job {
     pub trace: Trace,
-    pub history_file: PathBuf,
+    pub outputs: Outputs,
 }
 
 pub struct HostOptions {
@@ -56,15 +66,18 @@ struct Host {
     work_directory: PathBuf,
     progress: Progress,
     network: OnceCell<Network>,
+    results: ResultWriter,
 }
 
 /// Runs the roles of one host for each job in turn, then stops its processes. `directory` is this
-/// host's own copy of the prepared directory.
-pub fn run_host(directory: &Path, options: HostOptions, jobs: Vec<Job>) -> Result<()> {
+/// host's own copy of the prepared directory. Only the collector returns reports, one for each job.
+pub fn run_host(directory: &Path, options: HostOptions, jobs: Vec<Job>) -> Result<Vec<Report>> {
     qcf::logging::initialize_logging(tracing::Level::INFO);
     let cluster = Cluster::open(directory)?;
+    let directory_lock = File::open(directory)?;
+    let running_count = qcf::cluster::count_running(&cluster.get_layout().list_processes())?;
     ensure!(
-        qcf::cluster::count_running(&cluster.get_layout().list_processes())? == 0,
+        directory_lock.try_lock().is_ok() && running_count == 0,
         "a cluster is running in {}",
         directory.display()
     );
@@ -84,6 +97,7 @@ pub fn run_host(directory: &Path, options: HostOptions, jobs: Vec<Job>) -> Resul
         work_directory,
         progress,
         network: OnceCell::new(),
+        results: ResultWriter::default(),
     });
 
     // The load has its own threads, so that it cannot delay a fault.
@@ -99,25 +113,65 @@ pub fn run_host(directory: &Path, options: HostOptions, jobs: Vec<Job>) -> Resul
     });
     load_runtime.shutdown_background();
     control_runtime.shutdown_timeout(EXIT_TIMEOUT);
-    host.cluster.stop()?;
+    let stopped = host.cluster.stop();
+    // The traces that finished get their reports even if a later one failed.
+    let reports = host.results.take_reports();
     files::remove_directory(&host.work_directory)?;
-    result
+    result.and(stopped).and(reports)
 }
 
 async fn run_roles(host: &Arc<Host>, load_runtime: &Runtime) -> Result<()> {
-    let endpoint = host.plan.get_exchange_endpoint();
-    let connect = || Exchange::new(endpoint.advertised.clone());
-    let exchange = connect()?;
+    let (name, hosts) = (&host.options.name, &host.plan.hosts);
+    if hosts.collector == *name {
+        start_collector_services(host, load_runtime).await?;
+    }
+    let host_index = host.plan.list_hosts().iter().position(|other| *other == name);
+    let host_index = host_index.with_context(|| format!("host {name} has no role"))?;
+    let (exchange, session) =
+        Exchange::join(host.plan.get_exchange_endpoint().advertised, host_index).await?;
+    let result = match session.input_digest == host.compute_input_digest() {
+        true => run_joined_roles(host, &exchange, load_runtime).await,
+        false => Err(anyhow!("its plan, traces or delays differ from those of the collector")),
+    };
+    let leave = async {
+        if let Err(error) = &result {
+            // The first failure is kept, so a host that only heard of one adds nothing.
+            exchange.publish(Topic::Failure, &format!("{name}: {error:#}")).await?;
+        }
+        leave_exchange(host, &exchange).await
+    };
+    let _ = tokio::time::timeout(EXIT_TIMEOUT, leave).await;
+    result
+}
+
+/// Starts the exchange and the mail sink. Mail is load, so the sink runs on `load_runtime`.
+async fn start_collector_services(host: &Host, load_runtime: &Runtime) -> Result<()> {
+    let bind = |address: SocketAddr, purpose: &'static str| async move {
+        let listener = TcpListener::bind(address).await;
+        listener
+            .with_context(|| format!("port {}, for {purpose}, is not available", address.port()))
+    };
+    let smtp_address = host.cluster.get_topology().sink_smtp.listen;
+    let smtp_listener = load_runtime.spawn(bind(smtp_address, "the mail sink")).await??;
+    let mail_sink = Arc::new(MailSink::default());
+    load_runtime.spawn(mail_sink.clone().serve(smtp_listener));
+    let listener = bind(host.plan.get_exchange_endpoint().listen, "the collector").await?;
+    let session = Session { id: rand::random(), input_digest: host.compute_input_digest() };
+    tokio::spawn(serve_exchange(listener, session, host.work_directory.clone(), mail_sink));
+    Ok(())
+}
+
+/// Returns when every role of `host` has finished, or when any host has failed.
+async fn run_joined_roles(
+    host: &Arc<Host>,
+    exchange: &Exchange,
+    load_runtime: &Runtime,
+) -> Result<()> {
     let (name, hosts) = (&host.options.name, &host.plan.hosts);
     let list_local =
         |names: &[String]| Vec::from_iter((0..names.len()).filter(|i| names[*i] == *name));
     let mut roles = JoinSet::new();
     if hosts.collector == *name {
-        let listener = tokio::net::TcpListener::bind(endpoint.listen).await.with_context(|| {
-            format!("port {}, for the collector, is not available", endpoint.listen.port())
-        })?;
-        let maildir_root = host.cluster.get_layout().get_maildir_root();
-        tokio::spawn(serve_exchange(listener, host.work_directory.clone(), maildir_root));
         roles.spawn(collector::run_collector(host.clone(), exchange.clone()));
     }
     for index in list_local(&hosts.servers) {
@@ -127,28 +181,23 @@ async fn run_roles(host: &Arc<Host>, load_runtime: &Runtime) -> Result<()> {
         roles.spawn(relay::run_relay(host.clone(), exchange.clone(), index));
     }
     for index in list_local(&hosts.shards) {
-        roles.spawn_on(shard::run_shard(host.clone(), connect()?, index), load_runtime.handle());
+        roles.spawn_on(
+            shard::run_shard(host.clone(), exchange.reconnect()?, index),
+            load_runtime.handle(),
+        );
     }
 
     let join_roles = async {
         while let Some(result) = roles.join_next().await {
-            if let Err(error) = result? {
-                let message = format!("{name}: {error:#}");
-                let _ =
-                    tokio::time::timeout(EXIT_TIMEOUT, exchange.publish(Topic::Failure, &message))
-                        .await;
-                return Err(error);
-            }
+            result??;
         }
         Ok(())
     };
-    let result = tokio::select! {
+    tokio::select! {
         biased;
         result = join_roles => result,
-        failure = exchange.wait_for::<String>(Topic::Failure) => Err(anyhow::anyhow!(failure?)),
-    };
-    let _ = tokio::time::timeout(EXIT_TIMEOUT, leave_exchange(host, &exchange)).await;
-    result
+        failure = exchange.wait_for::<String>(Topic::Failure) => Err(anyhow!(failure?)),
+    }
 }
 
 /// Keeps the exchange up until every other host has read its last file.
@@ -164,6 +213,12 @@ async fn leave_exchange(host: &Host, exchange: &Exchange) -> Result<()> {
 }
 
 impl Host {
+    fn compute_input_digest(&self) -> Digest {
+        let describe_job = |job: &Job| (job.trace.header.clone(), job.trace.events.len());
+        let jobs = Vec::from_iter(self.jobs.iter().map(describe_job));
+        hash_parts(&[format!("{:?}", (self.plan.id, self.options.delays, jobs)).as_bytes()])
+    }
+
     /// Returns the jobs that are not done, each with its part of the exchange. Jobs are done
     /// already if this host was restarted during the replay.
     async fn list_pending_jobs(&self, exchange: &Exchange) -> Result<Vec<(&Job, Exchange)>> {

@@ -184,7 +184,6 @@ fn remove_previous_cluster(directory: &Path) -> Result<()> {
     let processes = layout.list_processes();
     ensure!(count_running(&processes)? == 0, "a cluster is running in {}", directory.display());
     processes.iter().try_for_each(|process| remove_directory(process.get_directory()))?;
-    remove_directory(&layout.get_maildir_root())?;
     remove_directory(&directory.join(WORK_DIRECTORY))?;
     for file in [layout.get_network_file(), directory.join(PRELOAD_MARKER)] {
         if file.exists() {

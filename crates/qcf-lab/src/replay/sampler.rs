@@ -12,6 +12,8 @@ use super::clock::Clock;
 use crate::history::{Entry, HistoryWriter, ProcessKind, SampleEntry, StatusSample};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Applies while a server is not active, and so is the resolution of its recovery time.
+const RECOVERY_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// Reads one server's admin endpoint.
@@ -46,7 +48,10 @@ pub async fn sample_process(
     interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         interval.tick().await;
-        let Ok(Some(pid)) = process.get_pid() else { continue };
+        let Ok(Some(pid)) = process.get_pid() else {
+            interval.reset_after(RECOVERY_SAMPLE_INTERVAL);
+            continue;
+        };
         let status = match status_client {
             Some(client) => client.fetch_status().await,
             None => None,
@@ -59,9 +64,22 @@ pub async fn sample_process(
             agreement_messages_sent: status.agreement_messages_total,
             agreement_bytes_sent: status.agreement_bytes_total,
         });
+        if status_client.is_some() && !status.as_ref().is_some_and(|status| status.is_active) {
+            interval.reset_after(RECOVERY_SAMPLE_INTERVAL);
+        }
         let Some((cpu_ms, memory_bytes)) = read_usage(pid) else { continue };
-        let at_us = clock.get_time_us();
-        let sample = SampleEntry { process: kind, index, at_us, pid, cpu_ms, memory_bytes, status };
+        let (at_us, disk_read_bytes) =
+            (clock.get_time_us(), read_disk_read_bytes(pid).unwrap_or(0));
+        let sample = SampleEntry {
+            process: kind,
+            index,
+            at_us,
+            pid,
+            cpu_ms,
+            memory_bytes,
+            disk_read_bytes,
+            status,
+        };
         writer.write_entry(&Entry::Sample(sample));
     }
 }
@@ -76,4 +94,10 @@ pub fn read_usage(pid: i32) -> Option<(u64, u64)> {
         (get_field(14)?, get_field(15)?, get_field(24)?);
     let cpu_ms = (user_ticks + system_ticks) * 1000 / rustix::param::clock_ticks_per_second();
     Some((cpu_ms, resident_pages * rustix::param::page_size() as u64))
+}
+
+/// Returns the bytes that `pid` has read from storage, which excludes hits in the page cache.
+fn read_disk_read_bytes(pid: i32) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
 }

@@ -4,26 +4,28 @@ pub(crate) mod latency;
 mod ramp;
 mod resources;
 mod text;
+mod views;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use qcf_protocol::Network;
 use qcf_protocol::constants::RECORD_SIZE;
+use qcf_protocol::{Network, ServerIndex};
 use serde::Serialize;
 
 use self::latency::{
     Span, Summary, find_longest_gap_us, get_percentile, summarize_spans, summarize_windows,
 };
 use self::ramp::{RampResult, summarize_ramp};
-use self::resources::{Resources, divide, summarize_samples};
-use crate::check::{Verdicts, check_history};
+use self::resources::{Resources, Restart, divide, measure_restart, summarize_samples};
+use self::views::{View, list_initial_exclusions, list_views};
+use crate::check::{Verdicts, check_entries};
 use crate::history::{
-    Call, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind, Run, SampleEntry,
-    SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
+    Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind, Run,
+    SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
 };
-use crate::trace::Header;
+use crate::trace::{Action, Header};
 
 /// Error texts name servers, so an outage can produce thousands of them.
 const MAX_ERROR_TEXT_COUNT: usize = 16;
@@ -38,6 +40,8 @@ pub struct Report {
     pub longest_write_gap_start_ms: i64,
     #[serde(flatten)]
     pub latency: ByOperation<Summary>,
+    /// The records after a fetch's cursor.
+    pub fetch_records: Percentiles,
     pub fetch_bytes: Percentiles,
     /// The bytes that a fetch received beyond 1.1 times its new records.
     pub fetch_excess_bytes: Percentiles,
@@ -49,6 +53,8 @@ pub struct Report {
     pub generator: Generator,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ramp: Option<RampResult>,
+    pub longest_write_gap_views: Vec<View>,
+    pub restarts: Vec<Restart>,
     pub crashes: Vec<CrashEntry>,
     pub faults: Vec<FaultEntry>,
     pub servers: Vec<Resources>,
@@ -87,6 +93,10 @@ pub struct Outcomes {
 pub struct Setting {
     pub trace: Header,
     pub mailbox_count: u64,
+    /// The records at time 0 in the mailboxes that the trace uses, those of earlier traces included.
+    pub initial_record_count: u64,
+    /// The servers that had a leader penalty at time 0.
+    pub initial_excluded_leaders: Vec<ServerIndex>,
     pub added_round_trip_ms: u64,
     pub relay_delay_ms: u64,
     pub overall_allowance_per_s: u32,
@@ -116,23 +126,28 @@ struct Accumulator {
     start_delays: Vec<Span>,
     send_calls: Vec<i64>,
     fetch_calls: Vec<i64>,
+    fetch_records: Vec<i64>,
     fetch_bytes: Vec<i64>,
     fetch_excess_bytes: Vec<i64>,
     outcomes: Outcomes,
     shards: Vec<ShardEntry>,
     crashes: Vec<CrashEntry>,
     faults: Vec<FaultEntry>,
+    commits: Vec<CommitEntry>,
     servers: BTreeMap<usize, ServerEntry>,
     samples: BTreeMap<(ProcessKind, usize), Vec<SampleEntry>>,
 }
 
-pub fn build_report(history_file: &Path) -> Result<Report> {
+/// Checks `history_file`, and writes its report to `report_file`.
+pub fn write_report(history_file: &Path, report_file: &Path) -> Result<Report> {
     let (run, entries) = read_history(history_file)?;
     let mut accumulator = Accumulator::default();
-    for entry in entries {
-        accumulator.add_entry(entry?.1);
-    }
-    accumulator.finish(run, &check_history(history_file)?)
+    let entries = entries.map(|line| line.inspect(|(_, entry)| accumulator.add_entry(entry)));
+    let verdicts = check_entries(run.clone(), entries)?;
+    let report = accumulator.finish(run, &verdicts)?;
+    std::fs::write(report_file, serde_json::to_string_pretty(&report)? + "\n")
+        .with_context(|| format!("cannot write {}", report_file.display()))?;
+    Ok(report)
 }
 
 impl<T> ByOperation<T> {
@@ -148,20 +163,24 @@ impl<T> ByOperation<T> {
 }
 
 impl Accumulator {
-    fn add_entry(&mut self, entry: Entry) {
+    fn add_entry(&mut self, entry: &Entry) {
         match entry {
-            Entry::Send(send) if !send.call.is_setup => self.add_send(&send),
-            Entry::Fetch(fetch) if !fetch.call.is_setup => self.add_fetch(&fetch),
+            Entry::Send(send) if !send.call.is_setup => self.add_send(send),
+            Entry::Fetch(fetch) if !fetch.call.is_setup => self.add_fetch(fetch),
             Entry::Register(register) if !register.call.is_setup => {
                 let span = self.add_call(&register.call, register.credential.is_some());
                 self.spans.register.push(span);
             }
-            Entry::Shard(shard) => self.shards.push(shard),
-            Entry::Crash(crash) => self.crashes.push(crash),
-            Entry::Fault(fault) => self.faults.push(fault),
-            Entry::Server(server) => drop(self.servers.insert(server.server, server)),
+            Entry::Shard(shard) => self.shards.push(shard.clone()),
+            Entry::Crash(crash) => self.crashes.push(crash.clone()),
+            Entry::Fault(fault) => self.faults.push(fault.clone()),
+            Entry::Commit(commit) => self.commits.push(commit.clone()),
+            Entry::Server(server) => drop(self.servers.insert(server.server, server.clone())),
             Entry::Sample(sample) => {
-                self.samples.entry((sample.process, sample.index)).or_default().push(sample);
+                self.samples
+                    .entry((sample.process, sample.index))
+                    .or_default()
+                    .push(sample.clone());
             }
             _ => {}
         }
@@ -206,6 +225,7 @@ impl Accumulator {
         if span.is_success {
             let new_count: u64 = fetch.ranges.iter().map(|r| r.end.saturating_sub(r.cursor)).sum();
             let allowed_bytes = new_count as i64 * RECORD_SIZE as i64 * 11 / 10;
+            self.fetch_records.push(new_count as i64);
             self.fetch_bytes.push(fetch.bytes_received as i64);
             self.fetch_excess_bytes.push(fetch.bytes_received as i64 - allowed_bytes);
         }
@@ -218,18 +238,31 @@ impl Accumulator {
         let mailbox_count = 1 << parameters.get_layout(period).mailbox_bits;
         let (gap_us, gap_start_us) = find_longest_gap_us(&self.spans.send);
         self.faults.sort_by_key(|fault| (fault.scheduled_us, fault.server));
+        let gap_ms = gap_start_us / 1000..(gap_start_us + gap_us) / 1000;
+        let initial_lengths = self.shards.iter().flat_map(|shard| &shard.initial_lengths);
         Ok(Report {
             violations: verdicts.violations,
             violation_examples: verdicts.list_examples(),
             users_per_mailbox: (run.trace.users + mailbox_count / 2) / mailbox_count,
             longest_write_gap_ms: gap_us / 1000,
             longest_write_gap_start_ms: gap_start_us / 1000,
+            longest_write_gap_views: list_views(
+                gap_ms,
+                run.start_unix_ms,
+                &self.commits,
+                &self.faults,
+            ),
+            restarts: self.list_restarts(),
             latency: self.spans.map(|spans| summarize_spans(spans)),
             series: self.spans.map(|spans| summarize_windows(spans, 1)),
             generator: self.summarize_generator(run.restore_us),
-            ramp: run.trace.ramp.map(|ramp| summarize_ramp(&ramp, &self.scheduled_submits)),
+            ramp: run
+                .trace
+                .ramp
+                .map(|ramp| summarize_ramp(&ramp, &self.scheduled_submits, &self.spans.send)),
             servers: self.summarize_processes(ProcessKind::Server),
             relays: self.summarize_processes(ProcessKind::Relay),
+            fetch_records: compute_percentiles(self.fetch_records),
             fetch_bytes: compute_percentiles(self.fetch_bytes),
             fetch_excess_bytes: compute_percentiles(self.fetch_excess_bytes),
             send_calls: compute_percentiles(self.send_calls),
@@ -240,6 +273,8 @@ impl Accumulator {
             setting: Setting {
                 trace: run.trace,
                 mailbox_count,
+                initial_record_count: initial_lengths.map(|(_, length)| length).sum(),
+                initial_excluded_leaders: list_initial_exclusions(run.start_unix_ms, &self.commits),
                 added_round_trip_ms: run.added_round_trip_ms,
                 relay_delay_ms: run.relay_delay_ms,
                 overall_allowance_per_s: parameters.overall_allowance_per_s,
@@ -248,6 +283,14 @@ impl Accumulator {
                 challenge_difficulty: parameters.challenge_difficulty,
             },
         })
+    }
+
+    fn list_restarts(&self) -> Vec<Restart> {
+        let measure = |restart: &FaultEntry| {
+            let samples = self.samples.get(&(ProcessKind::Server, restart.server));
+            measure_restart(restart, samples.map_or(&[], Vec::as_slice))
+        };
+        self.faults.iter().filter(|fault| fault.action == Action::Restart).map(measure).collect()
     }
 
     fn summarize_generator(&self, duration_us: i64) -> Generator {

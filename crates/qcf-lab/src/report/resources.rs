@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::history::SampleEntry;
+use crate::history::{FaultEntry, SampleEntry};
 
 /// Rates cover the time in which the process ran and, for peer traffic, answered.
 #[derive(Debug, Default, Serialize)]
@@ -10,13 +10,21 @@ pub struct Resources {
     pub index: usize,
     pub cpu_cores: f64,
     pub max_memory_bytes: u64,
+    /// Read from storage after time 0, not from the page cache.
+    pub disk_read_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_bytes: Option<u64>,
     #[serde(flatten)]
     pub agreement: Option<AgreementCost>,
-    /// Each time that the server went from recovering to active, how long that took.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub recovery_ms: Vec<i64>,
+}
+
+/// One `restart` of the trace.
+#[derive(Debug, Serialize)]
+pub struct Restart {
+    pub server: usize,
+    pub at_ms: i64,
+    /// Until the server voted again. `None` if it was stopped again or the trace ended first.
+    pub recovery_ms: Option<i64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -35,13 +43,14 @@ pub struct AgreementCost {
 /// `samples` are those of one process index, in order of time.
 pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
     let pairs = samples.array_windows().filter(|[first, second]| first.pid == second.pid);
-    let (mut elapsed_us, mut cpu_ms) = (0, 0);
+    let (mut elapsed_us, mut cpu_ms, mut disk_read_bytes) = (0, 0, 0);
     let mut active_sums = [0u64; 7];
     for [first, second] in pairs {
         let interval_us = (second.at_us - first.at_us) as u64;
         let interval_cpu_ms = second.cpu_ms.saturating_sub(first.cpu_ms);
         elapsed_us += interval_us;
         cpu_ms += interval_cpu_ms;
+        disk_read_bytes += second.disk_read_bytes.saturating_sub(first.disk_read_bytes);
         if let (Some(before), Some(after)) = (&first.status, &second.status)
             && before.is_active
         {
@@ -63,6 +72,7 @@ pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
         index,
         cpu_cores: divide(cpu_ms * 1000, elapsed_us),
         max_memory_bytes: samples.iter().map(|sample| sample.memory_bytes).max().unwrap_or(0),
+        disk_read_bytes,
         disk_bytes: None,
         agreement: (block_count > 0).then(|| AgreementCost {
             blocks_per_s: divide(block_count * 1_000_000, active_us),
@@ -74,7 +84,6 @@ pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
             agreement_bytes_per_block: divide(vote_bytes, block_count),
             agreement_bytes_per_s: divide(vote_bytes * 1_000_000, active_us),
         }),
-        recovery_ms: list_recovery_times_ms(samples),
     }
 }
 
@@ -86,20 +95,24 @@ pub fn divide(numerator: u64, denominator: u64) -> f64 {
     }
 }
 
-/// Measures from the first sample of each restarted process to its first active one.
-fn list_recovery_times_ms(samples: &[SampleEntry]) -> Vec<i64> {
-    let measure_recovery = |process: &[SampleEntry]| {
-        let is_active = |sample: &&SampleEntry| sample.status.as_ref().is_some_and(|s| s.is_active);
-        Some((process.iter().find(is_active)?.at_us - process[0].at_us) / 1000)
-    };
-    let processes = samples.chunk_by(|first, second| first.pid == second.pid);
-    processes.skip(1).filter_map(measure_recovery).collect()
+/// `samples` are those of the server that `restart` started, in order of time.
+pub fn measure_restart(restart: &FaultEntry, samples: &[SampleEntry]) -> Restart {
+    let later = &samples[samples.partition_point(|sample| sample.at_us < restart.applied_us)..];
+    let mut process = later.iter().take_while(|sample| sample.pid == later[0].pid);
+    let active =
+        process.find(|sample| sample.status.as_ref().is_some_and(|status| status.is_active));
+    Restart {
+        server: restart.server,
+        at_ms: restart.applied_us / 1000,
+        recovery_ms: active.map(|sample| (sample.at_us - restart.applied_us) / 1000),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::history::{ProcessKind, StatusSample};
+    use crate::trace::Action;
 
     #[test]
     fn counters_that_restart_with_the_process_are_not_subtracted() {
@@ -113,6 +126,7 @@ mod tests {
                 pid,
                 cpu_ms,
                 memory_bytes: cpu_ms,
+                disk_read_bytes: cpu_ms,
                 status: Some(StatusSample {
                     is_active,
                     height,
@@ -125,7 +139,17 @@ mod tests {
             .collect();
         let resources = summarize_samples(3, &samples);
         assert_eq!((resources.cpu_cores, resources.max_memory_bytes), (0.3, 700));
-        assert_eq!(resources.recovery_ms, [1000]);
+        assert_eq!(resources.disk_read_bytes, 600);
+        let restart = FaultEntry {
+            server: 3,
+            scheduled_us: 0,
+            applied_us: 1_500_000,
+            action: Action::Restart,
+            mode: None,
+            is_leader: false,
+        };
+        assert_eq!(measure_restart(&restart, &samples).recovery_ms, Some(1500));
+        assert_eq!(measure_restart(&restart, &samples[..3]).recovery_ms, None);
         let agreement = resources.agreement.unwrap();
         assert_eq!((agreement.blocks_per_s, agreement.peer_messages_per_block), (4.0, 39.0));
     }

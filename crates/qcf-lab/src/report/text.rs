@@ -3,19 +3,67 @@
 use std::fmt;
 
 use super::Report;
+use super::latency::Summary;
 
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let format_ms = |ms: Option<f64>| ms.map_or("infinite".into(), |ms| format!("{ms:.0}"));
-        writeln!(formatter, "operation     count   failed   p50 ms   p99 ms   max ms")?;
+impl Report {
+    /// Returns the headline figures on one line. Latencies are p50/p99 in milliseconds.
+    pub fn format_summary(&self) -> String {
+        let mut parts = vec![format!("violations {}", self.violations)];
+        for (name, summary) in self.list_latencies() {
+            let [p50, p99] = [summary.p50_ms, summary.p99_ms].map(format_ms);
+            match (summary.count, summary.failed) {
+                (0, _) => {}
+                (_, 0) => parts.push(format!("{name} {p50}/{p99}")),
+                (_, failed) => parts.push(format!("{name} {p50}/{p99} ({failed} failed)")),
+            }
+        }
+        let (gap_ms, start_ms) = (self.longest_write_gap_ms, self.longest_write_gap_start_ms);
+        parts.push(format!("gap {gap_ms} ms at {start_ms}"));
+        parts.push(format!("start delay p99 {}", format_ms(self.generator.start_delay.p99_ms)));
+        parts.extend(self.list_profile_results());
+        parts.join("; ")
+    }
+
+    fn list_latencies(&self) -> [(&str, &Summary); 5] {
         let latency = &self.latency;
-        for (name, summary) in [
+        [
             ("send", &latency.send),
             ("submit", &latency.submit),
             ("fetch", &latency.fetch),
             ("inbox", &latency.inbox),
             ("register", &latency.register),
-        ] {
+        ]
+    }
+
+    /// Describes the figures that only some traces have.
+    fn list_profile_results(&self) -> Vec<String> {
+        let mut results = Vec::new();
+        if let Some(ramp) = &self.ramp {
+            let rate = ramp.sustained_sends_per_s;
+            let recovery = ramp.recovery_s.map_or("none".into(), |seconds| format!("{seconds} s"));
+            results.push(format!("sustained sends: {rate:.0}/s; recovery: {recovery}"));
+        }
+        if let Some(longest_ms) =
+            self.restarts.iter().filter_map(|restart| restart.recovery_ms).max()
+        {
+            results.push(format!("longest time from a restart to voting: {longest_ms} ms"));
+        }
+        match self.restarts.iter().filter(|restart| restart.recovery_ms.is_none()).count() {
+            0 => {}
+            count => results.push(format!("restarts that did not reach voting: {count}")),
+        }
+        if self.setting.trace.cold_start {
+            let bytes: u64 = self.servers.iter().map(|server| server.disk_read_bytes).sum();
+            results.push(format!("read from the servers' disks: {} MB", bytes / 1_000_000));
+        }
+        results
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "operation     count   failed   p50 ms   p99 ms   max ms")?;
+        for (name, summary) in self.list_latencies() {
             let [p50, p99, max] = [summary.p50_ms, summary.p99_ms, summary.max_ms].map(format_ms);
             let (count, failed) = (summary.count, summary.failed);
             writeln!(formatter, "{name:<10}{count:>9}{failed:>9}{p50:>9}{p99:>9}{max:>9}")?;
@@ -27,10 +75,8 @@ impl fmt::Display for Report {
         writeln!(formatter, "users per mailbox: {}", self.users_per_mailbox)?;
         let start_delay = format_ms(self.generator.start_delay.p99_ms);
         writeln!(formatter, "start delay of the load generator: p99 {start_delay} ms")?;
-        if let Some(ramp) = &self.ramp {
-            let rate = ramp.sustained_sends_per_s;
-            let recovery = ramp.recovery_s.map_or("none".into(), |seconds| format!("{seconds} s"));
-            writeln!(formatter, "sustained sends: {rate:.0}/s; recovery: {recovery}")?;
+        for result in self.list_profile_results() {
+            writeln!(formatter, "{result}")?;
         }
         if self.outcomes.stale_fetches > 0 {
             writeln!(formatter, "stale fetches: {}", self.outcomes.stale_fetches)?;
@@ -46,4 +92,8 @@ impl fmt::Display for Report {
         }
         writeln!(formatter, "violations: {}", self.violations)
     }
+}
+
+fn format_ms(latency_ms: Option<f64>) -> String {
+    latency_ms.map_or("infinite".into(), |ms| format!("{ms:.0}"))
 }

@@ -40,6 +40,8 @@ pub type DumpResult = Result<u64, String>;
 pub struct ControlFiles {
     pub settings: PathBuf,
     pub lie_counts: PathBuf,
+    /// One `CommitEntry` a line.
+    pub commits: PathBuf,
     pub dump_request: PathBuf,
     pub dump_result: PathBuf,
     /// The `log` lines of the last dump.
@@ -59,6 +61,7 @@ impl ControlFiles {
         Self {
             settings: get_path("settings.json"),
             lie_counts: get_path("lies.json"),
+            commits: get_path("commits.jsonl"),
             dump_request: get_path("dump-request.json"),
             dump_result: get_path("dump-result.json"),
             dump: get_path("dump.jsonl"),

@@ -1,5 +1,6 @@
 //! The server that the lab runs: the real one, with hooks that follow its supervisor's settings.
 
+mod commits;
 pub mod control;
 mod dump;
 mod link;
@@ -13,6 +14,7 @@ use qcf_consensus::Outbox;
 use qcf_protocol::Submission;
 use qcf_server::{Handler, Hooks, ReplicaHandle};
 
+use self::commits::CommitLog;
 use self::control::{Control, ControlFiles, DumpResult, read_json, write_json};
 use self::link::SimulatedLinks;
 use crate::byzantine::ByzantineHooks;
@@ -44,10 +46,14 @@ impl Hooks for LabHooks {
         let handler = self.byzantine.wrap_handler(handler, replica);
         let (control, files, replica) = (self.control.clone(), self.files.clone(), replica.clone());
         std::thread::spawn(move || {
+            let mut commits = CommitLog::new(files.commits.clone());
             loop {
-                if let Err(error) =
-                    control.synchronize().and_then(|()| answer_dump_request(&files, &replica))
-                {
+                let result = (control.synchronize())
+                    .and_then(|()| answer_dump_request(&files, &replica))
+                    .and_then(|()| {
+                        replica.get_tip().map_or(Ok(()), |tip| commits.record_tip(&tip))
+                    });
+                if let Err(error) = result {
                     tracing::error!("{error:#}");
                 }
                 std::thread::sleep(POLL_INTERVAL);

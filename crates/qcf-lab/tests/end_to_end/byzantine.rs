@@ -1,6 +1,6 @@
 //! One replay for each mode: the lie is told, it is caught, and no promise is violated.
 
-use qcf_lab::history::{Call, Entry};
+use qcf_lab::history::{Call, CommitEntry, Entry};
 use qcf_lab::trace::Mode;
 use serde_json::{Value, json};
 
@@ -57,7 +57,7 @@ fn replay_with_header(mode: Mode, liar: Value, header: Value, mut events: Vec<Va
 fn replay_with_liar(mode: Mode, server_count: usize, events: Vec<Value>) -> Replayed {
     // 2,000 users have two mailboxes.
     let header = json!({"nodes": server_count, "users": 2000, "history_s": 10, "history_rate": 4});
-    // A server that started late may have lost its turns, so the liar is one that is about to lead.
+    // The liar is about to lead, so that it has a turn within the trace.
     replay_with_header(mode, json!("leader"), header, events)
 }
 
@@ -101,24 +101,15 @@ fn expect_caught(replayed: &Replayed, expected_reasons: &[&str]) {
     }
 }
 
-/// Returns the view and height of each checkpoint that a client saw after time 0, in order.
-fn list_views(replayed: &Replayed) -> Vec<(u64, u64)> {
-    let mut views: Vec<_> = (replayed.entries.iter())
-        .filter_map(|entry| match entry {
-            Entry::Checkpoint { checkpoint, .. } => Some(&checkpoint.header),
-            _ => None,
-        })
-        .map(|header| (header.view, header.height))
-        .collect();
-    views.sort_unstable();
-    views
-}
-
-/// Expects a view that ended without a block, so that the next leader took over.
+/// Expects a view of the liar that ended without a block, so that the next leader took over.
 fn expect_skipped_view(replayed: &Replayed) {
-    let views = list_views(replayed);
-    let has_skip = |pair: &[(u64, u64)]| pair[1].0 - pair[0].0 > pair[1].1 - pair[0].1;
-    assert!(views.windows(2).any(has_skip), "{views:?}");
+    let commits = replayed.list_commits();
+    let has_skip = |[earlier, later]: &[&CommitEntry; 2]| {
+        (earlier.server, earlier.epoch) == (later.server, later.epoch)
+            && later.view - earlier.view > later.height - earlier.height
+            && later.leaders[..later.leaders.len() - 1].contains(&get_liar(replayed))
+    };
+    assert!(commits.array_windows().any(has_skip), "{commits:?}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 
-use qcf_lab::history::{Entry, read_history};
+use qcf_lab::history::{CommitEntry, Entry, read_history};
 use serde_json::{Value, json};
 
 use crate::slot::acquire_slot;
@@ -68,12 +68,41 @@ impl Lab {
     }
 }
 
+impl Replayed {
+    /// Returns the commits of each server in turn, in order of height.
+    pub fn list_commits(&self) -> Vec<&CommitEntry> {
+        let commits = self.entries.iter().filter_map(|entry| match entry {
+            Entry::Commit(commit) => Some(commit),
+            _ => None,
+        });
+        commits.collect()
+    }
+}
+
 /// Returns the standard error.
 pub fn expect_exit(output: &Output, code: i32) -> String {
     let [stdout, stderr] =
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert_eq!(output.status.code(), Some(code), "{stdout}\n{stderr}");
     stderr.into_owned()
+}
+
+pub fn expect_no_failure(replayed: &Replayed, expected_counts: &[(&str, usize)]) {
+    let report = &replayed.report;
+    for (operation, count) in expected_counts {
+        let summary = &report[operation];
+        assert_eq!(
+            (&summary["count"], &summary["failed"]),
+            (&json!(count), &json!(0)),
+            "{operation}"
+        );
+    }
+    assert_eq!(report["crashes"], json!([]));
+    for entry in &replayed.entries {
+        if let Entry::Server(server) = entry {
+            assert_eq!(server.error, None);
+        }
+    }
 }
 
 pub fn create_send(at_ms: u64, user: u64) -> Value {

@@ -1,27 +1,8 @@
-use qcf::cluster::{Layout, PortRange, count_running};
+use qcf::cluster::{Layout, count_running};
 use qcf_lab::history::{Entry, FetchOutcome, SendOutcome};
-use qcf_lab::replay::plan::Plan;
 use serde_json::json;
 
 use crate::harness::*;
-
-fn expect_no_failure(replayed: &Replayed, expected_counts: &[(&str, usize)]) {
-    let report = &replayed.report;
-    for (operation, count) in expected_counts {
-        let summary = &report[operation];
-        assert_eq!(
-            (&summary["count"], &summary["failed"]),
-            (&json!(count), &json!(0)),
-            "{operation}"
-        );
-    }
-    assert_eq!(report["crashes"], json!([]));
-    for entry in &replayed.entries {
-        if let Entry::Server(server) = entry {
-            assert_eq!(server.error, None);
-        }
-    }
-}
 
 #[test]
 fn sampled_phones_decrypt_the_backlog_while_every_action_is_applied() {
@@ -58,6 +39,7 @@ fn sampled_phones_decrypt_the_backlog_while_every_action_is_applied() {
         actions.join(" "),
         "kill rollback restart isolate heal pause resume kill wipe restart"
     );
+    assert_eq!(replayed.report["restarts"].as_array().unwrap().len(), 2);
     for entry in &replayed.entries {
         let Entry::Fetch(fetch) = entry else { continue };
         let messages = &fetch.inbox.as_ref().unwrap().messages;
@@ -91,43 +73,6 @@ fn partition_without_a_quorum_refuses_sends_and_labels_fetches_stale() {
             Entry::Fetch(fetch) => assert_eq!(fetch.outcome, FetchOutcome::Stale),
             _ => {}
         }
-    }
-}
-
-#[test]
-fn two_hosts_replay_two_traces_on_one_preloaded_cluster() {
-    let lab = Lab::create();
-    let header = json!({"nodes": 4, "users": 2000, "history_s": 100, "history_rate": 30});
-    let mut events: Vec<_> = (0..8).map(|user| create_send(user * 100, user)).collect();
-    events.extend((0..4).map(|user| create_fetch(1000, user, 50)));
-    lab.write_trace("first", header.clone(), events.clone());
-    events.push(create_fault(300, "kill", json!("leader")));
-    lab.write_trace("second", header, events);
-    let ports = PortRange::reserve(Plan::count_ports(4)).unwrap();
-    let (names, both) = (["127.0.0.1", "localhost"], "127.0.0.1,localhost");
-    let prepare = format!(
-        "prepare --dir prepared --listen 127.0.0.1 --base-port {} --users 2000 \
-        --server-hosts {both},{both} --relay-hosts {both} --load-hosts {both}",
-        ports.get_base_port()
-    );
-    expect_exit(&lab.run(&prepare), 0);
-    let hosts = names.map(|name| {
-        let files = "--prepared prepared --reports . --histories . first.jsonl second.jsonl";
-        lab.build_command(&format!("host --name {name} --dir host-{name} {files}")).spawn().unwrap()
-    });
-    for host in hosts {
-        expect_exit(&host.wait_with_output().unwrap(), 0);
-    }
-
-    for (name, preloaded_count, fault_count) in [("first", 3000, 0), ("second", 0, 1)] {
-        let replayed = lab.read_results(name);
-        expect_no_failure(&replayed, &[("send", 8), ("inbox", 4)]);
-        let report = &replayed.report;
-        assert_eq!(report["generator"]["preloaded_record_count"], preloaded_count);
-        assert_eq!(report["faults"].as_array().unwrap().len(), fault_count);
-        assert_eq!(report["setting"]["overall_allowance_per_s"], 1000);
-        // Half of the backlog of one of the two mailboxes is about 750 records of 328 bytes.
-        assert!((200_000..600_000).contains(&report["fetch_bytes"]["p50"].as_u64().unwrap()));
     }
 }
 

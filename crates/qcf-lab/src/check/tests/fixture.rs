@@ -202,6 +202,7 @@ impl History {
             pid: 1,
             cpu_ms: 0,
             memory_bytes: 0,
+            disk_read_bytes: 0,
             status: Some(StatusSample { is_active, ..StatusSample::default() }),
         }));
     }

@@ -1,17 +1,19 @@
 //! The exchange's client. Every call retries while the collector is unreachable.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use qcf_mail::code::{Code, extract_codes};
 use qcf_protocol::Address;
-use reqwest::{RequestBuilder, StatusCode};
+use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Topic;
 use super::server::WAIT_TIMEOUT;
+use super::{Session, Topic};
 
 /// Covers hosts that start at different times, and a partition from the collector.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(180);
@@ -23,12 +25,41 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 pub struct Exchange {
     http: reqwest::Client,
     address: String,
+    session_id: u64,
     trace_index: usize,
 }
 
+/// The codes that are mailed to one address.
+pub struct CodeStream {
+    exchange: Exchange,
+    address: Address,
+    response: Option<Response>,
+    /// The received text after its last newline.
+    partial_line: String,
+}
+
 impl Exchange {
-    pub fn new(address: String) -> Result<Self> {
-        Ok(Self { http: reqwest::Client::builder().no_proxy().build()?, address, trace_index: 0 })
+    /// Joins the first session that the host at `host_index` has not left. A host that finishes
+    /// early and is started again therefore waits for the next collector.
+    pub async fn join(address: String, host_index: usize) -> Result<(Self, Session)> {
+        let mut exchange = Self { http: create_pool()?, address, session_id: 0, trace_index: 0 };
+        loop {
+            let url = format!("http://{}/session", exchange.address);
+            let body = exchange.send(|| Ok(exchange.http.get(&url).timeout(WAIT_TIMEOUT))).await?;
+            let session: Session = serde_json::from_slice(&body.unwrap_or_default())
+                .with_context(|| format!("{} is not a collector", exchange.address))?;
+            exchange.session_id = session.id;
+            // This call fails if the next session has begun meanwhile.
+            if let Ok(false) = exchange.is_published(Topic::Exit(host_index)).await {
+                return Ok((exchange, session));
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns a copy with connections of its own, for use on another runtime.
+    pub fn reconnect(&self) -> Result<Self> {
+        Ok(Self { http: create_pool()?, ..self.clone() })
     }
 
     pub fn select_trace(&self, trace_index: usize) -> Self {
@@ -77,20 +108,13 @@ impl Exchange {
         topic.format_name(self.trace_index)
     }
 
-    /// Waits for mail to `address`, and returns each message once.
-    pub async fn take_mail(&self, address: &Address) -> Result<Vec<Vec<u8>>> {
-        let url = format!("http://{}/mail", self.address);
-        let build_request =
-            || Ok(self.http.post(&url).body(address.as_str().to_owned()).timeout(WAIT_TIMEOUT * 2));
-        loop {
-            if let Some(body) = self.send(build_request).await? {
-                return Ok(borsh::from_slice(&body)?);
-            }
-        }
+    pub fn subscribe_to_codes(&self, address: &Address) -> CodeStream {
+        let (exchange, address) = (self.clone(), address.clone());
+        CodeStream { exchange, address, response: None, partial_line: String::new() }
     }
 
     fn format_url(&self, topic: Topic) -> String {
-        format!("http://{}/files/{}", self.address, self.format_name(topic))
+        format!("http://{}/files/{}/{}", self.address, self.session_id, self.format_name(topic))
     }
 
     /// Returns the body of the answer, or `None` for status 404.
@@ -121,20 +145,67 @@ impl Exchange {
     }
 }
 
+impl CodeStream {
+    /// Waits for more codes. It retries without limit, and repeats codes after a lost connection.
+    pub async fn wait_for_codes(&mut self) -> BTreeSet<Code> {
+        loop {
+            let Some(chunk) = self.read_chunk().await else {
+                (self.response, self.partial_line) = (None, String::new());
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            self.partial_line += &String::from_utf8_lossy(&chunk);
+            if let Some(end) = self.partial_line.rfind('\n') {
+                return extract_codes(self.partial_line.drain(..=end).as_str());
+            }
+        }
+    }
+
+    async fn read_chunk(&mut self) -> Option<Bytes> {
+        if self.response.is_none() {
+            let request =
+                self.exchange.http.post(format!("http://{}/codes", self.exchange.address));
+            self.response = request.body(self.address.as_str().to_owned()).send().await.ok();
+        }
+        self.response.as_mut()?.chunk().await.ok()?
+    }
+}
+
+fn create_pool() -> Result<reqwest::Client> {
+    Ok(reqwest::Client::builder().no_proxy().build()?)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use qcf_mail::inbound::{Mail, Receiver};
+    use qcf_protocol::Digest;
+
     use super::*;
     use crate::replay::exchange::serve_exchange;
+    use crate::replay::mail::MailSink;
+
+    struct Fixture {
+        directory: tempfile::TempDir,
+        mail_sink: Arc<MailSink>,
+        exchange: Exchange,
+    }
+
+    async fn start_exchange() -> Fixture {
+        let (directory, mail_sink) = (tempfile::tempdir().unwrap(), Arc::<MailSink>::default());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let store_directory = directory.path().join("files");
+        std::fs::create_dir(&store_directory).unwrap();
+        let session = Session { id: 1, input_digest: Digest([0; 32]) };
+        tokio::spawn(serve_exchange(listener, session, store_directory, mail_sink.clone()));
+        Fixture { directory, mail_sink, exchange: Exchange::join(address, 0).await.unwrap().0 }
+    }
 
     #[tokio::test]
     async fn reads_wait_for_the_first_write_and_names_cannot_leave_the_directory() {
-        let directory = tempfile::tempdir().unwrap();
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let exchange = Exchange::new(listener.local_addr().unwrap().to_string()).unwrap();
-        let store_directory = directory.path().join("files");
-        std::fs::create_dir(&store_directory).unwrap();
-        tokio::spawn(serve_exchange(listener, store_directory, directory.path().join("mail")));
-
+        let Fixture { directory, exchange, .. } = &start_exchange().await;
         assert!(!exchange.is_published(Topic::Start).await.unwrap());
         let (value, written) = tokio::join!(
             exchange.wait_for::<u64>(Topic::Start),
@@ -145,8 +216,40 @@ mod tests {
         assert_eq!((value.unwrap(), exchange.wait_for(Topic::Start).await.unwrap()), (7, 7));
         assert!(!exchange.select_trace(1).is_published(Topic::Start).await.unwrap());
 
-        let url = format!("http://{}/files/..%2Foutside", exchange.address);
+        let url = format!("http://{}/files/1/..%2Foutside", exchange.address);
         assert!(exchange.send(|| Ok(exchange.http.put(&url).body("1"))).await.is_err());
         assert!(!directory.path().join("outside").exists());
+    }
+
+    #[tokio::test]
+    async fn host_cannot_join_a_session_that_it_left_or_write_to_another_session() {
+        let Fixture { exchange, .. } = &start_exchange().await;
+        exchange.publish(Topic::Exit(0), &()).await.unwrap();
+        let join = |host_index| Exchange::join(exchange.address.clone(), host_index);
+        join(1).await.unwrap();
+        assert!(tokio::time::timeout(RETRY_INTERVAL * 5, join(0)).await.is_err());
+
+        let earlier = Exchange { session_id: 0, ..exchange.clone() };
+        let error = earlier.publish(Topic::Start, &7).await.unwrap_err();
+        assert!(error.to_string().contains("has ended"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn stream_yields_earlier_and_later_codes_of_its_address_only() {
+        let Fixture { mail_sink, exchange, .. } = &start_exchange().await;
+        let [own, other] =
+            ["a@example.org", "b@example.org"].map(|text| Address::parse(text).unwrap());
+        let deliver_code = async |recipient: &Address, server_index| {
+            let code = Code { server_index, tag: Default::default(), mac: Default::default() };
+            let (recipients, message) = (vec![recipient.clone()], code.to_text().into_bytes());
+            mail_sink.receive(Mail { sender: None, recipients, message }).await.unwrap();
+            code
+        };
+        let earlier_codes = [deliver_code(&own, 0).await, deliver_code(&own, 1).await];
+        let mut stream = exchange.subscribe_to_codes(&own);
+        assert_eq!(stream.wait_for_codes().await, earlier_codes.into());
+        deliver_code(&other, 2).await;
+        let later_code = deliver_code(&own, 3).await;
+        assert_eq!(stream.wait_for_codes().await, [later_code].into());
     }
 }

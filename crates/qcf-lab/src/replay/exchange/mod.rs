@@ -4,10 +4,19 @@
 mod client;
 mod server;
 
+use qcf_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
-pub use self::client::Exchange;
+pub use self::client::{CodeStream, Exchange};
 pub use self::server::serve_exchange;
+
+/// One invocation of the collector. Requests name its `id`, so no file passes between two of them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Session {
+    pub id: u64,
+    /// Covers the plan, the traces and the delays, which must be equal on all hosts.
+    pub input_digest: Digest,
+}
 
 /// The files of the exchange. Those from `Active` on exist once for each trace, and appear in this order.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -24,6 +33,10 @@ pub enum Topic {
     Open,
     /// This shard has registered its phones and preloaded its mailboxes.
     Ready(usize),
+    /// Only for a cold start: every server restarts with its data evicted from the page cache.
+    Evict,
+    /// This server is active again after `Evict`.
+    Evicted(usize),
     /// Time 0 in Unix milliseconds.
     Start,
     /// The server that "leader" means in the fault with this index.
@@ -32,6 +45,8 @@ pub enum Topic {
     Drained(usize),
     /// The trace is over, and its faults end.
     Restore,
+    /// This shard has resolved its unknown sends, and makes no further call in this trace.
+    Resolved(usize),
     ShardHistory(usize),
     RelayHistory(usize),
     /// A height that covers every operation.

@@ -1,5 +1,6 @@
 //! The exchange's HTTP server. It has no authentication, so it belongs on a private network.
 
+use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,34 +14,43 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::ListenerExt;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
+use qcf_mail::code::Code;
 use qcf_protocol::Address;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::io::{ReaderStream, StreamReader};
 
+use super::Session;
+use crate::replay::mail::MailSink;
+
 /// How long a read waits before it answers 404, and the client asks again.
 pub(super) const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
-const MAIL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_FILE_SIZE: u64 = 16 << 30;
 
+/// A session id and a file name.
+type FileId = (u64, String);
+
 struct Store {
+    session: Session,
     directory: PathBuf,
-    maildir_root: PathBuf,
+    mail_sink: Arc<MailSink>,
     changes: watch::Sender<()>,
 }
 
-/// Serves the files in `directory`, and the mail under `maildir_root`, until it is dropped.
+/// Serves the files in `directory`, and the codes in `mail_sink`, until it is dropped.
 pub async fn serve_exchange(
     listener: TcpListener,
+    session: Session,
     directory: PathBuf,
-    maildir_root: PathBuf,
+    mail_sink: Arc<MailSink>,
 ) -> Result<()> {
-    let store = Arc::new(Store { directory, maildir_root, changes: watch::Sender::new(()) });
+    let store = Arc::new(Store { session, directory, mail_sink, changes: watch::Sender::new(()) });
     let router = Router::new()
-        .route("/files/{name}", get(read_file).head(check_file).put(write_file))
-        .route("/mail", post(take_mail))
+        .route("/files/{session_id}/{name}", get(read_file).head(check_file).put(write_file))
+        .route("/session", get(read_session))
+        .route("/codes", post(stream_codes))
         .with_state(store);
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     Ok(axum::serve(listener, router).await?)
@@ -61,25 +71,30 @@ impl IntoResponse for Failure {
 }
 
 impl Store {
-    fn get_path(&self, name: &str) -> Result<PathBuf> {
+    fn get_path(&self, (session_id, name): &FileId) -> Result<PathBuf> {
+        ensure!(*session_id == self.session.id, "the run that this host joined has ended");
         let is_valid = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
         ensure!(is_valid, "a file name may hold only letters, digits and hyphens");
         Ok(self.directory.join(name))
     }
 }
 
+async fn read_session(State(store): State<Arc<Store>>) -> Result<Vec<u8>, Failure> {
+    Ok(serde_json::to_vec(&store.session)?)
+}
+
 async fn check_file(
     State(store): State<Arc<Store>>,
-    Path(name): Path<String>,
+    Path(file_id): Path<FileId>,
 ) -> Result<StatusCode, Failure> {
-    Ok(if store.get_path(&name)?.exists() { StatusCode::OK } else { StatusCode::NOT_FOUND })
+    Ok(if store.get_path(&file_id)?.exists() { StatusCode::OK } else { StatusCode::NOT_FOUND })
 }
 
 async fn read_file(
     State(store): State<Arc<Store>>,
-    Path(name): Path<String>,
+    Path(file_id): Path<FileId>,
 ) -> Result<Response, Failure> {
-    let path = store.get_path(&name)?;
+    let path = store.get_path(&file_id)?;
     let mut changes = store.changes.subscribe();
     if tokio::time::timeout(WAIT_TIMEOUT, changes.wait_for(|()| path.exists())).await.is_err() {
         return Ok(StatusCode::NOT_FOUND.into_response());
@@ -90,10 +105,10 @@ async fn read_file(
 /// The first complete upload of a name wins, so that repeating an upload is safe.
 async fn write_file(
     State(store): State<Arc<Store>>,
-    Path(name): Path<String>,
+    Path(file_id): Path<FileId>,
     body: Body,
 ) -> Result<(), Failure> {
-    let path = store.get_path(&name)?;
+    let path = store.get_path(&file_id)?;
     let (file, temporary_path) = tempfile::NamedTempFile::new_in(&store.directory)?.into_parts();
     let reader = StreamReader::new(body.into_data_stream().map_err(std::io::Error::other));
     let mut file = tokio::fs::File::from_std(file);
@@ -107,25 +122,10 @@ async fn write_file(
     Ok(())
 }
 
-/// Waits for mail to the address in the body, removes it from its Maildir and returns it.
-async fn take_mail(State(store): State<Arc<Store>>, address: String) -> Result<Response, Failure> {
-    let maildir = qcf_mail::read::get_maildir_path(&store.maildir_root, &Address::parse(&address)?);
-    let deadline = tokio::time::Instant::now() + WAIT_TIMEOUT;
-    while tokio::time::Instant::now() < deadline {
-        let directory = maildir.join("new");
-        let messages = tokio::task::spawn_blocking(move || take_files(&directory)).await?;
-        if !messages.is_empty() {
-            return Ok(qcf_protocol::codec::encode(&messages).into_response());
-        }
-        tokio::time::sleep(MAIL_POLL_INTERVAL).await;
-    }
-    Ok(StatusCode::NOT_FOUND.into_response())
-}
-
-fn take_files(directory: &std::path::Path) -> Vec<Vec<u8>> {
-    let take_file = |entry: std::fs::DirEntry| {
-        let content = std::fs::read(entry.path()).ok()?;
-        std::fs::remove_file(entry.path()).ok().map(|()| content)
+/// Streams the codes mailed to the address in the body, one a line, until the client disconnects.
+async fn stream_codes(State(store): State<Arc<Store>>, address: String) -> Result<Body, Failure> {
+    let format_lines = |codes: Vec<Code>| {
+        Ok::<String, Infallible>(codes.iter().map(|code| code.to_text() + "\n").collect())
     };
-    std::fs::read_dir(directory).into_iter().flatten().flatten().filter_map(take_file).collect()
+    Ok(Body::from_stream(store.mail_sink.subscribe(Address::parse(&address)?).map(format_lines)))
 }

@@ -59,6 +59,9 @@ type PendingCredential = Shared<BoxFuture<'static, Option<Arc<Credential>>>>;
 pub(super) async fn run_shard(host: Arc<Host>, exchange: Exchange, index: usize) -> Result<()> {
     let network = host.wait_for_network(&exchange).await?;
     let cover = Arc::new(CoverPool::generate());
+    // The cluster serves from the first `Open` on, so the phones of each later trace register
+    // while the servers still dump their logs for the one before.
+    exchange.wait_for::<bool>(Topic::Open).await?;
     for (job, exchange) in host.list_pending_jobs(&exchange).await? {
         run_job(&host, job, &network, exchange, index, cover.clone()).await?;
     }
@@ -78,10 +81,10 @@ async fn run_job(
         tokio::task::block_in_place(|| Workload::new(&job.trace, network, (index, shard_count)))?;
     let path = host.get_part_path(Topic::ShardHistory(index));
     let writer = Arc::new(HistoryWriter::create(&path)?);
-    let needs_preload: bool = exchange.wait_for(Topic::Open).await?;
 
     let preloader = Preloader::start(host, network, index, &exchange, &writer, &cover).await?;
     let credentials = preloader.register_phones(&workload.sampled_phones).await?;
+    let needs_preload: bool = exchange.wait_for(Topic::Open).await?;
     let backlog = if needs_preload { workload.backlog.as_slice() } else { &[] };
     let preload_start = Instant::now();
     preloader.save_backlog(backlog).await?;
@@ -126,9 +129,11 @@ async fn run_job(
     let unknown_sends = futures::stream::iter(std::mem::take(&mut *shard.unknown_sends.lock()));
     let resolve = |entry| shard.resolve_send(entry, deadline);
     unknown_sends.for_each_concurrent(RESOLUTION_CONCURRENCY, resolve).await;
+    exchange.publish(Topic::Resolved(index), &()).await?;
     shard.writer.flush()?;
     exchange.upload_file(Topic::ShardHistory(index), &path).await?;
-    Ok(std::fs::remove_file(path)?)
+    std::fs::remove_file(path)?;
+    exchange.wait_for::<u64>(Topic::FinalHeight).await.map(drop)
 }
 
 impl Shard {

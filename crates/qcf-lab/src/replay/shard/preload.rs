@@ -25,6 +25,8 @@ use crate::replay::exchange::Exchange;
 const TOTAL_RECORD_WINDOW: usize = 16384;
 /// The records in flight for each core of a shard, which limits a small machine that also runs the servers.
 const RECORD_WINDOW_PER_CORE: usize = 256;
+/// A registration lasts about 2 s, of which 0.2 s is proof of work.
+const REGISTRATION_WINDOW_PER_CORE: usize = 4;
 const HEAD_WINDOW: usize = 256;
 const ATTEMPT_COUNT: usize = 8;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -84,8 +86,10 @@ impl<'a> Preloader<'a> {
             let (shared, exchange) = (self.shared.clone(), self.exchange.clone());
             async move { retry(|| shared.register_phone(&exchange, &address)).await }
         };
-        let registrations =
-            run_in_window(addresses.iter().cloned().map(register), 2 * self.core_count);
+        let registrations = run_in_window(
+            addresses.iter().cloned().map(register),
+            REGISTRATION_WINDOW_PER_CORE * self.core_count,
+        );
         registrations.await.context("cannot register a sampled phone")
     }
 

@@ -2,6 +2,7 @@
 
 use parking_lot::Mutex;
 
+use crate::replay::clock::convert_ms_to_us;
 use crate::trace::Ramp;
 
 /// Decides how often to run each send of the trace. Until a step passes the latency limit, once.
@@ -37,8 +38,10 @@ impl RampGovernor {
         Self { ramp, step_counts, recovery_rate: ramp.recovery_rate * share, state: state.into() }
     }
 
-    pub fn record_receipt(&self, scheduled_us: i64, submit_latency_us: i64) {
-        if submit_latency_us <= self.get_limit_us() {
+    pub fn record_receipt(&self, scheduled_us: i64, submit_us: i64, end_us: i64) {
+        if end_us - submit_us <= convert_ms_to_us(self.ramp.p99_limit_ms)
+            && end_us - scheduled_us <= self.get_send_limit_us()
+        {
             self.state.lock().timely_counts[get_step(&self.ramp, scheduled_us)] += 1;
         }
     }
@@ -46,8 +49,7 @@ impl RampGovernor {
     /// Returns how many times to run the send at `time_us`. Calls come in order of time.
     pub fn count_repeats(&self, time_us: i64) -> usize {
         let mut state = self.state.lock();
-        // A send takes one commit for its checkpoint, and then up to the limit for its receipt.
-        let settled_step = get_step(&self.ramp, time_us - 2 * self.get_limit_us());
+        let settled_step = get_step(&self.ramp, time_us - self.get_send_limit_us());
         while state.overload.is_none() && state.next_step < settled_step {
             let step = state.next_step;
             if state.timely_counts[step] * 100 < self.step_counts[step] * 99 {
@@ -67,8 +69,8 @@ impl RampGovernor {
         self.step_counts[step] as f64 / self.ramp.step_s as f64
     }
 
-    fn get_limit_us(&self) -> i64 {
-        self.ramp.p99_limit_ms as i64 * 1000
+    fn get_send_limit_us(&self) -> i64 {
+        convert_ms_to_us(self.ramp.get_send_limit_ms())
     }
 }
 
@@ -91,7 +93,8 @@ mod tests {
         let mut counts = [0; 10];
         for time_us in times {
             counts[time_us as usize / 1_000_000] += governor.count_repeats(time_us);
-            governor.record_receipt(time_us, if time_us < 2_000_000 { 400_000 } else { 600_000 });
+            let latency_us = if time_us < 2_000_000 { 400_000 } else { 600_000 };
+            governor.record_receipt(time_us, time_us, time_us + latency_us);
         }
         let expected = [100, 100, 200, 200, 250, 400, 400, 100, 100, 100];
         assert!(

@@ -1,4 +1,4 @@
-//! A registration by challenge mail, with the codes read from the mail sink's Maildir.
+//! A registration by challenge mail, with the codes read from the collector's mail sink.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,22 +9,15 @@ use async_trait::async_trait;
 use qcf_client::Credential;
 use qcf_client::core::Operation;
 use qcf_client::register::{Code, CodeSource, Proof, RegisterOptions, SourceError};
-use qcf_mail::read::extract_codes_from_message;
 use qcf_protocol::Address;
 
 use super::workload::Task;
 use super::{PendingCredential, Shard};
 use crate::history::{CredentialEvidence, Encoded, Entry, HistoryWriter, RegisterEntry};
-use crate::replay::exchange::Exchange;
+use crate::replay::exchange::{CodeStream, Exchange};
 
 /// The sink delivers at once, so a longer wait means that too few servers sent mail.
 const MAIL_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The mail to one address, from the collector's sink.
-struct SinkCodes<'a> {
-    exchange: &'a Exchange,
-    address: &'a Address,
-}
 
 impl Shard {
     /// Returns the phone's keys: the new ones, or those from `previous` if the registration fails.
@@ -34,7 +27,7 @@ impl Shard {
         previous: Option<PendingCredential>,
     ) -> Option<Arc<Credential>> {
         let mut call = self.start_call(&task);
-        // Two registrations of one address at once would take each other's mail.
+        // A phone runs one registration at a time.
         let previous = futures::future::OptionFuture::from(previous).await.flatten();
         let operation = self.core.start_operation();
         let result =
@@ -53,7 +46,7 @@ pub(super) async fn register_address(
     writer: &HistoryWriter,
     address: &Address,
 ) -> Result<(Credential, CredentialEvidence)> {
-    let mut source = SinkCodes { exchange, address };
+    let mut source = exchange.subscribe_to_codes(address);
     let options = RegisterOptions { proof_timeout: MAIL_TIMEOUT, ..RegisterOptions::default() };
     let registered =
         operation.register(address, Proof::Challenge(&mut source), &options, drop).await?;
@@ -69,9 +62,8 @@ pub(super) async fn register_address(
 }
 
 #[async_trait]
-impl CodeSource for SinkCodes<'_> {
+impl CodeSource for CodeStream {
     async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError> {
-        let messages = self.exchange.take_mail(self.address).await?;
-        Ok(Some(messages.iter().flat_map(|message| extract_codes_from_message(message)).collect()))
+        Ok(Some(self.wait_for_codes().await))
     }
 }

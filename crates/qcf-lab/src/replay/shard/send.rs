@@ -75,7 +75,7 @@ impl Shard {
         if entry.outcome != SendOutcome::Saved {
             entry.call.error = Some("no server gave a receipt".into());
         } else if let Some((governor, _)) = &self.ramp {
-            governor.record_receipt(task.at_us, self.clock.get_time_us() - start_us);
+            governor.record_receipt(task.at_us, start_us, self.clock.get_time_us());
         }
     }
 

@@ -1,12 +1,14 @@
-//! The role that runs one server, applies the trace's faults to it, and hands in its logs.
+//! The role that runs one server, applies the trace's faults to it, and uploads its logs.
 
 mod faults;
 mod schedule;
 
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
+use futures::FutureExt;
 use qcf::cluster::Process;
 use qcf_server::State;
 use qcf_server::config::ServerConfig;
@@ -14,10 +16,10 @@ use qcf_server::config::ServerConfig;
 use self::schedule::Schedule;
 use super::clock::Clock;
 use super::exchange::{Exchange, Reference, Topic};
-use super::files::measure_disk_bytes;
+use super::files::{evict_from_page_cache, measure_disk_bytes};
 use super::sampler::{StatusClient, sample_process};
-use super::{Host, Job, wait_for_exit};
-use crate::history::{HistoryWriter, ProcessKind, ServerEntry};
+use super::{Host, Job, run_blocking, wait_for_exit};
+use crate::history::{Entry, HistoryWriter, ProcessKind, ServerEntry};
 use crate::serve::control::{
     ControlFiles, DumpRequest, DumpResult, Settings, read_json, write_json,
 };
@@ -66,8 +68,9 @@ impl Supervisor {
 
     async fn run_job(&self, job: &Job, exchange: &Exchange) -> Result<()> {
         write_json(&self.files.lie_counts, &serde_json::json!({}))?;
+        File::create(&self.files.commits)?;
         self.start_server().await?;
-        let clock = self.watch_process(self.wait_for_start(exchange)).await?;
+        let clock = self.wait_for_start(job, exchange).await?;
         let path = self.host.get_part_path(Topic::ServerHistory(self.index));
         let writer = HistoryWriter::create(&path)?;
         let mut schedule = Schedule::new(self, &job.trace, exchange, clock, &writer);
@@ -76,6 +79,7 @@ impl Supervisor {
             result = schedule.run_until_restore() => result?,
             never = sample_process(&self.process, identity, Some(&self.status_client), clock, &writer) => match never {},
         }
+        self.copy_commits(&writer);
         let is_honest = schedule.restore().await?;
 
         let result = self.dump_logs(exchange.wait_for(Topic::FinalHeight).await?, false).await;
@@ -103,13 +107,44 @@ impl Supervisor {
         exchange.wait_for(Topic::Done).await
     }
 
-    async fn wait_for_start(&self, exchange: &Exchange) -> Result<Clock> {
+    async fn wait_for_start(&self, job: &Job, exchange: &Exchange) -> Result<Clock> {
         // A host that restarts during the trace must apply its faults even if its server lags.
         if !exchange.is_published(Topic::Start).await? {
-            self.wait_for_height(1).await;
-            exchange.publish(Topic::Active(self.index), &()).await?;
+            self.publish_when_active(exchange, Topic::Active(self.index)).await?;
+            if job.trace.header.cold_start {
+                self.watch_process(exchange.wait_for::<()>(Topic::Evict)).await?;
+                self.restart_cold().await?;
+                self.publish_when_active(exchange, Topic::Evicted(self.index)).await?;
+            }
         }
-        Ok(Clock::new(exchange.wait_for(Topic::Start).await?))
+        Ok(Clock::new(self.watch_process(exchange.wait_for(Topic::Start)).await?))
+    }
+
+    async fn publish_when_active(&self, exchange: &Exchange, topic: Topic) -> Result<()> {
+        self.watch_process(self.wait_for_height(1).map(Ok)).await?;
+        exchange.publish(topic, &()).await
+    }
+
+    /// Restarts the server with none of its data in the page cache.
+    async fn restart_cold(&self) -> Result<()> {
+        let (process, directory) = (self.process.clone(), self.config.data_directory.clone());
+        run_blocking(move || {
+            process.stop()?;
+            evict_from_page_cache(&directory)
+                .with_context(|| format!("cannot evict {}", directory.display()))
+        })
+        .await?;
+        self.start_server().await
+    }
+
+    /// Copies the commits that the server logged into the history.
+    fn copy_commits(&self, writer: &HistoryWriter) {
+        let text = std::fs::read(&self.files.commits).unwrap_or_default();
+        // A power loss can damage the last lines.
+        let lines = text.split(|byte| *byte == b'\n');
+        for commit in lines.filter_map(|line| serde_json::from_slice(line).ok()) {
+            writer.write_entry(&Entry::Commit(commit));
+        }
     }
 
     /// Has the server dump its logs once it is active at `min_height`. Returns the dump's height.

@@ -1,0 +1,61 @@
+//! Logs each checkpoint that this server reaches, with the leaders of the views before it.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use qcf::runtime::get_unix_time_ms;
+use qcf_consensus::leaders::LeaderSchedule;
+use qcf_protocol::{Header, ServerIndex};
+use qcf_server::Tip;
+
+use crate::history::CommitEntry;
+
+/// Bounds the line that follows a long outage.
+const MAX_LEADER_COUNT: u64 = 64;
+
+pub struct CommitLog {
+    path: PathBuf,
+    previous: Option<Header>,
+}
+
+impl CommitLog {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, previous: None }
+    }
+
+    /// Appends a line if `tip` is new. It does not sync.
+    pub fn record_tip(&mut self, tip: &Tip) -> Result<()> {
+        let header = &tip.checkpoint.header;
+        let previous = self.previous.replace(header.clone());
+        let is_new =
+            |previous: &Header| previous.epoch == header.epoch && previous.view < header.view;
+        let Some((previous, (server, _))) = previous.filter(is_new).zip(tip.membership.as_ref())
+        else {
+            return Ok(());
+        };
+        let config = tip.network.get_config_at(header.epoch)?;
+        let server_count = config.roster.members.len();
+        let schedule = LeaderSchedule { seed: config.compute_digest(), server_count };
+        // A penalty names the views that it covers, so the latest penalties also explain recent views.
+        let penalties = tip.get_penalties();
+        let views =
+            previous.view.max(header.view.saturating_sub(MAX_LEADER_COUNT)) + 1..=header.view;
+        let is_excluded = |server: &ServerIndex| penalties.excludes(*server, header.view + 1);
+        let mut line = serde_json::to_vec(&CommitEntry {
+            server: (*server).into(),
+            unix_ms: get_unix_time_ms(),
+            epoch: header.epoch,
+            view: header.view,
+            height: header.height,
+            time_ms: header.time_ms,
+            leaders: views.map(|view| schedule.get_leader(penalties, view)).collect(),
+            excluded_leaders: (0..server_count as ServerIndex).filter(is_excluded).collect(),
+        })?;
+        line.push(b'\n');
+        let append =
+            || File::options().append(true).create(true).open(&self.path)?.write_all(&line);
+        append().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
