@@ -14,6 +14,8 @@ pub mod inbound;
 pub mod outbound;
 pub mod proof;
 pub mod read;
+#[cfg(any(feature = "imap", feature = "outbound"))]
+mod tls;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 

@@ -64,7 +64,7 @@ fn get_default_max_message_bytes() -> usize {
     256 << 10
 }
 
-/// 100 servers with 8 pooled connections each, and some to spare.
+/// 128 servers with 48 pooled connections each, and some to spare.
 fn get_default_max_connections() -> usize {
-    1000
+    8192
 }

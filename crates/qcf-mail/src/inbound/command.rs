@@ -2,7 +2,7 @@
 
 use qcf_protocol::address::Address;
 
-use super::Refusal;
+use super::{CLOSING_CODE, Refusal};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Command {
@@ -10,6 +10,7 @@ pub(super) enum Command {
     Mail { sender: Option<Address>, declared_bytes: u64 },
     Recipient(Address),
     Data,
+    Chunk { size: u64, is_last: bool },
     Reset,
     NoOperation,
     Verify,
@@ -27,6 +28,7 @@ impl Command {
             ("MAIL", _) => parse_mail(argument),
             ("RCPT", _) => parse_recipient(argument),
             ("DATA", true) => Ok(Self::Data),
+            ("BDAT", _) => parse_chunk(argument),
             ("RSET", true) => Ok(Self::Reset),
             ("NOOP", _) => Ok(Self::NoOperation),
             ("VRFY", false) => Ok(Self::Verify),
@@ -63,6 +65,16 @@ fn parse_recipient(argument: &str) -> Result<Command, Refusal> {
     }
     let recipient = Address::parse(mailbox).map_err(|error| Refusal::new(553, &error.to_string()));
     recipient.map(Command::Recipient)
+}
+
+fn parse_chunk(argument: &str) -> Result<Command, Refusal> {
+    let (size, marker) = argument.split_once(' ').unwrap_or((argument, ""));
+    let is_last = marker.eq_ignore_ascii_case("LAST");
+    match size.parse() {
+        Ok(size) if is_last || marker.is_empty() => Ok(Command::Chunk { size, is_last }),
+        // The end of the chunk is unknown, so its lines would be read as commands.
+        _ => Err(Refusal::new(CLOSING_CODE, "Expected BDAT size [LAST]")),
+    }
 }
 
 /// Splits `FROM:<mailbox> parameters`, and drops a source route (RFC 5321, 4.1.1.3).

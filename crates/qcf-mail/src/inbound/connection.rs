@@ -21,12 +21,14 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 pub(super) struct Connection {
     stream: BufReader<Box<dyn Stream>>,
+    /// Replies wait here while pipelined commands are at hand (RFC 2920, 3.2).
+    replies: String,
     timeout: Duration,
 }
 
 impl Connection {
     pub(super) fn new(stream: impl Stream + 'static, timeout: Duration) -> Self {
-        Self { stream: BufReader::new(Box::new(stream)), timeout }
+        Self { stream: BufReader::new(Box::new(stream)), replies: String::new(), timeout }
     }
 
     /// Drops buffered plaintext, so that no command sent before the handshake runs after it.
@@ -35,16 +37,22 @@ impl Connection {
         Ok(Self::new(stream, self.timeout))
     }
 
-    /// Writes a reply of one line for each line of `text`.
-    pub(super) async fn write_reply(&mut self, code: u16, text: &str) -> io::Result<()> {
-        let mut reply = String::new();
+    /// Queues a reply of one line for each line of `text`. It is written before a read would block.
+    pub(super) fn queue_reply(&mut self, code: u16, text: &str) {
         let mut lines = text.split('\n').peekable();
         while let Some(line) = lines.next() {
             let separator = if lines.peek().is_some() { '-' } else { ' ' };
-            reply += &format!("{code}{separator}{line}\r\n");
+            self.replies += &format!("{code}{separator}{line}\r\n");
         }
+    }
+
+    pub(super) async fn flush_replies(&mut self) -> io::Result<()> {
+        if self.replies.is_empty() {
+            return Ok(());
+        }
+        let replies = std::mem::take(&mut self.replies);
         let write = async {
-            self.stream.write_all(reply.as_bytes()).await?;
+            self.stream.write_all(replies.as_bytes()).await?;
             self.stream.flush().await
         };
         timeout(self.timeout, write).await?
@@ -84,15 +92,30 @@ impl Connection {
                 last_bytes = [last_bytes[1], byte];
             }
             let Some(buffer) = &mut message else { continue };
-            buffer.extend_from_slice(content);
-            if matches!(last_bytes, [previous, b'\n'] if previous != b'\r') {
-                buffer.insert(buffer.len() - 1, b'\r');
-            }
+            append_piece(buffer, content);
             if buffer.len() > max_bytes {
                 message = None;
-                self.write_reply(552, TOO_LARGE_TEXT).await?;
+                self.queue_reply(552, TOO_LARGE_TEXT);
             }
         }
+    }
+
+    /// Reads the `size` bytes of a BDAT command, and appends them to `message` if there is one.
+    pub(super) async fn read_chunk(
+        &mut self,
+        size: u64,
+        mut message: Option<&mut Vec<u8>>,
+    ) -> io::Result<()> {
+        let deadline = Instant::now() + self.timeout;
+        let (mut remaining_size, mut piece) = (size, Vec::new());
+        while remaining_size > 0 {
+            self.read_piece(&mut piece, remaining_size.min(MAX_PIECE_BYTES), deadline).await?;
+            remaining_size -= piece.len() as u64;
+            if let Some(message) = &mut message {
+                append_piece(message, &piece);
+            }
+        }
+        Ok(())
     }
 
     /// Replaces `piece` with the bytes up to and including the next LF, at most `max_bytes`.
@@ -107,10 +130,21 @@ impl Connection {
         if Instant::now() >= deadline {
             return Err(io::ErrorKind::TimedOut.into());
         }
+        if !self.stream.buffer().contains(&b'\n') {
+            self.flush_replies().await?;
+        }
         let mut limited = (&mut self.stream).take(max_bytes);
         match timeout_at(deadline, limited.read_until(b'\n', piece)).await?? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             _ => Ok(()),
         }
+    }
+}
+
+/// Appends `piece`, which has no LF but at its end, and turns a bare LF into CRLF.
+fn append_piece(message: &mut Vec<u8>, piece: &[u8]) {
+    message.extend_from_slice(piece);
+    if piece.ends_with(b"\n") && !message.ends_with(b"\r\n") {
+        message.insert(message.len() - 1, b'\r');
     }
 }

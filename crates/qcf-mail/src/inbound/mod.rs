@@ -1,4 +1,4 @@
-//! A bounded SMTP server (RFC 5321) with SIZE, PIPELINING, 8BITMIME, SMTPUTF8 and STARTTLS.
+//! A bounded SMTP server (RFC 5321) with SIZE, PIPELINING, CHUNKING, 8BITMIME, SMTPUTF8 and STARTTLS.
 //!
 //! It holds messages in memory only, adds no `Received` header and never reads a peer's address.
 
@@ -23,6 +23,8 @@ use crate::proof::{MAX_INTAKE_BYTES, ProofError};
 
 /// The pause after `accept` fails, which it does while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The reply after which the server closes the connection.
+const CLOSING_CODE: u16 = 421;
 
 /// Decides what the server accepts, and takes the messages.
 pub trait Receiver: Send + Sync + 'static {
@@ -36,7 +38,7 @@ pub struct Mail {
     pub sender: Option<Address>,
     /// Distinct, and not empty.
     pub recipients: Vec<Address>,
-    /// The message, with every line ending in CRLF.
+    /// The message, in which every line break is a CRLF.
     pub message: Vec<u8>,
 }
 

@@ -6,7 +6,7 @@ use qcf_protocol::address::Address;
 use tokio::net::TcpStream;
 
 use super::{
-    Mail, Receiver, Refusal, ServerOptions,
+    CLOSING_CODE, Mail, Receiver, Refusal, ServerOptions,
     command::Command,
     connection::{Connection, TOO_LARGE_TEXT},
 };
@@ -24,7 +24,7 @@ pub(super) async fn run_session<R: Receiver>(
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut connection = Connection::new(stream, options.timeout);
-    connection.write_reply(220, &format!("{} ESMTP", options.hostname)).await?;
+    connection.queue_reply(220, &format!("{} ESMTP", options.hostname));
     let end = Session::new(&mut connection, &options, &*receiver, options.tls.is_some()).run();
     if let (Step::StartTls, Some(acceptor)) = (end.await?, &options.tls) {
         // The state of the plaintext session is discarded (RFC 3207, 4.2).
@@ -82,17 +82,31 @@ impl<'a, R: Receiver> Session<'a, R> {
 
     /// Runs until the connection is to be closed or upgraded.
     async fn run(mut self) -> io::Result<Step> {
-        while self.command_count < MAX_COMMANDS_PER_MESSAGE {
+        let end = loop {
             self.command_count += 1;
-            match self.handle_next_command().await {
-                Ok(Step::Reply(code, text)) => self.connection.write_reply(code, &text).await?,
-                Ok(Step::Continue) => {}
-                Err(error) if error.kind() == io::ErrorKind::TimedOut => break,
-                end => return end,
+            let result = match self.command_count {
+                ..=MAX_COMMANDS_PER_MESSAGE => self.handle_next_command().await,
+                _ => Err(io::ErrorKind::TimedOut.into()),
+            };
+            let step = result.or_else(|error| match error.kind() {
+                io::ErrorKind::TimedOut => {
+                    Ok(Step::reply(CLOSING_CODE, "Closing an idle or unproductive connection"))
+                }
+                _ => Err(error),
+            })?;
+            match step {
+                Step::Reply(code, text) => {
+                    self.connection.queue_reply(code, &text);
+                    if code == CLOSING_CODE {
+                        break Step::Close;
+                    }
+                }
+                Step::Continue => {}
+                end => break end,
             }
-        }
-        self.connection.write_reply(421, "Closing an idle or unproductive connection").await?;
-        Ok(Step::Close)
+        };
+        self.connection.flush_replies().await?;
+        Ok(end)
     }
 
     async fn handle_next_command(&mut self) -> io::Result<Step> {
@@ -107,6 +121,7 @@ impl<'a, R: Receiver> Session<'a, R> {
             }
             Ok(Command::Recipient(recipient)) => Step::from_result(self.add_recipient(recipient)),
             Ok(Command::Data) => self.receive_message().await?,
+            Ok(Command::Chunk { size, is_last }) => self.receive_chunk(size, is_last).await?,
             Ok(Command::Reset) => {
                 self.transaction = None;
                 Step::reply(250, "OK")
@@ -114,12 +129,12 @@ impl<'a, R: Receiver> Session<'a, R> {
             Ok(Command::NoOperation) => Step::reply(250, "OK"),
             Ok(Command::Verify) => Step::reply(252, "Cannot verify addresses"),
             Ok(Command::StartTls) if self.offers_tls => {
-                self.connection.write_reply(220, "Ready to start TLS").await?;
+                self.connection.queue_reply(220, "Ready to start TLS");
                 Step::StartTls
             }
             Ok(Command::StartTls) => Step::reply(502, "STARTTLS is not available"),
             Ok(Command::Quit) => {
-                self.connection.write_reply(221, "Closing the connection").await?;
+                self.connection.queue_reply(221, "Closing the connection");
                 Step::Close
             }
         })
@@ -131,7 +146,7 @@ impl<'a, R: Receiver> Session<'a, R> {
         let mut text = self.options.hostname.clone();
         if is_extended {
             let max_bytes = self.options.max_message_bytes;
-            text += &format!("\nSIZE {max_bytes}\nPIPELINING\n8BITMIME\nSMTPUTF8");
+            text += &format!("\nSIZE {max_bytes}\nPIPELINING\nCHUNKING\n8BITMIME\nSMTPUTF8");
             text += if self.offers_tls { "\nSTARTTLS" } else { "" };
         }
         Step::Reply(250, text)
@@ -166,18 +181,47 @@ impl<'a, R: Receiver> Session<'a, R> {
     }
 
     async fn receive_message(&mut self) -> io::Result<Step> {
-        let Some(mail) = self.transaction.take_if(|mail| !mail.recipients.is_empty()) else {
-            return Ok(Step::reply(503, "DATA requires an accepted recipient"));
+        let is_ready = |mail: &mut Mail| !mail.recipients.is_empty() && mail.message.is_empty();
+        let Some(mail) = self.transaction.take_if(is_ready) else {
+            return Ok(Step::reply(503, "DATA requires an accepted recipient and no BDAT"));
         };
-        self.connection.write_reply(354, "End the message with <CRLF>.<CRLF>").await?;
+        self.connection.queue_reply(354, "End the message with <CRLF>.<CRLF>");
         let Some(message) = self.connection.read_message(self.options.max_message_bytes).await?
         else {
             return Ok(Step::Continue);
         };
-        let result = self.receiver.receive(Mail { message, ..mail }).await;
+        Ok(self.deliver(Mail { message, ..mail }).await)
+    }
+
+    /// A refused chunk is read and discarded, and ends the transaction (RFC 3030, 2).
+    async fn receive_chunk(&mut self, size: u64, is_last: bool) -> io::Result<Step> {
+        let Some(mut mail) = self.transaction.take().filter(|mail| !mail.recipients.is_empty())
+        else {
+            self.connection.read_chunk(size, None).await?;
+            return Ok(Step::reply(503, "BDAT requires an accepted recipient"));
+        };
+        if size > self.options.max_message_bytes.saturating_sub(mail.message.len()) as u64 {
+            self.connection.queue_reply(552, TOO_LARGE_TEXT);
+            self.connection.read_chunk(size, None).await?;
+            return Ok(Step::Continue);
+        }
+        self.connection.read_chunk(size, Some(&mut mail.message)).await?;
+        if mail.message.len() > self.options.max_message_bytes {
+            // Its bare LFs have become CRLFs.
+            return Ok(Step::reply(552, TOO_LARGE_TEXT));
+        }
+        if is_last {
+            return Ok(self.deliver(mail).await);
+        }
+        self.transaction = Some(mail);
+        Ok(Step::reply(250, "OK"))
+    }
+
+    async fn deliver(&mut self, mail: Mail) -> Step {
+        let result = self.receiver.receive(mail).await;
         if result.is_ok() {
             self.command_count = 0;
         }
-        Ok(Step::from_result(result))
+        Step::from_result(result)
     }
 }

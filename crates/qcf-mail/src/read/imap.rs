@@ -2,32 +2,24 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fmt, io,
+    io,
     net::IpAddr,
-    path::{Path, PathBuf},
-    sync::Arc,
+    path::PathBuf,
     time::Duration,
 };
 
 use async_imap::{Client, Session, error::Error, types::NameAttribute};
 use futures::{StreamExt, TryStreamExt};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-    time::timeout,
-};
-use tokio_rustls::{
-    TlsConnector,
-    rustls::{
-        ClientConfig, RootCertStore,
-        crypto::aws_lc_rs,
-        pki_types::{CertificateDer, ServerName, pem::PemObject},
-    },
-};
+use tokio::{net::TcpStream, time::timeout};
 use zeroize::Zeroizing;
 
 use super::extract_codes_from_message;
-use crate::{TlsMode, challenge::SUBJECT_PREFIX, code::Code};
+use crate::{
+    TlsMode,
+    challenge::SUBJECT_PREFIX,
+    code::Code,
+    tls::{Stream, TlsClient},
+};
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Newest matching messages that one poll reads from a folder.
@@ -54,8 +46,8 @@ pub struct ImapConfig {
 pub enum ImapError {
     #[error("IMAP without TLS would expose the password, and is allowed only on loopback")]
     TlsRequired,
-    #[error("cannot load the trusted certificates: {0}")]
-    Certificates(String),
+    #[error("invalid TLS configuration for the IMAP server: {0}")]
+    TlsConfig(io::Error),
     #[error("the connection to the IMAP server failed: {0}")]
     Connection(#[from] io::Error),
     #[error("the IMAP server refused the user name or password; it may require an app password")]
@@ -78,9 +70,6 @@ impl From<Error> for ImapError {
         }
     }
 }
-
-trait Stream: AsyncRead + AsyncWrite + Unpin + Send + fmt::Debug {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send + fmt::Debug> Stream for T {}
 
 /// Reads each challenge mail of an account once. It downloads no other mail and sets no flag.
 pub struct ImapReader {
@@ -175,26 +164,6 @@ async fn start_tls(
     config: &ImapConfig,
     stream: Box<dyn Stream>,
 ) -> Result<Box<dyn Stream>, ImapError> {
-    let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .map_err(io::Error::other)?
-        .with_root_certificates(load_roots(config.ca_file.as_deref())?)
-        .with_no_client_auth();
-    let name = ServerName::try_from(config.host.clone()).map_err(io::Error::other)?;
-    Ok(Box::new(TlsConnector::from(Arc::new(tls)).connect(name, stream).await?))
-}
-
-fn load_roots(ca_file: Option<&Path>) -> Result<RootCertStore, ImapError> {
-    let certificates = match ca_file {
-        Some(path) => CertificateDer::pem_file_iter(path)
-            .and_then(Iterator::collect)
-            .map_err(|error| ImapError::Certificates(format!("{}: {error}", path.display())))?,
-        None => rustls_native_certs::load_native_certs().certs,
-    };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    if roots.is_empty() {
-        return Err(ImapError::Certificates("no certificate found".to_owned()));
-    }
-    Ok(roots)
+    let tls = TlsClient::new(&config.host, config.ca_file.as_deref());
+    Ok(tls.map_err(ImapError::TlsConfig)?.start_tls(stream).await?)
 }

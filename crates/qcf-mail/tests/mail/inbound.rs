@@ -78,6 +78,25 @@ async fn only_crlf_dot_crlf_ends_a_message() {
 }
 
 #[tokio::test]
+async fn chunks_form_one_message_and_refused_ones_are_never_read_as_commands() {
+    let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
+    let mut client = RawClient::connect(address, 220).await;
+    let envelope = ENVELOPE.strip_suffix("DATA\r\n").unwrap();
+    client.exchange("BDAT 6 LAST\r\nQUIT\r\n", &[503]).await;
+    client.exchange(&format!("{envelope}BDAT 64006\r\n"), &[250, 250, 250, 552]).await;
+    client.exchange(&format!("{}QUIT\r\nBDAT 0 LAST\r\n", "x".repeat(64_000)), &[503]).await;
+    let line_feeds = format!("{envelope}BDAT 40000 LAST\r\n{}", "\n".repeat(40_000));
+    client.exchange(&line_feeds, &[250, 250, 250, 552]).await;
+    client.exchange(&format!("{envelope}BDAT 5\r\n.\r\na\r"), &[250; 4]).await;
+    client.exchange("DATA\r\nbdat 3 last\r\n\nb\n", &[503, 250]).await;
+    client.exchange("BDAT x\r\nNOOP\r\n", &[421]).await;
+    assert_eq!(client.0.read_line(&mut String::new()).await.unwrap(), 0);
+    let mails = recorder.mails.lock();
+    let messages: Vec<_> = mails.iter().map(|mail| mail.message.as_slice()).collect();
+    assert_eq!(messages, [b".\r\na\r\nb\r\n"]);
+}
+
+#[tokio::test]
 async fn oversized_message_is_refused_before_it_ends() {
     let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
     let mut client = RawClient::connect(address, 220).await;

@@ -1,10 +1,14 @@
-use std::time::Duration;
+use std::{io::ErrorKind, time::Duration};
 
 use qcf_mail::{
     TlsMode,
     inbound::ServerOptions,
     outbound::{MailQueue, QueueStatistics, SendError, SmtpClient, SmtpConfig},
     read::extract_codes_from_message,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
 };
 
 use crate::support::{build_challenge, build_code, parse_address, start_recorder};
@@ -24,6 +28,50 @@ async fn send_once(client: &SmtpClient, recipient: &str) -> Result<(), SendError
     client
         .send(&parse_address("qcf@s.example"), &parse_address(recipient), b"A: b\r\n\r\n.\r\n")
         .await
+}
+
+/// Sends one mail to a server that offers `extensions`, and then gives each reply of `dialogue` only
+/// when it has read the whole request beside it. It closes the connection after the last.
+async fn send_to_script(extensions: &str, dialogue: &[(&str, &str)]) -> Result<(), SendError> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = SmtpConfig::for_plaintext(listener.local_addr().unwrap());
+    let serve = async {
+        let mut stream = listener.accept().await.unwrap().0;
+        let hello_reply = format!("250-relay\r\n{extensions}250 SIZE\r\n");
+        let handshake = [("", "220 relay\r\n"), ("EHLO s.example\r\n", &hello_reply)];
+        for (expected, reply) in handshake.iter().chain(dialogue) {
+            let mut request = vec![0; expected.len()];
+            stream.read_exact(&mut request).await.unwrap();
+            assert_eq!(String::from_utf8_lossy(&request), *expected);
+            assert!(stream.try_read(&mut [0]).is_err(), "the client did not wait for {reply:?}");
+            stream.write_all(reply.as_bytes()).await.unwrap();
+        }
+    };
+    let client = SmtpClient::new(&config, "s.example").unwrap();
+    tokio::join!(send_once(&client, "ada@news.example"), serve).0
+}
+
+#[tokio::test]
+async fn transaction_takes_the_fewest_round_trips_that_the_relay_allows() {
+    let (mail, recipient) = ("MAIL FROM:<qcf@s.example>\r\n", "RCPT TO:<ada@news.example>\r\n");
+    let (ok, data) = ("250 OK\r\n", ("A: b\r\n\r\n..\r\n.\r\n", "250 OK\r\n"));
+    let dialogue = [(mail, ok), (recipient, ok), ("DATA\r\n", "354 Go\r\n"), data];
+    assert_eq!(send_to_script("", &dialogue).await, Ok(()));
+
+    let request = format!("{mail}{recipient}DATA\r\n");
+    let dialogue = [(request.as_str(), "250-a\r\n250 b\r\n251 OK\r\n354 Go\r\n"), data];
+    assert_eq!(send_to_script("250-PIPELINING\r\n", &dialogue).await, Ok(()));
+
+    let request = format!("{mail}{recipient}BDAT 11 LAST\r\nA: b\r\n\r\n.\r\n");
+    for (replies, expected) in [
+        ("250 OK\r\n250 OK\r\n250 OK\r\n", Ok(())),
+        ("250 OK\r\n451 Later\r\n554 No recipient\r\n", Err(SendError::Deferred(451))),
+        ("250 OK\r\n550 Closing\r\n", Err(SendError::Refused(550))),
+        ("250 OK\r\n250 OK\r\n", Err(SendError::Connection(ErrorKind::UnexpectedEof))),
+    ] {
+        let extensions = "250-PIPELINING\r\n250-CHUNKING\r\n";
+        assert_eq!(send_to_script(extensions, &[(&request, replies)]).await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,208 @@
+//! One SMTP connection: its handshake, and its mail transactions.
+//!
+//! A transaction takes one round trip with PIPELINING (RFC 2920) and CHUNKING (RFC 3030), two with
+//! PIPELINING alone, and four with neither.
+
+use std::{fs, io, time::Duration};
+
+use mail_send::{Credentials, smtp::AssertReply};
+use qcf_protocol::address::Address;
+use smtp_proto::{
+    EXT_8BIT_MIME, EXT_CHUNKING, EXT_PIPELINING, EXT_SMTP_UTF8, EhloResponse,
+    response::parser::ResponseReceiver,
+};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufStream},
+    net::TcpStream,
+    time::timeout,
+};
+use zeroize::Zeroizing;
+
+use super::{SendError, SmtpConfig, SmtpConfigError};
+use crate::{
+    TlsMode,
+    tls::{Stream, TlsClient},
+};
+
+/// Limit for connecting, and for one transaction. It is shorter than RFC 5321 (4.5.3.2) suggests,
+/// which guards against duplicates: a duplicate challenge mail is harmless, and a late one is not.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+type Session = mail_send::SmtpClient<BufStream<Box<dyn Stream>>>;
+
+/// Opens connections to one SMTP server.
+pub(super) struct Connector {
+    host: String,
+    port: u16,
+    hello_domain: String,
+    implicit_tls: Option<TlsClient>,
+    starttls: Option<TlsClient>,
+    /// The username and the password.
+    login: Option<(String, Zeroizing<String>)>,
+}
+
+/// An authenticated connection with no open transaction.
+pub(super) struct Connection {
+    session: Session,
+    capabilities: EhloResponse<String>,
+}
+
+impl Connector {
+    /// Reads the files that `config` names, but does not connect.
+    pub fn new(config: &SmtpConfig, hello_domain: &str) -> Result<Self, SmtpConfigError> {
+        let create_tls_client = |mode| {
+            let create = || TlsClient::new(&config.host, config.ca_file.as_deref());
+            (config.tls == mode).then(create).transpose().map_err(SmtpConfigError::Tls)
+        };
+        Ok(Self {
+            host: config.host.clone(),
+            port: config.port,
+            hello_domain: hello_domain.to_owned(),
+            implicit_tls: create_tls_client(TlsMode::Implicit)?,
+            starttls: create_tls_client(TlsMode::Starttls)?,
+            login: load_login(config)?,
+        })
+    }
+
+    pub async fn connect(&self) -> Result<Connection, SendError> {
+        // Boxed, because the state of a TLS handshake is much larger than that of a transaction.
+        limit_duration(Box::pin(self.run_handshake())).await
+    }
+
+    async fn run_handshake(&self) -> Result<Connection, SendError> {
+        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        socket.set_nodelay(true)?;
+        let mut session = create_session(Box::new(socket));
+        if let Some(tls) = &self.implicit_tls {
+            session = start_tls(session, tls).await?;
+        }
+        session.read().await?.assert_positive_completion()?;
+        let mut capabilities = session.ehlo(&self.hello_domain).await?;
+        if let Some(tls) = &self.starttls {
+            session.cmd("STARTTLS\r\n").await?.assert_code(220).map_err(|_| SendError::Tls)?;
+            session = start_tls(session, tls).await?;
+            capabilities = session.ehlo(&self.hello_domain).await?;
+        }
+        if let Some((username, password)) = &self.login {
+            let credentials = Credentials::new(username.as_str(), password.as_str());
+            let login = session.authenticate(&credentials, &capabilities).await;
+            login.map_err(|_| SendError::Authentication)?;
+        }
+        Ok(Connection { session, capabilities })
+    }
+}
+
+impl Connection {
+    /// Sends `message`, whose lines end in CRLF. A failure closes the connection.
+    pub async fn send(
+        mut self,
+        sender: &Address,
+        recipient: &Address,
+        message: &[u8],
+    ) -> Result<Self, SendError> {
+        limit_duration(self.run_transaction(sender.as_str(), recipient.as_str(), message)).await?;
+        Ok(self)
+    }
+
+    async fn run_transaction(
+        &mut self,
+        sender: &str,
+        recipient: &str,
+        message: &[u8],
+    ) -> Result<(), SendError> {
+        let mut parameters = String::new();
+        for (is_needed, capability, parameter) in [
+            (!sender.is_ascii() || !recipient.is_ascii(), EXT_SMTP_UTF8, " SMTPUTF8"),
+            (!message.is_ascii(), EXT_8BIT_MIME, " BODY=8BITMIME"),
+        ] {
+            if is_needed && !self.capabilities.has_capability(capability) {
+                return Err(SendError::Unsupported);
+            }
+            parameters += if is_needed { parameter } else { "" };
+        }
+        // A canonical address is a valid RFC 6531 mailbox, so it needs no quoting.
+        let mail = format!("MAIL FROM:<{sender}>{parameters}\r\n");
+        let recipient = format!("RCPT TO:<{recipient}>\r\n");
+        let envelope = [(mail.as_bytes(), 2), (recipient.as_bytes(), 2)];
+        if self.capabilities.has_capability(EXT_CHUNKING) {
+            let header = format!("BDAT {} LAST\r\n", message.len());
+            let chunk = Zeroizing::new([header.as_bytes(), message].concat());
+            return self.run_commands(&[envelope[0], envelope[1], (&chunk, 2)]).await;
+        }
+        self.run_commands(&[envelope[0], envelope[1], (b"DATA\r\n", 3)]).await?;
+        // `write_message` ends the last line itself.
+        self.session.write_message(message.strip_suffix(b"\r\n").unwrap_or(message)).await?;
+        self.expect_reply(2).await
+    }
+
+    /// Sends each command, and expects a reply code that starts with the digit beside it.
+    async fn run_commands(&mut self, commands: &[(&[u8], u16)]) -> Result<(), SendError> {
+        let can_pipeline = self.capabilities.has_capability(EXT_PIPELINING);
+        for group in commands.chunks(if can_pipeline { commands.len() } else { 1 }) {
+            for (command, _) in group {
+                self.session.stream.write_all(command).await?;
+            }
+            self.session.stream.flush().await?;
+            for &(_, expected_class) in group {
+                self.expect_reply(expected_class).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads one reply. `mail_send` would discard the replies that arrive with it, or else lose a
+    /// refusal after which the server closes the connection.
+    async fn expect_reply(&mut self, expected_class: u16) -> Result<(), SendError> {
+        let (stream, mut parser) = (&mut self.session.stream, ResponseReceiver::default());
+        loop {
+            let buffer = stream.fill_buf().await?;
+            if buffer.is_empty() {
+                return Err(SendError::Connection(io::ErrorKind::UnexpectedEof));
+            }
+            let mut unread = buffer.iter();
+            let result = parser.parse(&mut unread);
+            let read_size = buffer.len() - unread.len();
+            stream.consume(read_size);
+            match result {
+                Ok(reply) if reply.code / 100 == expected_class => return Ok(()),
+                Ok(reply) => return Err(SendError::from_reply_code(reply.code)),
+                Err(smtp_proto::Error::NeedsMoreData { .. }) => {}
+                Err(_) => return Err(SendError::Connection(io::ErrorKind::InvalidData)),
+            }
+        }
+    }
+}
+
+fn create_session(stream: Box<dyn Stream>) -> Session {
+    Session { stream: BufStream::new(stream), timeout: OPERATION_TIMEOUT }
+}
+
+/// Drops buffered plaintext, so that no reply sent before the handshake is read after it.
+async fn start_tls(session: Session, tls: &TlsClient) -> Result<Session, SendError> {
+    let stream = tls.start_tls(session.stream.into_inner()).await;
+    stream.map(create_session).map_err(|_| SendError::Tls)
+}
+
+async fn limit_duration<T>(
+    operation: impl Future<Output = Result<T, SendError>>,
+) -> Result<T, SendError> {
+    let timed_out = Err(SendError::Connection(io::ErrorKind::TimedOut));
+    timeout(OPERATION_TIMEOUT, operation).await.unwrap_or(timed_out)
+}
+
+fn load_login(config: &SmtpConfig) -> Result<Option<(String, Zeroizing<String>)>, SmtpConfigError> {
+    match (&config.username, &config.password_file) {
+        (None, None) => Ok(None),
+        (Some(_), Some(_)) if config.tls == TlsMode::None => {
+            Err(SmtpConfigError::Invalid("username requires tls, or the password would be exposed"))
+        }
+        (Some(username), Some(path)) => {
+            let text = fs::read_to_string(path).map(Zeroizing::new).map_err(|cause| {
+                SmtpConfigError::File { path: path.display().to_string(), cause }
+            })?;
+            let password = text.trim_start_matches('\u{feff}').lines().next().unwrap_or_default();
+            Ok(Some((username.clone(), Zeroizing::new(password.to_owned()))))
+        }
+        _ => Err(SmtpConfigError::Invalid("username and password_file must be set together")),
+    }
+}
