@@ -5,8 +5,8 @@ use qcf_crypto::ibe::Ephemeral;
 
 use super::{Claim, NOTICE_LIFETIME_S, OwnershipCertificate, Refusal, VerifiedOwnership};
 use crate::{
-    Address, LogId, Network, Plaintext, ReceiptProof, Record, RecordKind, Submission, VerifyError,
-    error::require,
+    Address, Checkpoint, LogId, Network, Plaintext, ReceiptProof, Record, RecordKind, Submission,
+    VerifiedCheckpoint, VerifyError, error::require,
 };
 
 /// What determines a notice record, given its address, period and expiry.
@@ -68,8 +68,15 @@ impl PostedNotice {
 
     /// Verifies that the owner of the address of `claim` will fetch, decrypt and accept a notice of it.
     ///
-    /// This costs two pairing checks and one encryption.
-    pub fn verify(&self, claim: &Claim, network: &Network, now_s: u32) -> Result<(), Refusal> {
+    /// `verify_checkpoint` returns a verified checkpoint with the header of its argument, as
+    /// [`Checkpoint::verify`] does. The rest costs one pairing check and one encryption.
+    pub fn verify(
+        &self,
+        claim: &Claim,
+        network: &Network,
+        now_s: u32,
+        verify_checkpoint: impl FnOnce(&Checkpoint) -> Result<VerifiedCheckpoint, VerifyError>,
+    ) -> Result<(), Refusal> {
         let Self { notice, receipt } = self;
         if self.is_expired(network, now_s) {
             return Err(Refusal::NoticeExpired);
@@ -80,10 +87,14 @@ impl PostedNotice {
                 notice.create_submission(network, &claim.address, receipt.log.period, expiry_s);
             (expected.log, expected.record) == (receipt.log, receipt.record)
         };
+        let verify_inclusion = |verified: VerifiedCheckpoint| {
+            let checkpoint = verified.get_checkpoint().clone();
+            ReceiptProof { checkpoint, ..receipt.clone() }.verify_under(network, verified)
+        };
         let is_valid = notice.certificate.get_claim(&claim.address) == *claim
             && notice.certificate.verify(network, &claim.address).is_ok()
             && is_expected_record()
-            && receipt.clone().verify(network).is_ok();
+            && verify_checkpoint(&receipt.checkpoint).and_then(verify_inclusion).is_ok();
         is_valid.then_some(()).ok_or(Refusal::InvalidNotice)
     }
 }

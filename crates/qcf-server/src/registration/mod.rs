@@ -3,6 +3,7 @@
 //! Nothing here writes to disk or logs a request. `docs/registration.md` describes the exchange.
 
 mod challenge;
+mod checkpoints;
 mod config;
 mod email;
 mod intake;
@@ -27,7 +28,9 @@ use qcf_protocol::{
 use tokio::sync::Semaphore;
 
 pub use self::config::{IntakeConfig, MailConfig};
-use self::{challenge::Challenger, email::EmailVerifier, intake::ProofStore};
+use self::{
+    challenge::Challenger, checkpoints::CheckpointCache, email::EmailVerifier, intake::ProofStore,
+};
 
 /// About a second of share requests on two cores. Further requests are shed.
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
@@ -49,6 +52,7 @@ pub struct Context {
 
 struct State {
     challenger: Challenger,
+    checkpoints: CheckpointCache,
     email_verifier: EmailVerifier,
     /// `None` unless this server is an intake server.
     proof_store: Option<ProofStore>,
@@ -76,6 +80,7 @@ impl Registrar {
             config.get_outbound()?.map(|(smtp, sender)| MailQueue::new(smtp, sender.clone()));
         Ok(Self(Arc::new(State {
             challenger: Challenger::new(identity_key, queue.transpose()?),
+            checkpoints: CheckpointCache::default(),
             email_verifier: EmailVerifier::new(config.dns.clone()),
             proof_store: config.intake.as_ref().map(|_| ProofStore::default()),
             queue_slots: Semaphore::new(MAX_QUEUED_REQUEST_COUNT),
@@ -129,7 +134,8 @@ impl Registrar {
                 self.issue_token(claim, context).await
             }
             Step::CollectShares(request) => {
-                let release = move || shares::release_shares(&claim, &request, &context);
+                let release =
+                    move || shares::release_shares(&claim, &request, &context, &state.checkpoints);
                 let response = self.run_blocking(release).await?;
                 self.0.registration_count.fetch_add(1, Ordering::Relaxed);
                 Ok(response)

@@ -7,13 +7,14 @@ use qcf_protocol::{
 };
 use subtle::ConstantTimeEq;
 
-use super::{Context, StepResult};
+use super::{Context, StepResult, checkpoints::CheckpointCache};
 
 /// Releases key shares for this server's own token and a saved notice. The cheap checks come first.
 pub(super) fn release_shares(
     claim: &Claim,
     request: &ShareRequest,
     context: &Context,
+    checkpoints: &CheckpointCache,
 ) -> StepResult {
     let network = &context.network;
     // A BLS signature is unique, and signing again takes a fifth of the time of verifying.
@@ -21,7 +22,9 @@ pub(super) fn release_shares(
         return Err(Refusal::InvalidToken.into());
     }
     request.verify_sealing_key(network, claim)?;
-    request.notice.verify(claim, network, context.get_time_s())?;
+    request.notice.verify(claim, network, context.get_time_s(), |checkpoint| {
+        checkpoints.verify_header(network, checkpoint)
+    })?;
 
     let master_share =
         MasterShare::from_bytes(&context.keys.share).map_err(|_| Rejection::Unavailable)?;

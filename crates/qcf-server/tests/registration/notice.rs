@@ -176,6 +176,30 @@ async fn notice_that_the_owner_would_miss_earns_no_share() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_a_header_with_a_verified_certificate_is_remembered() {
+    let fixture = Fixture::start(4).await;
+    let device = Device::new(&fixture, 1);
+    let notice = device.create_notice(3);
+    let valid = device.create_request(&notice, &device.create_submission(&notice));
+    let mut uncertified = valid.clone();
+    uncertified.notice.receipt.checkpoint.certificate.signature = device.tokens[0];
+    for _ in 0..2 {
+        assert_eq!(device.get_refusal(uncertified.clone()).await, Some(Refusal::InvalidNotice));
+    }
+    assert_eq!(device.get_refusal(valid.clone()).await, None);
+
+    let mut unsaved = notice.clone();
+    unsaved.seed = [6; 32];
+    let mut request = device.create_request(&unsaved, &device.create_submission(&unsaved));
+    request.notice.receipt.checkpoint.certificate = valid.notice.receipt.checkpoint.certificate;
+    assert_eq!(
+        device.get_refusal(request).await,
+        Some(Refusal::InvalidNotice),
+        "another header under the known certificate"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn old_notice_earns_no_share_under_a_new_checkpoint() {
     let fixture = Fixture::start(4).await;
     let device = Device::new(&fixture, 1);
