@@ -8,6 +8,7 @@ use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use group::{CurveAffine, Group, ff::Field};
 use rand::{CryptoRng, RngExt};
+use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -142,7 +143,7 @@ impl ShareVerifier {
 
     /// Returns the valid ones of `shares`, and the share indexes of the others.
     ///
-    /// Valid shares cost two pairings in all. If any is invalid, each costs two more.
+    /// Valid shares cost two pairings in all. If any is invalid, each costs two more, on all cores.
     pub fn verify_shares(
         &self,
         shares: Vec<DecodedShare>,
@@ -155,7 +156,7 @@ impl ShareVerifier {
             let sums: Vec<_> = shares.iter().map(|share| *share.weighted_sum.as_ref()).collect();
             self.is_valid(&sum_g1(&public_shares, &weights), &sum_g2(&sums, &weights))
         };
-        let (valid, invalid): (Vec<_>, Vec<_>) = shares.into_iter().partition(|share| {
+        let (valid, invalid): (Vec<_>, Vec<_>) = shares.into_par_iter().partition(|share| {
             is_batch_valid || self.is_valid(&share.public_share, &share.weighted_sum)
         });
         (
@@ -175,6 +176,7 @@ impl ShareVerifier {
         let coefficients =
             compute_lagrange_coefficients(shares.iter().map(|share| share.share_index));
         (0..self.get_identity_count())
+            .into_par_iter()
             .map(|identity_index| {
                 let points = SecretPoints(
                     shares.iter().map(|share| share.points.0[identity_index]).collect(),

@@ -17,7 +17,8 @@ const MAX_FAULT_COUNT: usize = 256;
 pub struct Operation {
     pub(super) core: Core,
     link: LinkId,
-    traffic: Mutex<Traffic>,
+    timing: Timing,
+    traffic: Arc<Mutex<Traffic>>,
 }
 
 /// What an [`Operation`] has done on the network.
@@ -74,7 +75,17 @@ impl fmt::Display for Unanswered {
 
 impl Operation {
     pub(super) fn new(core: Core) -> Self {
-        Self { core, link: LinkId::generate(), traffic: Mutex::default() }
+        Self { timing: *core.get_timing(), core, link: LinkId::generate(), traffic: Arc::default() }
+    }
+
+    /// Returns a handle on this operation that asks `hedge_width` servers at once.
+    pub(crate) fn with_hedge_width(&self, hedge_width: usize) -> Self {
+        Self {
+            core: self.core.clone(),
+            link: self.link,
+            timing: Timing { hedge_width, ..self.timing },
+            traffic: self.traffic.clone(),
+        }
     }
 
     /// Returns the network with every configuration that has been verified so far.
@@ -83,7 +94,7 @@ impl Operation {
     }
 
     pub fn get_timing(&self) -> &Timing {
-        self.core.get_timing()
+        &self.timing
     }
 
     pub fn get_traffic(&self) -> Traffic {

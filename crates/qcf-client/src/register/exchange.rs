@@ -3,10 +3,7 @@
 use qcf_crypto::multisig;
 use qcf_protocol::{
     Request, Response, ServerIndex,
-    registration::{
-        ChallengeWork, Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step,
-        to_seconds,
-    },
+    registration::{Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step},
     roster::get_quorum,
 };
 use tokio::{
@@ -18,7 +15,7 @@ use super::{
     session::{Challenges, Session},
     state::{Status, wait_until},
 };
-use crate::{core::solve_work, retry::Backoff};
+use crate::retry::Backoff;
 
 /// How long a resumed registration reads its source before it asks for a missing code again.
 const RESEND_DELAY_ROUND_TRIPS: u32 = 10;
@@ -42,13 +39,7 @@ impl Session<'_> {
 
         wait_until(self.state, |state| state.attempt.notice.is_some()).await;
         let Some(notice) = self.state.borrow().attempt.notice.clone() else { return };
-        let sealing_key = self.opening_key.get_sealing_key();
-        let signature = ShareRequest::sign_sealing_key(
-            &self.network,
-            &self.claim,
-            &self.device_key,
-            &sealing_key,
-        );
+        let (sealing_key, signature) = self.signed_sealing_key;
         let request = ShareRequest { token, notice, sealing_key, signature };
         match self.call_until_answered(index, Step::CollectShares(Box::new(request))).await {
             RegistrationResponse::Shares(sealed) => drop(shares.send((index, sealed))),
@@ -150,7 +141,7 @@ impl Session<'_> {
         if self.challenges == Challenges::IfMissing {
             sleep(RESEND_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip).await;
         }
-        let Some(work) = *self.work.get_or_init(|| self.solve_challenge_work()).await else {
+        let Some(work) = self.work.wait_for_solution().await else {
             return;
         };
         match self.call_until_answered(index, Step::Challenge(work)).await {
@@ -167,15 +158,6 @@ impl Session<'_> {
             }),
             response => self.record_failure(index, &response),
         }
-    }
-
-    /// Returns `None` only while the runtime shuts down.
-    async fn solve_challenge_work(&self) -> Option<ChallengeWork> {
-        let time_s = to_seconds(self.state.borrow().fresh.get_time_ms());
-        let puzzle = self.claim.compute_work_challenge(&self.network, time_s);
-        let work =
-            solve_work(puzzle, self.network.get_config().parameters.challenge_difficulty).await?;
-        Some(ChallengeWork { time_s, work })
     }
 
     /// Retries without limit. The supervisor ends the registration if too many servers stay silent.

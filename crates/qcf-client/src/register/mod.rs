@@ -9,8 +9,11 @@ mod exchange;
 mod intake;
 mod run;
 mod session;
+mod shares;
 mod source;
 mod state;
+mod tokens;
+mod work;
 
 use std::time::Duration;
 

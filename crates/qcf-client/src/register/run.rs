@@ -1,6 +1,10 @@
 //! One call of `register`: reads the codes, saves and reports progress, and runs sessions.
 
-use std::{convert::Infallible, future::pending, time::Duration};
+use std::{
+    convert::Infallible,
+    future::pending,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use qcf_mail::proof::ProofText;
 use qcf_protocol::Address;
@@ -11,13 +15,15 @@ use tokio::{
 
 use super::{
     Attempt, CodeSource, Event, Proof, ProofEmail, RegisterError, RegisterOptions, Registered,
+    attempt::round_claim_time,
     is_email_proof_available,
-    session::{Challenges, Session},
+    session::{Challenges, HEDGE_WIDTH, Session},
     state::{State, wait_until},
+    work::WorkSolver,
 };
 use crate::{
     Profile, ProfileError,
-    core::{FreshCheckpoint, Operation},
+    core::{FreshCheckpoint, Operation, Unanswered},
 };
 
 /// A session ends early only if the epoch changes or the notice expires.
@@ -33,12 +39,12 @@ pub(super) async fn run_registration(
     options: &RegisterOptions,
     mut on_event: impl FnMut(Event) + Send,
 ) -> Result<Registered, RegisterError> {
-    let fresh = operation.get_fresh_checkpoint().await?;
     let uses_email = matches!(proof, Proof::Email);
+    let (attempt, fresh, early_work) = start_attempt(operation, address, uses_email).await?;
     if uses_email && !is_email_proof_available(fresh.get_network(), address) {
         return Err(RegisterError::UnlistedDomain(address.get_domain().to_owned()));
     }
-    let attempt = prepare_attempt(profile, address, &fresh, options).await?;
+    let attempt = prepare_attempt(profile, attempt, &fresh, options).await?;
     if uses_email {
         let network = fresh.get_network();
         on_event(Event::SendEmail(ProofEmail {
@@ -63,7 +69,7 @@ pub(super) async fn run_registration(
         let result = tokio::select! {
             biased;
             Err(error) = read_proof => Err(error),
-            result = run_sessions(operation, &state, challenges) => result,
+            result = run_sessions(operation, &state, challenges, early_work) => result,
             Err(error) = supervise(operation, &state, options, on_event) => Err(error),
         };
         state.send_modify(|state| state.is_finished = true);
@@ -73,18 +79,46 @@ pub(super) async fn run_registration(
     tokio::try_join!(register, save_changes(profile, &state))?.0
 }
 
-/// Returns the attempt to resume, or a new one that is on disk before any server hears of it.
+/// Gets a fresh checkpoint and creates an attempt at its time.
+///
+/// The proof of work starts meanwhile, for the claim time that the device's clock predicts. A wrong
+/// prediction only wastes that work, and never leaves the device.
+async fn start_attempt(
+    operation: &Operation,
+    address: &Address,
+    uses_email: bool,
+) -> Result<(Attempt, FreshCheckpoint, WorkSolver), Unanswered> {
+    let (operation, network) = (operation.with_hedge_width(HEDGE_WIDTH), operation.get_network());
+    let device_time_ms = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
+    let mut attempt =
+        Attempt::new(address, round_claim_time(network.get_schedule(), device_time_ms));
+    let work = WorkSolver::new(&network, &attempt.claim, attempt.claim.time_s);
+    let solve_work = async {
+        if !uses_email {
+            work.wait_for_solution().await;
+        }
+        pending::<Infallible>().await
+    };
+    let fresh = tokio::select! {
+        biased;
+        fresh = operation.get_fresh_checkpoint() => fresh?,
+        never = solve_work => match never {},
+    };
+    attempt.claim.time_s = round_claim_time(network.get_schedule(), fresh.get_time_ms());
+    Ok((attempt, fresh, work))
+}
+
+/// Returns the attempt to resume, or else `attempt`, which is on disk before any server hears of it.
 async fn prepare_attempt(
     profile: Option<&Profile>,
-    address: &Address,
+    attempt: Attempt,
     fresh: &FreshCheckpoint,
     options: &RegisterOptions,
 ) -> Result<Attempt, ProfileError> {
-    let attempt = Attempt::new(address, fresh);
     let Some(profile) = profile else { return Ok(attempt) };
     if !options.restart
         && let Some(stored) = Attempt::load(profile).await?
-        && stored.is_resumable(address, fresh)
+        && stored.is_resumable(&attempt.claim.address, fresh)
     {
         return Ok(stored);
     }
@@ -109,9 +143,12 @@ async fn run_sessions(
     operation: &Operation,
     state: &watch::Sender<State>,
     mut challenges: Challenges,
+    early_work: WorkSolver,
 ) -> Result<Registered, RegisterError> {
+    let mut early_work = Some(early_work);
     for _ in 0..MAX_SESSION_COUNT {
-        if let Some(registered) = Session::start(operation, state, challenges).run().await? {
+        let session = Session::start(operation, state, challenges, early_work.take());
+        if let Some(registered) = session.run().await? {
             return Ok(registered);
         }
         let fresh = operation.get_fresh_checkpoint().await?;

@@ -4,35 +4,34 @@ use std::{convert::Infallible, future::pending, sync::Arc};
 
 use futures::future::join_all;
 use qcf_crypto::{
-    ed25519,
-    ibe::IdentityKey,
-    multisig,
-    sealing::OpeningKey,
-    threshold::{PublicPolynomial, ShareVerifier},
+    ed25519, multisig,
+    sealing::{OpeningKey, SealingKey},
 };
 use qcf_protocol::{
-    Network, ServerIndex, VerifyError,
-    registration::{
-        ChallengeWork, Claim, Notice, OwnershipCertificate, PostedNotice, ShareRequest, to_seconds,
-    },
+    Network, ServerIndex,
+    registration::{Claim, Notice, OwnershipCertificate, PostedNotice, ShareRequest, to_seconds},
 };
 use tokio::{
-    sync::{OnceCell, mpsc, watch},
+    sync::{mpsc, watch},
     time::sleep,
 };
 
 use super::{
     RegisterError, Registered,
+    attempt::round_claim_time,
     state::{Server, State},
+    work::WorkSolver,
 };
 use crate::{
     Credential, Outcome,
-    blocking::run_blocking,
     core::{Operation, Refusal},
 };
 
 /// The interval between fresh checkpoints, which reveal a new epoch and the loss of the quorum.
 const REFRESH_ROUND_TRIPS: u32 = 30;
+/// The first checkpoint and the notice each go to this many servers at once, which adds little to a
+/// registration's 120 calls. With 13 of 40 servers silent, all five are in 1 draw of 500.
+pub(super) const HEDGE_WIDTH: usize = 5;
 
 /// Which servers are asked for a challenge mail.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,22 +47,23 @@ pub(super) struct Session<'a> {
     pub state: &'a watch::Sender<State>,
     pub network: Arc<Network>,
     pub claim: Claim,
-    pub device_key: ed25519::SigningKey,
-    pub opening_key: OpeningKey,
+    pub opening_key: Arc<OpeningKey>,
+    pub signed_sealing_key: (SealingKey, ed25519::Signature),
     pub challenges: Challenges,
-    pub work: OnceCell<Option<ChallengeWork>>,
+    pub work: WorkSolver,
 }
 
 /// The unverified answers of the servers, at most one from each.
-type Answers<T> = mpsc::UnboundedReceiver<(ServerIndex, T)>;
-type Token = (ServerIndex, multisig::Signature);
+pub(super) type Answers<T> = mpsc::UnboundedReceiver<(ServerIndex, T)>;
 
 impl<'a> Session<'a> {
-    /// Resets everything in `state` that depends on the epoch.
+    /// Resets everything in `state` that depends on the epoch. Continues `early_work` if it is on
+    /// this session's puzzle.
     pub fn start(
         operation: &'a Operation,
         state: &'a watch::Sender<State>,
         challenges: Challenges,
+        early_work: Option<WorkSolver>,
     ) -> Self {
         let network = operation.get_network();
         state.send_modify(|state| {
@@ -73,16 +73,31 @@ impl<'a> Session<'a> {
                 state.edit_attempt().notice = None;
             }
         });
-        let attempt = &state.borrow().attempt;
+        let State { attempt, fresh, .. } = &*state.borrow();
+        let claim = attempt.claim.clone();
+        let work_time_s = match challenges {
+            Challenges::All => round_claim_time(network.get_schedule(), fresh.get_time_ms()),
+            // A server mails once for each puzzle, so a second mail needs another time.
+            Challenges::IfMissing | Challenges::None => to_seconds(fresh.get_time_ms()),
+        };
+        let work = WorkSolver::new(&network, &claim, work_time_s);
+        let opening_key = OpeningKey::generate(&mut rand::rng());
+        let sealing_key = opening_key.get_sealing_key();
+        let signature = ShareRequest::sign_sealing_key(
+            &network,
+            &claim,
+            &attempt.get_device_key(),
+            &sealing_key,
+        );
         Self {
             operation,
             state,
             network,
-            claim: attempt.claim.clone(),
-            device_key: attempt.get_device_key(),
-            opening_key: OpeningKey::generate(&mut rand::rng()),
+            claim,
+            opening_key: Arc::new(opening_key),
+            signed_sealing_key: (sealing_key, signature),
             challenges,
-            work: OnceCell::new(),
+            work: early_work.filter(|early| early.has_same_puzzle(&work)).unwrap_or(work),
         }
     }
 
@@ -119,67 +134,28 @@ impl<'a> Session<'a> {
         mut tokens: Answers<multisig::Signature>,
         shares: Answers<Vec<u8>>,
     ) -> Result<Option<Registered>, RegisterError> {
-        let stored_notice = self.state.borrow().attempt.notice.clone();
-        let posted = match stored_notice {
-            Some(posted) => Some(posted),
-            None => self.post_notice(self.build_certificate(&mut tokens).await?).await?,
+        let obtain_notice = async {
+            let stored_notice = self.state.borrow().attempt.notice.clone();
+            match stored_notice {
+                Some(posted) => Ok(Some(posted)),
+                None => self.post_notice(self.build_certificate(&mut tokens).await?).await,
+            }
         };
-        let Some(PostedNotice { notice, receipt: notice_receipt }) = posted else {
+        let (posted, verifier) = tokio::join!(obtain_notice, self.create_share_verifier());
+        let Some(PostedNotice { notice, receipt: notice_receipt }) = posted? else {
             return Ok(None);
         };
-        let (keys, valid_share_count) = self.collect_keys(shares).await?;
+        let (keys, valid_share_count) = self.collect_keys(verifier?, shares).await?;
         // The certificate did not need these, but their senders are named all the same.
         self.verify_tokens(std::iter::from_fn(|| tokens.try_recv().ok()).collect()).await?;
         let credential = Credential {
             address: self.claim.address.clone(),
-            device_key: self.device_key.clone(),
+            device_key: self.state.borrow().attempt.get_device_key(),
             certificate: notice.certificate.clone(),
             keys: self.claim.get_periods(&self.network).zip(keys).collect(),
         };
         let rejected_servers = self.state.borrow().get_progress().rejected_servers;
         Ok(Some(Registered { credential, valid_share_count, rejected_servers, notice_receipt }))
-    }
-
-    async fn build_certificate(
-        &self,
-        tokens: &mut Answers<multisig::Signature>,
-    ) -> Result<OwnershipCertificate, VerifyError> {
-        let roster = &self.network.get_config().roster;
-        let mut valid_tokens = Vec::new();
-        while valid_tokens.len() < roster.get_quorum() {
-            let mut batch = Vec::new();
-            while valid_tokens.len() + batch.len() < roster.get_quorum() {
-                batch.push(receive(tokens).await);
-            }
-            valid_tokens.extend(self.verify_tokens(batch).await?);
-        }
-        Ok(OwnershipCertificate {
-            roster_version: roster.version,
-            device_key: self.claim.device_key,
-            time_s: self.claim.time_s,
-            signature: multisig::aggregate(valid_tokens.iter().map(|(_, token)| token))?,
-            signers: valid_tokens.iter().map(|(index, _)| *index).collect(),
-        })
-    }
-
-    /// Returns the tokens of `batch` whose sum is valid, and rejects the senders of the others.
-    ///
-    /// Two invalid tokens that cancel may pass together. The certificate then includes both.
-    async fn verify_tokens(&self, batch: Vec<Token>) -> Result<Vec<Token>, VerifyError> {
-        let keys = self.network.get_signing_keys(self.network.get_config().epoch)?.to_vec();
-        let message = self.claim.encode_token_message(&self.network);
-        let (valid, invalid): (Vec<_>, Vec<_>) = run_blocking(move || {
-            let is_valid = |tokens: &[Token]| {
-                let signer_keys = tokens.iter().map(|(index, _)| &keys[usize::from(*index)]);
-                let sum = multisig::aggregate(tokens.iter().map(|(_, token)| token));
-                sum.and_then(|sum| multisig::verify(signer_keys, &message, &sum)).is_ok()
-            };
-            let is_batch_valid = batch.len() > 1 && is_valid(&batch);
-            batch.into_iter().partition(|token| is_batch_valid || is_valid(&[*token]))
-        })
-        .await;
-        invalid.into_iter().for_each(|(index, _)| self.reject_server(index));
-        Ok(valid)
     }
 
     /// Returns `None` if the record expired before a block held it.
@@ -195,7 +171,7 @@ impl<'a> Session<'a> {
             fresh.get_period(),
             fresh.choose_expiry_s(),
         );
-        match self.operation.submit(&submission).await {
+        match self.operation.with_hedge_width(HEDGE_WIDTH).submit(&submission).await {
             Outcome::Saved(receipt) => {
                 let posted = PostedNotice { notice, receipt: receipt.get_proof().clone() };
                 self.state.send_modify(|state| state.edit_attempt().notice = Some(posted.clone()));
@@ -206,53 +182,6 @@ impl<'a> Session<'a> {
             }
             Outcome::Refused(Refusal::Expired(_)) | Outcome::Unresolvable => Ok(None),
         }
-    }
-
-    /// Returns the key of each period, and the number of shares behind them.
-    async fn collect_keys(
-        &self,
-        mut shares: Answers<Vec<u8>>,
-    ) -> Result<(Vec<IdentityKey>, usize), VerifyError> {
-        let (network, identities) =
-            (self.network.clone(), self.claim.encode_identities(&self.network));
-        let create_verifier = move || {
-            let polynomial = PublicPolynomial::decode(&network.get_config().roster.polynomial)?;
-            Ok::<_, VerifyError>(Arc::new(ShareVerifier::new(
-                polynomial,
-                &identities,
-                &mut rand::rng(),
-            )))
-        };
-        let verifier = run_blocking(create_verifier).await?;
-        let members = &self.network.get_config().roster.members;
-        let mut valid_shares = Vec::new();
-        while valid_shares.len() < verifier.get_threshold() {
-            let mut batch = Vec::new();
-            while valid_shares.len() + batch.len() < verifier.get_threshold() {
-                let (index, sealed) = receive(&mut shares).await;
-                let info = ShareRequest::encode_sealing_info(&self.network, &self.claim, index);
-                let (opened, verifier) = (self.opening_key.open(&info, &sealed), verifier.clone());
-                let share_index = members[usize::from(index)].share_index.into();
-                match run_blocking(move || verifier.decode_share(share_index, &opened?).ok()).await
-                {
-                    Some(share) => batch.push(share),
-                    None => self.reject_server(index),
-                }
-            }
-            let verifier = verifier.clone();
-            let (valid, invalid) =
-                run_blocking(move || verifier.verify_shares(batch, &mut rand::rng())).await;
-            valid_shares.extend(valid);
-            self.state.send_modify(|state| {
-                state.valid_share_count = valid_shares.len();
-                for (server, member) in state.servers.iter_mut().zip(members) {
-                    server.is_rejected |= invalid.contains(&member.share_index.into());
-                }
-            });
-        }
-        let share_count = valid_shares.len();
-        let keys = run_blocking(move || verifier.combine_shares(&valid_shares)).await;
-        Ok((keys.ok_or(VerifyError::Invalid("a share index appears twice"))?, share_count))
     }
 
     async fn wait_until_outdated(&self) -> Result<(), RegisterError> {
@@ -276,8 +205,4 @@ fn has_expired_notice(state: &State) -> bool {
         .notice
         .as_ref()
         .is_some_and(|notice| notice.is_expired(state.fresh.get_network(), now_s))
-}
-
-async fn receive<T>(answers: &mut Answers<T>) -> (ServerIndex, T) {
-    answers.recv().await.expect("the session holds the sender")
 }

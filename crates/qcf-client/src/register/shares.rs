@@ -1,0 +1,80 @@
+//! Opens and verifies the servers' key shares, and combines them.
+
+use std::sync::Arc;
+
+use qcf_crypto::{
+    ibe::IdentityKey,
+    threshold::{DecodedShare, PublicPolynomial, ShareVerifier},
+};
+use qcf_protocol::{ServerIndex, VerifyError, registration::ShareRequest};
+use rayon::{iter::Either, prelude::*};
+
+use super::session::{Answers, Session};
+use crate::blocking::run_blocking;
+
+impl Session<'_> {
+    pub async fn create_share_verifier(&self) -> Result<Arc<ShareVerifier>, VerifyError> {
+        let network = self.network.clone();
+        let identities = self.claim.encode_identities(&network);
+        run_blocking(move || {
+            let polynomial = PublicPolynomial::decode(&network.get_config().roster.polynomial)?;
+            Ok(Arc::new(ShareVerifier::new(polynomial, &identities, &mut rand::rng())))
+        })
+        .await
+    }
+
+    /// Returns the key of each period, and the number of shares behind them.
+    pub async fn collect_keys(
+        &self,
+        verifier: Arc<ShareVerifier>,
+        mut answers: Answers<Vec<u8>>,
+    ) -> Result<(Vec<IdentityKey>, usize), VerifyError> {
+        let mut valid_shares = Vec::new();
+        while valid_shares.len() < verifier.get_threshold() {
+            let missing_count = verifier.get_threshold() - valid_shares.len();
+            let mut batch = Vec::new();
+            while batch.len() < missing_count {
+                let mut sealed_shares = Vec::new();
+                // The session holds the sender, so this waits for one answer at least.
+                answers.recv_many(&mut sealed_shares, missing_count - batch.len()).await;
+                batch.extend(self.open_shares(verifier.clone(), sealed_shares).await);
+            }
+            let verifier = verifier.clone();
+            let (valid, invalid) =
+                run_blocking(move || verifier.verify_shares(batch, &mut rand::rng())).await;
+            valid_shares.extend(valid);
+            self.state.send_modify(|state| {
+                state.valid_share_count = valid_shares.len();
+                let members = &self.network.get_config().roster.members;
+                for (server, member) in state.servers.iter_mut().zip(members) {
+                    server.is_rejected |= invalid.contains(&member.share_index.into());
+                }
+            });
+        }
+        let share_count = valid_shares.len();
+        let keys = run_blocking(move || verifier.combine_shares(&valid_shares)).await;
+        Ok((keys.ok_or(VerifyError::Invalid("a share index appears twice"))?, share_count))
+    }
+
+    /// Returns the shares that open and decode, and rejects the senders of the others.
+    async fn open_shares(
+        &self,
+        verifier: Arc<ShareVerifier>,
+        sealed_shares: Vec<(ServerIndex, Vec<u8>)>,
+    ) -> Vec<DecodedShare> {
+        let (network, claim) = (self.network.clone(), self.claim.clone());
+        let opening_key = self.opening_key.clone();
+        let open_share = move |(index, sealed): (ServerIndex, Vec<u8>)| {
+            let info = ShareRequest::encode_sealing_info(&network, &claim, index);
+            let share_index = network.get_config().roster.members[usize::from(index)].share_index;
+            opening_key
+                .open(&info, &sealed)
+                .and_then(|bytes| verifier.decode_share(share_index.into(), &bytes).ok())
+                .map_or(Either::Right(index), Either::Left)
+        };
+        let (shares, invalid): (_, Vec<_>) =
+            run_blocking(move || sealed_shares.into_par_iter().partition_map(open_share)).await;
+        invalid.into_iter().for_each(|index| self.reject_server(index));
+        shares
+    }
+}

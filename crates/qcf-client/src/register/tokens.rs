@@ -1,0 +1,58 @@
+//! Verifies the servers' ownership tokens, and sums them to a certificate.
+
+use qcf_crypto::multisig;
+use qcf_protocol::{ServerIndex, VerifyError, registration::OwnershipCertificate};
+use rayon::prelude::*;
+
+use super::session::{Answers, Session};
+use crate::blocking::run_blocking;
+
+type Token = (ServerIndex, multisig::Signature);
+
+impl Session<'_> {
+    /// Waits for a quorum of valid tokens.
+    pub async fn build_certificate(
+        &self,
+        tokens: &mut Answers<multisig::Signature>,
+    ) -> Result<OwnershipCertificate, VerifyError> {
+        let roster = &self.network.get_config().roster;
+        let mut valid_tokens = Vec::new();
+        while valid_tokens.len() < roster.get_quorum() {
+            let mut batch = Vec::new();
+            while valid_tokens.len() + batch.len() < roster.get_quorum() {
+                batch.push(tokens.recv().await.expect("the session holds the sender"));
+            }
+            valid_tokens.extend(self.verify_tokens(batch).await?);
+        }
+        Ok(OwnershipCertificate {
+            roster_version: roster.version,
+            device_key: self.claim.device_key,
+            time_s: self.claim.time_s,
+            signature: multisig::aggregate(valid_tokens.iter().map(|(_, token)| token))?,
+            signers: valid_tokens.iter().map(|(index, _)| *index).collect(),
+        })
+    }
+
+    /// Returns the tokens of `batch` whose sum is valid, and rejects the senders of the others.
+    ///
+    /// Two invalid tokens that cancel may pass together. The certificate then includes both.
+    pub async fn verify_tokens(&self, batch: Vec<Token>) -> Result<Vec<Token>, VerifyError> {
+        let network = self.network.clone();
+        let message = self.claim.encode_token_message(&self.network);
+        let (valid, invalid): (Vec<_>, Vec<_>) = run_blocking(move || {
+            let keys = network.get_signing_keys(network.get_config().epoch)?;
+            let is_valid = |tokens: &[Token]| {
+                let signer_keys = tokens.iter().map(|(index, _)| &keys[usize::from(*index)]);
+                let sum = multisig::aggregate(tokens.iter().map(|(_, token)| token));
+                sum.and_then(|sum| multisig::verify(signer_keys, &message, &sum)).is_ok()
+            };
+            let is_batch_valid = batch.len() > 1 && is_valid(&batch);
+            Ok::<_, VerifyError>(
+                batch.into_par_iter().partition(|token| is_batch_valid || is_valid(&[*token])),
+            )
+        })
+        .await?;
+        invalid.into_iter().for_each(|(index, _)| self.reject_server(index));
+        Ok(valid)
+    }
+}
