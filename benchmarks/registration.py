@@ -21,7 +21,9 @@ FAULTS = {
     "none": [],
     "kill": [{"action": "kill"}],
     "withhold": [{"action": "byzantine", "mode": "withhold"}],
-    "shares": [{"action": "byzantine", "mode": mode} for mode in ("forge_share", "slow_share")],
+    "shares": [
+        {"action": "byzantine", "mode": mode} for mode in ("forge_share", "slow_share")
+    ],
 }
 
 
@@ -31,10 +33,14 @@ def generate_trace(options):
     faulty_servers = rng.sample(range(options.servers), (options.servers - 1) // 3)
     faults = FAULTS[options.fault]
     events = [
-        {"at_ms": 0, "op": "fault", "nodes": faulty_servers[index :: len(faults)]} | fault
+        {"at_ms": 0, "op": "fault", "nodes": faulty_servers[index :: len(faults)]}
+        | fault
         for index, fault in enumerate(faults)
     ]
-    start_ms, end_ms = 1000 * options.warmup_s, 1000 * (options.warmup_s + options.duration_s)
+    start_ms, end_ms = (
+        1000 * options.warmup_s,
+        1000 * (options.warmup_s + options.duration_s),
+    )
     for index in range(options.rate * options.duration_s):
         event = {"op": "register", "address": f"new{index}@example.org"}
         events.append({"at_ms": rng.randrange(start_ms, end_ms)} | event)
@@ -63,9 +69,24 @@ def pin_processes(directory, server_count):
 
 def run_replay(options, directory):
     trace, report = directory / "trace.jsonl", directory / "report.json"
-    trace.write_text("".join(json.dumps(event) + "\n" for event in generate_trace(options)))
-    command = [options.lab, "replay", trace, "--dir", directory / "cluster", "--report", report]
-    command += ["--history", directory / "history.jsonl", "--base-port", str(options.base_port)]
+    trace.write_text(
+        "".join(json.dumps(event) + "\n" for event in generate_trace(options))
+    )
+    command = [
+        options.lab,
+        "replay",
+        trace,
+        "--dir",
+        directory / "cluster",
+        "--report",
+        report,
+    ]
+    command += [
+        "--history",
+        directory / "history.jsonl",
+        "--base-port",
+        str(options.base_port),
+    ]
     command += ["--rtt-ms", "100", "--relay-delay-ms", "0"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as replay:
         while replay.poll() is None:
@@ -82,16 +103,21 @@ def main():
     parser.add_argument("--rate", type=int, default=20, help="registrations a second")
     parser.add_argument("--sends", type=int, default=0, help="sends a second")
     parser.add_argument("--fault", choices=FAULTS, default="none")
-    parser.add_argument("--warmup-s", type=int, default=0, help="the time before registrations")
+    parser.add_argument(
+        "--warmup-s", type=int, default=0, help="the time before registrations"
+    )
     parser.add_argument("--duration-s", type=int, default=15)
-    parser.add_argument("--pin", action="store_true", help="pin each server to two cores")
+    parser.add_argument(
+        "--pin", action="store_true", help="pin each server to two cores"
+    )
     parser.add_argument("--base-port", type=int, default=16_000)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         report = run_replay(options, Path(directory))
     summary = {
-        name: [report[name]["p50_ms"], report[name]["p99_ms"]] for name in ("register", "submit")
+        name: [report[name]["p50_ms"], report[name]["p99_ms"]]
+        for name in ("register", "submit")
     }
     summary |= {
         "failed": report["register"]["failed"] + report["submit"]["failed"],

@@ -20,9 +20,6 @@ use crate::trace::Header;
 const PLAN_VERSION: u32 = 1;
 /// The ports that a topology has for relays.
 const MAX_HOST_RELAY_COUNT: usize = 8;
-/// A mail takes several round trips to a sink on another host, so the default of 8 connections would
-/// limit a server to about 23 challenges a second. The sink takes 1,000 connections in all.
-const SMTP_CONNECTION_COUNT: usize = 24;
 const PLAN_FILE: &str = "lab.json";
 /// Holds the parts of histories while a replay runs.
 pub(super) const WORK_DIRECTORY: &str = "lab-work";
@@ -87,16 +84,7 @@ impl Plan {
             server_program: Some(program.with_arguments(&["serve"])),
             ..ClusterSpec::default()
         };
-        let cluster = Cluster::create(directory, spec, topology)?;
-        for index in 0..self.hosts.servers.len() {
-            cluster.edit_server_config(index, |config| {
-                config
-                    .mail
-                    .smtp
-                    .iter_mut()
-                    .for_each(|smtp| smtp.max_connections = SMTP_CONNECTION_COUNT);
-            })?;
-        }
+        Cluster::create(directory, spec, topology)?;
         write_json(&directory.join(PLAN_FILE), self)
     }
 
