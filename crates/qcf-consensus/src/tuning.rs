@@ -48,7 +48,7 @@ pub struct Timeouts {
 }
 
 impl Timeouts {
-    /// The least time between two blocks. Half of it is the mean wait of a record.
+    /// The time between two blocks on a network that is fast enough. Half of it is the mean wait of a record.
     pub fn get_block_interval(&self) -> Duration {
         self.scale(1.5)
     }

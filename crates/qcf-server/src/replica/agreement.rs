@@ -28,6 +28,8 @@ pub struct Duties {
     /// With the time of the request.
     proposal: Option<(Slot, BlockReply, u64)>,
     verification: Option<(Slot, Digest, oneshot::Sender<bool>)>,
+    /// When the engine last asked for a verification.
+    verification_ms: u64,
 }
 
 impl<E: Runtime> Replica<E> {
@@ -37,7 +39,8 @@ impl<E: Runtime> Replica<E> {
                 self.epoch.duties.proposal = Some((slot, reply, self.now_ms))
             }
             EngineEvent::Verify { slot, block, reply } => {
-                self.epoch.duties.verification = Some((slot, block, reply))
+                self.epoch.duties.verification = Some((slot, block, reply));
+                self.epoch.duties.verification_ms = self.now_ms;
             }
             EngineEvent::Notarized { view, signers } => {
                 self.leave_view(view);
@@ -273,11 +276,13 @@ impl<E: Runtime> Replica<E> {
     fn get_proposal_time_ms(&self, parent: &Branch, request_ms: u64) -> u64 {
         let is_idle =
             self.mempool.get_count() == 0 && self.nonces.is_empty() && self.epoch.change.is_none();
+        // The parent's time comes from another clock, which may be ahead. By this clock, the parent
+        // took about as long to arrive as its votes did afterwards.
+        let vote_delay_ms = request_ms.saturating_sub(self.epoch.duties.verification_ms);
+        let parent_ms = parent.ledger.time_ms.min(request_ms.saturating_sub(2 * vote_delay_ms));
         let paced_ms = match is_idle {
             true => request_ms + to_ms(self.timeouts.get_idle_wait()),
-            false => {
-                parent.ledger.time_ms.min(request_ms) + to_ms(self.timeouts.get_block_interval())
-            }
+            false => parent_ms + to_ms(self.timeouts.get_block_interval()),
         };
         paced_ms.max(request_ms.saturating_add(to_ms(self.hooks.get_proposal_delay())))
     }
