@@ -60,6 +60,9 @@ pub struct StatusSample {
     /// `false` while the server is recovering.
     pub is_active: bool,
     pub height: u64,
+    /// The multiple of `round_trip_ms` that the consensus timeouts derive from.
+    #[serde(default)]
+    pub timeout_factor: u32,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
     /// The part of the peer traffic that is votes and certificates.

@@ -37,12 +37,15 @@ pub fn measure_disk_bytes(path: &Path) -> u64 {
 }
 
 /// Drops every file of the tree at `path` from the page cache. It has no effect on a tmpfs, or on
-/// a system other than Linux.
+/// a system other than Linux. Files may vanish meanwhile.
 pub fn evict_from_page_cache(path: &Path) -> io::Result<()> {
     if path.is_dir() {
         return fs::read_dir(path)?.try_for_each(|entry| evict_from_page_cache(&entry?.path()));
     }
-    let file = fs::File::open(path)?;
+    let file = match fs::File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
     // The kernel keeps dirty pages.
     file.sync_data()?;
     #[cfg(target_os = "linux")]

@@ -59,6 +59,7 @@ pub async fn sample_process(
         let status = status.map(|status| StatusSample {
             is_active: status.state == State::Active,
             height: status.height,
+            timeout_factor: status.timeout_factor,
             peer_messages_sent: status.peer_messages_total,
             peer_bytes_sent: status.peer_bytes_total,
             agreement_messages_sent: status.agreement_messages_total,

@@ -18,7 +18,9 @@ use self::latency::{
     Span, Summary, find_longest_gap_us, get_percentile, summarize_spans, summarize_windows,
 };
 use self::ramp::{RampResult, summarize_ramp};
-use self::resources::{Resources, Restart, divide, measure_restart, summarize_samples};
+use self::resources::{
+    Resources, Restart, divide, get_timeout_factor, measure_restart, summarize_samples,
+};
 use self::views::{View, list_initial_exclusions, list_views};
 use crate::check::{Verdicts, check_entries};
 use crate::history::{
@@ -97,6 +99,8 @@ pub struct Setting {
     pub initial_record_count: u64,
     /// The servers that had a leader penalty at time 0.
     pub initial_excluded_leaders: Vec<ServerIndex>,
+    /// The highest of any server at time 0.
+    pub initial_timeout_factor: Option<u32>,
     pub added_round_trip_ms: u64,
     pub relay_delay_ms: u64,
     pub overall_allowance_per_s: u32,
@@ -240,6 +244,7 @@ impl Accumulator {
         self.faults.sort_by_key(|fault| (fault.scheduled_us, fault.server));
         let gap_ms = gap_start_us / 1000..(gap_start_us + gap_us) / 1000;
         let initial_lengths = self.shards.iter().flat_map(|shard| &shard.initial_lengths);
+        let first_samples = self.samples.values().filter_map(|samples| samples.first());
         Ok(Report {
             violations: verdicts.violations,
             violation_examples: verdicts.list_examples(),
@@ -275,6 +280,7 @@ impl Accumulator {
                 mailbox_count,
                 initial_record_count: initial_lengths.map(|(_, length)| length).sum(),
                 initial_excluded_leaders: list_initial_exclusions(run.start_unix_ms, &self.commits),
+                initial_timeout_factor: first_samples.filter_map(get_timeout_factor).max(),
                 added_round_trip_ms: run.added_round_trip_ms,
                 relay_delay_ms: run.relay_delay_ms,
                 overall_allowance_per_s: parameters.overall_allowance_per_s,

@@ -14,6 +14,8 @@ pub struct Resources {
     pub disk_read_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_timeout_factor: Option<u32>,
     #[serde(flatten)]
     pub agreement: Option<AgreementCost>,
 }
@@ -74,6 +76,7 @@ pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
         max_memory_bytes: samples.iter().map(|sample| sample.memory_bytes).max().unwrap_or(0),
         disk_read_bytes,
         disk_bytes: None,
+        max_timeout_factor: samples.iter().filter_map(get_timeout_factor).max(),
         agreement: (block_count > 0).then(|| AgreementCost {
             blocks_per_s: divide(block_count * 1_000_000, active_us),
             cpu_ms_per_block: divide(active_cpu_ms, block_count),
@@ -85,6 +88,10 @@ pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
             agreement_bytes_per_s: divide(vote_bytes * 1_000_000, active_us),
         }),
     }
+}
+
+pub fn get_timeout_factor(sample: &SampleEntry) -> Option<u32> {
+    sample.status.as_ref().map(|status| status.timeout_factor)
 }
 
 /// Returns the quotient with three decimals, or 0 if `denominator` is 0.
@@ -131,9 +138,7 @@ mod tests {
                     is_active,
                     height,
                     peer_messages_sent: height * 39,
-                    peer_bytes_sent: 0,
-                    agreement_messages_sent: 0,
-                    agreement_bytes_sent: 0,
+                    ..StatusSample::default()
                 }),
             })
             .collect();

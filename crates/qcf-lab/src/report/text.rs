@@ -52,6 +52,10 @@ impl Report {
             0 => {}
             count => results.push(format!("restarts that did not reach voting: {count}")),
         }
+        let factor = self.servers.iter().filter_map(|server| server.max_timeout_factor).max();
+        if let Some(factor) = factor.filter(|factor| *factor > 1) {
+            results.push(format!("highest timeout factor: {factor}"));
+        }
         if self.setting.trace.cold_start {
             let bytes: u64 = self.servers.iter().map(|server| server.disk_read_bytes).sum();
             results.push(format!("read from the servers' disks: {} MB", bytes / 1_000_000));

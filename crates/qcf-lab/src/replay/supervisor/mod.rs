@@ -110,31 +110,36 @@ impl Supervisor {
     async fn wait_for_start(&self, job: &Job, exchange: &Exchange) -> Result<Clock> {
         // A host that restarts during the trace must apply its faults even if its server lags.
         if !exchange.is_published(Topic::Start).await? {
-            self.publish_when_active(exchange, Topic::Active(self.index)).await?;
+            self.wait_until_active().await?;
+            exchange.publish(Topic::Active(self.index), &()).await?;
             if job.trace.header.cold_start {
                 self.watch_process(exchange.wait_for::<()>(Topic::Evict)).await?;
                 self.restart_cold().await?;
-                self.publish_when_active(exchange, Topic::Evicted(self.index)).await?;
+                exchange.publish(Topic::Evicted(self.index), &()).await?;
             }
         }
         Ok(Clock::new(self.watch_process(exchange.wait_for(Topic::Start)).await?))
     }
 
-    async fn publish_when_active(&self, exchange: &Exchange, topic: Topic) -> Result<()> {
-        self.watch_process(self.wait_for_height(1).map(Ok)).await?;
-        exchange.publish(topic, &()).await
+    async fn wait_until_active(&self) -> Result<()> {
+        self.watch_process(self.wait_for_height(1).map(Ok)).await
     }
 
-    /// Restarts the server with none of its data in the page cache.
+    /// Restarts the server, and returns when it is active with none of its data in the page cache.
     async fn restart_cold(&self) -> Result<()> {
-        let (process, directory) = (self.process.clone(), self.config.data_directory.clone());
-        run_blocking(move || {
-            process.stop()?;
-            evict_from_page_cache(&directory)
-                .with_context(|| format!("cannot evict {}", directory.display()))
-        })
-        .await?;
-        self.start_server().await
+        let process = self.process.clone();
+        run_blocking(move || process.stop()).await?;
+        self.evict_data().await?;
+        self.start_server().await?;
+        self.wait_until_active().await?;
+        // A starting server reads its unexpired records, and a preloaded backlog is that recent.
+        self.evict_data().await
+    }
+
+    async fn evict_data(&self) -> Result<()> {
+        let directory = self.config.data_directory.clone();
+        let result = run_blocking(move || Ok(evict_from_page_cache(&directory)?)).await;
+        result.with_context(|| format!("cannot evict the data of server {}", self.index))
     }
 
     /// Copies the commits that the server logged into the history.
