@@ -73,7 +73,7 @@ def run_replay(options, directory):
         "".join(json.dumps(event) + "\n" for event in generate_trace(options))
     )
     command = [
-        options.lab,
+        options.lab.resolve(),
         "replay",
         trace,
         "--dir",
