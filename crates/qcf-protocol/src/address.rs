@@ -45,6 +45,10 @@ pub enum AddressError {
     UnbalancedBracket,
     #[error("the mailto: link is not valid percent-encoded UTF-8")]
     InvalidLink,
+    #[error("the link has a slash after mailto:; remove it")]
+    SlashAfterScheme,
+    #[error("a punctuation mark follows the address; remove it")]
+    TrailingPunctuation,
     #[error("the address has no @ sign")]
     MissingAtSign,
     #[error("the address has more than one @ sign")]
@@ -80,13 +84,11 @@ impl Address {
         if input.chars().any(|c| c.is_control() || matches!(c, '\u{2028}' | '\u{2029}')) {
             return Err(AddressError::ControlCharacter);
         }
-        let (display_name, target) = split_display_name(input)?;
-        let address = parse_link_or_bare(target)?;
-        // In `ada@news.example <eve@evil.example>` the user may mean either.
-        if display_name.contains('@') && parse_bare(display_name).as_ref() != Ok(&address) {
-            return Err(AddressError::MultipleAddresses);
-        }
-        Ok(address)
+        // Punctuation is valid at the end of a link's query. Elsewhere it is the likely cause.
+        parse_trimmed(input).map_err(|error| {
+            let stripped = input.trim_end_matches(['.', ',', ';', ':']);
+            parse_trimmed(stripped).map_or(error, |_| AddressError::TrailingPunctuation)
+        })
     }
 
     /// Accepts only the canonical form. Servers and decoders use this function.
@@ -132,6 +134,16 @@ pub fn canonicalize_domain(domain: &str) -> Result<String, AddressError> {
     Ok(ascii.into_owned())
 }
 
+fn parse_trimmed(input: &str) -> Result<Address, AddressError> {
+    let (display_name, target) = split_display_name(input)?;
+    let address = parse_link_or_bare(target)?;
+    // In `ada@news.example <eve@evil.example>` the user may mean either.
+    if display_name.contains('@') && parse_bare(display_name).as_ref() != Ok(&address) {
+        return Err(AddressError::MultipleAddresses);
+    }
+    Ok(address)
+}
+
 fn split_display_name(input: &str) -> Result<(&str, &str), AddressError> {
     let Some((name, target)) = input.strip_suffix('>').and_then(|rest| rest.rsplit_once('<'))
     else {
@@ -153,6 +165,10 @@ fn parse_link_or_bare(text: &str) -> Result<Address, AddressError> {
         Some((scheme, link)) if scheme.eq_ignore_ascii_case("mailto") => link,
         _ => return parse_bare(text),
     };
+    // A slash is valid in a local part, but `mailto://ada@news.example` is a common mistake.
+    if link.starts_with('/') {
+        return Err(AddressError::SlashAfterScheme);
+    }
     let (path, query) = link.split_once('?').unwrap_or((link, ""));
     let adds_recipient = query.split('&').filter_map(|field| field.split_once('=')).any(|field| {
         !field.1.is_empty() && ["to", "cc", "bcc"].iter().any(|n| field.0.eq_ignore_ascii_case(n))

@@ -6,6 +6,7 @@ pub mod change;
 pub mod checkpoint;
 pub mod codec;
 pub mod constants;
+pub mod endpoint;
 pub mod error;
 pub mod mailbox;
 pub mod merkle;

@@ -128,16 +128,18 @@ pub struct Frontier {
 }
 
 impl Frontier {
-    /// Builds the frontier of `length` leaves from the roots of its complete subtrees.
+    /// Returns the largest complete subtrees of a tree of `length` leaves, left to right.
+    pub fn list_subtrees(length: u64) -> Vec<Range<u64>> {
+        list_proof_subtrees(length + 1, &(length..length + 1))
+    }
+
+    /// Builds the frontier of `length` leaves from the roots of [`Self::list_subtrees`].
     pub fn build<E>(
         length: u64,
         get_subtree_root: impl FnMut(Range<u64>) -> Result<Digest, E>,
     ) -> Result<Self, E> {
-        let subtrees = list_proof_subtrees(length + 1, &(length..length + 1));
-        Ok(Self {
-            length,
-            peaks: subtrees.into_iter().map(get_subtree_root).collect::<Result<_, _>>()?,
-        })
+        let peaks = Self::list_subtrees(length).into_iter().map(get_subtree_root);
+        Ok(Self { length, peaks: peaks.collect::<Result<_, _>>()? })
     }
 
     pub fn get_length(&self) -> u64 {

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::Digest;
 
 use crate::{
-    Checkpoint, FormatError, HeadProof, Link, LogId, Network, Page, Record, VerifiedCheckpoint,
-    VerifyError,
+    Checkpoint, FormatError, HeadProof, Link, LogId, Network, Page, Record, ServerIndex,
+    VerifiedCheckpoint, VerifyError,
     codec::{decode, encode, to_malformed},
     constants::MAX_FILE_SIZE,
     error::require,
@@ -72,6 +72,11 @@ impl Receipt {
 
     pub fn get_checkpoint(&self) -> &VerifiedCheckpoint {
         &self.checkpoint
+    }
+
+    /// Returns the indexes of the servers that signed, in ascending order.
+    pub fn list_signers(&self) -> Vec<ServerIndex> {
+        self.checkpoint.get_signers().into()
     }
 
     pub fn compute_record_id(&self) -> Digest {

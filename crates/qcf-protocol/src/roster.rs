@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     VerifyError,
     constants::{MAX_SERVER_COUNT, MIN_SERVER_COUNT},
+    endpoint::is_endpoint,
     error::require,
 };
 
@@ -103,12 +104,7 @@ impl Descriptor {
             "a server name needs 1 to 64 printable bytes",
         )?;
         for address in [&self.peer_address, &self.gateway_address, &self.ceremony_address] {
-            let has_port = address
-                .rsplit_once(':')
-                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-            let is_plain =
-                address.len() <= 260 && address.bytes().all(|byte| byte.is_ascii_graphic());
-            require(has_port && is_plain, "a server address must have the form host:port")?;
+            require(is_endpoint(address), "a server address must have the form host:port")?;
         }
         self.identity_key.validate()?;
         Ok(self.operator_key.validate()?)

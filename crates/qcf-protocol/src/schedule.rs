@@ -27,10 +27,14 @@ impl Schedule {
         self.start_ms.saturating_add(self.period_ms.saturating_mul(period.into()))
     }
 
+    /// Returns the first time that is no longer in `period`.
+    pub fn get_period_end_ms(&self, period: u32) -> u64 {
+        self.get_period_start_ms(period.saturating_add(1))
+    }
+
     /// Returns the time after which the logs of `period` no longer grow.
     pub fn get_closing_time_ms(&self, period: u32) -> u64 {
-        self.get_period_start_ms(period.saturating_add(1))
-            .saturating_add(self.get_max_lifetime_ms())
+        self.get_period_end_ms(period).saturating_add(self.get_max_lifetime_ms())
     }
 
     /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after it closes.

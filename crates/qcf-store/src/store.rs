@@ -135,8 +135,7 @@ impl Store {
     /// Returns the frontier of the log as it was at `length` records.
     pub fn get_frontier(&self, period: u32, mailbox: u32, length: u64) -> Result<Option<Frontier>> {
         self.read_log(period, mailbox, length, |log| {
-            let peaks = list_proof_subtrees(length + 1, &(length..length + 1));
-            let mut roots = log.read_roots(mailbox, peaks)?.into_iter();
+            let mut roots = log.read_roots(mailbox, Frontier::list_subtrees(length))?.into_iter();
             Frontier::build(length, |_| Ok(roots.next().expect("each peak has a root")))
         })
     }
