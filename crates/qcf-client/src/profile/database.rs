@@ -3,6 +3,7 @@
 use std::{fs, io, path::Path, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
 use zeroize::Zeroizing;
 
@@ -16,6 +17,8 @@ const FORMAT_VERSION: u32 = 1;
 /// "qcfp" in ASCII.
 const APPLICATION_ID: u32 = 0x7163_6670;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
+/// Fewer rows are decrypted in less time than starting the threads takes.
+const MIN_PARALLEL_ROW_COUNT: usize = 1024;
 
 const SCHEMA: &str = "
     CREATE TABLE header (value BLOB NOT NULL);
@@ -56,13 +59,19 @@ impl Database {
     /// Creates the file if it does not exist, encrypted if there is a `passphrase`.
     pub fn open(directory: &Path, passphrase: Option<&str>) -> StorageResult<Self> {
         let path = directory.join(FILE_NAME);
+        let mut new_cipher = None;
         if !path.try_exists()? {
-            create_file(directory, &Cipher::generate(passphrase)?.header)?;
+            create_file(directory, &new_cipher.insert(Cipher::generate(passphrase)?).header)?;
         }
         restrict_to_owner(&path)?;
         let connection = connect(&path)?;
         check_format(&connection)?;
-        let cipher = Cipher::unlock(read_header(&connection)?, passphrase)?;
+        let header = read_header(&connection)?;
+        // The header differs if a concurrent command created the file first.
+        let cipher = match new_cipher.filter(|cipher| cipher.header == header) {
+            Some(cipher) => cipher,
+            None => Cipher::unlock(header, passphrase)?,
+        };
         Ok(Self { connection, cipher })
     }
 
@@ -102,7 +111,7 @@ impl Transaction<'_> {
         let mut statement = self.inner.prepare_cached("SELECT value FROM entry WHERE key = ?")?;
         let sealed: Option<Vec<u8>> =
             statement.query_row([self.get_index::<E>(key)], |row| row.get(0)).optional()?;
-        sealed.map(|sealed| self.decode(&sealed)).transpose()
+        sealed.map(|sealed| decode_entry(self.cipher, &sealed)).transpose()
     }
 
     /// Returns every entry of the table in the order of first insertion.
@@ -111,22 +120,34 @@ impl Transaction<'_> {
     }
 
     pub fn list_first<E: Entry>(&self, max_count: u32) -> StorageResult<Vec<E>> {
-        let mut statement = self
-            .inner
-            .prepare_cached("SELECT value FROM entry WHERE kind = ? ORDER BY id LIMIT ?")?;
-        let rows =
-            statement.query_map(params![E::TABLE, max_count], |row| row.get::<_, Vec<u8>>(0))?;
-        rows.map(|sealed| self.decode(&sealed?)).collect()
+        let rows = self.select_rows::<E>("ASC", 0, max_count)?;
+        rows.iter().map(|sealed| decode_entry(self.cipher, sealed)).collect()
     }
 
     /// Returns at most `max_count` entries, newest first, after the newest `offset`. Decrypts no others.
     pub fn list_newest<E: Entry>(&self, offset: u32, max_count: u32) -> StorageResult<Vec<E>> {
-        let mut statement = self.inner.prepare_cached(
-            "SELECT value FROM entry WHERE kind = ? ORDER BY id DESC LIMIT ? OFFSET ?",
-        )?;
-        let rows = statement
-            .query_map(params![E::TABLE, max_count, offset], |row| row.get::<_, Vec<u8>>(0))?;
-        rows.map(|sealed| self.decode(&sealed?)).collect()
+        let rows = self.select_rows::<E>("DESC", offset, max_count)?;
+        rows.iter().map(|sealed| decode_entry(self.cipher, sealed)).collect()
+    }
+
+    /// Like [`Self::list`], for a table that may be large: other threads decrypt and `convert` the
+    /// entries while this one runs `meanwhile`, whose error is returned first.
+    pub fn scan<E: Entry, T: Send>(
+        &self,
+        convert: impl Fn(E) -> T + Sync,
+        meanwhile: impl FnOnce() -> StorageResult<()>,
+    ) -> StorageResult<Vec<T>> {
+        let (rows, cipher) = (self.select_rows::<E>("ASC", 0, u32::MAX)?, self.cipher);
+        let convert_row = |sealed: &Vec<u8>| decode_entry(cipher, sealed).map(&convert);
+        if rows.len() < MIN_PARALLEL_ROW_COUNT {
+            return meanwhile().and_then(|()| rows.iter().map(convert_row).collect());
+        }
+        let mut converted = Ok(Vec::new());
+        rayon::in_place_scope(|scope| {
+            scope.spawn(|_| converted = rows.par_iter().map(convert_row).collect());
+            meanwhile()
+        })?;
+        converted
     }
 
     pub fn count<E: Entry>(&self) -> StorageResult<u32> {
@@ -167,12 +188,18 @@ impl Transaction<'_> {
         self.cipher.derive_index(E::TABLE, &encode(key))
     }
 
-    fn decode<E: Entry>(&self, sealed: &[u8]) -> StorageResult<E> {
-        let plaintext =
-            self.cipher.open(E::TABLE, sealed).ok_or_else(|| describe_damage(E::TABLE))?;
-        let (_, entry): (Vec<u8>, E) =
-            borsh::from_slice(&plaintext).map_err(|_| describe_damage(E::TABLE))?;
-        Ok(entry)
+    /// Returns sealed entries by their first insertion, in the SQL `order`.
+    fn select_rows<E: Entry>(
+        &self,
+        order: &'static str,
+        offset: u32,
+        max_count: u32,
+    ) -> StorageResult<Vec<Vec<u8>>> {
+        let mut statement = self.inner.prepare_cached(&format!(
+            "SELECT value FROM entry WHERE kind = ? ORDER BY id {order} LIMIT ? OFFSET ?"
+        ))?;
+        let rows = statement.query_map(params![E::TABLE, max_count, offset], |row| row.get(0))?;
+        Ok(rows.collect::<Result<_, _>>()?)
     }
 
     fn reencrypt(&self, cipher: &Cipher) -> StorageResult<()> {
@@ -266,6 +293,13 @@ fn check_format(connection: &Connection) -> StorageResult<()> {
 fn read_header(connection: &Connection) -> StorageResult<Header> {
     let mut statement = connection.prepare_cached("SELECT value FROM header")?;
     Header::decode(&statement.query_row([], |row| row.get::<_, Vec<u8>>(0))?)
+}
+
+fn decode_entry<E: Entry>(cipher: &Cipher, sealed: &[u8]) -> StorageResult<E> {
+    let plaintext = cipher.open(E::TABLE, sealed).ok_or_else(|| describe_damage(E::TABLE))?;
+    let (_, entry): (Vec<u8>, E) =
+        borsh::from_slice(&plaintext).map_err(|_| describe_damage(E::TABLE))?;
+    Ok(entry)
 }
 
 /// Allocates once, so that no reallocation leaves a copy of a secret.

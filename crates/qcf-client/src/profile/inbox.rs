@@ -87,11 +87,9 @@ impl fmt::Debug for Message {
 impl Profile {
     /// Returns every fetched message that has not been deleted, in the order of arrival.
     pub fn list_messages(&self) -> Result<Vec<Message>, ProfileError> {
-        let entries = self.read(|transaction| {
-            transaction.check_structure()?;
-            transaction.list::<InboxEntry>()
-        })?;
-        Ok(entries.into_iter().map(|entry| entry.message).collect())
+        self.read(|transaction| {
+            transaction.scan(|entry: InboxEntry| entry.message, || transaction.check_structure())
+        })
     }
 
     /// Returns at most `max_count` messages, newest first, after the newest `offset`. Show

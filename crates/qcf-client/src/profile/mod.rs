@@ -7,6 +7,7 @@ mod cipher;
 mod credential;
 mod database;
 mod error;
+mod ids;
 mod inbox;
 mod network;
 mod outbox;
@@ -20,7 +21,6 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_protocol::Digest;
 use rusqlite::TransactionBehavior;
 
 use self::database::Database;
@@ -38,10 +38,6 @@ pub(crate) use self::{
     outbox::OpenRequest,
     subscription::{SpooledPage, Subscription},
 };
-use crate::{Error, InputError};
-
-/// The shortest abbreviation of an id, in hexadecimal digits.
-const MIN_ID_PREFIX_LENGTH: usize = 8;
 
 /// An open profile. Clones share one connection. Every method blocks on the disk.
 #[derive(Clone)]
@@ -68,6 +64,11 @@ impl Profile {
         }
     }
 
+    /// Returns whether `directory` holds a profile, so that [`Self::open`] would not create one.
+    pub fn exists(directory: impl AsRef<Path>) -> bool {
+        directory.as_ref().join(database::FILE_NAME).exists()
+    }
+
     pub fn has_passphrase(&self) -> bool {
         self.database.lock().has_passphrase()
     }
@@ -75,39 +76,6 @@ impl Profile {
     /// Sets, changes or removes the passphrase, and encrypts everything under a new key.
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<(), ProfileError> {
         self.database.lock().set_passphrase(passphrase).map_err(|kind| self.describe_error(kind))
-    }
-
-    /// Returns the id of the message or outbox entry that starts with `prefix`: 8 or more hexadecimal digits.
-    pub fn find_id(&self, prefix: &str) -> Result<Digest, Error> {
-        let prefix = prefix.trim().to_ascii_lowercase();
-        if let Ok(id) = prefix.parse() {
-            return Ok(id);
-        }
-        if !(MIN_ID_PREFIX_LENGTH..64).contains(&prefix.len())
-            || !prefix.bytes().all(|byte| byte.is_ascii_hexdigit())
-        {
-            return Err(InputError::MalformedId.into());
-        }
-        let inbox = self.read(|transaction| transaction.list::<InboxEntry>())?;
-        let message_ids = inbox.iter().map(|entry| entry.message.id);
-        let ids = message_ids.chain(self.list_outbox()?.into_iter().map(|entry| entry.get_id()));
-        let mut matches = ids.filter(|id| id.to_string().starts_with(&prefix));
-        let Some(id) = matches.next() else {
-            // Damage may have hidden the entry.
-            self.check_integrity()?;
-            return Err(InputError::UnknownId.into());
-        };
-        if matches.any(|other| other != id) { Err(InputError::AmbiguousId.into()) } else { Ok(id) }
-    }
-
-    /// Overwrites the message or outbox entry `id` with its keys. A request that was sent gets no more replies.
-    pub fn delete(&self, id: &Digest) -> Result<(), Error> {
-        let existed = self.write(|transaction| {
-            transaction.close_request(id)?;
-            transaction.delete::<inbox::NoticeId>(id)?;
-            Ok(transaction.delete::<InboxEntry>(id)? | transaction.delete::<OutboxEntry>(id)?)
-        })?;
-        if existed { Ok(()) } else { Err(InputError::UnknownId.into()) }
     }
 
     /// Checks the whole file for damage that could hide an entry. [`Self::list_messages`] does so

@@ -83,6 +83,12 @@ impl OutboxEntry {
         self.submission.log
     }
 
+    /// Returns whether the record is known to be a reply. A refusal erases the session key, which
+    /// is all that tells the reply to a named request from a request.
+    pub fn is_reply(&self) -> bool {
+        self.session_key.is_some() || self.address.is_none()
+    }
+
     /// Returns the receipt of a saved record, verified again under `network`.
     pub fn get_receipt(&self, network: &Network) -> Result<Option<Receipt>, VerifyError> {
         let SendStatus::Saved(proof) = &self.status else { return Ok(None) };

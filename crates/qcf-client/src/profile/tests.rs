@@ -28,7 +28,7 @@ fn create_profile(directory: &Path, passphrase: Option<&str>, row_count: u32) ->
 
 fn read_rows(directory: &Path, passphrase: Option<&str>) -> Result<Vec<Row>, ProfileErrorKind> {
     let read = |profile: Profile| {
-        profile.read(|transaction| transaction.check_structure().and_then(|()| transaction.list()))
+        profile.read(|transaction| transaction.scan(|row| row, || transaction.check_structure()))
     };
     Profile::open(directory, passphrase).and_then(read).map_err(|error| error.kind)
 }
@@ -144,6 +144,17 @@ fn damage_is_reported_and_never_changes_what_is_read() {
         fs::write(&file, content).unwrap();
         assert!(read_rows(path, None).ok().is_none_or(|read| read == rows), "offset {offset}");
     }
+}
+
+#[test]
+fn parallel_scan_keeps_the_order_and_reports_a_damaged_row() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(create_profile(directory.path(), None, 3000));
+    assert!(read_rows(directory.path(), None).unwrap().iter().map(|row| row.0).eq(0..3000));
+    let connection =
+        rusqlite::Connection::open(directory.path().join(database::FILE_NAME)).unwrap();
+    connection.execute("UPDATE entry SET value = zeroblob(64) WHERE id = 2000", []).unwrap();
+    assert!(matches!(read_rows(directory.path(), None), Err(ProfileErrorKind::Damaged(_))));
 }
 
 #[test]
