@@ -1,11 +1,13 @@
-//! Opening a client, and the conversions of arguments that all calls share.
+//! Opening a client, and the calls on its profile as a whole.
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_client::{Address, Core, Network, Profile};
+use qcf_client::{Core, Network, Profile};
+use qcf_protocol::endpoint::is_endpoint;
 use zeroize::Zeroizing;
 
 use crate::{
+    convert::parse_network,
     error::{QcfError, Result},
     tasks::Tasks,
 };
@@ -90,32 +92,13 @@ impl Client {
     }
 }
 
-/// Returns the form of `address` that a send uses. Show it to the user before the send.
-#[uniffi::export]
-pub fn canonicalize_address(address: String) -> Result<String> {
-    parse_address(&address).map(|address| format_address(&address))
-}
-
-pub(crate) fn parse_address(address: &str) -> Result<Address> {
-    Address::parse(address).map_err(|error| QcfError::from_argument("address", error))
-}
-
-pub(crate) fn format_address(address: &Address) -> String {
-    address.as_str().to_owned()
-}
-
-pub(crate) fn parse_id(id: &str) -> Result<qcf_client::Digest> {
-    id.parse().map_err(|_| QcfError::from_argument("id", "expected 64 hexadecimal digits"))
-}
-
-pub(crate) fn parse_network(network_toml: &str) -> Result<Network> {
-    Network::parse(network_toml).map_err(|error| QcfError::from_argument("network_toml", error))
-}
-
 fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     let passphrase = Zeroizing::new(config.passphrase);
     if config.round_trip_ms.is_some_and(|round_trip_ms| !(1..=10_000).contains(&round_trip_ms)) {
         return Err(QcfError::from_argument("round_trip_ms", "expected 1 to 10,000"));
+    }
+    if config.socks5_proxy.as_deref().is_some_and(|address| !is_endpoint(address)) {
+        return Err(QcfError::from_argument("socks5_proxy", "expected HOST:PORT"));
     }
     let round_trip =
         config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use qcf_client::{FetchOptions, Freshness, Mailbox};
 
 use crate::{
-    client::{Client, parse_id},
+    client::Client,
+    convert::parse_id,
     error::{QcfError, Result},
     message::{Message, convert_messages},
 };

@@ -1,7 +1,8 @@
 //! The inbox.
 
 use crate::{
-    client::{Client, format_address, parse_id},
+    client::Client,
+    convert::{convert_key, format_address, parse_id},
     error::Result,
 };
 
@@ -80,7 +81,7 @@ impl From<qcf_client::MessageKind> for MessageKind {
             Request { sender } => Self::Request { sender: sender.as_ref().map(format_address) },
             Reply { request_id, session_key } => Self::Reply {
                 request_id: request_id.to_string(),
-                session_key: session_key.as_bytes().to_vec(),
+                session_key: convert_key(session_key),
             },
             Notice { is_own_device, time_s, first_period, last_period } => Self::Notice {
                 is_own_device,

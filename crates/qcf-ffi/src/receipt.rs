@@ -6,7 +6,8 @@ use qcf_client::Network;
 use qcf_protocol::ReceiptFile;
 
 use crate::{
-    client::{Client, parse_id, parse_network},
+    client::Client,
+    convert::{parse_id, parse_network},
     error::{QcfError, Result},
 };
 
@@ -55,7 +56,7 @@ impl Receipt {
             period: proof.log.period,
             mailbox: proof.log.mailbox,
             position: proof.position,
-            signers: receipt.get_checkpoint().get_signers().iter().collect(),
+            signers: receipt.list_signers(),
             time_ms: proof.checkpoint.header.time_ms,
             encoded: receipt.to_file(network).encode(),
         }

@@ -5,7 +5,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use qcf_client::register::{self, CodeSource, Event, FixedCodes, MaildirCodes, RegisterOptions};
 
 use crate::{
-    client::{Client, format_address, parse_address},
+    client::Client,
+    convert::{format_address, parse_address},
     error::Result,
 };
 

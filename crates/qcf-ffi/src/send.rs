@@ -1,9 +1,10 @@
 //! Requests, replies and the outbox.
 
-use qcf_client::{Network, Note, SendStatus, SessionKey};
+use qcf_client::{Network, Note, SendStatus};
 
 use crate::{
-    client::{Client, format_address, parse_address, parse_id},
+    client::Client,
+    convert::{convert_key, format_address, parse_address, parse_id},
     error::{QcfError, Result},
     receipt::Receipt,
 };
@@ -109,10 +110,6 @@ fn convert_entries(entries: Vec<qcf_client::OutboxEntry>) -> Vec<OutboxEntry> {
         session_key: entry.session_key.map(convert_key),
     };
     entries.into_iter().map(convert_entry).collect()
-}
-
-fn convert_key(key: SessionKey) -> Vec<u8> {
-    key.as_bytes().to_vec()
 }
 
 fn parse_note(note: String) -> Result<Note> {

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 
 use anyhow::anyhow;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use serde_json::json;
 
 use crate::commands::Command;
@@ -39,9 +39,11 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
     })
 }
 
-/// Runs a command and returns its result unprinted. `arguments` excludes the program name.
+/// Runs a command and returns its result unprinted. `arguments` excludes the program name, and no
+/// option comes from the environment.
 pub(crate) fn run_captured(arguments: Vec<OsString>, format: Format) -> CommandResult {
-    Cli::try_parse_from(["qcf".into()].into_iter().chain(arguments))?.command.run(format)
+    let parser = remove_variables(Cli::command()).no_binary_name(true);
+    Cli::from_arg_matches(&parser.try_get_matches_from(arguments)?)?.command.run(format)
 }
 
 /// Parses `arguments` as `P`, runs the command that `select_command` returns, and prints its
@@ -60,6 +62,10 @@ pub fn run_parser<P: Parser, F: FnOnce() -> CommandResult>(
     let result = catch_unwind(AssertUnwindSafe(command))
         .unwrap_or_else(|_| Err(anyhow!("internal error: the command panicked").into()));
     print_result(result, format)
+}
+
+fn remove_variables(parser: clap::Command) -> clap::Command {
+    parser.mut_args(|argument| argument.env(None)).mut_subcommands(remove_variables)
 }
 
 fn has_json_flag(arguments: &[OsString]) -> bool {

@@ -1,5 +1,6 @@
 //! What a command returns, and the only code that writes it to standard output.
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -128,6 +129,10 @@ pub fn print_line(format: Format, text: &str) {
 /// Prints a line to standard error.
 pub fn print_diagnostic(text: &str) {
     drop(writeln!(io::stderr(), "{}", escape_text(text)));
+}
+
+pub fn print_warning(text: impl Display) {
+    print_diagnostic(&format!("warning: {text}"));
 }
 
 /// Prints `result` and returns its exit code.

@@ -1,24 +1,28 @@
 //! Makes untrusted text safe to print on a terminal.
 
+use std::borrow::Cow;
+
 /// Replaces every control character except newline and tab with a visible escape such as `\u{1b}`.
 /// CRLF becomes a newline. All other text is unchanged.
-pub fn escape_text(text: &str) -> String {
-    escape_matching(&text.replace("\r\n", "\n"), |character| {
-        is_control(character) && !matches!(character, '\n' | '\t')
-    })
+pub fn escape_text(text: &str) -> Cow<'_, str> {
+    let needs_escape = |character| is_control(character) && !matches!(character, '\n' | '\t');
+    if text.contains("\r\n") {
+        escape_matching(&text.replace("\r\n", "\n"), needs_escape).into_owned().into()
+    } else {
+        escape_matching(text, needs_escape)
+    }
 }
 
 /// Like [`escape_text`], but also escapes newline and tab, for a value inside a line or a table.
 pub fn escape_line(text: &str) -> String {
-    escape_matching(text, is_control)
+    escape_matching(text, is_control).into_owned()
 }
 
 /// Escapes `text` and starts each of its lines with `prefix`, so that a note of several lines
 /// cannot imitate the program's own output.
 pub fn quote_text(text: &str, prefix: &str) -> String {
-    let lines: Vec<_> =
-        escape_text(text).split('\n').map(|line| format!("{prefix}{line}")).collect();
-    lines.join("\n")
+    let separator = format!("\n{prefix}");
+    prefix.to_owned() + &escape_text(text).replace('\n', &separator)
 }
 
 /// Aligns `rows` in columns, and escapes each cell with [`escape_line`].
@@ -41,13 +45,13 @@ pub fn format_optional(value: Option<impl ToString>) -> String {
 }
 
 /// Escapes the control characters that JSON permits inside a string. The value is unchanged.
-pub(crate) fn escape_json(compact_json: &str) -> String {
+pub fn escape_json(compact_json: &str) -> Cow<'_, str> {
     replace_matching(compact_json, is_control, |character| {
         format!("\\u{:04x}", u32::from(character))
     })
 }
 
-fn escape_matching(text: &str, needs_escape: impl Fn(char) -> bool) -> String {
+fn escape_matching(text: &str, needs_escape: impl Fn(char) -> bool) -> Cow<'_, str> {
     replace_matching(text, needs_escape, |character| character.escape_default().collect())
 }
 
@@ -55,14 +59,14 @@ fn replace_matching(
     text: &str,
     is_match: impl Fn(char) -> bool,
     get_replacement: impl Fn(char) -> String,
-) -> String {
-    let (mut replaced, mut copied_length) = (String::with_capacity(text.len()), 0);
+) -> Cow<'_, str> {
+    let (mut replaced, mut copied_length) = (String::new(), 0);
     for (offset, character) in text.char_indices().filter(|(_, character)| is_match(*character)) {
         replaced += &text[copied_length..offset];
         replaced += &get_replacement(character);
         copied_length = offset + character.len_utf8();
     }
-    replaced + &text[copied_length..]
+    if copied_length == 0 { text.into() } else { (replaced + &text[copied_length..]).into() }
 }
 
 /// Matches C0, DEL, C1, the line and paragraph separators, and the bidirectional embeddings,
@@ -95,7 +99,7 @@ mod tests {
     #[test]
     fn escaped_json_has_the_same_value() {
         let value = serde_json::json!({ "note": "\x1b\x7f\u{9b}\u{202e}é\n\\\u{85}" });
-        let escaped = escape_json(&value.to_string());
+        let escaped = escape_json(&value.to_string()).into_owned();
         assert!(!escaped.chars().any(is_control));
         assert_eq!(serde_json::from_str::<serde_json::Value>(&escaped).unwrap(), value);
     }

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use qcf_ceremony::{ChangeFile, Document, KeyDirectory, OperatorKey, load_network, save_network};
 use qcf_protocol::{Config, Network, Parameters};
 
-use super::files::{KEY_DIRECTORY, create_server_keys, write_toml};
-use super::layout::{NETWORK_FILE, OPERATOR_KEY_FILE};
+use super::files::{create_server_keys, write_toml};
+use super::layout::{KEY_DIRECTORY, NETWORK_FILE, OPERATOR_KEY_FILE};
 use super::{Cluster, poll_until};
 use crate::operator::{connect_to_network, submit_change};
 

@@ -11,14 +11,17 @@ use qcf_relay::RelayConfig;
 use qcf_server::config::{LogLevel, ServerConfig};
 use serde::Serialize;
 
-use super::layout::{FOUNDING_FILE, Layout, MAILDIR_ROOT, NETWORK_FILE, OPERATOR_KEY_FILE};
+use super::Cluster;
+use super::layout::{
+    DATA_DIRECTORY, FOUNDING_FILE, KEY_DIRECTORY, Layout, MAILDIR_ROOT, NETWORK_FILE,
+    OPERATOR_KEY_FILE,
+};
 use super::mail::{configure_server_mail, configure_sink};
 use super::process::count_running;
 use super::spec::{ClusterSpec, estimate_round_trip_ms};
 use super::topology::{ServerEndpoints, Topology};
 use crate::runtime::get_unix_time_ms;
 
-pub(super) const KEY_DIRECTORY: &str = "keys";
 const RELAY_KEY_FILE: &str = "relay.key";
 
 /// Creates the cluster directory, or removes from it the remains of an unfinished founding.
@@ -29,10 +32,11 @@ pub(super) fn clear_directory(layout: &Layout) -> Result<()> {
     ensure!(!network_file.exists(), "{} already exists", network_file.display());
     let processes = layout.list_processes();
     ensure!(count_running(&processes)? == 0, "a cluster is starting in {}", root.display());
-    if let Some(process) = processes.first() {
-        // Without a manifest, the launcher did not create the directory.
-        let is_unfinished = layout.has_manifest() && !layout.is_founded();
-        ensure!(is_unfinished, "{} already exists", process.get_directory().display());
+    // Without a manifest of its own, the launcher did not create these files.
+    let is_unfinished = Cluster::open(root).is_ok() && !layout.is_founded();
+    let directories = processes.iter().map(|process| process.get_directory().to_owned());
+    for path in directories.chain([layout.get_manifest_file(), layout.get_founding_file()]) {
+        ensure!(is_unfinished || !path.exists(), "{} already exists", path.display());
     }
     processes.iter().try_for_each(|process| Ok(fs::remove_dir_all(process.get_directory())?))
 }
@@ -74,7 +78,7 @@ fn write_server(
     let config = ServerConfig {
         network_file: NETWORK_FILE.into(),
         founding_file: Some(Path::new("..").join(FOUNDING_FILE)),
-        data_directory: "data".into(),
+        data_directory: DATA_DIRECTORY.into(),
         key_directory: KEY_DIRECTORY.into(),
         peer_listen: endpoints.peer.listen,
         gateway_listen: endpoints.gateway.listen,

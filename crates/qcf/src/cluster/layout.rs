@@ -5,6 +5,13 @@ use std::path::{Path, PathBuf};
 
 use super::process::Process;
 
+pub(super) const OPERATOR_KEY_FILE: &str = "operator.key";
+pub(super) const NETWORK_FILE: &str = "network.toml";
+pub(super) const FOUNDING_FILE: &str = "founding.toml";
+pub(super) const MAILDIR_ROOT: &str = "mail";
+pub(super) const DATA_DIRECTORY: &str = "data";
+pub(super) const KEY_DIRECTORY: &str = "keys";
+
 /// A cluster directory, which need not exist.
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -79,8 +86,3 @@ impl Layout {
         entries.filter_map(|entry| find_process(entry.file_name().to_str()?)).collect()
     }
 }
-
-pub(super) const OPERATOR_KEY_FILE: &str = "operator.key";
-pub(super) const NETWORK_FILE: &str = "network.toml";
-pub(super) const FOUNDING_FILE: &str = "founding.toml";
-pub(super) const MAILDIR_ROOT: &str = "mail";

@@ -5,13 +5,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use qcf_protocol::roster::get_quorum;
 use serde::{Deserialize, Serialize};
 
+use super::layout::{DATA_DIRECTORY, KEY_DIRECTORY};
 use super::{Cluster, Process, poll_until};
 use crate::admin_client::fetch_status;
 
 /// A killed server closes its sockets a moment before it releases its pid file.
 const EXIT_GRACE: Duration = Duration::from_millis(100);
+/// Longer than the turns of several stopped leaders in a row.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The output of `qcf cluster status --json`.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -64,7 +68,34 @@ struct ReplicaStatus {
     leader: Option<usize>,
 }
 
+impl ClusterStatus {
+    pub fn count_active(&self) -> usize {
+        self.servers.iter().filter(|server| server.state == ServerState::Active).count()
+    }
+
+    fn has_active_leader(&self) -> bool {
+        let leader = self.leader.and_then(|index| self.servers.get(index));
+        leader.is_some_and(|server| server.state == ServerState::Active)
+    }
+}
+
 impl Cluster {
+    /// Like [`Self::get_status`], but while a quorum is active it waits out the turns of stopped
+    /// servers, so that `leader` names a process that a script can signal.
+    pub fn get_status_with_leader(&self) -> Result<ClusterStatus> {
+        let mut status = self.get_status()?;
+        poll_until(LEADER_TIMEOUT, || {
+            if status.has_active_leader()
+                || status.count_active() < get_quorum(status.servers.len())
+            {
+                return Ok(Some(()));
+            }
+            status = self.get_status()?;
+            Ok(None)
+        })?;
+        Ok(status)
+    }
+
     /// Queries all servers in parallel.
     pub fn get_status(&self) -> Result<ClusterStatus> {
         let answers = thread::scope(|scope| {
@@ -95,8 +126,16 @@ impl Cluster {
     /// Returns the status of server `index` and the leader that it reports.
     pub(super) fn query_server(&self, index: usize) -> Result<(ServerStatus, Option<usize>)> {
         let process = self.get_server(index)?;
-        let config = self.load_server_config(index)?;
-        let answer = process.get_pid()?.and_then(|_| fetch_status(config.admin_listen).ok());
+        let (data_directory, key_directory, admin_address) = match self.load_server_config(index) {
+            Ok(config) => (config.data_directory, config.key_directory, config.admin_listen),
+            // One damaged configuration file must not hide the state of every server.
+            Err(_) => {
+                let directory = process.get_directory();
+                let admin_address = self.get_topology().servers[index].admin;
+                (directory.join(DATA_DIRECTORY), directory.join(KEY_DIRECTORY), admin_address)
+            }
+        };
+        let answer = process.get_pid()?.and_then(|_| fetch_status(admin_address).ok());
         if answer.is_none() {
             poll_until(EXIT_GRACE, || Ok((!process.is_running()?).then_some(())))?;
         }
@@ -108,11 +147,11 @@ impl Cluster {
             pid,
             state: answer.as_ref().map_or(unanswered_state, |answer| answer.state),
             height: answer.as_ref().map(|answer| answer.height),
-            data_directory: config.data_directory,
-            key_directory: config.key_directory,
+            data_directory,
+            key_directory,
             log_file: process.get_log_file(),
             config_file: process.get_config_file(),
-            admin_address: config.admin_listen,
+            admin_address,
         };
         Ok((status, answer.and_then(|answer| answer.leader)))
     }

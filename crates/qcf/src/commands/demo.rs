@@ -120,7 +120,8 @@ impl Demo {
     /// Kills the leader and the servers at the following indexes, as many as the network tolerates.
     fn kill_servers(&self) -> Result<(usize, Vec<usize>)> {
         let server_count = self.cluster.get_server_count();
-        let leader = self.cluster.get_status()?.leader.context("no server reports a leader")?;
+        let leader =
+            self.cluster.get_status_with_leader()?.leader.context("no server reports a leader")?;
         let offsets = 0..get_fault_limit(server_count);
         let killed: Vec<_> = offsets.map(|offset| (leader + offset) % server_count).collect();
         let processes = killed.iter().map(|&index| self.cluster.get_server(index));

@@ -2,15 +2,16 @@
 
 mod ceremony;
 mod change;
-pub(crate) mod client;
+mod client;
 mod cluster;
 mod completions;
 mod demo;
 mod mailsink;
 mod plan;
+mod proxy;
 mod relay;
 pub mod server;
-pub(crate) mod status;
+mod status;
 
 use clap::Subcommand;
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use clap::{Args, value_parser};
-use qcf_client::core::{NetworkHealth, ServerHealth};
+use qcf_client::core::ServerHealth;
 
 use super::client::context::ClientArguments;
+use crate::describe::describe_health;
 use crate::outcome::{CommandResult, Exit, Report};
 use crate::progress::Progress;
 use crate::runtime::block_on;
@@ -29,7 +30,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
 
     let heading = ["SERVER", "NAME", "STATE", "HEIGHT", "LATENCY", ""].map(String::from).into();
     let rows: Vec<_> = [heading].into_iter().chain(health.servers.iter().map(format_row)).collect();
-    let text = format!("{}\n\n{}", format_table(&rows), format_summary(&health));
+    let text = format!("{}\n\n{}", format_table(&rows), describe_health(&health));
     let exit = if health.tolerated_failures.is_some() { Exit::Done } else { Exit::Failed };
     Ok(Report::new(health, text).with_exit(exit))
 }
@@ -43,18 +44,4 @@ fn format_row(server: &ServerHealth) -> Vec<String> {
         format_optional(server.latency_ms.map(|latency_ms| format!("{latency_ms} ms"))),
         server.cause.clone().unwrap_or_default(),
     ]
-}
-
-pub fn format_summary(health: &NetworkHealth) -> String {
-    let NetworkHealth { active_count, quorum, servers, .. } = health;
-    let consequence = match health.tolerated_failures {
-        None => "No quorum answers: sends are refused and fetches are stale.".to_owned(),
-        Some(0) => "The network can take no more failures.".to_owned(),
-        Some(1) => "The network can take 1 more failure.".to_owned(),
-        Some(count) => format!("The network can take {count} more failures."),
-    };
-    format!(
-        "{active_count} of {} servers are active; a quorum is {quorum}. {consequence}",
-        servers.len()
-    )
 }

@@ -3,10 +3,7 @@
 use maud::{Markup, html};
 use qcf_client::{Address, Digest};
 
-use crate::{
-    commands::client::render,
-    terminal::{escape_line, escape_text},
-};
+use crate::terminal::{escape_line, escape_text};
 
 const SHORT_ID_LENGTH: usize = 8;
 
@@ -31,10 +28,6 @@ pub fn render_line(text: &str) -> Markup {
 
 pub fn format_short_id(id: &Digest) -> String {
     id.to_string()[..SHORT_ID_LENGTH].to_owned()
-}
-
-pub fn format_time(time_ms: u64) -> String {
-    render::format_time(time_ms).replace('T', " ").replace('Z', " UTC")
 }
 
 /// Groups the digits by three.

@@ -8,7 +8,7 @@ use maud::{DOCTYPE, Markup, html};
 use qcf_client::{Address, Error, InputError};
 
 use super::{App, format::render_address};
-use crate::{commands::client::render::describe_foreign_registration, terminal::escape_text};
+use crate::{describe::describe_foreign_registration, terminal::escape_text};
 
 /// The inbox lists every notice; a banner on each page needs only the latest.
 const MAX_NOTICE_BANNER_COUNT: usize = 3;

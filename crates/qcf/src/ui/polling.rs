@@ -12,7 +12,7 @@ use qcf_client::{
     Client, Error, FetchOptions, FetchReport, Freshness, KeyStatus, Mailbox, WatchEvent,
 };
 
-use crate::commands::client::render::{describe_key_status, describe_missed_periods};
+use crate::describe::{describe_key_status, describe_missed_periods};
 
 /// The background fetches continue where a requested one stops.
 const REQUESTED_FETCH_BUDGET: Duration = Duration::from_secs(15);

@@ -74,7 +74,12 @@ fn request_is_saved_fetched_answered_and_deleted() {
         (&json!("Call me"), &replied["session_key"])
     );
 
-    reporter.run(&["delete", get_id(&sent)]).expect_json(0);
+    reporter
+        .run(&["delete", get_id(&sent), &"f".repeat(64)])
+        .expect_error(2, "nothing with this id");
+    let last_messages = &reporter.run(&["inbox", "--last", "1"]).expect_json(0)["messages"];
+    assert_eq!(last_messages, &json!([request]));
+    reporter.run(&["delete", get_id(&sent), &get_id(&sent)[..8]]).expect_json(0);
     assert!(list_messages(&reporter.run(&["inbox"]).expect_json(0), "request").is_empty());
     reporter
         .run(&["reply", get_id(&sent), "--note", "again"])
@@ -107,6 +112,8 @@ fn watch_shows_a_named_request_and_warns_of_another_device() {
 
     register_client(&cluster, "intruder", ADA);
     wait_until("watch prints the warning", || has_output("WARNING"));
+    let empty_list = ada.run(&["inbox", "--last", "0"]);
+    assert!(empty_list.stderr.contains("Another device registered"), "{empty_list:?}");
 }
 
 #[test]
@@ -184,10 +191,12 @@ fn bad_input_is_named() {
         .run_json()
         .expect_error(2, "UTF-8");
     client.run(&["send", ADA, "--named", "--note", "x"]).expect_error(2, "no registered address");
-    let send = client.build_command(&["send", ADA, "--note", "x"]);
-    send.with_option("--receipt", cluster.get_path("absent/receipt"))
-        .run_json()
-        .expect_error(2, "receipt");
+    for path in ["absent/receipt", "absent/", "mail"] {
+        let send = client.build_command(&["send", ADA, "--note", "x"]);
+        send.with_option("--receipt", cluster.get_path(path)).run_json().expect_error(2, "receipt");
+    }
+    client.run(&["send", ADA, "--note", "x", "--socks5", "9050"]).expect_error(2, "HOST:PORT");
+    assert!(cluster.create_client("mistyped").run(&["inbox"]).stderr.contains("held no profile"));
     client.run(&["fetch"]).expect_error(2, "no mailbox");
     client.run(&["delete", "xyz"]).expect_error(2, "hexadecimal");
     assert_eq!(client.run(&["outbox"]).expect_json(0)["entries"], json!([]));

@@ -87,17 +87,37 @@ fn server_that_cannot_start_is_named_and_up_stops_the_rest() {
 #[test]
 fn up_keeps_files_that_it_did_not_create() {
     let slot = ClusterSlot::acquire(4);
-    let notes = slot.get_directory().join("server-1/notes.txt");
-    fs::create_dir(notes.parent().unwrap()).unwrap();
-    fs::write(&notes, "keep").unwrap();
-    slot.run_cluster_command(&["up", "--servers", "4"]).expect_error(2, "server-1 already exists");
-    assert!(notes.exists());
+    for (name, file) in [("cluster.toml", ""), ("founding.toml", ""), ("server-1", "/notes.txt")] {
+        let directory = slot.get_directory().join(format!("with-{name}"));
+        let path = directory.join(format!("{name}{file}"));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "keep").unwrap();
+        let up =
+            QcfCommand::new(&["cluster", "up", "--servers", "4"]).with_option("--dir", directory);
+        up.run_json().expect_error(2, &format!("{name} already exists"));
+        assert_eq!(fs::read_to_string(path).unwrap(), "keep");
+    }
+}
+
+#[test]
+fn status_names_a_running_leader_and_survives_a_damaged_configuration() {
+    let cluster = TestCluster::launch(4);
+    let leader = cluster.get_status().unwrap().leader.unwrap();
+    cluster.kill_servers(&[leader]);
+    fs::write(cluster.get_server(leader).unwrap().get_config_file(), "damaged").unwrap();
+    for _ in 0..20 {
+        let status = cluster.run_cluster_command(&["status"]).expect_json(0);
+        assert_eq!(status["servers"][leader]["state"], "down");
+        assert_ne!(status["leader"], leader);
+    }
 }
 
 #[test]
 fn demo_delivers_both_requests_and_removes_its_files() {
     let slot = ClusterSlot::acquire(7);
-    let demo = build_demo_command(&slot, "7").run_json().expect_json(0);
+    // A user's own settings must not reach the demo's commands.
+    let demo = build_demo_command(&slot, "7").with_variable("QCF_PASSPHRASE_FILE", "absent");
+    let demo = demo.run_json().expect_json(0);
     let killed = demo["killed"].as_array().unwrap();
     assert!(killed.len() == 2 && killed.contains(&demo["leader"]));
     let last_signers = demo["requests"][1]["receipt"]["signers"].as_array().unwrap();

@@ -9,6 +9,7 @@ use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand, value_parser};
 use qcf_ceremony::{Document, Founding, ShortDigest, SignedDescriptor, save_network};
 use qcf_protocol::constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS};
+use qcf_protocol::endpoint::is_endpoint;
 use qcf_protocol::parameters::get_default_mailbox_bits;
 use qcf_protocol::roster::{get_fault_limit, get_quorum};
 use qcf_protocol::{Descriptor, Parameters, RelayEntry, Schedule};
@@ -171,8 +172,7 @@ fn join_founding(founding: &Founding, arguments: &MemberArguments) -> CommandRes
 
 fn parse_relay(text: &str) -> anyhow::Result<RelayEntry> {
     let (address, key) = text.trim().split_once('=').context("expected HOST:PORT=KEY")?;
-    let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    ensure!(has_port, "the address has no port");
+    ensure!(is_endpoint(address), "the address is not of the form HOST:PORT");
     let key: qcf_crypto::ed25519::PublicKey =
         key.parse().context("the key is not 64 hexadecimal digits")?;
     key.validate()?;

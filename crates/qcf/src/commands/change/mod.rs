@@ -14,6 +14,7 @@ use serde_json::json;
 
 use self::inspect::describe_change;
 use super::ceremony::member::{MemberArguments, classify_error};
+use super::proxy::ProxyArguments;
 use crate::operator::{connect_to_network, submit_change};
 use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
 use crate::progress::Progress;
@@ -80,9 +81,8 @@ pub struct ConnectionArguments {
     /// The network file, of any epoch
     #[arg(long, env = "QCF_NETWORK", value_name = "FILE")]
     network: PathBuf,
-    /// Reach the servers through this SOCKS5 proxy instead of the relays
-    #[arg(long, value_name = "HOST:PORT")]
-    socks5: Option<String>,
+    #[command(flatten)]
+    proxy: ProxyArguments,
 }
 
 pub fn run(command: Command) -> CommandResult {
@@ -113,7 +113,7 @@ impl FileArguments {
 impl ConnectionArguments {
     fn connect(&self) -> Result<Core, CommandError> {
         let network = load_network(&self.network).or_bad_input()?;
-        connect_to_network(network, self.socks5.clone()).or_bad_input()
+        connect_to_network(network, self.proxy.socks5.clone()).or_bad_input()
     }
 }
 

@@ -1,8 +1,6 @@
 //! The options that the client commands share, and the network, profile and client that they name.
 
 use std::{
-    fs::File,
-    io::{self, IsTerminal, Read},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -10,12 +8,14 @@ use std::{
 use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind};
-use zeroize::Zeroizing;
 
-use crate::outcome::{CommandError, Exit, OrBadInput, print_diagnostic};
+use super::input::{prompt_passphrase, read_passphrase};
+use crate::{
+    commands::proxy::ProxyArguments,
+    outcome::{CommandError, Exit, OrBadInput, print_warning},
+};
 
 const PASSPHRASE_VARIABLE: &str = "QCF_PASSPHRASE";
-const MAX_PASSPHRASE_FILE_SIZE: usize = 4096;
 
 /// The options of every client command. A command reads only those that it needs.
 #[derive(Args)]
@@ -36,9 +36,8 @@ pub struct ProfileArguments {
 pub struct ClientArguments {
     #[command(flatten)]
     pub profile: ProfileArguments,
-    /// Use this SOCKS5 proxy, such as Tor, instead of the network's relays
-    #[arg(long, env = "QCF_SOCKS5", value_name = "HOST:PORT")]
-    socks5: Option<String>,
+    #[command(flatten)]
+    proxy: ProxyArguments,
     /// The expected round trip to a server, which sets the hedging delays [default: 100; 600 with --socks5]
     #[arg(long, env = "QCF_ROUND_TRIP_MS", value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=10_000))]
     round_trip_ms: Option<u64>,
@@ -71,9 +70,19 @@ impl ProfileArguments {
         };
         let profile = profile.map_err(convert_error)?;
         if passphrase.is_some() && !profile.has_passphrase() {
-            print_diagnostic("warning: the profile is not encrypted; `qcf passphrase` encrypts it");
+            print_warning("the profile is not encrypted; `qcf passphrase` encrypts it");
         }
         Ok(profile)
+    }
+
+    /// Call it before listing a profile: a mistyped directory would look like an empty one.
+    pub fn warn_if_new(&self) {
+        if let Some(directory) = self.profile.as_ref().filter(|path| !Profile::exists(path)) {
+            print_warning(format!(
+                "{} held no profile, so it is new and empty",
+                directory.display()
+            ));
+        }
     }
 
     fn get_directory(&self) -> Result<&Path, CommandError> {
@@ -96,7 +105,7 @@ impl ClientArguments {
         let round_trip = self.round_trip_ms.map(Duration::from_millis);
         Ok(Core::with_standard_transport(
             self.profile.load_network()?,
-            self.socks5.clone(),
+            self.proxy.socks5.clone(),
             round_trip,
         ))
     }
@@ -124,52 +133,4 @@ pub fn convert_error(error: impl Into<Error>) -> CommandError {
 
 pub fn parse_address(input: &str) -> Result<Address, CommandError> {
     Address::parse(input).context("invalid address").or_bad_input()
-}
-
-/// Returns the content of `file`, or else of the environment `variable`.
-pub fn read_passphrase(
-    file: Option<&Path>,
-    variable: &str,
-) -> Result<Option<Zeroizing<String>>, CommandError> {
-    let Some(path) = file else {
-        return match std::env::var(variable) {
-            Err(std::env::VarError::NotUnicode(_)) => {
-                Err(CommandError::bad_input(anyhow!("{variable} is not UTF-8")))
-            }
-            value => Ok(value.ok().map(Zeroizing::new)),
-        };
-    };
-    let passphrase = read_text(File::open(path), MAX_PASSPHRASE_FILE_SIZE);
-    passphrase
-        .map(Some)
-        .with_context(|| format!("cannot read the passphrase file {}", path.display()))
-        .or_bad_input()
-}
-
-/// Asks on the terminal without echo. Fails with `hint` if there is no terminal.
-pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, CommandError> {
-    if !io::stderr().is_terminal() {
-        return Err(CommandError::bad_input(anyhow!("{hint}")));
-    }
-    rpassword::prompt_password(prompt).map(Zeroizing::new).context(hint.to_owned()).or_bad_input()
-}
-
-/// Reads at most `limit` bytes.
-pub fn read_bytes(
-    source: io::Result<impl Read>,
-    limit: usize,
-) -> anyhow::Result<Zeroizing<Vec<u8>>> {
-    let mut bytes = Zeroizing::new(Vec::with_capacity(limit.min(64 * 1024)));
-    source?.take(limit as u64 + 1).read_to_end(&mut bytes)?;
-    anyhow::ensure!(bytes.len() <= limit, "it is too long: it has more than {limit} bytes");
-    Ok(bytes)
-}
-
-/// Reads UTF-8, without the byte order mark and the final line break that an editor or `echo` adds.
-pub fn read_text(source: io::Result<impl Read>, limit: usize) -> anyhow::Result<Zeroizing<String>> {
-    let bytes = read_bytes(source, limit)?;
-    let text = str::from_utf8(&bytes).context("it is not UTF-8 text")?;
-    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-    let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(text);
-    Ok(Zeroizing::new(text.to_owned()))
 }

@@ -8,12 +8,11 @@ use serde_json::json;
 
 use super::{
     context::{ClientArguments, convert_error},
-    render::{
-        count_messages, describe_foreign_registration, format_time, list_warnings, render_messages,
-    },
+    render::{format_message_count, list_warnings, render_messages},
 };
 use crate::{
-    outcome::{CommandResult, Exit, Format, Report, print_diagnostic},
+    describe::{describe_foreign_registration, format_time},
+    outcome::{CommandResult, Exit, Format, Report, print_warning},
     progress::Progress,
     runtime::block_on,
 };
@@ -53,7 +52,7 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
 
     let mut warnings = list_warnings(&report);
     warnings.extend(report.messages.iter().filter_map(describe_foreign_registration));
-    warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
+    warnings.iter().for_each(print_warning);
     let (messages, text) = render_messages(&report.messages, format);
     let mailboxes = report.logs.iter().map(|range| {
         json!({ "period": range.log.period, "mailbox": range.log.mailbox, "start": range.positions.start, "end": range.positions.end })
@@ -90,7 +89,7 @@ fn summarize_fetch(report: &FetchReport) -> String {
     };
     format!(
         "{}. {freshness}{}",
-        count_messages(report.messages.len(), "new "),
+        format_message_count(report.messages.len(), "new "),
         logs.collect::<String>()
     )
 }

@@ -1,14 +1,15 @@
 //! The commands of a source or a reporter.
 
 mod address;
-pub(crate) mod context;
+pub(super) mod context;
 mod fetch;
 mod inbox;
+mod input;
 mod outbox;
 mod passphrase;
 mod receipt;
 mod register;
-pub(crate) mod render;
+mod render;
 mod send;
 mod ui;
 mod watch;
@@ -29,7 +30,7 @@ pub enum Command {
     Watch(watch::Arguments),
     /// Serve a local page to register, write, read and reply in a browser
     Ui(ui::Arguments),
-    /// List every fetched message (offline)
+    /// List the fetched messages (offline)
     Inbox(inbox::ListArguments),
     /// Answer a request, and print the session key that both sides get
     Reply(send::ReplyArguments),

@@ -4,11 +4,9 @@ use clap::Args;
 use qcf_client::{Address, OutboxEntry, SendStatus};
 use serde_json::{Value, json};
 
-use super::{
-    context::{ClientArguments, convert_error},
-    render::encode_session_key,
-};
+use super::context::{ClientArguments, convert_error};
 use crate::{
+    describe::encode_session_key,
     outcome::{CommandResult, Report},
     progress::Progress,
     runtime::block_on,
@@ -21,6 +19,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    arguments.client.profile.warn_if_new();
     let client = arguments.client.open_client()?;
     let entries = block_on(async {
         let _progress = Progress::start("resolving unknown outcomes");
@@ -49,13 +48,12 @@ fn render_entry(entry: &OutboxEntry) -> (Value, String) {
             ("unknown", None, "its period has been deleted, so this is final".to_owned())
         }
     };
-    let kind =
-        if entry.session_key.is_some() || entry.address.is_none() { "reply" } else { "request" };
+    let title = if entry.is_reply() { "reply to" } else { "to" };
     let session_key = entry.session_key.as_ref().map(encode_session_key);
     let recipient = entry.address.as_ref().map_or("an anonymous source", Address::as_str);
     let key_line =
         session_key.as_ref().map(|key| format!("  session key {key}\n")).unwrap_or_default();
-    let text = format!("{id}\n  {kind} to {recipient}: {outcome} ({detail})\n{key_line}");
+    let text = format!("{id}\n  {title} {recipient}: {outcome} ({detail})\n{key_line}");
     let json = json!({
         "id": id,
         "outcome": outcome,

@@ -7,7 +7,10 @@ use clap::Args;
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use super::context::{ProfileArguments, convert_error, prompt_passphrase, read_passphrase};
+use super::{
+    context::{ProfileArguments, convert_error},
+    input::{prompt_passphrase, read_passphrase},
+};
 use crate::outcome::{CommandError, CommandResult, Report};
 
 const NEW_PASSPHRASE_VARIABLE: &str = "QCF_NEW_PASSPHRASE";

@@ -14,10 +14,13 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use super::{
-    context::{ClientArguments, ProfileArguments, convert_error, read_bytes},
-    render::format_time,
+    context::{ClientArguments, ProfileArguments, convert_error},
+    input::read_bytes,
 };
-use crate::outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic};
+use crate::{
+    describe::format_time,
+    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
+};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -58,20 +61,16 @@ pub fn write_receipt(path: &Path, receipt: &Receipt, network: &Network) -> anyho
         let mut file = create_temporary_file(path)?;
         file.write_all(&receipt.to_file(network).encode())?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(path).map_err(|error| error.error)?;
         anyhow::Ok(())
     };
     write().with_context(|| describe_write_failure(path))
 }
 
-pub fn list_signers(receipt: &Receipt) -> Vec<u16> {
-    receipt.get_checkpoint().get_signers().iter().collect()
-}
-
 pub fn describe_receipt(receipt: &Receipt) -> String {
     let proof = receipt.get_proof();
     let (period, mailbox, signer_count) =
-        (proof.log.period, proof.log.mailbox, list_signers(receipt).len());
+        (proof.log.period, proof.log.mailbox, receipt.list_signers().len());
     format!(
         "period {period}, mailbox {mailbox}, position {}, signed by {signer_count} servers",
         proof.position
@@ -123,7 +122,7 @@ fn create_report(receipt: &Receipt, title: &str) -> Report {
         "period": proof.log.period,
         "mailbox": proof.log.mailbox,
         "position": proof.position,
-        "signers": list_signers(receipt),
+        "signers": receipt.list_signers(),
         "time_ms": time_ms,
     });
     Report::new(
@@ -137,6 +136,7 @@ fn create_report(receipt: &Receipt, title: &str) -> Report {
 }
 
 fn create_temporary_file(path: &Path) -> anyhow::Result<NamedTempFile> {
+    anyhow::ensure!(!path.as_os_str().as_encoded_bytes().ends_with(b"/"), "it names a directory");
     anyhow::ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
     let path = std::path::absolute(path)?;
     Ok(NamedTempFile::with_prefix_in(

@@ -1,14 +1,16 @@
 //! Messages and fetch warnings, as JSON and as text.
 
-use std::{
-    ops::Range,
-    time::{Duration, UNIX_EPOCH},
-};
-
-use qcf_client::{Address, Digest, FetchReport, KeyStatus, Message, MessageKind, SessionKey};
+use qcf_client::{Address, Digest, FetchReport, Message, MessageKind};
 use serde::Serialize;
 
-use crate::{outcome::Format, terminal::quote_text};
+use crate::{
+    describe::{
+        describe_foreign_registration, describe_key_status, describe_missed_periods,
+        describe_notice, encode_session_key,
+    },
+    outcome::Format,
+    terminal::quote_text,
+};
 
 /// The JSON form of a message. A field that its kind lacks is null.
 #[derive(Serialize)]
@@ -77,19 +79,13 @@ pub fn format_message(message: &Message) -> String {
             format!("Reply to your request {request_id}"),
             format!("  session key {}\n{}", encode_session_key(session_key), note()),
         ),
-        MessageKind::Notice { time_s, .. } => match describe_foreign_registration(message) {
-            Some(warning) => (
-                "WARNING: notice of a registration by another device".to_owned(),
-                format!("  {warning}"),
-            ),
-            None => (
-                "Notice".to_owned(),
-                format!(
-                    "  This device registered the address at {}.",
-                    format_time(u64::from(*time_s) * 1000)
-                ),
-            ),
-        },
+        MessageKind::Notice { is_own_device, .. } => {
+            let title = match is_own_device {
+                true => "Notice",
+                false => "WARNING: notice of a registration by another device",
+            };
+            (title.to_owned(), format!("  {}", describe_notice(message).unwrap_or_default()))
+        }
     };
     let Message { id, log, position, .. } = message;
     format!(
@@ -105,54 +101,6 @@ pub fn list_warnings(report: &FetchReport) -> Vec<String> {
     describe_missed_periods(&report.missed_periods).into_iter().chain(key_warning).collect()
 }
 
-pub fn describe_missed_periods(missed: &Range<u32>) -> Option<String> {
-    let periods = match missed.len() {
-        0 => return None,
-        1 => format!("period {}", missed.start),
-        _ => format!("periods {} to {}", missed.start, missed.end - 1),
-    };
-    Some(format!(
-        "The servers deleted {periods} before this profile had read to the end; messages may have been missed."
-    ))
-}
-
-/// `action` is the imperative that tells the user to register.
-pub fn describe_key_status(status: KeyStatus, action: &str) -> Option<String> {
-    match status {
-        KeyStatus::Expiring { end_ms } => Some(format!(
-            "The keys of this profile run out at {}. {action} again before then.",
-            format_time(end_ms)
-        )),
-        KeyStatus::Expired => Some(format!(
-            "The keys of this profile have run out, so new requests cannot be read. {action} again."
-        )),
-        KeyStatus::Valid => None,
-    }
-}
-
-pub fn describe_foreign_registration(message: &Message) -> Option<String> {
-    let MessageKind::Notice { is_own_device: false, time_s, first_period, last_period } =
-        message.kind
-    else {
-        return None;
-    };
-    Some(format!(
-        "Another device registered this address at {}, and can read its requests of periods {first_period} to \
-         {last_period}. If that was not you, secure the email account and tell your sources to use another address.",
-        format_time(u64::from(time_s) * 1000)
-    ))
-}
-
-pub fn encode_session_key(key: &SessionKey) -> String {
-    hex::encode(key.as_bytes())
-}
-
-/// Formats agreed time, in Unix milliseconds, as UTC.
-pub fn format_time(time_ms: u64) -> String {
-    let time = UNIX_EPOCH + Duration::from_secs((time_ms / 1000).min(u32::MAX.into()));
-    humantime::format_rfc3339_seconds(time).to_string()
-}
-
-pub fn count_messages(count: usize, adjective: &str) -> String {
+pub fn format_message_count(count: usize, adjective: &str) -> String {
     format!("{count} {adjective}message{}", if count == 1 { "" } else { "s" })
 }

@@ -12,12 +12,15 @@ use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
 
 use super::{
-    context::{ClientArguments, convert_error, parse_address, read_text},
-    receipt::{check_receipt_path, describe_receipt, list_signers, write_receipt},
-    render::encode_session_key,
+    context::{ClientArguments, convert_error, parse_address},
+    input::read_text,
+    receipt::{check_receipt_path, describe_receipt, write_receipt},
 };
 use crate::{
-    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
+    describe::encode_session_key,
+    outcome::{
+        CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
+    },
     progress::Progress,
     runtime::block_on,
 };
@@ -88,9 +91,7 @@ impl CommonArguments {
             && let Err(error) = write_receipt(path, receipt, &client.get_core().get_network())
         {
             // The record is saved, and a failure code would make a script send it again.
-            print_diagnostic(&format!(
-                "warning: {error:#}; `qcf receipt export` writes it from the outbox"
-            ));
+            print_warning(format!("{error:#}; `qcf receipt export` writes it from the outbox"));
         }
         Ok(create_report(&report))
     }
@@ -104,18 +105,13 @@ fn read_note() -> Result<Note, CommandError> {
     }
     let text = read_text(Ok(io::stdin().lock()), MAX_INPUT_SIZE);
     let text = text
-        .with_context(|| format!("the note must be text of at most {MAX_NOTE_SIZE} bytes"))
+        .with_context(|| format!("invalid note (the limit is {MAX_NOTE_SIZE} bytes of UTF-8)"))
         .or_bad_input()?;
     Note::new(text.as_str()).or_bad_input()
 }
 
 fn create_report(report: &SendReport) -> Report {
     let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
-    let describe_unknown = |reason: &str| {
-        format!(
-            "Unknown: the record for {recipient} may or may not arrive ({reason}).\nDo not send it again: `qcf outbox` tells later."
-        )
-    };
     let (outcome, exit, receipt, reason) = match &report.outcome {
         Outcome::Saved(receipt) => ("saved", Exit::Done, Some(receipt), None),
         Outcome::Refused(refusal) => ("refused", Exit::Refused, None, Some(refusal.to_string())),
@@ -131,7 +127,10 @@ fn create_report(report: &SendReport) -> Report {
         (None, reason) if exit == Exit::Refused => format!(
             "Refused: {reason}.\nNothing will reach {recipient}, so it is safe to send again."
         ),
-        (None, reason) => describe_unknown(reason),
+        (None, reason) => format!(
+            "Unknown: the record for {recipient} may or may not arrive ({reason}).\n\
+             Do not send it again: `qcf outbox` tells later."
+        ),
     };
     let session_key = report.session_key.as_ref().map(encode_session_key);
     text.extend(report.id.map(|id| format!("\n  id {id}")));
@@ -144,7 +143,7 @@ fn create_report(report: &SendReport) -> Report {
         "period": report.log.map(|log| log.period),
         "mailbox": report.log.map(|log| log.mailbox),
         "position": receipt.map(|receipt| receipt.get_proof().position),
-        "signers": receipt.map(|receipt| list_signers(receipt)),
+        "signers": receipt.map(|receipt| receipt.list_signers()),
         "session_key": session_key,
         "bytes_sent": report.traffic.bytes_sent,
         "bytes_received": report.traffic.bytes_received,

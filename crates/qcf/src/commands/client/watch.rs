@@ -8,10 +8,10 @@ use serde_json::json;
 
 use super::{
     context::{ClientArguments, convert_error},
-    render::{MessageJson, count_messages, format_message, list_warnings},
+    render::{MessageJson, format_message, format_message_count, list_warnings},
 };
 use crate::{
-    outcome::{CommandResult, Format, Report, print_diagnostic, print_line},
+    outcome::{CommandResult, Format, Report, print_diagnostic, print_line, print_warning},
     runtime::{block_on, listen_for_termination},
 };
 
@@ -73,7 +73,7 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let json = json!({ "fetch_count": printer.fetch_count, "message_count": printer.message_count, "messages": messages });
     Ok(Report::new(
         json,
-        format!("Stopped after {}.", count_messages(printer.message_count, "new ")),
+        format!("Stopped after {}.", format_message_count(printer.message_count, "new ")),
     ))
 }
 
@@ -112,7 +112,7 @@ impl Printer {
     fn print_problems(&mut self, mailbox: Mailbox, problems: Vec<String>) {
         let previous = self.problems.entry(mailbox).or_default();
         for problem in problems.iter().filter(|problem| !previous.contains(problem)) {
-            print_diagnostic(&format!("warning: {problem}"));
+            print_warning(problem);
         }
         if problems.is_empty() && !previous.is_empty() {
             print_diagnostic("The last fetch is fresh.");

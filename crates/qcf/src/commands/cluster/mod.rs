@@ -99,6 +99,6 @@ fn stop_cluster(directory: &Directory) -> CommandResult {
     let running_count = count_running(&processes)?;
     let _progress = Progress::start("Stopping the cluster");
     stop_processes(&processes)?;
-    let text = format!("Stopped {running_count} processes.");
+    let text = format!("Processes stopped: {running_count}.");
     Ok(Report::new(json!({ "stopped": running_count }), text))
 }

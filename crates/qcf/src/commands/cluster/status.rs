@@ -2,20 +2,19 @@
 
 use qcf_protocol::roster::get_quorum;
 
-use crate::cluster::{Cluster, ServerState, ServerStatus};
+use crate::cluster::{Cluster, ServerStatus};
 use crate::outcome::{CommandResult, Report};
 use crate::terminal::{format_optional, format_table};
 
 pub fn run(cluster: &Cluster) -> CommandResult {
-    let status = cluster.get_status()?;
+    let status = cluster.get_status_with_leader()?;
     let mut rows = vec![["SERVER", "STATE", "HEIGHT", "PID", "LOG"].map(String::from).into()];
     rows.extend(status.servers.iter().map(format_row));
-    let active = status.servers.iter().filter(|server| server.state == ServerState::Active);
     let text = format!(
         "{}\n\nActive: {} of {} servers; a quorum is {}. Leader: {}.\n\
          Relays running: {} of {}. Mail sink: {}.",
         format_table(&rows),
-        active.count(),
+        status.count_active(),
         status.servers.len(),
         get_quorum(status.servers.len()),
         format_optional(status.leader),

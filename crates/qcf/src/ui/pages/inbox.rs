@@ -11,10 +11,13 @@ use super::{
     message::{render_body, render_title},
     pagination::{PAGE_SIZE, PageQuery, Pagination},
 };
-use crate::ui::{
-    format::{format_short_id, format_time, render_line},
-    layout::{PageResult, Section, Tone, render_action, render_badge},
-    polling::Label,
+use crate::{
+    describe::format_time,
+    ui::{
+        format::{format_short_id, render_line},
+        layout::{PageResult, Section, Tone, render_action, render_badge},
+        polling::Label,
+    },
 };
 
 pub async fn show_inbox(app: AppState, Query(query): Query<PageQuery>) -> PageResult {

@@ -14,9 +14,9 @@ use super::{
     write::{Draft, render_note_field},
 };
 use crate::{
-    commands::client::render::describe_foreign_registration,
+    describe::describe_notice,
     ui::{
-        format::{format_short_id, format_time, render_address, render_note},
+        format::{format_short_id, render_address, render_note},
         layout::{PageError, PageResult, Section, Tone, render_badge, render_delete_form},
     },
 };
@@ -64,13 +64,10 @@ pub fn render_title(message: &Message) -> Markup {
 }
 
 pub fn render_body(message: &Message) -> Markup {
-    let MessageKind::Notice { time_s, .. } = message.kind else {
-        return render_note(&message.note);
-    };
-    let describe_own_registration = || {
-        format!("This device registered the address at {}.", format_time(u64::from(time_s) * 1000))
-    };
-    html! { p.muted { (describe_foreign_registration(message).unwrap_or_else(describe_own_registration)) } }
+    match describe_notice(message) {
+        Some(text) => html! { p.muted { (text) } },
+        None => render_note(&message.note),
+    }
 }
 
 async fn load_message(app: &AppState, id: Digest) -> Result<Message, PageError> {

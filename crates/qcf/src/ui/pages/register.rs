@@ -13,10 +13,15 @@ use qcf_client::{
 use serde::Deserialize;
 
 use super::AppState;
-use crate::ui::{
-    format::{format_time, render_address},
-    layout::{PageError, PageResult, Section, Tone, render_action, render_badge, render_banner},
-    registration::Status,
+use crate::{
+    describe::format_time,
+    ui::{
+        format::render_address,
+        layout::{
+            PageError, PageResult, Section, Tone, render_action, render_badge, render_banner,
+        },
+        registration::Status,
+    },
 };
 
 const REFRESH_INTERVAL_S: u16 = 5;
@@ -105,8 +110,7 @@ async fn render_start(app: &AppState, typed_address: &str) -> Result<Markup, Pag
     let (address, key_periods) =
         app.use_profile(|profile| Ok((profile.get_address()?, profile.get_key_periods()?))).await?;
     let schedule = *app.client.get_core().get_network().get_schedule();
-    let keys_end_ms =
-        key_periods.map(|periods| schedule.get_period_start_ms(periods.end().saturating_add(1)));
+    let keys_end_ms = key_periods.map(|periods| schedule.get_period_end_ms(*periods.end()));
     Ok(html! {
         .heading { h1 { "Your address" } }
         @if let Some(address) = &address {

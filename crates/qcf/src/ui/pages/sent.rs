@@ -13,9 +13,9 @@ use super::{
     pagination::{PAGE_SIZE, PageQuery, Pagination},
 };
 use crate::{
-    commands::client::render::encode_session_key,
+    describe::{encode_session_key, format_time},
     ui::{
-        format::{format_short_id, format_time, render_address},
+        format::{format_short_id, render_address},
         layout::{
             PageError, PageResult, Section, Tone, render_action, render_badge, render_delete_form,
         },
@@ -152,7 +152,7 @@ fn render_resolve_action() -> Markup {
 
 fn render_title(entry: &OutboxEntry) -> Markup {
     html! {
-        @if entry.session_key.is_some() || entry.address.is_none() { "Reply to " } @else { "To " }
+        @if entry.is_reply() { "Reply to " } @else { "To " }
         @match &entry.address {
             Some(address) => (render_address(address)),
             None => "an anonymous source",
@@ -162,8 +162,7 @@ fn render_title(entry: &OutboxEntry) -> Markup {
 
 fn render_receipt(receipt: &Receipt) -> Markup {
     let proof = receipt.get_proof();
-    let signers: Vec<_> =
-        receipt.get_checkpoint().get_signers().iter().map(|index| index.to_string()).collect();
+    let signers: Vec<_> = receipt.list_signers().iter().map(ToString::to_string).collect();
     html! {
         dt { "Saved by" } dd { (format_time(proof.checkpoint.header.time_ms)) }
         dt { "Stored at" }

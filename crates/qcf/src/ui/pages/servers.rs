@@ -5,7 +5,7 @@ use qcf_client::core::{HealthState, ServerHealth};
 
 use super::AppState;
 use crate::{
-    commands::status::format_summary,
+    describe::describe_health,
     ui::{
         format::render_line,
         layout::{PageResult, Section, Tone, render_badge},
@@ -27,7 +27,7 @@ pub async fn show_health(app: AppState) -> PageResult {
     };
     let content = html! {
         .heading { h1 { "Servers" } a.button.secondary href="servers" { "Check again" } }
-        p.status role="status" { (render_badge(tone, name)) " " (format_summary(&health)) }
+        p.status role="status" { (render_badge(tone, name)) " " (describe_health(&health)) }
         ol.servers { @for server in &health.servers { (render_server(server)) } }
         p.hint { "An active server has just proved a fresh checkpoint. That does not show that it is honest." }
     };

@@ -10,7 +10,7 @@ use std::{
 use qcf_client::{Address, register::ProofEmail};
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
-use crate::outcome::print_diagnostic;
+use crate::outcome::{print_diagnostic, print_warning};
 
 /// Prints the message as text, as a link and, on a terminal, as a QR code. Also writes it to `file`.
 pub fn show_email(email: &ProofEmail, sender: &Address, file: Option<&Path>) {
@@ -30,7 +30,7 @@ pub fn show_email(email: &ProofEmail, sender: &Address, file: Option<&Path>) {
         && let Err(error) =
             fs::write(path, email.text.build_message(sender, &email.recipients, SystemTime::now()))
     {
-        print_diagnostic(&format!("warning: cannot write {}: {error}", path.display()));
+        print_warning(format!("cannot write {}: {error}", path.display()));
     }
 }
 

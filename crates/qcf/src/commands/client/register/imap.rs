@@ -15,7 +15,7 @@ use qcf_mail::{
 };
 
 use crate::{
-    commands::client::context::{prompt_passphrase, read_passphrase},
+    commands::client::input::{prompt_passphrase, read_passphrase},
     outcome::{CommandError, Exit},
 };
 

@@ -15,12 +15,10 @@ use qcf_client::{
 use serde_json::json;
 
 use self::sources::ProofArguments;
-use super::{
-    context::{ClientArguments, convert_error, parse_address},
-    render::format_time,
-};
+use super::context::{ClientArguments, convert_error, parse_address};
 use crate::{
-    outcome::{CommandError, CommandResult, Exit, Report, print_diagnostic},
+    describe::format_time,
+    outcome::{CommandError, CommandResult, Exit, Report, print_warning},
     progress::Progress,
     runtime::block_on,
 };
@@ -71,9 +69,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
                     .email_refusal
                     .filter(|reason| warned_refusal.replace(*reason) != Some(*reason))
                 {
-                    progress.suspend(|| {
-                        print_diagnostic(&format!("warning: a server refused the email: {reason}"))
-                    });
+                    progress
+                        .suspend(|| print_warning(format!("a server refused the email: {reason}")));
                 }
                 progress.set_message(&counts.to_string());
             }
@@ -88,7 +85,7 @@ fn create_report(registered: &Registered, network: &Network) -> Report {
     let Registered { credential, valid_share_count, rejected_servers, .. } = registered;
     let (first_period, last_period) =
         credential.certificate.get_claim(&credential.address).get_periods(network).into_inner();
-    let keys_end_ms = network.get_schedule().get_period_start_ms(last_period.saturating_add(1));
+    let keys_end_ms = network.get_schedule().get_period_end_ms(last_period);
     let mut text = format!(
         "Registered {} with {valid_share_count} verified key shares.\nThe keys run out at {}; register again before then.",
         credential.address.as_str(),

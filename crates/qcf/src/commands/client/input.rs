@@ -1,0 +1,91 @@
+//! Reading notes, passphrases and receipts from files, standard input and the terminal.
+
+use std::{
+    fs::File,
+    io::{self, IsTerminal, Read},
+    path::Path,
+};
+
+use anyhow::{Context, anyhow, ensure};
+use zeroize::Zeroizing;
+
+use crate::outcome::{CommandError, OrBadInput};
+
+const MAX_PASSPHRASE_FILE_SIZE: usize = 4096;
+
+/// Returns the content of `file` without the blank lines at its end, or else the environment `variable`.
+pub fn read_passphrase(
+    file: Option<&Path>,
+    variable: &str,
+) -> Result<Option<Zeroizing<String>>, CommandError> {
+    let Some(path) = file else {
+        return match std::env::var(variable) {
+            Err(std::env::VarError::NotUnicode(_)) => {
+                Err(CommandError::bad_input(anyhow!("{variable} is not UTF-8")))
+            }
+            value => Ok(value.ok().map(Zeroizing::new)),
+        };
+    };
+    read_passphrase_file(path)
+        .map(Some)
+        .with_context(|| format!("cannot read the passphrase file {}", path.display()))
+        .or_bad_input()
+}
+
+/// Asks on the terminal without echo. Fails with `hint` if there is no terminal.
+pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, CommandError> {
+    if !io::stderr().is_terminal() {
+        return Err(CommandError::bad_input(anyhow!("{hint}")));
+    }
+    rpassword::prompt_password(prompt).map(Zeroizing::new).context(hint.to_owned()).or_bad_input()
+}
+
+/// Reads at most `limit` bytes.
+pub fn read_bytes(
+    source: io::Result<impl Read>,
+    limit: usize,
+) -> anyhow::Result<Zeroizing<Vec<u8>>> {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(limit.min(64 * 1024)));
+    source?.take(limit as u64 + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() <= limit, "it is too long, at more than {limit} bytes");
+    Ok(bytes)
+}
+
+/// Reads UTF-8, without the byte order mark and the final line break that an editor or `echo` adds.
+pub fn read_text(source: io::Result<impl Read>, limit: usize) -> anyhow::Result<Zeroizing<String>> {
+    let bytes = read_bytes(source, limit)?;
+    let text = str::from_utf8(&bytes).ok().context("it is not UTF-8 text")?;
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(text);
+    Ok(Zeroizing::new(text.to_owned()))
+}
+
+/// Spaces in the last line that is not blank belong to the passphrase.
+fn read_passphrase_file(path: &Path) -> anyhow::Result<Zeroizing<String>> {
+    let mut text = read_text(File::open(path), MAX_PASSPHRASE_FILE_SIZE)?;
+    let visible_length = text.trim_end().len();
+    ensure!(visible_length > 0, "it is empty");
+    if let Some(offset) = text[visible_length..].find(['\r', '\n']) {
+        text.truncate(visible_length + offset);
+    }
+    Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn passphrase_file_gives_what_a_prompt_would() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read_content = |content: &str| {
+            std::fs::write(&file, content).unwrap();
+            read_passphrase_file(file.path()).ok().map(|text| text.to_string())
+        };
+        for content in [" a b ", " a b \n", "\u{feff} a b \r\n\r\n", " a b \n  \n", " a b \r"] {
+            assert_eq!(read_content(content).as_deref(), Some(" a b "), "{content:?}");
+        }
+        assert_eq!(read_content("a\nb\n").as_deref(), Some("a\nb"));
+        assert_eq!(read_content(" \n\n"), None);
+    }
+}
