@@ -25,4 +25,4 @@ We use the second and fourth, and the third only when the network is stalled.
 
 **Wrong guess.** The fence was first a flag that let a running engine start to sign. The engine marks a nullify vote as sent even when signing returned nothing, and its retry is then broadcast without being journaled. After a crash that server could have finalized the same view. Lifting the fence now starts a new engine.
 
-**Wrong guess.** We first wrote that liars cannot get an honest leader penalized. They cannot cast the 27 nullify votes, but they can spread the honest servers' view entries and so eat the timeout's slack. Nobody has shown that attack; the limit of f exclusions bounds its harm.
+**Wrong guess.** We first wrote that liars cannot get an honest leader penalized. They cannot cast the 27 nullify votes, but they can spread the honest servers' view entries and so eat the timeout's slack. [leader-timing.md](leader-timing.md) has that attack and its fix.

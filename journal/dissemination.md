@@ -10,6 +10,8 @@ All runs had 40 servers on separate 2-core machines, 100 ms apart, whose traffic
 | The server that takes a record sends it to everyone; proposals name records by 16 bytes (`gossip`, commit 9dabc90) | About 18,000 records a second, 0.5 core and 250 MB for each server, and no block fetched during the sample. The preload took 153 s. |
 | Erasure-coded blocks | Not built. It adds a hop to every block and doubles or triples the bytes, where gossip sends each record once to each server before its block exists. |
 
+With two more cores on each machine for the tunnel, `baseline` sustained 1,839 sends a second in `ramp`, and failed 15% of that run's sends. In `peak` it was as fast as gossip, at 454 / 512 ms. One run each.
+
 Commit 9dabc90 also switched certificates to lazy routing; at these rates they are under 1% of the bytes.
 
 **Choice.** Gossip. It costs more small messages at low rates, so `whole_blocks` stays as a setting. It also gives every later leader each record, so censorship costs one view.

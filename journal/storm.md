@@ -21,4 +21,4 @@ Run 3 changed three things at once for lack of time, so the gain of starting at 
 
 Two more runs at commit 9ce1470 gave inboxes of 0.56 / 2.50 s and 0.56 / 2.36 s. They reused the first run's logs, which `ramp` had meanwhile grown to about 3 million records, on restarted servers with warm page caches. The second had a 1.7 s gap in receipts after the kill, against 0.4 and 0.6 s in the others, which pushed its pages, submissions and registrations over their goals.
 
-The gap was not traced. A dead leader is skipped at once only after 5.6 round trips of silence, so the first two cost a full timeout each, and with exactly 27 servers left every view also waits for the slowest. Treating a closed connection as silence would shorten this; the engine has no input for it.
+[leader-timing.md](leader-timing.md) traces that gap.

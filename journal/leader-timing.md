@@ -1,0 +1,52 @@
+# What a failed leader costs, and who is blamed
+
+## A 1.7 s gap in one storm of three
+
+**Problem.** After 13 servers were killed, the longest gap between receipts was 0.39, 0.57 and 1.73 s. A dead leader costs 4.5 round trips, and from the third on it is skipped at once, so no order of leaders gives more than about 1.2 s.
+
+**Wrong guess.** We blamed several dead leaders in a row. The arithmetic fits something else: two dead leaders at doubled timeouts cost 1.7 s, and that run began about 20 s after 13 servers had restarted.
+
+**Cause.** A server doubled its timeouts when its view was more than 2f + 4 ahead of its committed view. A restarted server sees a notarization half a round trip before it sees a finalization, and in that window it looks exactly so. It then kept the long timeouts for 256 commits. That is harmless among 40 servers, but with exactly 27 left, every timeout waits for the slowest. The simulation reproduced it at the first try, once it lost the first status queries as a real restart does. The slow run itself recorded no timeout factor, so this is its probable cause, not a proven one.
+
+**Fix.** A server counts only the views that it saw end. Its status shows the factor.
+
+**A second weakness, found by reading.** Of more than f penalties, the f that ended last were kept. Long penalties of servers that had since recovered then kept newly failed ones from being excluded. The f that began last are now kept.
+
+| Other options for the second dead leader, none built | Why not |
+|---|---|
+| A skip timeout below the leader timeout | The engine refuses it, rightly: a live server is silent for a whole timeout too |
+| Choose the next leader among the signers of the nullification | Servers assemble different certificates unless exactly a quorum is up |
+| Feed the engine an unsigned nullify vote of the leader, which it acts on before checking | It relies on an accident of the engine, and could displace the real vote |
+
+## Liars could get honest leaders penalized
+
+**Problem.** The promise check had argued this by reading. A simulation of 10 servers at the full 100 ms showed it: three liars sent nothing to three honest servers, answered no query, and voted only for their own blocks. In 100 blocks, 9 views of honest leaders failed.
+
+| Delay that liars could add | Before | Now |
+|---|---|---|
+| The leader enters its view late, for lack of their votes | 1.5 round trips, until a lazy certificate came | 0.5: every server sends the next leader its notarization at once, one more message in 78 |
+| The leader lacks the parent block | One random peer, then three every 2 round trips | 1.15: it asks f + 1 signers of the notarization |
+| A voter lacks the parent and some records | One after the other, and an earlier query to the liar delayed both | 1.15: both from the leader, at once |
+| An honest server is silent through a whole certification timeout | Skipped as dead after 5.6 round trips, 0.1 more | After 6 |
+
+With all four, no honest view fails in the same simulation. They were not measured one by one. Asking f + 1 signers costs up to 14 copies of a block, but only a leader that lacks a notarized parent asks.
+
+**Set aside.** Excusing a leader that shows f + 1 votes for its block: a liar gets those too, and could then waste every turn unpunished.
+
+## Pacing by another server's clock
+
+A leader proposed 1.5 round trips after the time in its parent, which is the previous leader's clock. `peak` for 40 s on 40 separate machines, whose clocks agree within tens of milliseconds, one run each:
+
+| Pacing | Time between commits: p50 / p90 | Submit to receipt: p50 / p99 |
+|---|---|---|
+| The parent's time | 150 / 179 ms | 452 / 542 ms |
+| An estimate by the own clock: the parent took as long to arrive as its votes did | 146 / 156 ms | 438 / 517 ms |
+| The same, and up to five gossip messages without the 20 ms spacing | 146 / 161 ms | 440 / 529 ms |
+
+The estimate is wrong where distances differ, as the parent's time is where clocks do, so a leader takes the earlier of the two. The spacing stays, as lifting it gained nothing.
+
+From proposal to readable commit took 191 ms at the median, of which 150 ms are the three hops. Each of the two block syncs took 4 ms. Without any pacing a view would last 131 ms, which would save 8 ms of mean wait for 12% more CPU time.
+
+## Idle CPU
+
+A profile of an idle server is flat: 36% kernel, mostly scheduling and 160 socket calls a block, and the rest spread over signatures and the runtime. The engine also creates, syncs and deletes one journal file in each view. The 2.5 cores for 40 idle servers therefore need half the blocks. Waiting longer while few records are pending would do that, but cover must look like any request, so every request on a quiet network would wait too: about 70 ms more for each of its two blocks, computed. We keep the latency; a real server idles at about 0.1 core.
