@@ -10,7 +10,7 @@
 
 **Fix.** A server counts only the views that it saw end. Its status shows the factor.
 
-**A second weakness, found by reading.** Of more than f penalties, the f that ended last were kept. Long penalties of servers that had since recovered then kept newly failed ones from being excluded. The f that began last are now kept.
+**A second weakness, found by reading.** Of more than f penalties, the f that ended last were kept. Long penalties of servers that had since recovered then gave each newly failed one a second turn to waste. The f that began last are now kept.
 
 | Other options for the second dead leader, none built | Why not |
 |---|---|

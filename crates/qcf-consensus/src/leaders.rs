@@ -154,7 +154,7 @@ mod tests {
         const CHANGE_VIEW: u64 = 600;
         let is_down = |server, view| server / 13 == ServerIndex::from(view >= CHANGE_VIEW);
         run_views(CHANGE_VIEW + 200, is_down, |penalties, view| {
-            if view > CHANGE_VIEW + 100 {
+            if view > CHANGE_VIEW + 50 {
                 assert!((13..26).all(|server| penalties.excludes(server, view)), "view {view}");
             }
         });
