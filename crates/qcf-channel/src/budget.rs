@@ -1,11 +1,15 @@
 //! The memory budget of a listener, and each connection's use of it.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 
 use crate::ChannelError;
 
@@ -34,6 +38,8 @@ pub struct Account {
     used_bytes: AtomicUsize,
     enqueued_bytes: AtomicU64,
     dequeued_bytes: AtomicU64,
+    /// How long the last response waited to be written.
+    write_delay: Mutex<Duration>,
 }
 
 impl Account {
@@ -43,6 +49,7 @@ impl Account {
             used_bytes: 0.into(),
             enqueued_bytes: 0.into(),
             dequeued_bytes: 0.into(),
+            write_delay: Mutex::default(),
         })
     }
 
@@ -84,6 +91,12 @@ impl Reservation {
         self.byte_count += byte_count;
         Ok(())
     }
+
+    /// Returns how long responses wait to be written to the connection of this request.
+    pub fn get_write_delay(&self) -> Duration {
+        let has_backlog = self.account.get_enqueued_bytes() > self.account.get_dequeued_bytes();
+        if has_backlog { *self.account.write_delay.lock() } else { Duration::ZERO }
+    }
 }
 
 impl Drop for Reservation {
@@ -97,12 +110,13 @@ impl Drop for Reservation {
 pub struct QueuedBody {
     bytes: Bytes,
     reservation: Reservation,
+    enqueue_time: Instant,
 }
 
 impl QueuedBody {
     pub fn new(bytes: Bytes, reservation: Reservation) -> Self {
         reservation.account.enqueued_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        Self { bytes, reservation }
+        Self { bytes, reservation, enqueue_time: Instant::now() }
     }
 }
 
@@ -123,6 +137,7 @@ impl Buf for QueuedBody {
 
 impl Drop for QueuedBody {
     fn drop(&mut self) {
+        *self.reservation.account.write_delay.lock() = self.enqueue_time.elapsed();
         self.advance(self.remaining());
     }
 }

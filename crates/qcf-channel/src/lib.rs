@@ -23,6 +23,9 @@ pub use socket::{bind_listener, connect_tcp};
 /// The largest greeting, in bytes.
 pub const MAX_GREETING_BYTES: usize = 48 << 10;
 
+/// Replaces status 200 while a relay limits new operations: the dialer should expect longer waits.
+pub const CONGESTED_STATUS: StatusCode = StatusCode::NON_AUTHORITATIVE_INFORMATION;
+
 /// The largest HTTP/2 frame. A full page fits in one, so it is forwarded without reassembly.
 const MAX_FRAME_BYTES: u32 = 128 << 10;
 const MAX_HEADER_LIST_BYTES: u32 = 1 << 10;

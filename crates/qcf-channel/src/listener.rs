@@ -54,14 +54,15 @@ pub trait Service: Send + Sync + 'static {
     /// Returns the greeting for a new connection, of at most [`MAX_GREETING_BYTES`].
     fn get_greeting(&self) -> Bytes;
 
-    /// Answers a POST request. The future is dropped if the dialer cancels. The service adds the
-    /// response body to `reservation` as soon as it holds it.
+    /// Answers a POST request for `path`, which includes any query. An error is a status with an
+    /// empty body. The future is dropped if the dialer cancels. The service adds the response body
+    /// to `reservation` as soon as it holds it.
     async fn answer_request(
         &self,
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
-    ) -> Answer;
+    ) -> Result<Answer, StatusCode>;
 
     /// Returns how long a canceled request keeps running.
     fn sample_cancellation_delay(&self) -> Duration {
@@ -222,7 +223,7 @@ impl Endpoint {
                     }
                     return Err(Reason::CANCEL.into());
                 }
-                answer = &mut answering => answer,
+                answer = &mut answering => answer.unwrap_or_else(Answer::from_status),
             }
         };
         send_answer(&mut responder, answer, reservation)
@@ -232,21 +233,22 @@ impl Endpoint {
         &self,
         request: Request<RecvStream>,
         reservation: &mut Reservation,
-    ) -> Answer {
+    ) -> Result<Answer, StatusCode> {
         let (head, stream) = request.into_parts();
         if head.method != Method::POST {
-            return Answer::from_status(StatusCode::METHOD_NOT_ALLOWED);
+            return Err(StatusCode::METHOD_NOT_ALLOWED);
         }
         let reading = read_body(stream, self.limits.max_request_bytes, Some(reservation));
-        Answer::from_status(match timeout(self.limits.stall_timeout, reading).await {
-            Ok(Ok(body)) => {
-                return self.service.answer_request(head.uri.path(), body, reservation).await;
-            }
-            Ok(Err(ChannelError::TooLarge { .. })) => StatusCode::PAYLOAD_TOO_LARGE,
-            Ok(Err(ChannelError::Overloaded)) => StatusCode::TOO_MANY_REQUESTS,
-            Ok(Err(_)) => StatusCode::BAD_REQUEST,
-            Err(_) => StatusCode::REQUEST_TIMEOUT,
-        })
+        let body = timeout(self.limits.stall_timeout, reading)
+            .await
+            .map_err(|_| StatusCode::REQUEST_TIMEOUT)?
+            .map_err(|error| match error {
+                ChannelError::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+                ChannelError::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+                _ => StatusCode::BAD_REQUEST,
+            })?;
+        let path = head.uri.path_and_query().ok_or(StatusCode::BAD_REQUEST)?;
+        self.service.answer_request(path.as_str(), body, reservation).await
     }
 }
 

@@ -48,12 +48,12 @@ impl Service for TestService {
         path: &str,
         body: Bytes,
         _reservation: &mut Reservation,
-    ) -> Answer {
-        match path {
+    ) -> Result<Answer, StatusCode> {
+        Ok(match path {
             "/large" => Answer::from_body(Bytes::from_owner(self.0.clone())),
             "/pending" => std::future::pending().await,
             _ => Answer::from_body(body),
-        }
+        })
     }
 }
 

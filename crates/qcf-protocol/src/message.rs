@@ -68,6 +68,14 @@ pub enum Rejection {
 }
 
 impl Request {
+    /// Returns whether this is a step of a send: a fresh checkpoint without a mailbox, or a record.
+    pub fn is_send(&self) -> bool {
+        match self {
+            Self::Fresh(_, query) => query.0.is_empty(),
+            request => matches!(request, Self::Submit(_)),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         match self {
             Self::Registration(_) => {

@@ -16,6 +16,8 @@ use crate::{FormatError, Request, Response, codec, constants::MAX_MESSAGE_SIZE};
 pub const REQUEST_PATH: &str = "/request";
 /// Returns a [`SignedGatewayKey`]. A relay takes the server's identity key as the body.
 pub const KEY_PATH: &str = "/key";
+/// Returns a gateway's [`SendBacklog`].
+pub const PROBE_PATH: &str = "/probe";
 /// The size limit of a sealed message, with its route.
 pub const MAX_SEALED_SIZE: usize = MAX_MESSAGE_SIZE + 256;
 
@@ -66,6 +68,21 @@ pub struct Route {
     pub server: ed25519::PublicKey,
     pub key: GatewayKey,
 }
+
+/// What a client tells a relay about a sealed request, so that an overloaded relay refuses only new
+/// operations of the right kind. The calls on the client's connection show both facts anyway, and the
+/// relay forwards neither.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestClass {
+    /// Whether the operation has had no answer yet.
+    pub is_first: bool,
+    /// See [`Request::is_send`].
+    pub is_send: bool,
+}
+
+/// How long sends wait for blocks at one server, in tenths of that server's target.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SendBacklog(u8);
 
 /// A gateway's secret key. It has no encoding, and is zeroized on drop.
 pub struct GatewaySecret {
@@ -140,6 +157,37 @@ impl Route {
     /// Decodes the first [`Self::SIZE`] bytes of `bytes`.
     pub fn decode_prefix(mut bytes: &[u8]) -> Result<Self, FormatError> {
         Self::deserialize(&mut bytes).map_err(codec::to_malformed)
+    }
+}
+
+impl RequestClass {
+    /// By `is_first` and then `is_send`.
+    const PATHS: [[&str; 2]; 2] =
+        [[REQUEST_PATH, "/request?send"], ["/request?first", "/request?first&send"]];
+
+    /// Returns [`REQUEST_PATH`] with this class as its query.
+    pub fn to_path(self) -> &'static str {
+        Self::PATHS[usize::from(self.is_first)][usize::from(self.is_send)]
+    }
+
+    pub fn from_path(path: &str) -> Option<Self> {
+        let class = Self { is_first: path.contains("first"), is_send: path.contains("send") };
+        (class.to_path() == path).then_some(class)
+    }
+}
+
+impl SendBacklog {
+    /// Rounds down, and saturates at 25.5.
+    pub fn from_ratio(ratio: f64) -> Self {
+        Self((ratio * 10.0) as u8)
+    }
+
+    pub fn get_ratio(self) -> f64 {
+        f64::from(self.0) / 10.0
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        codec::decode(bytes, size_of::<Self>())
     }
 }
 

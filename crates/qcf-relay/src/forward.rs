@@ -1,36 +1,48 @@
 //! What the relay does with a client's request.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_channel::{Answer, Reservation, Service, StatusCode};
+use qcf_channel::{Answer, CONGESTED_STATUS, Reservation, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     codec,
-    oblivious::{KEY_PATH, KeyList, REQUEST_PATH, Route},
+    oblivious::{KEY_PATH, KeyList, RequestClass, Route},
     roster::get_quorum,
 };
 use rand::{Rng, RngExt};
 use tokio::time::sleep;
 
-use crate::{roster::Upstreams, upstream::Session};
+use crate::{congestion::CongestionControl, roster::Upstreams, upstream::Session};
 
 pub struct Forwarder {
     upstreams: Upstreams,
     mean_delay: Duration,
+    congestion: CongestionControl,
 }
 
 impl Forwarder {
     pub fn new(upstreams: Upstreams, mean_delay: Duration) -> Self {
-        Self { upstreams, mean_delay }
+        Self { upstreams, mean_delay, congestion: CongestionControl::new() }
+    }
+
+    /// Adjusts the admission of new operations until the future is dropped.
+    pub async fn monitor_delays(&self) -> Infallible {
+        self.congestion.monitor_delays(&self.upstreams).await
     }
 
     async fn forward_request(
         &self,
+        class: RequestClass,
         body: Bytes,
         reservation: &mut Reservation,
     ) -> Result<Answer, StatusCode> {
+        // A refusal needs no deliberate delay, because no server sees the request.
+        let _permits = self
+            .congestion
+            .admit_request(class, reservation)
+            .ok_or(StatusCode::TOO_MANY_REQUESTS)?;
         let route = Route::decode_prefix(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
         let session = self.find_session(&route.server).await?;
         let key = *session.get_key().get_signed_key();
@@ -42,7 +54,11 @@ impl Forwarder {
         self.wait_for_delay().await;
         let response = session.send_request(body.slice(Route::SIZE..), Some(reservation)).await;
         self.wait_for_delay().await;
-        response.map(Answer::from_body)
+        let is_congested = class.is_first && self.congestion.is_congested(class);
+        Ok(Answer {
+            status: if is_congested { CONGESTED_STATUS } else { StatusCode::OK },
+            body: response?,
+        })
     }
 
     async fn look_up_key(&self, body: &[u8]) -> Result<Answer, StatusCode> {
@@ -93,13 +109,12 @@ impl Service for Forwarder {
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
-    ) -> Answer {
-        let result = match path {
-            REQUEST_PATH => self.forward_request(body, reservation).await,
-            KEY_PATH => self.look_up_key(&body).await,
-            _ => Err(StatusCode::BAD_REQUEST),
-        };
-        result.unwrap_or_else(Answer::from_status)
+    ) -> Result<Answer, StatusCode> {
+        match RequestClass::from_path(path) {
+            Some(class) => self.forward_request(class, body, reservation).await,
+            None if path == KEY_PATH => self.look_up_key(&body).await,
+            None => Err(StatusCode::BAD_REQUEST),
+        }
     }
 
     /// A client cancels all its hedged requests at one instant, which would link them.

@@ -3,7 +3,10 @@
 //! It sees who a client is but not what it asks, and a server sees what is asked but not by whom.
 //! Nothing about a client is logged, stored or forwarded.
 
+mod admission;
 mod config;
+mod congestion;
+mod delay;
 mod forward;
 mod key_file;
 mod roster;
@@ -76,15 +79,16 @@ impl Relay {
             memory_budget_bytes: self.config.memory_budget_mib << 20,
             stall_timeout: Limits::DEFAULT_STALL_TIMEOUT,
         };
-        let forwarder = Forwarder::new(
+        let forwarder = Arc::new(Forwarder::new(
             self.follower.get_upstreams(),
             Duration::from_millis(self.config.delay_ms),
-        );
+        ));
         tokio::select! {
             // The follower goes first, so that the roster is set before the first request.
             biased;
             never = self.follower.follow_changes() => Ok(never),
-            result = qcf_channel::serve(listener, &self.key, limits, Arc::new(forwarder)) => Ok(result?),
+            never = forwarder.monitor_delays() => Ok(never),
+            result = qcf_channel::serve(listener, &self.key, limits, forwarder.clone()) => Ok(result?),
         }
     }
 }

@@ -18,18 +18,25 @@ use qcf_channel::{
 };
 use qcf_protocol::{
     Descriptor,
-    oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH, SignedGatewayKey, VerifiedGatewayKey},
+    oblivious::{
+        KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, SendBacklog, SignedGatewayKey,
+        VerifiedGatewayKey,
+    },
 };
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     time::{sleep, timeout},
 };
+
+use crate::delay::DelayEstimate;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The mean pause between connection attempts. It bounds how long a restarted server stays unused.
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
-/// Picks up a rotated key, and detects a silent server while no client asks for it.
+/// Picks up a rotated key.
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// While no client uses the relay, probes measure the lowest round trip and detect a silent server.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
     max_response_bytes: MAX_SEALED_SIZE,
     silence_timeout: Duration::from_secs(2),
@@ -54,6 +61,9 @@ pub struct Session {
     next_index: AtomicUsize,
     key: Mutex<VerifiedGatewayKey>,
     pending_requests: Semaphore,
+    delay: Mutex<DelayEstimate>,
+    send_backlog: Mutex<SendBacklog>,
+    probe_request: Notify,
 }
 
 impl Upstream {
@@ -107,6 +117,21 @@ impl Session {
         *self.key.lock()
     }
 
+    /// Returns the queueing delay on the path to the server.
+    pub fn get_delay(&self) -> Duration {
+        self.delay.lock().get_delay()
+    }
+
+    /// Returns the server's claim in its last answer to a probe.
+    pub fn get_send_backlog(&self) -> SendBacklog {
+        *self.send_backlog.lock()
+    }
+
+    /// Measures the delay again, unless a probe is in flight.
+    pub fn request_probe(&self) {
+        self.probe_request.notify_waiters();
+    }
+
     /// Returns the sealed response, or the status for the client. Every failure of the server has
     /// one status, so that the server cannot make a client change relays.
     pub async fn send_request(
@@ -148,33 +173,52 @@ impl Session {
             connections,
             next_index: AtomicUsize::new(0),
             pending_requests: Semaphore::new(MAX_PENDING_REQUEST_COUNT),
+            delay: Mutex::default(),
+            send_backlog: Mutex::default(),
+            probe_request: Notify::new(),
         }))
     }
 
-    /// Follows the server's key until a connection fails.
+    /// Follows the server's key and load until a connection fails.
     async fn monitor_server(&self, server: &Descriptor) -> anyhow::Result<Infallible> {
         let closes =
             self.connections.iter().map(|connection| Box::pin(connection.wait_until_closed()));
         tokio::select! {
             _ = select_all(closes) => Err(anyhow!("the connection closed")),
             result = self.poll_key(server) => result,
+            result = self.send_probes() => result,
         }
     }
 
     async fn poll_key(&self, server: &Descriptor) -> anyhow::Result<Infallible> {
         loop {
             sleep(KEY_POLL_INTERVAL).await;
-            // Every connection is used, so that none reaches its idle timeout.
-            let polls =
-                self.connections.iter().map(|connection| connection.post(KEY_PATH, Bytes::new()));
-            if let Some(answer) =
-                try_join_all(polls).await?.iter().find(|answer| answer.status == StatusCode::OK)
-            {
+            let Some(connection) = self.choose_connection() else { continue };
+            let answer = connection.post(KEY_PATH, Bytes::new()).await?;
+            if answer.status == StatusCode::OK {
                 let key = SignedGatewayKey::decode(&answer.body)?;
                 if key != *self.get_key().get_signed_key() {
                     *self.key.lock() = key.verify(&server.identity_key)?;
                 }
             }
+        }
+    }
+
+    async fn send_probes(&self) -> anyhow::Result<Infallible> {
+        loop {
+            self.delay.lock().start_probe();
+            // Every connection is used, so that none reaches its idle timeout.
+            let probes =
+                self.connections.iter().map(|connection| connection.post(PROBE_PATH, Bytes::new()));
+            let answers = try_join_all(probes).await?;
+            self.delay.lock().finish_probe();
+            // A gateway whose memory budget is exhausted answers with an empty body.
+            if let Some(backlog) =
+                answers.iter().find_map(|answer| SendBacklog::decode(&answer.body).ok())
+            {
+                *self.send_backlog.lock() = backlog;
+            }
+            let _ = timeout(IDLE_PROBE_INTERVAL, self.probe_request.notified()).await;
         }
     }
 }

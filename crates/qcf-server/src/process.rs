@@ -99,8 +99,15 @@ async fn serve_clients(
         Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),
         &replica,
     );
+    let gateway = gateway::serve(
+        gateway_listener,
+        identity,
+        handler,
+        config.get_round_trip(),
+        gateway::KEY_LIFETIME,
+    );
     tokio::select! {
-        result = gateway::serve(gateway_listener, identity, handler) => result,
+        result = gateway => result,
         result = admin::serve(admin_listener, replica, registrar) => Ok(result?),
         never = cover::run(config.cover, get_network) => match never {},
     }

@@ -103,8 +103,7 @@ impl<'a> Download<'a> {
 
     /// Passes on the latency of the first answer, so that congestion is not taken for a stall.
     pub fn expect_latency(&mut self, latency: Duration) {
-        let limit = TARGET_LATENCY_ROUND_TRIPS * self.operation.get_timing().round_trip;
-        self.expected_latency = latency.min(limit);
+        self.expected_latency = latency.min(self.get_target_latency());
     }
 
     /// Adds `positions`, which end at or before the length of `head`.
@@ -223,20 +222,23 @@ impl<'a> Download<'a> {
             Err(fault) => {
                 slot.attempts.retain(|attempt| attempt.server != server);
                 self.sources.remove(server);
+                if fault.is_relay_overload() {
+                    self.sources.back_off();
+                }
                 self.operation.record_fault(server, fault);
             }
         }
     }
 
     fn record_delivery(&mut self, server: ServerIndex, start: Instant) {
-        let (now, round_trip) = (Instant::now(), self.operation.get_timing().round_trip);
+        let (now, round_trip) = (Instant::now(), self.operation.estimate_round_trip());
         let latency = now - start;
         self.sources.record_delivery(server, latency);
         self.last_progress = now;
         self.probe_count = 0;
         self.best_latency = Some(self.best_latency.map_or(latency, |best| best.min(latency)));
         let next_page_time = now + self.get_page_interval().max(2 * round_trip);
-        self.window = match latency > TARGET_LATENCY_ROUND_TRIPS * round_trip {
+        self.window = match latency > self.get_target_latency() {
             true => (self.window - 1).max(MIN_WINDOW),
             false => (self.window + 1).min(MAX_WINDOW),
         };
@@ -250,8 +252,12 @@ impl<'a> Download<'a> {
         }
     }
 
+    fn get_target_latency(&self) -> Duration {
+        TARGET_LATENCY_ROUND_TRIPS * self.operation.get_timing().round_trip
+    }
+
     fn get_stall_time(&self) -> Instant {
-        let delay = READ_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip
+        let delay = READ_DELAY_ROUND_TRIPS * self.operation.estimate_round_trip()
             + PAGE_TRANSFER_TIME * self.count_missing_pages() as u32;
         // After the first probes, the link's speed no longer explains the silence.
         let early_count = (self.probe_count + 1).min(EARLY_PROBE_COUNT);

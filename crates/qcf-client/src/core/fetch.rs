@@ -16,7 +16,8 @@ use tokio::time::{Instant, sleep_until};
 use super::{
     Operation, Snapshot, Unanswered,
     download::Download,
-    race::{COMMIT_DELAY_ROUND_TRIPS, READ_DELAY_ROUND_TRIPS, Race, ServerPicker},
+    picker::ServerPicker,
+    race::{COMMIT_DELAY_ROUND_TRIPS, READ_DELAY_ROUND_TRIPS, Race},
 };
 
 /// What to fetch.
@@ -111,6 +112,7 @@ impl Operation {
         let mut logs = BTreeMap::<LogId, LogProgress>::new();
         let mut total_count = 0;
         let mut has_widened = false;
+        let mut fresh_deadline = start + timeout;
 
         while fresh_race.is_some() || !download.is_idle() {
             let is_waiting = fresh_race.is_some();
@@ -122,21 +124,31 @@ impl Operation {
                     answer
                 }
                 // On a slow link, the fresh checkpoint may be queued behind pages.
-                () = sleep_until(start + timeout), if is_waiting && download.is_idle() => {
+                () = sleep_until(fresh_deadline), if is_waiting && download.is_idle() => {
                     fresh_race = None;
                     continue;
                 }
-                () = sleep_until(start + timeout * 3 / 4), if is_waiting && !has_widened => {
+                () = sleep_until(fresh_deadline - timeout / 4), if is_waiting && !has_widened => {
+                    if best.is_none() && self.is_congested() && fresh_deadline < start + timeout * 3 / 2 {
+                        // The wait so far was for admission, and says nothing about a quorum.
+                        fresh_deadline += timeout / 4;
+                        continue;
+                    }
                     // The fetch is about to be stale. One of f + 1 heads is from an honest server.
-                    head_race.start_wave(self.get_network().get_config().roster.get_fault_limit() + 1);
+                    if best.is_some() || !self.is_congested() {
+                        head_race.start_wave(self.get_network().get_config().roster.get_fault_limit() + 1);
+                    }
                     has_widened = true;
                     continue;
                 }
                 (server, (snapshot, latency)) = head_race.wait_for_answer(), if is_waiting => {
                     if let Some(fresh_race) = fresh_race.as_mut().filter(|_| best.is_none()) {
                         // This server is alive, which is not known of the others that have the request.
-                        fresh_race.start_attempt(server);
+                        fresh_race.add_server(server);
                         download.expect_latency(latency);
+                        if self.is_congested() {
+                            fresh_deadline = fresh_deadline.max(Instant::now() + timeout / 2);
+                        }
                     }
                     if !has_widened {
                         head_race.suspend();
@@ -166,7 +178,7 @@ impl Operation {
         }
 
         let snapshot = best.ok_or_else(|| Unanswered {
-            timeout: plan.time_budget.unwrap_or(timeout).min(timeout),
+            timeout: plan.time_budget.unwrap_or(Duration::MAX).min(fresh_deadline - start),
             ..self.describe_timeout("a checkpoint")
         })?;
         let is_fresh = snapshot.nonce.is_some() && download.is_idle();

@@ -11,6 +11,7 @@ mod fetch;
 mod heads;
 mod health;
 mod operation;
+mod picker;
 mod race;
 mod records;
 mod search;

@@ -8,10 +8,12 @@ use qcf_protocol::{
 };
 
 use super::{Core, Timing};
-use crate::transport::{LinkId, TransportError};
+use crate::transport::{ErrorKind, LinkId, TransportError};
 
 /// [`Traffic::faults`] keeps this many.
 const MAX_FAULT_COUNT: usize = 256;
+/// Under overload, relays keep their queueing delay near two default round trips.
+const CONGESTED_ROUND_TRIP_FACTOR: u32 = 3;
 
 /// The calls of one send, fetch or registration. Dropping a method's future cancels its calls.
 pub struct Operation {
@@ -29,6 +31,8 @@ pub struct Traffic {
     /// The bytes of completed calls, as the transport counts them.
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// Whether there was a sign of overload that the faulty servers cannot give by themselves.
+    pub is_congested: bool,
     /// The first 256 answers that were passed over.
     pub faults: Vec<(ServerIndex, Fault)>,
 }
@@ -59,6 +63,10 @@ impl Fault {
     /// The fault of a server that answers with a response to another kind of request.
     pub const UNEXPECTED_RESPONSE: Self =
         Self::Invalid(VerifyError::Invalid("the response is of another kind"));
+
+    pub(super) fn is_relay_overload(&self) -> bool {
+        matches!(self, Self::Transport(error) if error.kind == ErrorKind::RelayOverloaded)
+    }
 }
 
 impl fmt::Display for Unanswered {
@@ -116,6 +124,7 @@ impl Operation {
         let mut traffic = self.traffic.lock();
         traffic.bytes_sent += reply.bytes_sent;
         traffic.bytes_received += reply.bytes_received;
+        traffic.is_congested |= reply.is_congested;
         match reply.response {
             Response::Rejected(rejection) => Err(rejection.into()),
             response => Ok(response),
@@ -141,6 +150,21 @@ impl Operation {
                 _ => return Err(VerifyError::UnknownEpoch(checkpoint.header.epoch).into()),
             }
         }
+    }
+
+    /// Returns the round trip from which hedging delays derive. Under congestion it is longer, because
+    /// a late answer is then in a queue, and a second request would only lengthen that queue.
+    pub(super) fn estimate_round_trip(&self) -> Duration {
+        let factor = if self.is_congested() { CONGESTED_ROUND_TRIP_FACTOR } else { 1 };
+        factor * self.get_timing().round_trip
+    }
+
+    pub(super) fn is_congested(&self) -> bool {
+        self.traffic.lock().is_congested
+    }
+
+    pub(super) fn record_congestion(&self) {
+        self.traffic.lock().is_congested = true;
     }
 
     pub(super) fn record_fault(&self, server: ServerIndex, fault: Fault) {

@@ -1,13 +1,15 @@
 //! Hedging: one small request goes to more and more servers until an answer verifies.
+//!
+//! Overload has the opposite effect: one server is asked at a time, after a jittered backoff.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use qcf_protocol::ServerIndex;
-use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
+use qcf_protocol::{Rejection, ServerIndex};
+use rand::{RngExt, rngs::StdRng};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Fault, Operation, Unanswered};
+use super::{Fault, Operation, Unanswered, picker::ServerPicker};
 use crate::retry::Backoff;
 
 /// The hedging delay of a request that a server answers at once, in round trips.
@@ -17,18 +19,11 @@ pub(super) const COMMIT_DELAY_ROUND_TRIPS: u32 = 6;
 /// From the third wave on, the hedging delay doubles up to this: three silent waves in a row mean
 /// congestion far more often than faulty servers. 14 servers are still asked within 11 s.
 const MAX_DELAY_ROUND_TRIPS: u32 = 24;
-/// The longest delay between retries once every server has been asked.
-const RETRY_CAP_ROUND_TRIPS: u32 = 20;
-/// Further rejections wait for the hedging delay, so that overload does not multiply the load.
+/// The first and the last ceiling of the backoff from overload. Refused clients end up retrying every
+/// 3 s on average, which leaves room for new ones.
+const OVERLOAD_BACKOFF_ROUND_TRIPS: [u32; 2] = [5, 60];
+/// This many rejections are replaced at once, since they may be lies. More are rare with a third lying.
 const IMMEDIATE_REJECTION_COUNT: usize = 4;
-
-/// Draws servers uniformly without replacement, in rounds.
-pub(super) struct ServerPicker {
-    remaining: Vec<ServerIndex>,
-    round_count: usize,
-    backoff: Backoff,
-    rng: StdRng,
-}
 
 type Attempt<'a, T> =
     Box<dyn Fn(ServerIndex) -> BoxFuture<'a, Result<T, Fault>> + Send + Sync + 'a>;
@@ -40,58 +35,27 @@ pub(super) struct Race<'a, T> {
     in_flight: FuturesUnordered<BoxFuture<'a, (ServerIndex, Result<T, Fault>)>>,
     busy_servers: BTreeSet<ServerIndex>,
     picker: ServerPicker,
-    hedge_delay: Duration,
+    delay_round_trips: u32,
     wave_count: usize,
-    next_hedge: Instant,
-    is_suspended: bool,
+    schedule: Schedule,
     rejection_count: usize,
+    overload_backoff: Backoff,
+    rng: StdRng,
 }
 
-impl ServerPicker {
-    pub fn new(operation: &Operation) -> Self {
-        let round_trip = operation.get_timing().round_trip;
-        let backoff = Backoff::new(2 * round_trip, RETRY_CAP_ROUND_TRIPS * round_trip);
-        let mut rng = operation.core.create_schedule_rng();
-        Self { remaining: shuffle_roster(operation, &mut rng), round_count: 1, backoff, rng }
-    }
-
-    /// Returns a picker that finishes this round in the same order, with independent delays.
-    pub fn copy_order(&self, operation: &Operation) -> Self {
-        Self { remaining: self.remaining.clone(), ..Self::new(operation) }
-    }
-
-    /// Returns a server that `is_eligible` and has not been drawn before.
-    pub fn draw_untried(
-        &mut self,
-        is_eligible: impl Fn(ServerIndex) -> bool,
-    ) -> Option<ServerIndex> {
-        if self.round_count > 1 { None } else { self.draw_from_round(&is_eligible) }
-    }
-
-    /// Returns a server that `is_eligible`, starting another round if this one has none left.
-    pub fn draw(
-        &mut self,
-        operation: &Operation,
-        is_eligible: impl Fn(ServerIndex) -> bool,
-    ) -> Option<ServerIndex> {
-        self.draw_from_round(&is_eligible).or_else(|| {
-            self.remaining = shuffle_roster(operation, &mut self.rng);
-            self.round_count += 1;
-            self.draw_from_round(&is_eligible)
-        })
-    }
-
-    /// Returns the delay before a server is asked again, or `None` while some have not been asked.
-    pub fn draw_retry_delay(&mut self) -> Option<Duration> {
-        (self.round_count > 1).then(|| self.backoff.draw_delay(&mut self.rng))
-    }
-
-    fn draw_from_round(
-        &mut self,
-        is_eligible: &impl Fn(ServerIndex) -> bool,
-    ) -> Option<ServerIndex> {
-        std::iter::from_fn(|| self.remaining.pop()).find(|&server| is_eligible(server))
-    }
+/// When further servers are asked.
+#[derive(Clone, Copy)]
+enum Schedule {
+    /// A wave follows this many round trips after `start`. The estimate of one may change meanwhile.
+    Hedge {
+        start: Instant,
+        round_trip_count: f64,
+    },
+    /// A wave follows at this time, of servers that have been asked before.
+    Retry(Instant),
+    /// One server is asked at this time.
+    Backoff(Instant),
+    Suspended,
 }
 
 impl<'a, T: Send + 'a> Race<'a, T> {
@@ -103,17 +67,20 @@ impl<'a, T: Send + 'a> Race<'a, T> {
         delay_round_trips: u32,
         attempt: impl Fn(ServerIndex) -> F + Send + Sync + 'a,
     ) -> Self {
+        let [initial, cap] =
+            OVERLOAD_BACKOFF_ROUND_TRIPS.map(|count| count * operation.get_timing().round_trip);
         let mut race = Self {
             operation,
             attempt: Box::new(move |server| attempt(server).boxed()),
             in_flight: FuturesUnordered::new(),
             busy_servers: BTreeSet::new(),
             picker,
-            hedge_delay: delay_round_trips * operation.get_timing().round_trip,
-            next_hedge: Instant::now(),
+            delay_round_trips,
             wave_count: 0,
-            is_suspended: false,
+            schedule: Schedule::Suspended,
             rejection_count: 0,
+            overload_backoff: Backoff::new(initial, cap),
+            rng: operation.core.create_schedule_rng(),
         };
         race.start_wave(first_width);
         race
@@ -122,6 +89,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
     /// Returns the next verified answer, however long that takes. Cancelling it loses nothing.
     pub async fn wait_for_answer(&mut self) -> (ServerIndex, T) {
         loop {
+            let wake_time = self.get_wake_time();
             tokio::select! {
                 biased;
                 Some((server, result)) = self.in_flight.next() => {
@@ -131,56 +99,110 @@ impl<'a, T: Send + 'a> Race<'a, T> {
                         Err(fault) => self.replace_attempt(server, fault),
                     }
                 }
-                () = sleep_until(self.next_hedge), if !self.is_suspended => {
-                    self.start_wave(self.operation.get_timing().hedge_width);
+                () = sleep_until(wake_time.unwrap_or_else(Instant::now)), if wake_time.is_some() => {
+                    if self.is_backing_off() {
+                        self.start_attempts(1);
+                        self.schedule_hedge();
+                    } else {
+                        self.start_wave(self.operation.get_timing().hedge_width);
+                    }
                 }
                 else => std::future::pending().await,
             }
         }
     }
 
-    /// Asks `server`, unless it is being asked.
-    pub fn start_attempt(&mut self, server: ServerIndex) {
-        if self.busy_servers.insert(server) {
-            self.in_flight.push((self.attempt)(server).map(move |result| (server, result)).boxed());
+    /// Asks `server`, which has just answered this operation, unless it is being asked.
+    pub fn add_server(&mut self, server: ServerIndex) {
+        self.start_attempt(server);
+        if self.is_backing_off() {
+            self.schedule_hedge();
         }
     }
 
     /// Asks no further server until [`Self::start_wave`]. Attempts in flight continue.
     pub fn suspend(&mut self) {
-        self.is_suspended = true;
+        self.schedule = Schedule::Suspended;
+    }
+
+    fn is_backing_off(&self) -> bool {
+        matches!(self.schedule, Schedule::Backoff(_))
     }
 
     /// Asks `width` more servers, and schedules the next wave.
     pub fn start_wave(&mut self, width: usize) {
-        for _ in 0..width.max(1) {
+        self.start_attempts(width.max(1));
+        self.wave_count += 1;
+        if self.wave_count > 2 {
+            self.delay_round_trips = MAX_DELAY_ROUND_TRIPS.min(2 * self.delay_round_trips);
+        }
+        match self.picker.draw_retry_delay() {
+            Some(delay) if !self.operation.is_congested() => {
+                self.schedule = Schedule::Retry(Instant::now() + delay);
+            }
+            _ => self.schedule_hedge(),
+        }
+    }
+
+    fn schedule_hedge(&mut self) {
+        let round_trip_count = f64::from(self.delay_round_trips) * self.rng.random_range(0.9..1.1);
+        self.schedule = Schedule::Hedge { start: Instant::now(), round_trip_count };
+    }
+
+    fn get_wake_time(&self) -> Option<Instant> {
+        match self.schedule {
+            Schedule::Hedge { start, round_trip_count } => {
+                let max_delay = 2 * MAX_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip;
+                let delay = self.operation.estimate_round_trip().mul_f64(round_trip_count);
+                Some(start + delay.min(max_delay))
+            }
+            Schedule::Retry(time) | Schedule::Backoff(time) => Some(time),
+            Schedule::Suspended => None,
+        }
+    }
+
+    fn start_attempts(&mut self, count: usize) {
+        for _ in 0..count {
             if let Some(server) =
                 self.picker.draw(self.operation, |server| !self.busy_servers.contains(&server))
             {
                 self.start_attempt(server);
             }
         }
-        self.wave_count += 1;
-        if self.wave_count > 2 {
-            let max_delay = MAX_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip;
-            self.hedge_delay = max_delay.min(2 * self.hedge_delay);
+    }
+
+    fn start_attempt(&mut self, server: ServerIndex) {
+        if self.busy_servers.insert(server) {
+            self.in_flight.push((self.attempt)(server).map(move |result| (server, result)).boxed());
         }
-        let delay = self.hedge_delay.mul_f64(self.picker.rng.random_range(0.9..1.1));
-        self.next_hedge = Instant::now() + self.picker.draw_retry_delay().unwrap_or(delay);
-        self.is_suspended = false;
     }
 
     fn replace_attempt(&mut self, server: ServerIndex, fault: Fault) {
-        let is_rejection = matches!(fault, Fault::Rejected(_));
-        self.rejection_count += usize::from(is_rejection);
-        self.operation.record_fault(server, fault);
-        if self.is_suspended || (is_rejection && self.rejection_count > IMMEDIATE_REJECTION_COUNT) {
-            return;
+        self.operation.record_fault(server, fault.clone());
+        self.rejection_count += usize::from(matches!(fault, Fault::Rejected(_)));
+        let is_credible = self.rejection_count > IMMEDIATE_REJECTION_COUNT;
+        match fault {
+            _ if matches!(self.schedule, Schedule::Suspended) => {}
+            _ if fault.is_relay_overload() => {
+                self.picker.undo_draw(server);
+                self.back_off();
+            }
+            Fault::Rejected(Rejection::Overloaded) if is_credible => self.back_off(),
+            Fault::Rejected(_) if is_credible => {}
+            _ => {
+                let is_idle = |server| !self.busy_servers.contains(&server);
+                if let Some(server) = self.picker.draw_untried(is_idle) {
+                    self.start_attempt(server);
+                }
+            }
         }
-        if let Some(server) =
-            self.picker.draw_untried(|server| !self.busy_servers.contains(&server))
-        {
-            self.start_attempt(server);
+    }
+
+    fn back_off(&mut self) {
+        self.operation.record_congestion();
+        if !self.is_backing_off() {
+            let delay = self.overload_backoff.draw_delay(&mut self.rng);
+            self.schedule = Schedule::Backoff(Instant::now() + delay);
         }
     }
 }
@@ -208,11 +230,4 @@ impl Operation {
             .await
             .map_err(|_| self.describe_timeout(subject))
     }
-}
-
-fn shuffle_roster(operation: &Operation, rng: &mut StdRng) -> Vec<ServerIndex> {
-    let server_count = operation.get_network().get_config().roster.members.len();
-    let mut servers: Vec<_> = (0..server_count as ServerIndex).collect();
-    servers.shuffle(rng);
-    servers
 }

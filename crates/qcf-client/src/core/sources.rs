@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use qcf_protocol::ServerIndex;
 use tokio::time::Instant;
 
-use super::{Operation, race::ServerPicker};
+use super::{Operation, picker::ServerPicker};
 
 /// The pages in flight at a server that has shown a verified head, and at one that has delivered a page.
 const INITIAL_CAPACITY: usize = 2;
@@ -55,6 +55,13 @@ impl<'a> Sources<'a> {
 
     pub fn record_delivery(&mut self, server: ServerIndex, latency: Duration) {
         self.latencies.insert(server, Some(latency));
+    }
+
+    /// Tries no further server until a jittered delay has passed.
+    pub fn back_off(&mut self) {
+        if self.next_retry <= Instant::now() {
+            self.next_retry = Instant::now() + self.picker.draw_backoff_delay();
+        }
     }
 
     /// Returns when [`Self::choose_for_retry`] may next return a server that it returned before.
@@ -137,6 +144,6 @@ impl<'a> Sources<'a> {
     }
 
     fn get_round_trip(&self) -> Duration {
-        self.operation.get_timing().round_trip
+        self.operation.estimate_round_trip()
     }
 }

@@ -14,14 +14,14 @@ use crate::{
     core::{FetchEvent, FetchPlan, Fetched},
 };
 
-fn create_simulation(server_count: usize, record_count: usize) -> (Arc<Simulation>, FetchPlan) {
+pub fn create_simulation(server_count: usize, record_count: usize) -> (Arc<Simulation>, FetchPlan) {
     let simulation = Simulation::new(server_count);
     simulation.add_cover(simulation.get_log(&get_ada()), record_count);
     let plan = FetchPlan::new(simulation.initial_network.select_mailbox(&get_ada()));
     (simulation, plan)
 }
 
-async fn fetch_records(
+pub async fn fetch_records(
     simulation: &Arc<Simulation>,
     plan: &FetchPlan,
 ) -> (Fetched, Vec<Record>, Duration) {

@@ -5,6 +5,7 @@
 mod fetch;
 mod inbox;
 mod outbox;
+mod overload;
 mod privacy;
 mod replies;
 mod simulation;

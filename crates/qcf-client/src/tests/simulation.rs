@@ -29,6 +29,10 @@ pub enum Behavior {
     Dead,
     /// No relay is reachable.
     Offline,
+    /// The relay refuses the request.
+    RelayOverloaded,
+    /// Every answer waits 5 round trips in a queue, and the relay reports congestion.
+    Queued,
     Silent,
     /// Takes 2 s for every answer.
     Congested,
@@ -50,7 +54,7 @@ pub enum Behavior {
     SlowPages,
 }
 
-pub const LIES: [Behavior; 11] = [
+pub const LIES: [Behavior; 12] = [
     Behavior::Dead,
     Behavior::Silent,
     Behavior::StaleRead,
@@ -59,6 +63,7 @@ pub const LIES: [Behavior; 11] = [
     Behavior::Reject(Rejection::Expired),
     Behavior::Reject(Rejection::Invalid),
     Behavior::Reject(Rejection::WorkRequired),
+    Behavior::Reject(Rejection::Overloaded),
     Behavior::FalseEpoch,
     Behavior::WithholdPages,
     Behavior::SlowPages,
@@ -199,13 +204,21 @@ impl Transport for Simulation {
             Some(delay) => sleep(delay).await,
             None => std::future::pending().await,
         }
+        if behavior == Behavior::RelayOverloaded {
+            return Err(TransportError { kind: ErrorKind::RelayOverloaded, was_sent: true });
+        }
         let response = self.lock().answer(behavior, request);
         let response = response
             .ok_or(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true })?;
         let bytes_received = response.encode().len() as u64;
         let arrival_time = self.lock().transmit(bytes_received);
         sleep_until(arrival_time).await;
-        Ok(Reply { response, bytes_sent: request.encode().len() as u64, bytes_received })
+        Ok(Reply {
+            response,
+            bytes_sent: request.encode().len() as u64,
+            bytes_received,
+            is_congested: behavior == Behavior::Queued,
+        })
     }
 }
 
@@ -217,7 +230,8 @@ fn get_delay(behavior: Behavior, request: &Request) -> Option<Duration> {
         | (NoQuorum, Request::Fresh(..) | Request::Submit(_)) => None,
         (SlowPages, Request::Page(_)) => Some(Duration::from_secs(5)),
         (Congested, _) => Some(Duration::from_secs(2)),
-        (Dead, _) => Some(ROUND_TRIP),
+        (Queued, _) => Some(get_delay(Honest, request)? + 5 * ROUND_TRIP),
+        (Dead | RelayOverloaded, _) => Some(ROUND_TRIP),
         (StaleRead | Forge | Reject(_) | FalseEpoch, _)
         | (WithholdPages | SlowPages, Request::Head(_)) => Some(ROUND_TRIP * 9 / 10),
         (_, Request::Fresh(..) | Request::Submit(_)) => Some(COMMIT_TIME),

@@ -31,7 +31,7 @@ fn expect_position(outcome: Outcome) -> u64 {
 async fn no_lie_prevents_a_receipt_or_saves_a_record_twice() {
     for (server_count, liar_count) in [(40, 13), (4, 1)] {
         let simulation = Simulation::new(server_count);
-        for (lie, expected_position) in LIES.into_iter().cycle().zip(0..44) {
+        for (lie, expected_position) in LIES.into_iter().cycle().zip(0..48) {
             simulation.set_behavior(liar_count, lie);
             let (operation, submission) = prepare_submission(&simulation).await;
             assert_eq!(

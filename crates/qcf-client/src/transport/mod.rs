@@ -47,6 +47,8 @@ pub struct Reply {
     pub response: Response,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// Whether the relay says that its queues are long. No server can cause this.
+    pub is_congested: bool,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -63,6 +65,9 @@ pub enum ErrorKind {
     /// Every relay that was tried failed. The text gives the last cause.
     #[error("no relay is available: {0}")]
     RelayUnavailable(String),
+    /// The caller should back off: another server is no remedy, and no server can cause this.
+    #[error("the relays are overloaded")]
+    RelayOverloaded,
     #[error("the SOCKS5 proxy is unavailable: {0}")]
     ProxyUnavailable(String),
     #[error("the server is unreachable or overloaded")]

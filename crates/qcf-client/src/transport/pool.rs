@@ -10,6 +10,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
+use hashlink::LruCache;
 use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES, connect_tcp};
 use qcf_crypto::ed25519;
@@ -30,6 +31,8 @@ const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Under [`Pooling::PerLink`], idle connections beyond this count close before their idle timeout.
 const MAX_CACHED_CONNECTION_COUNT: usize = 128;
+/// The links of the last 2 s of a busy load generator. A forgotten link is only admitted again.
+const MAX_ASSIGNMENT_COUNT: usize = 1 << 16;
 
 /// Which calls may share a connection to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +63,14 @@ pub struct Pool {
     pooling: Pooling,
     /// By relay index and connection id.
     slots: Mutex<HashMap<(usize, u64), Slot>>,
+    assignments: Mutex<LruCache<LinkId, Assignment>>,
+}
+
+/// The last word of a relay on the operation of one link, with that relay's index.
+#[derive(Clone, Copy)]
+enum Assignment {
+    Admitted(usize),
+    Refused(usize),
 }
 
 struct Relay {
@@ -81,20 +92,25 @@ impl Pool {
             relays: entries.iter().map(create_relay).collect(),
             pooling,
             slots: Mutex::default(),
+            assignments: Mutex::new(LruCache::new(MAX_ASSIGNMENT_COUNT)),
         }
     }
 
     /// Returns the relay indexes in the order in which `link` tries them, with failed relays last.
     pub fn order_relays(&self, link: LinkId) -> Vec<usize> {
         // The low half of the link selects the connection, and the high half the relay.
-        let first_index = (link.0 >> 33) as usize;
+        let first_index = match self.assignments.lock().get(&link) {
+            None => (link.0 >> 33) as usize,
+            Some(Assignment::Admitted(index)) => *index,
+            Some(Assignment::Refused(index)) => index + 1,
+        };
         let indexes =
             (0..self.relays.len()).map(|offset| (first_index + offset) % self.relays.len());
         let (mut order, failed): (Vec<_>, Vec<_>) =
             indexes.partition(|&index| self.check_health(index, link));
         // A second rotation spreads the links of a failed relay over all the others.
         if failed.contains(&(first_index % self.relays.len().max(1))) && !order.is_empty() {
-            let offset = first_index / self.relays.len() % order.len();
+            let offset = (link.0 >> 33) as usize / self.relays.len() % order.len();
             order.rotate_left(offset);
         }
         order.extend(failed);
@@ -103,6 +119,24 @@ impl Pool {
 
     pub fn record_failure(&self, relay_index: usize) {
         self.relays[relay_index].record_failure();
+    }
+
+    pub fn is_admitted(&self, link: LinkId) -> bool {
+        matches!(self.assignments.lock().get(&link), Some(Assignment::Admitted(_)))
+    }
+
+    /// Makes the later calls of `link` start at the relay that has answered it.
+    pub fn record_admission(&self, relay_index: usize, link: LinkId) {
+        self.assignments.lock().insert(link, Assignment::Admitted(relay_index));
+    }
+
+    /// Makes the next call of `link` start at the next relay, unless one has admitted it. The relay
+    /// does not count as failed: all links would move at once, and overload the others.
+    pub fn record_refusal(&self, relay_index: usize, link: LinkId) {
+        let mut assignments = self.assignments.lock();
+        if !matches!(assignments.get(&link), Some(Assignment::Admitted(_))) {
+            assignments.insert(link, Assignment::Refused(relay_index));
+        }
     }
 
     /// Returns the connection of `link` to a relay, and dials it if there is none.

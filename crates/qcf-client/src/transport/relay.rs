@@ -12,14 +12,14 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryFutureExt,
     future::{BoxFuture, select_ok},
     stream::FuturesUnordered,
 };
-use qcf_channel::{Answer, StatusCode};
+use qcf_channel::{Answer, CONGESTED_STATUS, StatusCode};
 use qcf_protocol::{
     Descriptor, RelayEntry, Request, Response,
-    oblivious::{KEY_PATH, REQUEST_PATH, Route, VerifiedGatewayKey},
+    oblivious::{KEY_PATH, RequestClass, Route, VerifiedGatewayKey},
 };
 use tokio::time::timeout;
 
@@ -32,6 +32,8 @@ use super::{
 const DIAL_STAGGER: Duration = Duration::from_millis(400);
 /// One call is sent on this many connections at most, so that overload is not multiplied.
 const MAX_ATTEMPT_COUNT: usize = 3;
+/// The attempts that an overloaded relay uses up: one more relay is tried, and then the caller backs off.
+const REFUSAL_ATTEMPT_COST: usize = 2;
 
 /// Sends each call through one of several relays, and repeats it through another if that relay is
 /// dead, paused, overloaded or cut off from the servers.
@@ -57,12 +59,13 @@ impl Transport for RelayTransport {
         let call = Call { pool: &self.pool, server, request, link, traffic: Traffic::default() };
         let result =
             call.run_attempts(self.pool.order_relays(link).into(), MAX_ATTEMPT_COUNT).await;
-        let Traffic { was_sent, bytes_sent, bytes_received } = call.traffic;
+        let Traffic { was_sent, bytes_sent, bytes_received, is_congested } = call.traffic;
         match result {
             Ok(response) => Ok(Reply {
                 response,
                 bytes_sent: bytes_sent.into_inner(),
                 bytes_received: bytes_received.into_inner(),
+                is_congested: is_congested.into_inner(),
             }),
             Err(kind) => Err(TransportError { kind, was_sent: was_sent.into_inner() }),
         }
@@ -83,6 +86,7 @@ struct Traffic {
     was_sent: AtomicBool,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
+    is_congested: AtomicBool,
 }
 
 impl Call<'_> {
@@ -95,27 +99,36 @@ impl Call<'_> {
     ) -> BoxFuture<'_, Result<Response, ErrorKind>> {
         async move {
             let (relay_index, connection) = self.connect_any(&mut relays).await?;
-            let mut exchange = pin!(self.exchange(&connection));
-            let may_retry = attempt_count > 1;
+            let mut exchange = pin!(self.exchange(&connection).inspect_ok(|_| {
+                self.pool.record_admission(relay_index, self.link);
+            }));
             let result = tokio::select! {
                 result = &mut exchange => result,
-                () = connection.channel.wait_until_silent(), if may_retry && !relays.is_empty() => {
+                () = connection.channel.wait_until_silent(), if attempt_count > 1 && !relays.is_empty() => {
                     self.pool.record_failure(relay_index);
                     let attempts = [exchange.left_future(), self.run_attempts(relays, attempt_count - 1).right_future()];
                     return select_ok(attempts).await.map(|(response, _)| response);
                 }
             };
-            if let Err(ErrorKind::RelayUnavailable(_)) = result {
-                self.pool.record_failure(relay_index);
-                if connection.channel.is_closed() {
-                    // The relay may have restarted, or the device may have changed networks.
-                    relays.push_back(relay_index);
+            let attempt_cost = match result {
+                Err(ErrorKind::RelayOverloaded) => {
+                    self.pool.record_refusal(relay_index, self.link);
+                    REFUSAL_ATTEMPT_COST
                 }
-                if may_retry && !relays.is_empty() {
-                    return self.run_attempts(relays, attempt_count - 1).await;
+                Err(ErrorKind::RelayUnavailable(_)) => {
+                    self.pool.record_failure(relay_index);
+                    if connection.channel.is_closed() {
+                        // The relay may have restarted, or the device may have changed networks.
+                        relays.push_back(relay_index);
+                    }
+                    1
                 }
+                _ => return result,
+            };
+            if attempt_count <= attempt_cost || relays.is_empty() {
+                return result;
             }
-            result
+            self.run_attempts(relays, attempt_count - attempt_cost).await
         }
         .boxed()
     }
@@ -154,13 +167,18 @@ impl Call<'_> {
 
     async fn exchange(&self, connection: &RelayConnection) -> Result<Response, ErrorKind> {
         let mut key = self.get_key(connection).await?;
+        let class = RequestClass {
+            is_first: !self.pool.is_admitted(self.link),
+            is_send: self.request.is_send(),
+        };
         // The relay refuses an outdated key and returns the current one.
         for _ in 0..2 {
             let (sealed, opener) = key.seal_request(self.request)?;
             let route = Route { server: self.server.identity_key, key: key.get_signed_key().key };
             self.traffic.was_sent.store(true, Relaxed);
-            let answer = self.post(connection, REQUEST_PATH, route.prepend_to(&sealed)).await?;
-            if answer.status == StatusCode::OK {
+            let answer = self.post(connection, class.to_path(), route.prepend_to(&sealed)).await?;
+            if answer.status.is_success() {
+                self.traffic.is_congested.fetch_or(answer.status == CONGESTED_STATUS, Relaxed);
                 return Ok(opener.open_response(&answer.body)?);
             }
             key = self.store_key(connection, &answer.body)?;
@@ -192,7 +210,7 @@ impl Call<'_> {
         Ok(key)
     }
 
-    /// Returns an answer with status 200 or 409.
+    /// Returns an answer with status 200, 203 or 409.
     async fn post(
         &self,
         connection: &RelayConnection,
@@ -204,7 +222,7 @@ impl Call<'_> {
         let answer = answer.map_err(|error| ErrorKind::RelayUnavailable(error.to_string()))?;
         self.traffic.bytes_received.fetch_add(answer.body.len() as u64, Relaxed);
         let cause = match answer.status {
-            StatusCode::OK | StatusCode::CONFLICT => {
+            StatusCode::OK | CONGESTED_STATUS | StatusCode::CONFLICT => {
                 self.traffic
                     .bytes_received
                     .fetch_add(connection.unreported_bytes.swap(0, Relaxed), Relaxed);
@@ -213,7 +231,7 @@ impl Call<'_> {
             StatusCode::BAD_GATEWAY | StatusCode::NOT_FOUND => {
                 return Err(ErrorKind::ServerUnreachable);
             }
-            StatusCode::TOO_MANY_REQUESTS => "the relay is overloaded".into(),
+            StatusCode::TOO_MANY_REQUESTS => return Err(ErrorKind::RelayOverloaded),
             StatusCode::SERVICE_UNAVAILABLE => {
                 "the relay cannot reach a quorum of the servers".into()
             }

@@ -84,7 +84,8 @@ impl Transport for Socks5Transport {
                 .filter(|answer| answer.status == StatusCode::OK)
                 .ok_or(ErrorKind::ServerUnreachable)?;
             let bytes_received = (connection.get_greeting().len() + answer.body.len()) as u64;
-            Ok(Reply { response: opener.open_response(&answer.body)?, bytes_sent, bytes_received })
+            let response = opener.open_response(&answer.body)?;
+            Ok(Reply { response, bytes_sent, bytes_received, is_congested: false })
         };
         exchange.await.map_err(|kind| TransportError { kind, was_sent: true })
     }

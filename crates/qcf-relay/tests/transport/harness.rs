@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions};
 use qcf_client::transport::{LinkId, Pooling, RelayTransport, Reply, Transport, TransportError};
 use qcf_protocol::{
-    Descriptor, Link, LogId, Network, Page, PageRequest, Record, RelayEntry, Request, Response,
-    constants::RECORD_SIZE, oblivious::MAX_SEALED_SIZE, testing::TestNetwork,
+    Descriptor, Link, LogId, Network, Nonce, Page, PageRequest, Record, RelayEntry, Request,
+    Response, constants::RECORD_SIZE, oblivious::MAX_SEALED_SIZE, testing::TestNetwork,
 };
 use qcf_relay::{Relay, RelayConfig};
 use qcf_server::{Handler, gateway};
@@ -26,8 +26,11 @@ use tokio::time::{Instant, sleep};
 use crate::node::Node;
 
 pub const SERVER_COUNT: usize = 4;
+pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The handler never answers this request.
 pub const WITHHELD_REQUEST: Request = Request::Link(u64::MAX);
+/// Nor does it answer a request with this nonce.
+pub const WITHHELD_NONCE: Nonce = Nonce([0; 32]);
 
 pub struct Cluster {
     pub keys: TestNetwork,
@@ -102,9 +105,8 @@ impl Cluster {
     pub fn start_gateway(&mut self, index: usize) {
         let (key, handler) = (self.keys.servers[index].identity_key.clone(), self.script.clone());
         let key_lifetime = self.key_lifetime;
-        self.gateways[index].start(|listener| {
-            gateway::serve_with_key_lifetime(listener, key, handler, key_lifetime)
-        });
+        self.gateways[index]
+            .start(|listener| gateway::serve(listener, key, handler, ROUND_TRIP, key_lifetime));
     }
 
     pub fn start_relay(&mut self, index: usize) {
@@ -158,7 +160,10 @@ impl Handler for Script {
                 self.page_request_count.fetch_add(1, SeqCst);
                 create_page(&request)
             }
-            request if request == WITHHELD_REQUEST => {
+            request
+                if request == WITHHELD_REQUEST
+                    || matches!(request, Request::Fresh(WITHHELD_NONCE, _)) =>
+            {
                 let _withheld = self.withheld.clone();
                 std::future::pending().await
             }

@@ -5,5 +5,6 @@ mod forwarding;
 mod harness;
 mod keys;
 mod node;
+mod overload;
 mod roster;
 mod socks5;

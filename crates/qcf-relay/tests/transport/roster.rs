@@ -8,7 +8,7 @@ use qcf_protocol::{Link, MailboxQuery, Nonce};
 use qcf_server::gateway;
 
 use crate::{
-    harness::{Cluster, fetch_page, wait_until},
+    harness::{Cluster, ROUND_TRIP, fetch_page, wait_until},
     node::Node,
 };
 
@@ -22,7 +22,9 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     new_server.identity_key = key.get_public_key();
     new_server.gateway_address = replacement.get_address().to_string();
     let (new_server, old_server) = (new_server.clone(), cluster.get_server(3));
-    replacement.start(|listener| gateway::serve(listener, key, cluster.script.clone()));
+    replacement.start(|listener| {
+        gateway::serve(listener, key, cluster.script.clone(), ROUND_TRIP, gateway::KEY_LIFETIME)
+    });
 
     let transport = cluster.create_transport(Pooling::PerLink);
     let is_served =

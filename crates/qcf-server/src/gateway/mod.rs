@@ -1,6 +1,7 @@
 //! The Oblivious HTTP gateway: opens sealed requests, passes them to the handler, and seals the
 //! responses. Relays connect to it, and so do clients behind an anonymity network.
 
+mod backlog;
 mod keys;
 
 use std::{sync::Arc, time::Duration};
@@ -11,10 +12,11 @@ use qcf_channel::{Answer, Limits, Reservation, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     Rejection, Request, Response, codec,
-    oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH},
+    oblivious::{KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH},
 };
 use tokio::net::TcpListener;
 
+use backlog::WaitingSends;
 use keys::KeyRing;
 
 /// Whoever seizes a running server can open the recorded requests of this long at most.
@@ -34,23 +36,17 @@ pub trait Handler: Send + Sync {
     async fn handle(&self, request: Request) -> Response;
 }
 
-/// Serves `handler` on `listener` until the future is dropped.
+/// Serves `handler` on `listener` until the future is dropped. `round_trip` is that between servers,
+/// and a new gateway key is generated every `key_lifetime`.
 pub async fn serve(
     listener: TcpListener,
     identity_key: ed25519::SigningKey,
     handler: Arc<dyn Handler>,
-) -> anyhow::Result<()> {
-    serve_with_key_lifetime(listener, identity_key, handler, KEY_LIFETIME).await
-}
-
-/// Like [`serve`], with a new gateway key every `key_lifetime`.
-pub async fn serve_with_key_lifetime(
-    listener: TcpListener,
-    identity_key: ed25519::SigningKey,
-    handler: Arc<dyn Handler>,
+    round_trip: Duration,
     key_lifetime: Duration,
 ) -> anyhow::Result<()> {
-    let gateway = Arc::new(Gateway { keys: KeyRing::generate(&identity_key)?, handler });
+    let (keys, sends) = (KeyRing::generate(&identity_key)?, WaitingSends::new(round_trip));
+    let gateway = Arc::new(Gateway { keys, sends, handler });
     tokio::select! {
         result = qcf_channel::serve(listener, &identity_key, LIMITS, gateway.clone()) => match result? {},
         result = gateway.keys.rotate_keys(&identity_key, key_lifetime) => match result? {},
@@ -59,6 +55,7 @@ pub async fn serve_with_key_lifetime(
 
 struct Gateway {
     keys: KeyRing,
+    sends: WaitingSends,
     handler: Arc<dyn Handler>,
 }
 
@@ -72,7 +69,10 @@ impl Gateway {
             self.keys.find_secret(sealed).and_then(|secret| secret.open_request(sealed).ok());
         let (request, sealer) = opened.ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
         let response = match request {
-            Ok(request) => self.handler.handle(request).await,
+            Ok(request) => {
+                let _waiting = request.is_send().then(|| self.sends.track_request());
+                self.handler.handle(request).await
+            }
             Err(_) => Response::Rejected(Rejection::Invalid),
         };
         let sealed =
@@ -93,14 +93,12 @@ impl Service for Gateway {
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
-    ) -> Answer {
+    ) -> Result<Answer, StatusCode> {
         match path {
-            REQUEST_PATH => self
-                .answer_sealed_request(&body, reservation)
-                .await
-                .unwrap_or_else(Answer::from_status),
-            KEY_PATH => Answer::from_body(self.get_greeting()),
-            _ => Answer::from_status(StatusCode::BAD_REQUEST),
+            REQUEST_PATH => self.answer_sealed_request(&body, reservation).await,
+            KEY_PATH => Ok(Answer::from_body(self.get_greeting())),
+            PROBE_PATH => Ok(Answer::from_body(codec::encode(&self.sends.get_backlog()))),
+            _ => Err(StatusCode::BAD_REQUEST),
         }
     }
 }

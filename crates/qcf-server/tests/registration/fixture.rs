@@ -310,6 +310,7 @@ impl Transport for Fixture {
             request => panic!("unexpected {request:?}"),
         };
         Ok(Reply {
+            is_congested: false,
             response: Response::decode(&response.encode()).unwrap(),
             bytes_sent: 0,
             bytes_received: 0,

@@ -1,0 +1,69 @@
+//! Backing off from overloaded relays, and not from servers that only claim overload.
+
+use std::time::Duration;
+
+use qcf_protocol::Rejection;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    fetch::{create_simulation, fetch_records},
+    simulation::{Behavior, COMMIT_TIME, ROUND_TRIP},
+};
+use crate::{Freshness, Timing};
+
+#[tokio::test(start_paused = true)]
+async fn refused_operations_make_few_calls_and_end_in_time() {
+    let (simulation, plan) = create_simulation(40, 100);
+    simulation.set_all(Behavior::RelayOverloaded);
+    let (operation, start) = (simulation.create_core().start_operation(), Instant::now());
+    let error = operation.fetch(&plan, drop).await.unwrap_err();
+    assert!(error.to_string().contains("overloaded"), "{error}");
+    assert_eq!(start.elapsed(), Timing::default().timeout * 3 / 2);
+    let call_count = simulation.take_calls().len();
+    assert!(call_count <= 28, "{call_count} calls for a fetch");
+
+    simulation.create_core().start_operation().get_fresh_checkpoint().await.unwrap_err();
+    let call_count = simulation.take_calls().len();
+    assert!(call_count <= 12, "{call_count} calls for a send");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_that_is_admitted_late_is_fresh_and_asks_few_servers() {
+    let (simulation, plan) = create_simulation(40, 100);
+    for overload_ms in (500..12_000).step_by(250) {
+        simulation.set_all(Behavior::RelayOverloaded);
+        let end_overload = async {
+            sleep(Duration::from_millis(overload_ms)).await;
+            simulation.set_all(Behavior::Honest);
+            simulation.take_calls();
+        };
+        let ((fetched, ..), ()) = tokio::join!(fetch_records(&simulation, &plan), end_overload);
+        assert_eq!(fetched.freshness, Freshness::Fresh, "{overload_ms} ms");
+        let call_count = simulation.take_calls().len();
+        assert!(call_count <= 5, "{call_count} calls after {overload_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queueing_that_the_relay_reports_causes_no_hedging_after_the_first_answer() {
+    let (simulation, _) = create_simulation(40, 0);
+    simulation.set_all(Behavior::Queued);
+    let operation = simulation.create_core().start_operation();
+    let submission = operation.get_fresh_checkpoint().await.unwrap().create_cover(0);
+    simulation.take_calls();
+    operation.submit(&submission).await;
+    assert_eq!(simulation.take_calls().len(), Timing::default().hedge_width);
+}
+
+/// Each false claim costs the round trip in which it arrives, as a dead server does.
+#[tokio::test(start_paused = true)]
+async fn false_claims_of_overload_cause_no_backoff() {
+    let (simulation, plan) = create_simulation(13, 100);
+    simulation.set_behavior(4, Behavior::Reject(Rejection::Overloaded));
+    for _ in 0..200 {
+        let (_, _, elapsed) = fetch_records(&simulation, &plan).await;
+        let calls = simulation.take_calls();
+        let lie_count = calls.iter().filter(|call| call.server < 4).count() as u32;
+        assert!(elapsed <= COMMIT_TIME + lie_count.div_ceil(2) * ROUND_TRIP, "{elapsed:?}");
+    }
+}

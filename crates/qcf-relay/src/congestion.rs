@@ -1,0 +1,92 @@
+//! Which delays limit which operations.
+//!
+//! The path's queueing delay limits every operation. The servers' wait for blocks limits only sends,
+//! so that reads continue without a quorum. Each is the median over the servers, which the faulty
+//! third cannot raise.
+
+use std::{convert::Infallible, time::Duration};
+
+use qcf_channel::Reservation;
+use qcf_protocol::oblivious::RequestClass;
+use tokio::time::sleep;
+
+use crate::{
+    admission::{Admission, Permit, UPDATE_INTERVAL},
+    roster::Upstreams,
+};
+
+/// Above the bursts of a healthy path: 8 pages after a pause take TCP two more round trips.
+const TARGET_PATH_DELAY: Duration = Duration::from_millis(200);
+/// The first requests that no delay can refuse: about 10 operations a second, and 50 sends.
+const MIN_FIRST_REQUEST_COUNT: usize = 8;
+const MIN_FIRST_SEND_REQUEST_COUNT: usize = 32;
+
+pub struct CongestionControl {
+    path: Admission,
+    sends: Admission,
+}
+
+impl CongestionControl {
+    pub fn new() -> Self {
+        Self {
+            path: Admission::new(MIN_FIRST_REQUEST_COUNT),
+            sends: Admission::new(MIN_FIRST_SEND_REQUEST_COUNT),
+        }
+    }
+
+    /// Returns the permits to hold while the request is in progress, or `None` to refuse it.
+    pub fn admit_request(
+        &self,
+        class: RequestClass,
+        reservation: &Reservation,
+    ) -> Option<(Permit<'_>, Option<Permit<'_>>)> {
+        // The probes miss the backlog of a connection that many operations share.
+        if class.is_first && reservation.get_write_delay() > TARGET_PATH_DELAY {
+            return None;
+        }
+        let send_permit =
+            if class.is_send { Some(self.sends.admit_request(class.is_first)?) } else { None };
+        Some((self.path.admit_request(class.is_first)?, send_permit))
+    }
+
+    /// Returns whether new operations of `class` are being limited.
+    pub fn is_congested(&self, class: RequestClass) -> bool {
+        self.path.is_limiting() || (class.is_send && self.sends.is_limiting())
+    }
+
+    /// Probes the servers while the relay is in use, and adjusts the limits.
+    pub async fn monitor_delays(&self, upstreams: &Upstreams) -> Infallible {
+        loop {
+            sleep(UPDATE_INTERVAL).await;
+            let (mut path_ratios, mut send_ratios) = (Vec::new(), Vec::new());
+            if !self.path.is_idle() {
+                for session in upstreams.borrow().values().filter_map(|server| server.get_session())
+                {
+                    path_ratios.push(session.get_delay().div_duration_f64(TARGET_PATH_DELAY));
+                    send_ratios.push(session.get_send_backlog().get_ratio());
+                    session.request_probe();
+                }
+            }
+            self.path.update_limit(select_median(path_ratios));
+            self.sends.update_limit(select_median(send_ratios));
+        }
+    }
+}
+
+/// Returns the lower median, or zero if `ratios` is empty.
+fn select_median(mut ratios: Vec<f64>) -> f64 {
+    ratios.sort_unstable_by(f64::total_cmp);
+    ratios.get(ratios.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn third_of_the_servers_can_neither_raise_nor_lower_the_median() {
+        for lie in [0.0, 25.0] {
+            assert_eq!(select_median([vec![lie; 13], vec![0.5; 27]].concat()), 0.5);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The shedding of new sends while the servers have a backlog.
+
+use std::sync::Arc;
+
+use qcf_client::transport::{ErrorKind, LinkId, Pooling, RelayTransport, Transport};
+use qcf_protocol::{MailboxQuery, Nonce, Request};
+use tokio::task::JoinSet;
+
+use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_NONCE, fetch_page, wait_until};
+
+/// Above the count from which a gateway reports a backlog.
+const WAITING_SEND_COUNT: usize = 150;
+
+fn create_send_request(nonce: Nonce) -> Request {
+    Request::Fresh(nonce, MailboxQuery(Vec::new()))
+}
+
+/// Makes sends wait at every server until the result is dropped.
+async fn create_backlog(cluster: &Cluster, transport: &Arc<RelayTransport>) -> JoinSet<()> {
+    let mut sends = JoinSet::new();
+    for index in (0..SERVER_COUNT).cycle().take(SERVER_COUNT * WAITING_SEND_COUNT) {
+        let (transport, server) = (transport.clone(), cluster.get_server(index));
+        sends.spawn(async move {
+            let (request, link) = (create_send_request(WITHHELD_NONCE), LinkId::generate());
+            // On a loaded machine, the relay may refuse before the backlog is complete.
+            while fetch_page(&*transport, &server, link, 1).await.is_err() {}
+            while transport.call(&server, &request, link).await.is_err() {}
+        });
+    }
+    let is_complete = async || cluster.script.get_withheld_count() == sends.len();
+    wait_until("every send waits", is_complete).await;
+    sends
+}
+
+#[tokio::test]
+async fn backlog_refuses_new_sends_but_neither_admitted_ones_nor_fetches() {
+    let cluster = Cluster::start(1);
+    let transport =
+        Arc::new(cluster.create_transport(Pooling::Shared { connections_per_relay: 2 }));
+    let (server, admitted_link) = (cluster.get_server(0), LinkId::generate());
+    let request = create_send_request(Nonce([1; 32]));
+    let send = async |link| transport.call(&server, &request, link).await;
+    assert!(!send(admitted_link).await.unwrap().is_congested);
+
+    let mut sends = create_backlog(&cluster, &transport).await;
+    let is_refused = async || {
+        // Some first requests are always admitted, so more and more of them wait too.
+        for _ in 0..8 {
+            let (transport, server) = (transport.clone(), server.clone());
+            let request = create_send_request(WITHHELD_NONCE);
+            sends.spawn(async move {
+                drop(transport.call(&server, &request, LinkId::generate()).await)
+            });
+        }
+        send(LinkId::generate()).await.is_err_and(|error| error.kind == ErrorKind::RelayOverloaded)
+    };
+    wait_until("a new send is refused", is_refused).await;
+    send(admitted_link).await.unwrap();
+    let is_served = async || fetch_page(&*transport, &server, LinkId::generate(), 1).await.is_ok();
+    wait_until("a new fetch is served", is_served).await;
+
+    drop(sends);
+    let has_recovered =
+        async || send(LinkId::generate()).await.is_ok_and(|reply| !reply.is_congested);
+    wait_until("the limit is lifted", has_recovered).await;
+}
