@@ -85,17 +85,6 @@ impl CommandError {
     pub fn bad_input(cause: impl Into<anyhow::Error>) -> Self {
         Self::new(Exit::BadInput, cause)
     }
-
-    /// Joins the chain of causes, omitting each one that the message already quotes.
-    pub fn format_message(&self) -> String {
-        let mut message = self.cause.to_string();
-        for cause in self.cause.chain().skip(1).map(ToString::to_string) {
-            if !message.contains(&cause) {
-                message = format!("{message}: {cause}");
-            }
-        }
-        message
-    }
 }
 
 impl<E: Into<anyhow::Error>> From<E> for CommandError {
@@ -114,6 +103,17 @@ impl<T, E: Into<anyhow::Error>> OrBadInput<T> for Result<T, E> {
     fn or_bad_input(self) -> Result<T, CommandError> {
         self.map_err(CommandError::bad_input)
     }
+}
+
+/// Joins the chain of causes, omitting each one that the message already quotes.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let mut message = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !message.contains(&cause) {
+            message = format!("{message}: {cause}");
+        }
+    }
+    message
 }
 
 /// Prints a line of a long-running command before its report: to standard output in the text
@@ -138,7 +138,7 @@ pub fn print_warning(text: impl Display) {
 /// Prints `result` and returns its exit code.
 pub fn print_result(result: CommandResult, format: Format) -> ExitCode {
     let report = result.unwrap_or_else(|error| {
-        let message = error.format_message();
+        let message = format_error(&error.cause);
         print_diagnostic(&format!("error: {message}"));
         Report::new(json!({ "error": message, "exit_code": error.exit as u8 }), "")
             .with_exit(error.exit)

@@ -7,6 +7,8 @@ pub mod harness;
 mod bindings;
 mod changes;
 mod client;
+#[cfg(feature = "interop-tests")]
+mod clock;
 mod cluster;
 mod command_line;
 mod fixtures;

@@ -128,7 +128,7 @@ fn create_report(receipt: &Receipt, title: &str) -> Report {
     Report::new(
         json,
         format!(
-            "{title}: {}\n  id {id}\n  saved by {}",
+            "{title}: {}\n  id {id}\n  signed at {}",
             describe_receipt(receipt),
             format_time(time_ms)
         ),

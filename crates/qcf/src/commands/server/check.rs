@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::operator::connect_to_network;
-use crate::outcome::{CommandResult, Exit, OrBadInput, Report};
+use crate::outcome::{CommandResult, Exit, OrBadInput, Report, format_error};
 use crate::progress::Progress;
 use crate::runtime::{block_on, get_unix_time_ms};
 
@@ -79,7 +79,7 @@ async fn run_checks(config_file: &Path, config: &ServerConfig) -> Vec<Check> {
     }
     let to_check = |(name, finding): (_, Finding)| {
         let (result, detail) =
-            finding.unwrap_or_else(|error| (Verdict::Failed, format!("{error:#}")));
+            finding.unwrap_or_else(|error| (Verdict::Failed, format_error(&error)));
         Check { name, result, detail }
     };
     findings.into_iter().map(to_check).collect()

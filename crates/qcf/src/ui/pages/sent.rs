@@ -164,7 +164,7 @@ fn render_receipt(receipt: &Receipt) -> Markup {
     let proof = receipt.get_proof();
     let signers: Vec<_> = receipt.list_signers().iter().map(ToString::to_string).collect();
     html! {
-        dt { "Saved by" } dd { (format_time(proof.checkpoint.header.time_ms)) }
+        dt { "Signed at" } dd { (format_time(proof.checkpoint.header.time_ms)) }
         dt { "Stored at" }
         dd { "Period " (proof.log.period) ", mailbox " (proof.log.mailbox) ", position " (proof.position) }
         dt { "Signed by" } dd { (signers.len()) " servers: " span.muted { (signers.join(", ")) } }
