@@ -29,6 +29,8 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DumpRequest {
     pub server: usize,
+    /// The server answers once a checkpoint of this height is readable from its disk.
+    pub min_height: u64,
     pub has_leaves: bool,
 }
 

@@ -15,7 +15,7 @@ use qcf_protocol::Submission;
 use qcf_server::{Handler, Hooks, ReplicaHandle};
 
 use self::commits::CommitLog;
-use self::control::{Control, ControlFiles, DumpResult, read_json, write_json};
+use self::control::{Control, ControlFiles, DumpRequest, DumpResult, read_json, write_json};
 use self::link::SimulatedLinks;
 use crate::byzantine::ByzantineHooks;
 
@@ -76,7 +76,12 @@ impl Hooks for LabHooks {
 }
 
 fn answer_dump_request(files: &ControlFiles, replica: &ReplicaHandle) -> Result<()> {
-    let Some(request) = read_json(&files.dump_request) else { return Ok(()) };
+    // The height in a server's status runs ahead of the tip while blocks are being written.
+    let height = replica.get_tip().map_or(0, |tip| tip.checkpoint.header.height);
+    let request = read_json::<DumpRequest>(&files.dump_request);
+    let Some(request) = request.filter(|request| request.min_height <= height) else {
+        return Ok(());
+    };
     let dump = || futures::executor::block_on(dump::dump_logs(replica, request, &files.dump));
     let result = (1..DUMP_ATTEMPT_COUNT).fold(dump(), |result, _| result.or_else(|_| dump()));
     let result: DumpResult = result.map_err(|error| format!("{error:#}"));

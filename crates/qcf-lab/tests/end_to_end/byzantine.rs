@@ -48,6 +48,10 @@ fn replay_with_header(mode: Mode, liar: Value, header: Value, mut events: Vec<Va
             let expected_modes = Vec::from_iter(
                 (server.server == usize::from(get_liar(&replayed))).then_some(&mode),
             );
+            assert!(
+                server.height.is_none_or(|height| height >= replayed.run.final_height),
+                "{server:?}"
+            );
             assert_eq!(Vec::from_iter(server.lie_counts.keys()), expected_modes, "{server:?}");
         }
     }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 
-use qcf_lab::history::{CommitEntry, Entry, read_history};
+use qcf_lab::history::{CommitEntry, Entry, Run, read_history};
 use serde_json::{Value, json};
 
 use crate::slot::acquire_slot;
@@ -21,6 +21,7 @@ pub struct Lab {
 /// The results of one trace.
 pub struct Replayed {
     pub report: Value,
+    pub run: Run,
     pub entries: Vec<Entry>,
 }
 
@@ -62,9 +63,10 @@ impl Lab {
 
     pub fn read_results(&self, name: &str) -> Replayed {
         let report = std::fs::read(self.get_path(&format!("{name}.report.json"))).unwrap();
-        let (_, entries) = read_history(&self.get_path(&format!("{name}.history.jsonl"))).unwrap();
+        let (run, entries) =
+            read_history(&self.get_path(&format!("{name}.history.jsonl"))).unwrap();
         let entries = entries.map(|entry| entry.unwrap().1).collect();
-        Replayed { report: serde_json::from_slice(&report).unwrap(), entries }
+        Replayed { report: serde_json::from_slice(&report).unwrap(), run, entries }
     }
 }
 

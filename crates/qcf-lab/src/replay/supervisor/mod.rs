@@ -156,7 +156,10 @@ impl Supervisor {
     async fn dump_logs(&self, min_height: u64, has_leaves: bool) -> Result<u64> {
         let dump = async {
             self.wait_for_height(min_height).await;
-            write_json(&self.files.dump_request, &DumpRequest { server: self.index, has_leaves })?;
+            write_json(
+                &self.files.dump_request,
+                &DumpRequest { server: self.index, min_height, has_leaves },
+            )?;
             while self.files.dump_request.exists() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
