@@ -1,13 +1,17 @@
 //! Load generation, fault injection and history checks for qcf. docs/lab.md is the manual.
 
-pub mod audit;
-pub mod byzantine;
-pub mod check;
+mod audit;
+mod byzantine;
+mod check;
 pub mod commands;
-pub mod flood;
-pub mod generate;
+mod flood;
+mod generate;
 pub mod history;
+mod reference;
 pub mod replay;
-pub mod report;
-pub mod serve;
+mod report;
+mod serve;
+mod statistics;
+mod temporary_cluster;
 pub mod trace;
+mod transport;

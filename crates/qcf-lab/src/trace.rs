@@ -125,7 +125,7 @@ impl Mode {
     /// The modes that attack the peer network itself. No profile uses them.
     pub const PEER_ABUSE: [Mode; 2] = [Mode::Flood, Mode::Garbage];
     /// The modes that the profiles cycle through.
-    pub const ALL: [Mode; 10] = [
+    pub const IN_PROFILES: [Mode; 10] = [
         Mode::Equivocate,
         Mode::Withhold,
         Mode::Stall,

@@ -159,6 +159,17 @@ mod tests {
         assert!((auc.auc - 0.5).abs() < auc.margin && !auc.is_leak(), "{auc:?}");
     }
 
+    /// The end-to-end audit asks 11 questions of 50 pairs, and must not raise false alarms.
+    #[test]
+    fn limit_for_50_pairs_is_over_four_standard_deviations_of_the_null_hypothesis() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut draw_sample = || (0..20).map(|_| rng.random()).collect::<Vec<f32>>();
+        let mut draw_samples = || [0, 1].map(|_| (0..50).map(|_| draw_sample()).collect());
+        let aucs = Vec::from_iter((0..500).map(|_| Auc::measure(&draw_samples())));
+        let variance = aucs.iter().map(|auc| (auc.auc - 0.5).powi(2)).sum::<f64>() / 500.0;
+        assert!(aucs[0].limit > 0.5 + 4.0 * variance.sqrt(), "variance {variance}");
+    }
+
     /// The likelihood ratio gives 0.5 + s - s²/2 for a shift of s, which is 0.539.
     #[test]
     fn small_shift_is_detected_near_the_optimal_auc() {

@@ -8,7 +8,7 @@ use qcf_client::Core;
 use rand::seq::SliceRandom;
 
 use super::classifier::{Auc, REFERENCE_PAIR_COUNT, Samples};
-use super::cluster::TemporaryCluster;
+use crate::temporary_cluster::TemporaryCluster;
 
 /// The delay of a control's directory lookup at 10,000 pairs. Fewer pairs need a longer one.
 const LOOKUP_DELAY: Duration = Duration::from_millis(50);

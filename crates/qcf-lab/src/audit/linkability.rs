@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use serde::Serialize;
 
-use super::{REFERENCE_SERVER_COUNT, SEIZED_SERVER_COUNT};
+use crate::reference;
 
 pub const DELAYS_MS: [u64; 7] = [10, 20, 50, 100, 200, 500, 1000];
 pub const LOADS_PER_S: [u32; 4] = [1, 17, 100, 500];
@@ -72,8 +72,9 @@ impl Point {
     ) -> Self {
         let copy_count = Timing::default().hedge_width;
         let guesses = std::iter::repeat_with(|| {
-            let servers = sample(rng, REFERENCE_SERVER_COUNT, copy_count);
-            let seized_servers = servers.iter().filter(|server| *server < SEIZED_SERVER_COUNT);
+            let servers = sample(rng, reference::SERVER_COUNT, copy_count);
+            let seized_servers =
+                servers.iter().filter(|server| *server < reference::FAULTY_SERVER_COUNT);
             let first_arrival = seized_servers
                 .map(|_| sample_delay(Duration::from_millis(actual_delay_ms), rng))
                 .min()?;

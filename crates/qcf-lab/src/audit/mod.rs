@@ -1,7 +1,6 @@
 //! `qcf-lab audit`: measures what servers, relays and sources learn. docs/privacy.md has the method.
 
 mod classifier;
-pub(crate) mod cluster;
 mod cursors;
 mod experiment;
 mod linkability;
@@ -23,7 +22,6 @@ use qcf_protocol::Parameters;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use self::cluster::TemporaryCluster;
 use self::experiment::{Experiment, Results};
 use self::linkability::Linkability;
 pub use self::plot::draw_linkability;
@@ -32,11 +30,9 @@ use self::report::Question;
 use self::tap::Tap;
 use self::traffic::Phone;
 use self::volume::ExtraRequest;
+use crate::reference;
+use crate::temporary_cluster::TemporaryCluster;
 
-/// The reference deployment, which the simulations use.
-const REFERENCE_SERVER_COUNT: usize = 40;
-const SEIZED_SERVER_COUNT: usize = 13;
-pub(crate) const MAILBOX_BITS: u8 = 11;
 /// One hour at the reference peak is 1.8 million sends, for 10,000 pairs.
 const SKEWED_SENDS_PER_PAIR: usize = 180;
 /// A control's leak is larger than the tolerance, so fewer pairs show it.
@@ -61,7 +57,7 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
     let parameters = Parameters {
         overall_allowance_per_s: 1_000_000,
         challenge_difficulty: 4,
-        ..Parameters::new(MAILBOX_BITS)
+        ..Parameters::new(reference::MAILBOX_BITS)
     };
     let cluster = TemporaryCluster::start(parameters, "info", options.base_port)?;
     let (questions, has_identical_sizes) =

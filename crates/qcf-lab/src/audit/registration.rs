@@ -10,10 +10,10 @@ use qcf_protocol::registration::{
 };
 use qcf_protocol::{Address, Request, Response, ServerIndex};
 
-use super::cluster::SERVER_COUNT;
 use super::experiment::{Experiment, Results, TrialQueue};
 use super::tap::record_calls;
 use super::traffic::{Phone, list_addresses};
+use crate::temporary_cluster::SERVER_COUNT;
 
 impl Experiment<'_> {
     /// Compares whole first and repeated registrations, `worker_count` at a time.

@@ -19,8 +19,8 @@ use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::cluster::TemporaryCluster;
 use super::traffic::require_saved;
+use crate::temporary_cluster::TemporaryCluster;
 
 /// A loopback address that only the clients use.
 const CLIENT_IP: Ipv4Addr = Ipv4Addr::new(127, 83, 141, 97);

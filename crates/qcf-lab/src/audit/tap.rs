@@ -14,7 +14,7 @@ use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportE
 use qcf_protocol::{Descriptor, Network, Record, Request, ServerIndex};
 use tokio::time::Instant;
 
-use super::cluster::SERVER_COUNT;
+use crate::temporary_cluster::SERVER_COUNT;
 
 const KIND_COUNT: usize = 5;
 

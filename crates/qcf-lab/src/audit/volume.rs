@@ -11,11 +11,9 @@ use qcf_server::cover::CoverConfig;
 use rand::rngs::StdRng;
 use serde::Serialize;
 
-use super::{MAILBOX_BITS, REFERENCE_SERVER_COUNT, SEIZED_SERVER_COUNT};
 use crate::generate::recipients::{RecipientModel, format_user_address};
+use crate::reference;
 
-const USER_COUNT: u64 = 2_000_000;
-const REPORTER_COUNT: u64 = 7_500;
 const DESK_COUNTS: [usize; 4] = [0, 10, 100, 300];
 
 /// Did this reporter get one extra request, on an idle network?
@@ -48,7 +46,8 @@ pub struct DeskResult {
 impl ExtraRequest {
     pub fn simulate(window_hours: u32, goal: f64, pair_count: usize, rng: &mut StdRng) -> Self {
         // The seized servers subtract their own cover.
-        let honest_fraction = 1.0 - SEIZED_SERVER_COUNT as f64 / REFERENCE_SERVER_COUNT as f64;
+        let honest_fraction =
+            1.0 - reference::FAULTY_SERVER_COUNT as f64 / reference::SERVER_COUNT as f64;
         let mean_count =
             f64::from(CoverConfig::default().records_per_mailbox_per_hour * window_hours)
                 * honest_fraction;
@@ -93,7 +92,7 @@ pub fn compare_desk_lists(
     send_count: usize,
     rng: &mut StdRng,
 ) -> Vec<DeskResult> {
-    let model = RecipientModel::new(USER_COUNT, REPORTER_COUNT);
+    let model = RecipientModel::new(reference::USER_COUNT, reference::REPORTER_COUNT);
     let mut counts = HashMap::<String, usize>::new();
     for _ in 0..send_count {
         *counts.entry(model.draw_address(rng)).or_default() += 1;
@@ -103,11 +102,11 @@ pub fn compare_desk_lists(
         |text: &str| (network.select_mailbox(&parse(text)), counts.get(text).copied().unwrap_or(0));
     let recipients: Vec<_> = counts.keys().map(|text| select(text)).collect();
     let reporters: Vec<_> =
-        (0..REPORTER_COUNT).map(|index| select(&format_user_address(index))).collect();
+        (0..reference::REPORTER_COUNT).map(|index| select(&format_user_address(index))).collect();
     let measure_layout = |desk_count| {
         let desks =
             (0..desk_count as u64).map(|index| parse(&format_user_address(index))).collect();
-        let layout = Layout { first_period: 0, mailbox_bits: MAILBOX_BITS, desks };
+        let layout = Layout { first_period: 0, mailbox_bits: reference::MAILBOX_BITS, desks };
         let mut sizes = vec![0; layout.get_mailbox_count() as usize];
         let mut best_counts = sizes.clone();
         for (selector, count) in &recipients {

@@ -90,7 +90,7 @@ impl Hooks for ByzantineHooks {
             };
             (server, create_behavior(mode))
         };
-        let modes = Mode::ALL.into_iter().chain(Mode::PEER_ABUSE);
+        let modes = Mode::IN_PROFILES.into_iter().chain(Mode::PEER_ABUSE);
         self.0.modes.get_or_init(|| modes.map(create_mode).collect());
         tokio::spawn(self.clone().run_ticks());
         Arc::new(Interceptor { hooks: self.clone(), inner: handler })

@@ -22,8 +22,8 @@ use anyhow::Result;
 use rayon::prelude::*;
 
 use self::evidence::Evidence;
-use self::verdict::Findings;
-pub use self::verdict::{Promise, Status, Verdict, Verdicts};
+pub use self::verdict::Verdicts;
+use self::verdict::{Findings, Promise, Verdict};
 use crate::history::{Entry, Run, read_history};
 
 /// Fails only if `history_file` is not a well-formed history.

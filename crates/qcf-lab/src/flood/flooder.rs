@@ -14,7 +14,8 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use crate::audit::cluster::{SERVER_COUNT, TemporaryCluster};
+use crate::statistics::get_percentile;
+use crate::temporary_cluster::{SERVER_COUNT, TemporaryCluster};
 
 /// With 8 cores, this fills the mempool of each of the 4 servers.
 pub const UNPRICED_CALLS_PER_CORE: usize = 512;
@@ -59,15 +60,16 @@ pub async fn flood_mailbox(
     let end = Instant::now() + Duration::from_secs(duration_s.into());
     let flooder =
         Arc::new(Flooder { core, template, end, free_count: 0.into(), paid_count: 0.into() });
-    let mut tasks = JoinSet::new();
+    let (mut callers, mut solvers) = (JoinSet::new(), JoinSet::new());
     for _ in 0..call_count {
-        tasks.spawn(flooder.clone().submit_free_records());
+        callers.spawn(flooder.clone().submit_free_records());
     }
     for _ in 0..core_count {
         let flooder = flooder.clone();
-        tasks.spawn_blocking(move || measure_cpu_time(|| flooder.submit_paid_records()));
+        solvers.spawn_blocking(move || measure_cpu_time(|| flooder.submit_paid_records()));
     }
-    let work_time: Duration = tasks.join_all().await.into_iter().sum();
+    callers.join_all().await;
+    let work_time: Duration = solvers.join_all().await.into_iter().sum();
     let to_rate = |amount: f64| amount / f64::from(duration_s);
     Ok(Flood {
         free_per_s: to_rate(flooder.free_count.load(Relaxed).into()),
@@ -86,20 +88,18 @@ pub fn measure_work(difficulty: u32, sample_count: usize) -> Work {
     times_ms.sort_unstable_by(f64::total_cmp);
     Work {
         mean_ms: times_ms.iter().sum::<f64>() / sample_count as f64,
-        p99_ms: times_ms[sample_count * 99 / 100],
-        max_ms: times_ms[sample_count - 1],
+        p99_ms: get_percentile(&times_ms, 99),
+        max_ms: get_percentile(&times_ms, 100),
     }
 }
 
 impl Flooder {
-    /// Returns the time spent on work, which is none.
-    async fn submit_free_records(self: Arc<Self>) -> Duration {
+    async fn submit_free_records(self: Arc<Self>) {
         while Instant::now() < self.end {
             if !self.clone().submit_record(self.create_submission()).await {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
         }
-        Duration::ZERO
     }
 
     fn submit_paid_records(self: Arc<Self>) {

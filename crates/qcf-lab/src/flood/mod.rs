@@ -11,11 +11,10 @@ use serde::Serialize;
 
 use self::flooder::{Flood, Work, measure_work};
 use self::senders::{Senders, Sends};
-use crate::audit::MAILBOX_BITS;
-use crate::audit::cluster::TemporaryCluster;
 use crate::generate::recipients::{RecipientModel, format_user_address};
+use crate::reference;
+use crate::temporary_cluster::TemporaryCluster;
 
-const PEAK_SENDS_PER_S: u32 = 500;
 const HOT_SPOT_SENDS_PER_S: u32 = 250;
 /// The honest load during the flood: to other mailboxes, and to the flooded one.
 const BYSTANDER_SENDS_PER_S: u32 = 50;
@@ -51,7 +50,7 @@ pub struct FloodReport {
 
 pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
     let FloodOptions { duration_s, divisor, core_count, base_port } = *options;
-    let defaults = Parameters::new(MAILBOX_BITS);
+    let defaults = Parameters::new(reference::MAILBOX_BITS);
     let parameters = Parameters {
         overall_allowance_per_s: defaults.overall_allowance_per_s / divisor,
         mailbox_allowance_per_s: defaults.mailbox_allowance_per_s.div_ceil(divisor),
@@ -60,7 +59,7 @@ pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
     };
     let runtime = tokio::runtime::Runtime::new()?;
     let start_cluster = |parameters| TemporaryCluster::start(parameters, "info", base_port);
-    let model = RecipientModel::new(2_000_000, 7_500);
+    let model = RecipientModel::new(reference::USER_COUNT, reference::REPORTER_COUNT);
     let draw_skewed = || model.draw_address(&mut rand::rng());
     let get_target = || "target@example.org".to_owned();
 
@@ -68,15 +67,16 @@ pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
     let senders = Senders::new(&cluster, duration_s);
     let target = cluster.get_mailbox(&get_target().parse()?);
     let draw_bystander = || {
-        let addresses =
-            std::iter::repeat_with(|| format_user_address(rand::random_range(0..2_000_000)));
+        let addresses = std::iter::repeat_with(|| {
+            format_user_address(rand::random_range(0..reference::USER_COUNT))
+        });
         addresses
             .into_iter()
             .find(|text| text.parse().is_ok_and(|address| cluster.get_mailbox(&address) != target))
             .expect("the list is infinite")
     };
-    let ordinary =
-        runtime.block_on(senders.send_at_rate(PEAK_SENDS_PER_S / divisor, draw_skewed))?;
+    let ordinary = runtime
+        .block_on(senders.send_at_rate(reference::PEAK_SENDS_PER_S / divisor, draw_skewed))?;
     let baseline =
         runtime.block_on(senders.send_at_rate(BYSTANDER_SENDS_PER_S / divisor, draw_bystander))?;
     let (priced, bystanders, victim) = runtime.block_on(async {

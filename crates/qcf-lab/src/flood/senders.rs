@@ -15,7 +15,8 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::audit::cluster::TemporaryCluster;
+use crate::statistics::get_percentile;
+use crate::temporary_cluster::TemporaryCluster;
 
 pub struct Senders {
     core: Core,
@@ -76,8 +77,8 @@ impl Senders {
             count: outcomes.len(),
             saved: outcomes.iter().flatten().count(),
             paid: outcomes.iter().flatten().filter(|(id, _)| paid_ids.contains(id)).count(),
-            p50_ms: latencies_ms[latencies_ms.len() / 2],
-            p99_ms: latencies_ms[latencies_ms.len() * 99 / 100],
+            p50_ms: get_percentile(&latencies_ms, 50),
+            p99_ms: get_percentile(&latencies_ms, 99),
         })
     }
 }

@@ -57,7 +57,7 @@ impl FaultSchedule {
         let servers = self.draw_servers(self.fault_limit - 1);
         let targets = servers.into_iter().map(|index| Target::Indexes(vec![index]));
         let targets = targets.chain([Target::Role(Role::Leader)]);
-        for (target, mode) in targets.zip(Mode::ALL.into_iter().cycle()) {
+        for (target, mode) in targets.zip(Mode::IN_PROFILES.into_iter().cycle()) {
             self.push(STORM_FAULT_MS, Action::Byzantine, target, Some(mode));
         }
         self.events
@@ -97,7 +97,7 @@ impl FaultSchedule {
         use Episode::*;
         let faulty = self.draw_servers(self.fault_limit);
         let (liars, disk_losers) = faulty.split_at(self.fault_limit / 2);
-        let mut modes = Mode::ALL;
+        let mut modes = Mode::IN_PROFILES;
         modes.shuffle(&mut self.rng);
         let mut modes = modes.into_iter().cycle();
         let mut episodes =

@@ -11,12 +11,11 @@ use rand::{RngExt, SeedableRng};
 
 use self::faults::FaultSchedule;
 use self::recipients::{RecipientModel, format_user_address};
+use crate::reference;
 use crate::trace::{Event, Header, Operation, Ramp, Trace};
 
 // The reference setting, at scale 1. Rates are per second.
-const USER_COUNT: f64 = 2_000_000.0;
-const REPORTER_COUNT: f64 = 7_500.0;
-const SEND_RATE: f64 = 500.0;
+const SEND_RATE: f64 = reference::PEAK_SENDS_PER_S as f64;
 const FETCH_RATE: f64 = 200.0;
 const REGISTRATION_RATE: f64 = 20.0;
 const ONBOARDING_RATE: f64 = 100.0;
@@ -96,8 +95,8 @@ struct Generator {
 
 impl Generator {
     fn new(scale: f64, seed: u64, nodes: usize) -> Self {
-        let users = (USER_COUNT * scale).round().max(1.0) as u64;
-        let reporters = (REPORTER_COUNT * scale).round().max(1.0) as u64;
+        let users = (reference::USER_COUNT as f64 * scale).round().max(1.0) as u64;
+        let reporters = (reference::REPORTER_COUNT as f64 * scale).round().max(1.0) as u64;
         let header = Header { nodes, users, seed, reporters: Some(reporters), ..Header::default() };
         Self {
             rng: StdRng::seed_from_u64(seed),
@@ -265,7 +264,7 @@ mod tests {
             let faults = generate_trace(Profile::Chaos, 0.001, seed, 40).list_faults();
             let actions: BTreeSet<_> = faults.iter().map(|(_, fault)| fault.action).collect();
             let modes: BTreeSet<_> = faults.iter().filter_map(|(_, fault)| fault.mode).collect();
-            assert_eq!((actions.len(), modes.len()), (9, Mode::ALL.len()));
+            assert_eq!((actions.len(), modes.len()), (9, Mode::IN_PROFILES.len()));
             let mut untrusted = BTreeSet::<usize>::new();
             for (_, fault) in &faults {
                 if let (

@@ -31,7 +31,7 @@ pub struct CrashEntry {
     pub reason: String,
 }
 
-/// The resource use of one process, taken once a second.
+/// The resource use of one process, taken once a second, or more often while a server recovers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SampleEntry {
     pub process: ProcessKind,

@@ -1,6 +1,6 @@
 //! Trace time.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::time::Instant;
 
@@ -13,7 +13,8 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(start_unix_ms: u64) -> Self {
-        let created_us = get_unix_time().as_micros() as i64 - start_unix_ms as i64 * 1000;
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let created_us = unix_time.as_micros() as i64 - start_unix_ms as i64 * 1000;
         Self { created: Instant::now(), created_us }
     }
 
@@ -27,10 +28,6 @@ impl Clock {
             tokio::time::sleep_until(self.created + offset).await;
         }
     }
-}
-
-pub fn get_unix_time() -> Duration {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }
 
 pub fn convert_ms_to_us(time_ms: u64) -> i64 {

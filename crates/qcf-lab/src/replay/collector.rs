@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use qcf::runtime::get_unix_time_ms;
 use qcf_client::core::Core;
 use qcf_protocol::constants::ALLOWANCE_BURST_S;
 use tokio::time::{Instant, timeout_at};
 
-use super::clock::{Clock, convert_ms_to_us, get_unix_time};
+use super::clock::{Clock, convert_ms_to_us};
 use super::exchange::{Exchange, Reference, Topic};
 use super::plan::PRELOAD_MARKER;
 use super::supervisor::DUMP_TIMEOUT;
@@ -53,7 +54,7 @@ impl Collector<'_> {
         // Checking would take cores from a shard on this host.
         self.announce_phase("Waiting for the previous report");
         host.results.wait_until_idle().await;
-        let start_unix_ms = (get_unix_time() + START_DELAY).as_millis() as u64;
+        let start_unix_ms = get_unix_time_ms() + START_DELAY.as_millis() as u64;
         let start_unix_ms = start_unix_ms.max(host.options.start_unix_ms.unwrap_or(0));
         exchange.publish(Topic::Start, &start_unix_ms).await?;
         self.announce_phase(&format!("Replaying {} s", trace.get_duration_ms().div_ceil(1000)));

@@ -32,7 +32,7 @@ pub struct Hosts {
     pub servers: Vec<String>,
     pub relays: Vec<String>,
     pub shards: Vec<String>,
-    /// Runs the exchange and the mail sink, and writes the results.
+    /// Runs the exchange and its mail sink, and writes the results.
     pub collector: String,
 }
 

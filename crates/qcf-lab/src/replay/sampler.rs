@@ -35,7 +35,7 @@ impl StatusClient {
     }
 }
 
-/// Writes a sample of `process` every second from time 0, while it exists. Never returns.
+/// Writes a sample of `process` at intervals from time 0, while it exists. Never returns.
 pub async fn sample_process(
     process: &Process,
     (kind, index): (ProcessKind, usize),

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use qcf_client::core::{Core, Timing};
-use qcf_client::transport::{LinkId, Pooling, RelayTransport, Reply, Transport, TransportError};
+use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportError};
 use qcf_protocol::{Descriptor, Network, Request};
 
 use super::Host;
-
-/// One connection is served by one task at each end, so a busy shard needs several.
-const CONNECTIONS_PER_RELAY: usize = 8;
+use crate::transport::create_relay_transport;
 
 /// Adds half of a round trip before each call and half after it.
 struct DelayedTransport {
@@ -59,9 +57,4 @@ impl Host {
             Duration::from_millis(self.plan.estimate_round_trip_ms(&self.options.delays));
         Timing { round_trip, ..Timing::default() }
     }
-}
-
-fn create_relay_transport(network: &Network) -> RelayTransport {
-    let pooling = Pooling::Shared { connections_per_relay: CONNECTIONS_PER_RELAY };
-    RelayTransport::new(network.get_relays(), pooling)
 }

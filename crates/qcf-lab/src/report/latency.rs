@@ -2,6 +2,8 @@
 
 use serde::Serialize;
 
+use crate::statistics::get_percentile;
+
 /// One operation: when it was due, when it ended, and whether it succeeded.
 #[derive(Clone, Copy, Debug)]
 pub struct Span {
@@ -46,12 +48,6 @@ pub fn summarize_windows(spans: &[Span], window_s: u64) -> Vec<Summary> {
         windows[index].push(*span);
     }
     windows.iter().map(|window| summarize_spans(window)).collect()
-}
-
-/// Returns the nearest-rank percentile of `sorted`, or zero if it is empty.
-pub fn get_percentile<T: Copy + Default>(sorted: &[T], percent: usize) -> T {
-    let rank = (sorted.len() * percent).div_ceil(100);
-    sorted.get(rank.saturating_sub(1)).copied().unwrap_or_default()
 }
 
 /// Returns the longest time in which a send was pending and no receipt arrived, and its start.

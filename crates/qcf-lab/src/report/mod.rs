@@ -14,19 +14,16 @@ use qcf_protocol::constants::RECORD_SIZE;
 use qcf_protocol::{Network, ServerIndex};
 use serde::Serialize;
 
-use self::latency::{
-    Span, Summary, find_longest_gap_us, get_percentile, summarize_spans, summarize_windows,
-};
+use self::latency::{Span, Summary, find_longest_gap_us, summarize_spans, summarize_windows};
 use self::ramp::{RampResult, summarize_ramp};
-use self::resources::{
-    Resources, Restart, divide, get_timeout_factor, measure_restart, summarize_samples,
-};
+use self::resources::{Resources, Restart, get_timeout_factor, measure_restart, summarize_samples};
 use self::views::{View, list_initial_exclusions, list_views};
 use crate::check::{Verdicts, check_entries};
 use crate::history::{
     Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind, Run,
     SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
 };
+use crate::statistics::{compute_ratio, get_percentile};
 use crate::trace::{Action, Header};
 
 /// Error texts name servers, so an outage can produce thousands of them.
@@ -302,7 +299,7 @@ impl Accumulator {
     fn summarize_generator(&self, duration_us: i64) -> Generator {
         let shards = self.shards.iter();
         let get_utilization = |shard: &ShardEntry| {
-            divide(shard.cpu_ms * 1000, duration_us.max(0) as u64 * shard.core_count as u64)
+            compute_ratio(shard.cpu_ms * 1000, duration_us.max(0) as u64 * shard.core_count as u64)
         };
         Generator {
             start_delay: summarize_spans(&self.start_delays),

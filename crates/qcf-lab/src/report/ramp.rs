@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::latency::{Span, Summary, summarize_windows};
-use super::resources::divide;
+use crate::statistics::compute_ratio;
 use crate::trace::Ramp;
 
 /// The service has recovered once this many seconds in a row are within the limit.
@@ -42,7 +42,7 @@ pub fn summarize_ramp(ramp: &Ramp, submits: &[Span], sends: &[Span]) -> RampResu
     let mut windows = seconds[overload_end_s..].windows(RECOVERED_S);
     let (steps, send_steps) = steps.into_iter().unzip();
     RampResult {
-        sustained_sends_per_s: divide(sustained_count as u64, ramp.step_s),
+        sustained_sends_per_s: compute_ratio(sustained_count as u64, ramp.step_s),
         recovery_s: windows.position(|window| window.iter().all(is_timely)),
         steps,
         send_steps,

@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 
-use crate::history::{FaultEntry, SampleEntry};
+use crate::history::{FaultEntry, SampleEntry, StatusSample};
+use crate::statistics::compute_ratio;
 
 /// Rates cover the time in which the process ran and, for peer traffic, answered.
 #[derive(Debug, Default, Serialize)]
@@ -44,62 +45,65 @@ pub struct AgreementCost {
 
 /// `samples` are those of one process index, in order of time.
 pub fn summarize_samples(index: usize, samples: &[SampleEntry]) -> Resources {
-    let pairs = samples.array_windows().filter(|[first, second]| first.pid == second.pid);
-    let (mut elapsed_us, mut cpu_ms, mut disk_read_bytes) = (0, 0, 0);
-    let mut active_sums = [0u64; 7];
-    for [first, second] in pairs {
-        let interval_us = (second.at_us - first.at_us) as u64;
-        let interval_cpu_ms = second.cpu_ms.saturating_sub(first.cpu_ms);
-        elapsed_us += interval_us;
-        cpu_ms += interval_cpu_ms;
-        disk_read_bytes += second.disk_read_bytes.saturating_sub(first.disk_read_bytes);
-        if let (Some(before), Some(after)) = (&first.status, &second.status)
-            && before.is_active
-        {
-            let increments = [
-                interval_us,
-                interval_cpu_ms,
-                after.height.saturating_sub(before.height),
-                after.peer_messages_sent.saturating_sub(before.peer_messages_sent),
-                after.peer_bytes_sent.saturating_sub(before.peer_bytes_sent),
-                after.agreement_messages_sent.saturating_sub(before.agreement_messages_sent),
-                after.agreement_bytes_sent.saturating_sub(before.agreement_bytes_sent),
-            ];
-            active_sums = std::array::from_fn(|index| active_sums[index] + increments[index]);
-        }
-    }
-    let [active_us, active_cpu_ms, block_count, message_count, byte_count, vote_count, vote_bytes] =
-        active_sums;
+    // Counters restart with the process.
+    let intervals =
+        Vec::from_iter(samples.array_windows().filter(|[first, second]| first.pid == second.pid));
+    let sum = |get_counter: fn(&SampleEntry) -> u64| sum_increments(&intervals, get_counter);
     Resources {
         index,
-        cpu_cores: divide(cpu_ms * 1000, elapsed_us),
+        cpu_cores: compute_ratio(sum(|sample| sample.cpu_ms) * 1000, sum(get_time_us)),
         max_memory_bytes: samples.iter().map(|sample| sample.memory_bytes).max().unwrap_or(0),
-        disk_read_bytes,
+        disk_read_bytes: sum(|sample| sample.disk_read_bytes),
         disk_bytes: None,
         max_timeout_factor: samples.iter().filter_map(get_timeout_factor).max(),
-        agreement: (block_count > 0).then(|| AgreementCost {
-            blocks_per_s: divide(block_count * 1_000_000, active_us),
-            cpu_ms_per_block: divide(active_cpu_ms, block_count),
-            peer_messages_per_block: divide(message_count, block_count),
-            peer_bytes_per_block: divide(byte_count, block_count),
-            peer_bytes_per_s: divide(byte_count * 1_000_000, active_us),
-            agreement_messages_per_block: divide(vote_count, block_count),
-            agreement_bytes_per_block: divide(vote_bytes, block_count),
-            agreement_bytes_per_s: divide(vote_bytes * 1_000_000, active_us),
-        }),
+        agreement: compute_agreement_cost(intervals),
     }
+}
+
+/// Returns `None` unless the process committed a block while it was active.
+fn compute_agreement_cost(mut intervals: Vec<&[SampleEntry; 2]>) -> Option<AgreementCost> {
+    intervals.retain(|[first, second]| {
+        first.status.as_ref().is_some_and(|status| status.is_active) && second.status.is_some()
+    });
+    let sum_status = |get_counter: fn(&StatusSample) -> u64| {
+        sum_increments(&intervals, |sample| sample.status.as_ref().map_or(0, get_counter))
+    };
+    let (block_count, duration_us) =
+        (sum_status(|status| status.height), sum_increments(&intervals, get_time_us));
+    let divide_by_blocks = |count| compute_ratio(count, block_count);
+    let divide_by_seconds = |count: u64| compute_ratio(count * 1_000_000, duration_us);
+    let peer_bytes = sum_status(|status| status.peer_bytes_sent);
+    let agreement_bytes = sum_status(|status| status.agreement_bytes_sent);
+    (block_count > 0).then(|| AgreementCost {
+        blocks_per_s: divide_by_seconds(block_count),
+        cpu_ms_per_block: divide_by_blocks(sum_increments(&intervals, |sample| sample.cpu_ms)),
+        peer_messages_per_block: divide_by_blocks(sum_status(|status| status.peer_messages_sent)),
+        peer_bytes_per_block: divide_by_blocks(peer_bytes),
+        peer_bytes_per_s: divide_by_seconds(peer_bytes),
+        agreement_messages_per_block: divide_by_blocks(sum_status(|status| {
+            status.agreement_messages_sent
+        })),
+        agreement_bytes_per_block: divide_by_blocks(agreement_bytes),
+        agreement_bytes_per_s: divide_by_seconds(agreement_bytes),
+    })
+}
+
+fn sum_increments(
+    intervals: &[&[SampleEntry; 2]],
+    get_counter: impl Fn(&SampleEntry) -> u64,
+) -> u64 {
+    intervals
+        .iter()
+        .map(|[first, second]| get_counter(second).saturating_sub(get_counter(first)))
+        .sum()
+}
+
+fn get_time_us(sample: &SampleEntry) -> u64 {
+    sample.at_us.max(0) as u64
 }
 
 pub fn get_timeout_factor(sample: &SampleEntry) -> Option<u32> {
     sample.status.as_ref().map(|status| status.timeout_factor)
-}
-
-/// Returns the quotient with three decimals, or 0 if `denominator` is 0.
-pub fn divide(numerator: u64, denominator: u64) -> f64 {
-    match denominator {
-        0 => 0.0,
-        _ => (numerator as f64 / denominator as f64 * 1000.0).round() / 1000.0,
-    }
 }
 
 /// `samples` are those of the server that `restart` started, in order of time.
@@ -118,7 +122,7 @@ pub fn measure_restart(restart: &FaultEntry, samples: &[SampleEntry]) -> Restart
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::{ProcessKind, StatusSample};
+    use crate::history::ProcessKind;
     use crate::trace::Action;
 
     #[test]

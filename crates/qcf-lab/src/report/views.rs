@@ -6,8 +6,8 @@ use std::ops::Range;
 use qcf_protocol::ServerIndex;
 use serde::Serialize;
 
-use super::latency::get_percentile;
 use crate::history::{CommitEntry, FaultEntry};
+use crate::statistics::get_percentile;
 use crate::trace::{Action, Mode};
 
 /// Commits this long before and after the gap are listed too.

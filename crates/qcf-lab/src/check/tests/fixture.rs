@@ -11,7 +11,8 @@ use qcf_protocol::{
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::check::{Promise, Status, Verdicts, check_history};
+use crate::check::check_history;
+use crate::check::verdict::{Promise, Status, Verdicts};
 use crate::history::*;
 use crate::trace::{Action, Header};
 

@@ -5,7 +5,7 @@ mod fixture;
 use qcf_protocol::{Digest, Header, Signers};
 
 use self::fixture::{History, get_status};
-use super::{Promise, Status};
+use super::verdict::{Promise, Status};
 use crate::history::*;
 use crate::trace::Action;
 

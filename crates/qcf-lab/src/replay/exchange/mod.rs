@@ -1,5 +1,5 @@
 //! The exchange: a write-once file store on the collector, through which the hosts of a replay
-//! share the network file, agree on times and hand in results. Reading a file waits until it exists.
+//! share the network file, agree on times and upload results. Reading a file waits until it exists.
 
 mod client;
 mod server;
@@ -23,7 +23,7 @@ pub struct Session {
 pub enum Topic {
     /// The text of the network file, from the first server that finishes the ceremony.
     Network,
-    /// Why a host gave up.
+    /// Why a host failed.
     Failure,
     /// The host with this index in `Plan::list_hosts` needs the exchange no longer.
     Exit(usize),

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use anyhow::Result;
 use qcf::cluster::{Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, Topology};
 use qcf_client::register::{MaildirCodes, Proof, RegisterOptions, Registered};
-use qcf_client::transport::{Pooling, RelayTransport};
+use qcf_client::transport::RelayTransport;
 use qcf_client::{Client, Core, Profile};
 use qcf_mail::read::get_maildir_path;
 use qcf_protocol::{Address, Network, Parameters};
 use tempfile::TempDir;
 
+use crate::transport::create_relay_transport;
+
 pub const SERVER_COUNT: usize = 4;
-const CONNECTIONS_PER_RELAY: usize = 8;
 
 /// Dropping it kills the processes and removes their files.
 pub struct TemporaryCluster {
@@ -57,8 +58,7 @@ impl TemporaryCluster {
 
     /// Returns a transport whose operations share their connections.
     pub fn create_transport(&self) -> Arc<RelayTransport> {
-        let pooling = Pooling::Shared { connections_per_relay: CONNECTIONS_PER_RELAY };
-        Arc::new(RelayTransport::new(self.network.get_relays(), pooling))
+        Arc::new(create_relay_transport(&self.network))
     }
 
     /// Returns a client with a new profile in the cluster's `profiles` directory.
