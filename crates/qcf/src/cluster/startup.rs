@@ -23,8 +23,7 @@ impl Cluster {
     /// wait and leaves the processes running.
     pub fn start(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
         self.check_all_ports()?;
-        let sink = self.layout.get_mail_sink();
-        self.start_process(&sink, &self.get_qcf_program()?.with_arguments(&["mailsink"]))?;
+        self.start_mail_sink()?;
         for index in 0..self.get_server_count() {
             observe("Starting the servers")?;
             self.start_server(index)?;
@@ -33,10 +32,10 @@ impl Cluster {
         self.wait_until_active(&mut observe)?;
 
         // The relays start last, so that none is backing off from a server that was still starting.
+        self.start_relays()?;
         let topology = self.get_topology();
-        (0..topology.relays.len()).try_for_each(|index| self.start_relay(index).map(drop))?;
         let mut processes = self.list_relays();
-        processes.push(sink);
+        processes.push(self.layout.get_mail_sink());
         let endpoints = topology.relays.iter().chain([&topology.sink_smtp]);
         let addresses: Vec<_> = endpoints.map(|endpoint| endpoint.listen).collect();
         wait_for_all("Relays and mail sink listening", &processes, &mut observe, || {
@@ -61,6 +60,15 @@ impl Cluster {
     pub fn start_relay(&self, index: usize) -> Result<bool> {
         let program = self.get_qcf_program()?.with_arguments(&["relay"]);
         self.start_process(&self.layout.get_relay(index), &program)
+    }
+
+    /// Spawns the relays and the mail sink if no relay is running, as after [`Self::stop`].
+    pub fn start_services_if_stopped(&self) -> Result<()> {
+        if count_running(&self.list_relays())? == 0 {
+            self.start_mail_sink()?;
+            self.start_relays()?;
+        }
+        Ok(())
     }
 
     /// Waits until every server is active and has finalized a block.
@@ -110,6 +118,16 @@ impl Cluster {
     pub fn is_running(&self) -> Result<bool> {
         let processes = self.layout.list_processes();
         Ok(count_running(&processes)? == processes.len())
+    }
+
+    fn start_relays(&self) -> Result<()> {
+        (0..self.get_topology().relays.len())
+            .try_for_each(|index| self.start_relay(index).map(drop))
+    }
+
+    fn start_mail_sink(&self) -> Result<bool> {
+        let program = self.get_qcf_program()?.with_arguments(&["mailsink"]);
+        self.start_process(&self.layout.get_mail_sink(), &program)
     }
 
     fn start_process(&self, process: &Process, program: &Program) -> Result<bool> {

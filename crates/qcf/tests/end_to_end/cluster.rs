@@ -54,6 +54,10 @@ fn start_restarts_only_stopped_servers() {
     kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
     assert!(cluster.start_server(0).unwrap(), "a dying server counts as running");
     cluster.wait_for_server(0, ServerState::Active);
+
+    cluster.stop().unwrap();
+    cluster.run_cluster_command(&["start", "0", "1", "2", "3"]).expect_json(0);
+    assert!(cluster.is_running().unwrap(), "no client could reach the servers");
 }
 
 #[test]

@@ -87,6 +87,7 @@ fn start_servers(cluster: &Cluster, indexes: &[usize]) -> CommandResult {
             lines.push(format!("Server {index} is already running."));
         }
     }
+    cluster.start_services_if_stopped()?;
     let json = json!({ "started": started, "already_running": already_running });
     Ok(Report::new(json, lines.join("\n")))
 }
