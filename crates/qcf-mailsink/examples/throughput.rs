@@ -19,13 +19,14 @@ use qcf_mailsink::{MailSink, SinkConfig};
 use qcf_protocol::address::Address;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream, tcp},
+    net::{TcpListener, TcpSocket, TcpStream, tcp},
     sync::mpsc,
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
 };
 
 const SERVER_COUNT: u16 = 40;
+const LISTEN_BACKLOG: u32 = 4096;
 const DURATION_S: u32 = 10;
 
 #[tokio::main]
@@ -34,7 +35,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (rate, round_trip_ms): (u32, u32) = (parse_argument(1)?, parse_argument(2)?);
     let (directory, any_port) = (tempfile::tempdir()?, SocketAddr::from(([127, 0, 0, 1], 0)));
     let sink = MailSink::bind(SinkConfig::new(any_port, directory.path().into())).await?;
-    let proxy = TcpListener::bind(any_port).await?;
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(any_port)?;
+    let proxy = socket.listen(LISTEN_BACKLOG)?;
     let config = SmtpConfig::for_plaintext(proxy.local_addr()?);
     let delay = Duration::from_millis(round_trip_ms.into()) / 2;
     tokio::spawn(run_proxy(proxy, sink.get_smtp_address(), delay));

@@ -9,6 +9,7 @@ mod session;
 use std::{io, path::Path, sync::Arc, time::Duration};
 
 use qcf_protocol::address::Address;
+use socket2::SockRef;
 use tokio::{net::TcpListener, task::JoinSet};
 use tokio_rustls::{
     TlsAcceptor,
@@ -23,6 +24,7 @@ use crate::proof::{MAX_INTAKE_BYTES, ProofError};
 
 /// The pause after `accept` fails, which it does while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_BACKLOG: usize = 128;
 /// The reply after which the server closes the connection.
 const CLOSING_CODE: u16 = 421;
 
@@ -116,6 +118,12 @@ pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> io::Result
 
 /// Serves SMTP on `listener` until the future is dropped, which also ends every session.
 pub async fn serve<R: Receiver>(listener: TcpListener, options: ServerOptions, receiver: Arc<R>) {
+    // The default backlog of 128 overflows when many pools connect at once. A client whose connection
+    // is dropped there may believe it open, and wait for the greeting until its timeout.
+    let backlog = options.max_connections.clamp(MIN_BACKLOG, i32::MAX as usize) as i32;
+    if let Err(error) = SockRef::from(&listener).listen(backlog) {
+        tracing::warn!(%error, "raising the SMTP listener's backlog failed");
+    }
     let options = Arc::new(options);
     let mut sessions = JoinSet::new();
     loop {

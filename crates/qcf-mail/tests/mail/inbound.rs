@@ -123,3 +123,14 @@ async fn connections_recipients_commands_and_idle_time_are_bounded() {
     let (address, _) = start_recorder(options, 0).await;
     RawClient::connect(address, 220).await.exchange("", &[421]).await;
 }
+
+/// The test's only thread accepts nothing while it connects, so each connection waits in the backlog.
+#[tokio::test]
+async fn burst_of_connections_fits_the_backlog() {
+    let options = ServerOptions::default();
+    let (address, _) = start_recorder(options.clone(), 0).await;
+    RawClient::connect(address, 220).await;
+    for _ in 0..options.max_connections {
+        std::net::TcpStream::connect_timeout(&address, Duration::from_secs(30)).unwrap();
+    }
+}
