@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use zeroize::Zeroizing;
 
-use super::{SmtpClient, SmtpConfig, SmtpConfigError};
+use super::{SendError, SmtpClient, SmtpConfig, SmtpConfigError};
 
 /// Counts of mails since the queue was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -82,7 +82,7 @@ impl MailQueue {
         };
         let state = self.0.clone();
         self.0.runtime.spawn(async move {
-            state.deliver(&recipient, &message).await.fetch_add(1, Relaxed);
+            state.deliver(&recipient, &message).await;
             drop(slot);
         });
         true
@@ -102,25 +102,31 @@ impl MailQueue {
 }
 
 impl QueueState {
-    /// Sends until the outcome is final, and returns the counter of that outcome.
-    async fn deliver(&self, recipient: &Address, message: &[u8]) -> &AtomicU64 {
+    /// Sends until the outcome is final, and counts it.
+    async fn deliver(&self, recipient: &Address, message: &[u8]) {
         let queued_at = Instant::now();
         let max_queue_time = Duration::from_millis(self.config.max_queue_time_ms);
         let mut failure_count = 0;
-        loop {
-            // Boxed so that a mail that waits for its retry does not hold the SMTP state's memory.
-            let error = match Box::pin(self.client.send(&self.sender, recipient, message)).await {
-                Ok(()) => return &self.sent,
-                Err(error) if !error.is_temporary() => return &self.refused,
-                Err(_) if queued_at.elapsed() >= max_queue_time => return &self.expired,
-                Err(error) => error,
-            };
-            // An outage would log one line per mail, so only retries 1, 2, 4, 8 and so on are logged.
-            if (self.retried.fetch_add(1, Relaxed) + 1).is_power_of_two() {
-                tracing::warn!(%error, "sending mail failed and will be retried");
+        // Boxed so that a mail that waits for its retry does not hold the SMTP state's memory.
+        while let Err(error) = Box::pin(self.client.send(&self.sender, recipient, message)).await {
+            if !error.is_temporary() {
+                return count_failure(&self.refused, error, "a mail was refused and is dropped");
             }
+            if queued_at.elapsed() >= max_queue_time {
+                return count_failure(&self.expired, error, "a mail passed max_queue_time_ms");
+            }
+            count_failure(&self.retried, error, "sending mail failed and will be retried");
             tokio::time::sleep(self.config.draw_retry_delay(failure_count)).await;
             failure_count += 1;
         }
+        self.sent.fetch_add(1, Relaxed);
+    }
+}
+
+/// An outage would log one line per mail, so only failures 1, 2, 4, 8 and so on of a kind are logged.
+fn count_failure(counter: &AtomicU64, error: SendError, description: &str) {
+    let count = counter.fetch_add(1, Relaxed) + 1;
+    if count.is_power_of_two() {
+        tracing::warn!(%error, count, "{description}");
     }
 }
