@@ -7,12 +7,14 @@ mod attempt;
 mod error;
 mod exchange;
 mod intake;
+mod progress;
 mod run;
 mod session;
 mod shares;
 mod source;
 mod state;
 mod tokens;
+mod viability;
 mod work;
 
 use std::time::Duration;
@@ -24,8 +26,8 @@ use qcf_protocol::{Address, Network, ReceiptProof, ServerIndex};
 use self::attempt::Attempt;
 pub use self::{
     error::RegisterError,
+    progress::Progress,
     source::{CodeSource, FixedCodes, MaildirCodes, SourceError},
-    state::Progress,
 };
 use crate::{Client, Credential, Error, InputError, core::Operation};
 

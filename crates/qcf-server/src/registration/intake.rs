@@ -1,12 +1,6 @@
 //! Receives the emails of one-email proofs over SMTP, and holds them in memory for their clients.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    hash::Hash,
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_mail::{
@@ -18,15 +12,11 @@ use qcf_protocol::{
     Address, Network,
     registration::{Claim, ProofError, Refusal, RegistrationResponse},
 };
-use tokio::{net::TcpListener, time::Instant};
+use tokio::net::TcpListener;
 
-use super::{IntakeConfig, Registrar};
+use super::{IntakeConfig, Registrar, expiring_map::ExpiringMap};
 
-/// How long a message waits for its client, which may be a phone that shows its mail app meanwhile.
-const RETENTION: Duration = Duration::from_secs(900);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
-/// 40 s of messages at 100 registrations a second: 12 MB at the usual size, and 131 MB at most.
-const MAX_ENTRY_COUNT: usize = 4096;
 
 /// The outcomes of recently received messages.
 #[derive(Default)]
@@ -35,13 +25,6 @@ pub(super) struct ProofStore {
     proofs: Mutex<ExpiringMap<Address, VerifiedProof>>,
     /// By the digest in the subject. Anyone can cause a refusal, so none displaces a proof.
     refusals: Mutex<ExpiringMap<[u8; 32], ProofError>>,
-}
-
-/// Holds the [`MAX_ENTRY_COUNT`] latest entries.
-struct ExpiringMap<K, V> {
-    entries: HashMap<K, (u64, V)>,
-    /// The key and time of each entry, by its sequence number.
-    order: BTreeMap<u64, (K, Instant)>,
 }
 
 struct IntakeReceiver<F> {
@@ -143,68 +126,5 @@ impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for Intak
                 Err(error.into())
             }
         }
-    }
-}
-
-impl<K, V> Default for ExpiringMap<K, V> {
-    fn default() -> Self {
-        Self { entries: HashMap::new(), order: BTreeMap::new() }
-    }
-}
-
-impl<K: Clone + Eq + Hash, V> ExpiringMap<K, V> {
-    fn get(&self, key: &K) -> Option<&V> {
-        self.entries.get(key).map(|(_, value)| value)
-    }
-
-    fn insert(&mut self, key: K, value: V) {
-        self.remove(&key);
-        if self.entries.len() == MAX_ENTRY_COUNT {
-            self.remove_oldest();
-        }
-        let sequence_number = self.order.last_key_value().map_or(0, |(last, _)| last + 1);
-        self.order.insert(sequence_number, (key.clone(), Instant::now()));
-        self.entries.insert(key, (sequence_number, value));
-    }
-
-    fn remove(&mut self, key: &K) -> Option<V> {
-        let (sequence_number, value) = self.entries.remove(key)?;
-        self.order.remove(&sequence_number);
-        Some(value)
-    }
-
-    fn remove_expired(&mut self) {
-        while self.order.first_key_value().is_some_and(|(_, (_, time))| time.elapsed() >= RETENTION)
-        {
-            self.remove_oldest();
-        }
-    }
-
-    fn remove_oldest(&mut self) {
-        if let Some((_, (key, _))) = self.order.pop_first() {
-            self.entries.remove(&key);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn map_is_bounded_in_size_and_time() {
-        let mut map = ExpiringMap::default();
-        map.insert(0, ());
-        (0..2 * MAX_ENTRY_COUNT).for_each(|_| map.insert(1, ()));
-        assert!(map.get(&0).is_some(), "one key displaced another");
-
-        (2..=MAX_ENTRY_COUNT).for_each(|key| map.insert(key, ()));
-        assert_eq!((map.get(&0), map.entries.len()), (None, MAX_ENTRY_COUNT));
-
-        tokio::time::advance(RETENTION / 2).await;
-        map.insert(2, ());
-        tokio::time::advance(RETENTION / 2).await;
-        map.remove_expired();
-        assert_eq!(map.entries.keys().collect::<Vec<_>>(), [&2]);
     }
 }

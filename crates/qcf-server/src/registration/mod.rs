@@ -6,6 +6,7 @@ mod challenge;
 mod checkpoints;
 mod config;
 mod email;
+mod expiring_map;
 mod intake;
 mod shares;
 

@@ -1,0 +1,69 @@
+//! The counts that a registration shows its user.
+
+use std::fmt;
+
+use qcf_protocol::{ServerIndex, registration::ProofError};
+
+/// How far a registration is.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Progress {
+    pub server_count: usize,
+    pub quorum: usize,
+    /// Servers that have accepted the request for a challenge mail in this call.
+    pub challenged_count: usize,
+    /// Servers for which a code is at hand.
+    pub code_count: usize,
+    /// Codes that were supplied but belong to another registration.
+    pub foreign_code_count: usize,
+    /// Servers that have sent an ownership token.
+    pub token_count: usize,
+    pub is_notice_saved: bool,
+    pub valid_share_count: usize,
+    /// Servers that sent an invalid token or share.
+    pub rejected_servers: Vec<ServerIndex>,
+    /// The latest reason that a server gave for refusing the email. The server may be lying.
+    pub email_refusal: Option<ProofError>,
+}
+
+impl Progress {
+    pub(super) fn describe_missing_codes(&self) -> String {
+        let Self { code_count, server_count, quorum, foreign_code_count, challenged_count, .. } =
+            self;
+        let mut text = format!("there are codes from {code_count} of {server_count} servers");
+        text += &match code_count < quorum {
+            true => format!(", and {quorum} are needed"),
+            false => ", but some of these servers have failed, so the codes of others are needed"
+                .to_owned(),
+        };
+        if *foreign_code_count > 0 {
+            text += &format!(" ({foreign_code_count} codes of other registrations were ignored)");
+        }
+        if *challenged_count > 0 {
+            text += &format!("; {challenged_count} servers have just been asked to mail a code");
+        }
+        text
+    }
+}
+
+/// Fits one line of 80 columns beside a spinner.
+impl fmt::Display for Progress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { server_count, quorum, challenged_count, token_count, valid_share_count, .. } =
+            self;
+        if self.is_notice_saved {
+            return write!(
+                formatter,
+                "collecting key shares: {valid_share_count} of {quorum} verified"
+            );
+        }
+        write!(
+            formatter,
+            "confirmed by {token_count} of {server_count} servers ({quorum} needed)"
+        )?;
+        if *challenged_count > 0 {
+            write!(formatter, "; {challenged_count} are mailing a code")?;
+        }
+        Ok(())
+    }
+}
