@@ -3,7 +3,7 @@
 
 It prints one JSON object:
 
-    benchmarks/registration.py target/release/qcf-lab --servers 4 --rate 100 --sends 500 --pin
+    benchmarks/registration.py target/release/qcf-lab --servers 4 --rate 100 --pin-cores 2
 """
 
 import argparse
@@ -51,18 +51,18 @@ def generate_trace(options):
     return [header, *sorted(events, key=lambda event: event["at_ms"])]
 
 
-def pin_processes(directory, server_count):
-    """Gives each server two cores of its own, and the other processes of the replay the rest."""
+def pin_processes(directory, server_count, core_count):
+    """Gives each server `core_count` cores, and the replay's other processes the rest."""
     cores = sorted(os.sched_getaffinity(0))
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(FileNotFoundError, ProcessLookupError):
             command = (process / "cmdline").read_text(errors="replace")
             if str(directory) not in command:
                 continue
-            own_cores = cores[2 * server_count :]
+            own_cores = cores[core_count * server_count :]
             for index in range(server_count):
                 if f"/server-{index}/" in command:
-                    own_cores = cores[2 * index : 2 * index + 2]
+                    own_cores = cores[core_count * index :][:core_count]
             for thread in (process / "task").iterdir():
                 os.sched_setaffinity(int(thread.name), own_cores)
 
@@ -90,8 +90,8 @@ def run_replay(options, directory):
     command += ["--rtt-ms", "100", "--relay-delay-ms", "0"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as replay:
         while replay.poll() is None:
-            if options.pin:
-                pin_processes(directory, options.servers)
+            if options.pin_cores:
+                pin_processes(directory, options.servers, options.pin_cores)
             time.sleep(0.5)
     return json.loads(report.read_text())
 
@@ -107,9 +107,7 @@ def main():
         "--warmup-s", type=int, default=0, help="the time before registrations"
     )
     parser.add_argument("--duration-s", type=int, default=15)
-    parser.add_argument(
-        "--pin", action="store_true", help="pin each server to two cores"
-    )
+    parser.add_argument("--pin-cores", type=int, help="pin each server to this many")
     parser.add_argument("--base-port", type=int, default=16_000)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()

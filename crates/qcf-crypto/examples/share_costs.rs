@@ -1,12 +1,21 @@
-//! Times the share operations of one registration: seven periods, 27 of 40 servers.
+//! Times the cryptography of one registration: seven periods, 27 of 40 servers.
+//!
+//! With `RAYON_NUM_THREADS=1`, the times are CPU times.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::ControlFlow,
+    time::{Duration, Instant},
+};
 
 use blstrs::{G1Projective, Scalar};
 use group::{Group, ff::Field};
 use qcf_crypto::{
-    ibe::G1Bytes,
+    Digest,
+    ibe::{Ephemeral, G1Bytes, MasterPublicKey},
+    multisig,
+    sealing::OpeningKey,
     threshold::{MasterShare, PublicPolynomial, ShareVerifier},
+    work::Work,
 };
 
 const THRESHOLD: u32 = 27;
@@ -23,6 +32,36 @@ fn measure<I, O>(name: &str, prepare: impl Fn() -> I, run: impl Fn(I) -> O) {
 }
 
 fn main() {
+    measure_server_checks();
+    measure_shares();
+}
+
+fn measure_server_checks() {
+    let (puzzle, difficulty) = (Digest([1; 32]), 1024);
+    let work = Work::solve(&puzzle, difficulty, || ControlFlow::Continue(())).unwrap();
+    measure("verify the work, 4 of its 1,024 hashes", || (), |()| work.verify(&puzzle, difficulty));
+
+    let keys: Vec<_> =
+        (0..THRESHOLD).map(|_| multisig::SigningKey::generate(&mut rand::rng())).collect();
+    let public_keys: Vec<_> =
+        keys.iter().map(|key| key.get_public_key().decode().unwrap()).collect();
+    let tokens: Vec<_> = keys.iter().map(|key| key.sign(b"claim")).collect();
+    let sum = multisig::aggregate(&tokens).unwrap();
+    measure("sign a token", || (), |()| keys[0].sign(b"claim"));
+    measure(
+        "verify a certificate",
+        || (),
+        |()| multisig::verify(&public_keys, b"claim", &sum).unwrap(),
+    );
+
+    let ephemeral = Ephemeral::from_seed(&[1; 32]);
+    let master_key = MasterPublicKey::decode(&ephemeral.get_point()).unwrap();
+    measure("encrypt the notice", || (), |()| master_key.encapsulate(b"identity", &ephemeral));
+    let sealing_key = OpeningKey::generate(&mut rand::rng()).get_sealing_key();
+    measure("seal the shares", || (), |()| sealing_key.seal(b"", &[0; 672], &mut rand::rng()));
+}
+
+fn measure_shares() {
     let identities: Vec<_> = (0..7).map(|period| format!("period {period}")).collect();
     let coefficients: Vec<_> = (0..THRESHOLD).map(|_| Scalar::random(&mut rand::rng())).collect();
     let commit =
