@@ -83,3 +83,18 @@ promise check. It took under 150 s, found no leak beyond the known limits, and c
 | Advantage for one extra request in an hour and in a day (simulated) | 0.089, 0.018 | 0.1, 0.02 |
 
 Cursors still link fetches, with an AUC of 0.87 on an idle mailbox and 0.99 at the peak's median.
+
+## False alarms of the end-to-end test
+
+The test asks 11 questions of 50 pairs, with a limit of 0.783. The formula for the standard error is an upper
+bound, 0.082, which gave up to 0.3% false alarms for the test. More pairs under the same limit would have
+lowered that at two or three times the test's cost, so the null distribution was simulated first:
+
+| Uniform features | Trials | Standard deviation | Highest AUC | Alarms |
+|---|---|---|---|---|
+| 1 | 200,000 | 0.057 | 0.76 | 0 |
+| 20 | 40,000 | 0.062 | 0.74 | 0 |
+| 200 | 10,000 | 0.062 | 0.76 | 0 |
+
+The limit is 4.5 real standard deviations, which is about 3 false alarms in 100,000 runs of the test by the normal
+approximation, if trials are independent. The test is unchanged, and a unit test pins that distance.
