@@ -12,7 +12,8 @@ use futures::{
     stream::FuturesUnordered,
 };
 use qcf_protocol::{
-    Request, Response, ServerIndex, VerifiedHead, VerifiedPage, mailbox::split_into_pages,
+    Request, Response, ServerIndex, VerifiedHead, VerifiedPage, constants::PAGE_RECORD_COUNT,
+    mailbox::split_into_pages,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -24,6 +25,9 @@ const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 32;
 /// The window shrinks while pages take more round trips than this: they are queueing on the link.
 const TARGET_LATENCY_ROUND_TRIPS: u32 = 10;
+/// Until a page has verified, one page in this many is requested, but one at least. A forged
+/// page costs its bytes before it can be checked.
+const UNPROVEN_PAGE_DIVISOR: u64 = 10;
 /// Bounds the pages that wait in memory for an earlier one.
 const MAX_SLOT_COUNT: usize = 128;
 /// Extends the stall delay for each page in flight: the time of a page at 67 Mbit/s.
@@ -175,7 +179,8 @@ impl<'a> Download<'a> {
                 }
             }
         }
-        while self.count_missing_pages() < self.window && self.slots.len() < MAX_SLOT_COUNT {
+        let window = self.get_window();
+        while self.count_missing_pages() < window && self.slots.len() < MAX_SLOT_COUNT {
             let Some((head, range)) = self.queue.front_mut() else { break };
             let Some(positions) = split_into_pages(range.clone()).next() else { break };
             let Some(server) = self.sources.choose_for_new_page() else { break };
@@ -250,6 +255,16 @@ impl<'a> Download<'a> {
                 attempt.deadline = Some(attempt.start + 2 * latency + 2 * round_trip);
             }
         }
+    }
+
+    fn get_window(&self) -> usize {
+        // A silent server wastes no bytes, so after a stall several servers are tried at once.
+        if self.best_latency.is_some() || self.probe_count > 0 {
+            return self.window;
+        }
+        let queued_count: u64 = self.queue.iter().map(|(_, range)| range.end - range.start).sum();
+        let page_count = self.slots.len() as u64 + queued_count.div_ceil(PAGE_RECORD_COUNT);
+        self.window.min((page_count / UNPROVEN_PAGE_DIVISOR).max(1) as usize)
     }
 
     fn get_target_latency(&self) -> Duration {

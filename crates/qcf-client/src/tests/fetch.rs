@@ -172,3 +172,16 @@ async fn congested_network_gets_few_more_calls() {
     let call_count = simulation.take_calls().len();
     assert!(call_count <= 19, "{call_count} calls; an idle network gets 5");
 }
+
+#[tokio::test(start_paused = true)]
+async fn forging_server_gets_one_page_of_a_small_fetch() {
+    let (simulation, plan) = create_simulation(4, 1500);
+    simulation.set_behavior(1, Behavior::Forge);
+    let mut forged_counts = Vec::new();
+    for _ in 0..40 {
+        fetch_records(&simulation, &plan).await;
+        let is_forged = |call: &Call| call.server == 0 && matches!(call.request, Request::Page(_));
+        forged_counts.push(simulation.take_calls().into_iter().filter(is_forged).count());
+    }
+    assert_eq!(forged_counts.into_iter().max(), Some(1));
+}
