@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Limiting starts after this many updates in a row above the target, so a burst is not refused.
 const ONSET_UPDATE_COUNT: u32 = 5;
+/// Limiting ends after this many in a row with under half of the limit in use. Refused clients return
+/// for that long, and would all be admitted at once.
+const RELEASE_UPDATE_COUNT: u32 = 30;
 /// An update without delay raises the limit by this fraction, and one at twice the target lowers it so.
 const GAIN: f64 = 0.05;
 /// Below this ratio the queue is empty, and the limit is far too low, as after an outage.
@@ -19,88 +22,105 @@ const EMPTY_DELAY_RATIO: f64 = 0.05;
 const EMPTY_GAIN: f64 = 0.12;
 /// A delay beyond this multiple of the target lowers the limit no faster.
 const MAX_DELAY_RATIO: f64 = 3.0;
+/// An admitted operation counts as this many requests that it has yet to make. Otherwise a gap below
+/// the limit would admit many operations before the first of them returns for its pages.
+const RESERVED_REQUEST_COUNT: f64 = 3.0;
+/// The part of those reservations that outlasts an update, which gives them a life of half a second.
+const RESERVATION_DECAY: f64 = 0.8;
 
 /// Counts the requests in progress, and decides whether another operation may start.
 pub struct Admission {
-    min_first_request_count: usize,
+    min_operations_per_update: usize,
     state: Mutex<State>,
 }
 
 /// One request in progress, until it is dropped.
-pub struct Permit<'a> {
-    admission: &'a Admission,
-    is_first: bool,
-}
+pub struct Permit<'a>(&'a Admission);
 
 #[derive(Default)]
 struct State {
     request_count: usize,
-    first_request_count: usize,
-    /// The highest `request_count` since the last update.
-    peak_request_count: usize,
+    reserved_count: f64,
+    /// The operations that were admitted since the last update, and the highest load.
+    operation_count: usize,
+    peak_load: f64,
     /// `None` while there is no overload.
     limit: Option<f64>,
     late_update_count: u32,
+    slack_update_count: u32,
 }
 
 impl Admission {
-    /// `min_first_request_count` first requests may be in progress whatever the limit is.
-    pub fn new(min_first_request_count: usize) -> Self {
-        Self { min_first_request_count, state: Mutex::default() }
+    /// `min_operations_per_update` are admitted between two updates whatever the limit is.
+    pub fn new(min_operations_per_update: usize) -> Self {
+        Self { min_operations_per_update, state: Mutex::default() }
     }
 
     /// Refuses only the first request of an operation, and only at the limit.
     pub fn admit_request(&self, is_first: bool) -> Option<Permit<'_>> {
         let mut state = self.state.lock();
-        if is_first
-            && state.first_request_count >= self.min_first_request_count
-            && state.limit.is_some_and(|limit| state.request_count as f64 >= limit)
-        {
-            return None;
+        if is_first {
+            if state.operation_count >= self.min_operations_per_update
+                && state.limit.is_some_and(|limit| state.get_load() >= limit)
+            {
+                return None;
+            }
+            state.operation_count += 1;
+            state.reserved_count += RESERVED_REQUEST_COUNT;
         }
         state.request_count += 1;
-        state.first_request_count += usize::from(is_first);
-        state.peak_request_count = state.peak_request_count.max(state.request_count);
-        Some(Permit { admission: self, is_first })
+        state.peak_load = state.peak_load.max(state.get_load());
+        Some(Permit(self))
     }
 
     pub fn is_limiting(&self) -> bool {
         self.state.lock().limit.is_some()
     }
 
-    /// Returns whether so few requests are in progress that no delay could cause a refusal.
-    pub fn is_idle(&self) -> bool {
-        self.state.lock().request_count < self.min_first_request_count
+    pub fn get_request_count(&self) -> usize {
+        self.state.lock().request_count
     }
 
     /// `delay_ratio` is the current delay divided by its target.
     pub fn update_limit(&self, delay_ratio: f64) {
         let state = &mut *self.state.lock();
-        let peak_count =
-            std::mem::replace(&mut state.peak_request_count, state.request_count) as f64;
-        let delay_ratio = delay_ratio.min(MAX_DELAY_RATIO);
+        let (peak_load, delay_ratio) = (state.peak_load, delay_ratio.min(MAX_DELAY_RATIO));
         let gain = if delay_ratio < EMPTY_DELAY_RATIO { EMPTY_GAIN } else { GAIN };
         let (is_late, factor) = (delay_ratio > 1.0, 1.0 + gain * (1.0 - delay_ratio));
         state.late_update_count =
             if is_late { state.late_update_count.saturating_add(1) } else { 0 };
-        state.limit = match state.limit {
-            // By Little's law, about this many requests have the target delay.
+        let has_slack = state.limit.is_some_and(|limit| limit > 2.0 * peak_load);
+        state.slack_update_count =
+            if has_slack { state.slack_update_count.saturating_add(1) } else { 0 };
+        let limit = match state.limit {
+            // By Little's law, about this load has the target delay.
             None => {
-                (state.late_update_count >= ONSET_UPDATE_COUNT).then(|| peak_count / delay_ratio)
+                (state.late_update_count >= ONSET_UPDATE_COUNT).then(|| peak_load / delay_ratio)
             }
-            Some(limit) if is_late => Some(limit.min(peak_count) * factor),
-            // The overload has ended once the requests use under half of the limit.
-            Some(limit) => (limit <= 2.0 * peak_count).then_some(limit * factor),
-        }
-        .map(|limit| limit.max(self.min_first_request_count as f64));
+            Some(limit) if is_late => Some(limit.min(peak_load) * factor),
+            Some(limit) if has_slack => {
+                (state.slack_update_count < RELEASE_UPDATE_COUNT).then_some(limit)
+            }
+            Some(limit) => Some(limit * factor),
+        };
+        // A lower limit would refuse no more operations, and would take longer to grow again.
+        let min_limit = self.min_operations_per_update as f64 * RESERVED_REQUEST_COUNT
+            / (1.0 - RESERVATION_DECAY);
+        state.limit = limit.map(|limit| limit.max(min_limit));
+        state.reserved_count *= RESERVATION_DECAY;
+        (state.operation_count, state.peak_load) = (0, state.get_load());
+    }
+}
+
+impl State {
+    fn get_load(&self) -> f64 {
+        self.request_count as f64 + self.reserved_count
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        let mut state = self.admission.state.lock();
-        state.request_count -= 1;
-        state.first_request_count -= usize::from(self.is_first);
+        self.0.state.lock().request_count -= 1;
     }
 }
 
@@ -110,7 +130,7 @@ mod tests {
 
     use super::*;
 
-    const MIN_FIRST_REQUEST_COUNT: usize = 8;
+    const MIN_OPERATIONS_PER_UPDATE: usize = 2;
     /// Time advances in steps of one update interval. The queue serves this many requests in each.
     const CAPACITY: usize = 200;
     const TARGET_DELAY_STEPS: f64 = 2.0;
@@ -161,21 +181,21 @@ mod tests {
     #[test]
     fn overload_is_served_at_capacity_near_the_target_delay_until_it_ends() {
         for load in [CAPACITY * 13 / 10, CAPACITY * 2] {
-            let admission = Admission::new(MIN_FIRST_REQUEST_COUNT);
+            let admission = Admission::new(MIN_OPERATIONS_PER_UPDATE);
             let mut queue = Queue::new(&admission);
             queue.offer_load(100, load);
             let totals = queue.offer_load(100, load);
             assert_eq!(totals.served_count, 100 * CAPACITY, "{totals:?}");
             assert!(totals.max_delay_steps < 1.5 * TARGET_DELAY_STEPS, "{totals:?}");
 
-            queue.offer_load(20, CAPACITY / 2);
+            queue.offer_load(70, CAPACITY / 2);
             assert!(!admission.is_limiting());
         }
     }
 
     #[test]
     fn burst_and_load_within_capacity_are_not_refused() {
-        let admission = Admission::new(MIN_FIRST_REQUEST_COUNT);
+        let admission = Admission::new(MIN_OPERATIONS_PER_UPDATE);
         let mut queue = Queue::new(&admission);
         let burst = queue.offer_load(1, 5 * CAPACITY);
         let after_burst = queue.offer_load(10, CAPACITY / 4);
@@ -186,10 +206,10 @@ mod tests {
 
     #[test]
     fn later_requests_are_never_refused_and_cannot_starve_first_requests() {
-        let admission = Admission::new(MIN_FIRST_REQUEST_COUNT);
+        let admission = Admission::new(MIN_OPERATIONS_PER_UPDATE);
         (0..100).for_each(|_| admission.update_limit(f64::MAX));
         let _later: Vec<_> = (0..1000).map(|_| admission.admit_request(false).unwrap()).collect();
         let first: Vec<_> = iter::from_fn(|| admission.admit_request(true)).take(100).collect();
-        assert_eq!(first.len(), MIN_FIRST_REQUEST_COUNT);
+        assert_eq!(first.len(), MIN_OPERATIONS_PER_UPDATE);
     }
 }

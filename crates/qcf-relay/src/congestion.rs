@@ -17,9 +17,11 @@ use crate::{
 
 /// Above the bursts of a healthy path: 8 pages after a pause take TCP two more round trips.
 const TARGET_PATH_DELAY: Duration = Duration::from_millis(200);
-/// The first requests that no delay can refuse: about 10 operations a second, and 50 sends.
-const MIN_FIRST_REQUEST_COUNT: usize = 8;
-const MIN_FIRST_SEND_REQUEST_COUNT: usize = 32;
+/// The first requests in each update interval that no delay can refuse: 10 and 100 a second.
+const MIN_OPERATIONS_PER_UPDATE: usize = 1;
+const MIN_SENDS_PER_UPDATE: usize = 10;
+/// With fewer requests in progress this relay causes no delay, and an idle one saves the probes.
+const MIN_PROBED_REQUEST_COUNT: usize = 8;
 
 pub struct CongestionControl {
     path: Admission,
@@ -29,8 +31,8 @@ pub struct CongestionControl {
 impl CongestionControl {
     pub fn new() -> Self {
         Self {
-            path: Admission::new(MIN_FIRST_REQUEST_COUNT),
-            sends: Admission::new(MIN_FIRST_SEND_REQUEST_COUNT),
+            path: Admission::new(MIN_OPERATIONS_PER_UPDATE),
+            sends: Admission::new(MIN_SENDS_PER_UPDATE),
         }
     }
 
@@ -59,7 +61,7 @@ impl CongestionControl {
         loop {
             sleep(UPDATE_INTERVAL).await;
             let (mut path_ratios, mut send_ratios) = (Vec::new(), Vec::new());
-            if !self.path.is_idle() {
+            if self.path.get_request_count() >= MIN_PROBED_REQUEST_COUNT {
                 for session in upstreams.borrow().values().filter_map(|server| server.get_session())
                 {
                     path_ratios.push(session.get_delay().div_duration_f64(TARGET_PATH_DELAY));

@@ -105,8 +105,9 @@ impl Operation {
         let request_fresh = |server| self.request_fresh(server, Some(&plan.selector));
         let mut head_race =
             Race::new(self, picker.copy_order(self), 1, READ_DELAY_ROUND_TRIPS, request_head);
-        let mut fresh_race =
-            Some(Race::new(self, picker, 1, COMMIT_DELAY_ROUND_TRIPS, request_fresh));
+        let mut fresh_race = Some(
+            Race::new(self, picker, 1, COMMIT_DELAY_ROUND_TRIPS, request_fresh).into_follower(),
+        );
         let mut download = Download::new(self);
         let mut best: Option<Snapshot> = None;
         let mut logs = BTreeMap::<LogId, LogProgress>::new();

@@ -53,6 +53,11 @@ impl ServerPicker {
         })
     }
 
+    /// Counts `server` as drawn in this round.
+    pub fn skip_server(&mut self, server: ServerIndex) {
+        self.remaining.retain(|&other| other != server);
+    }
+
     /// Makes `server` the next to be drawn, because its request never reached it.
     pub fn undo_draw(&mut self, server: ServerIndex) {
         self.remaining.push(server);

@@ -40,6 +40,7 @@ pub(super) struct Race<'a, T> {
     schedule: Schedule,
     rejection_count: usize,
     overload_backoff: Backoff,
+    is_follower: bool,
     rng: StdRng,
 }
 
@@ -79,11 +80,17 @@ impl<'a, T: Send + 'a> Race<'a, T> {
             wave_count: 0,
             schedule: Schedule::Suspended,
             rejection_count: 0,
+            is_follower: false,
             overload_backoff: Backoff::new(initial, cap),
             rng: operation.core.create_schedule_rng(),
         };
         race.start_wave(first_width);
         race
+    }
+
+    /// Leaves the retries at an overloaded relay to another race, until [`Self::add_server`].
+    pub fn into_follower(self) -> Self {
+        Self { is_follower: true, ..self }
     }
 
     /// Returns the next verified answer, however long that takes. Cancelling it loses nothing.
@@ -100,7 +107,11 @@ impl<'a, T: Send + 'a> Race<'a, T> {
                     }
                 }
                 () = sleep_until(wake_time.unwrap_or_else(Instant::now)), if wake_time.is_some() => {
-                    if self.is_backing_off() {
+                    let lag = wake_time.map(|time| time.elapsed());
+                    if lag > Some(self.operation.get_timing().round_trip) && !self.operation.is_congested() {
+                        // This process is overloaded, and the answer may be waiting in its own queues.
+                        self.operation.record_congestion();
+                    } else if self.is_backing_off() {
                         self.start_attempts(1);
                         self.schedule_hedge();
                     } else {
@@ -115,7 +126,8 @@ impl<'a, T: Send + 'a> Race<'a, T> {
     /// Asks `server`, which has just answered this operation, unless it is being asked.
     pub fn add_server(&mut self, server: ServerIndex) {
         self.start_attempt(server);
-        if self.is_backing_off() {
+        self.is_follower = false;
+        if matches!(self.schedule, Schedule::Backoff(_) | Schedule::Suspended) {
             self.schedule_hedge();
         }
     }
@@ -186,6 +198,9 @@ impl<'a, T: Send + 'a> Race<'a, T> {
             _ if fault.is_relay_overload() => {
                 self.picker.undo_draw(server);
                 self.back_off();
+                if self.is_follower {
+                    self.suspend();
+                }
             }
             Fault::Rejected(Rejection::Overloaded) if is_credible => self.back_off(),
             Fault::Rejected(_) if is_credible => {}

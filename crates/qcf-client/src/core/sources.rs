@@ -38,6 +38,7 @@ impl<'a> Sources<'a> {
     }
 
     pub fn add(&mut self, server: ServerIndex) {
+        self.picker.skip_server(server);
         self.latencies.entry(server).or_default();
     }
 

@@ -20,7 +20,7 @@ async fn refused_operations_make_few_calls_and_end_in_time() {
     assert!(error.to_string().contains("overloaded"), "{error}");
     assert_eq!(start.elapsed(), Timing::default().timeout * 3 / 2);
     let call_count = simulation.take_calls().len();
-    assert!(call_count <= 28, "{call_count} calls for a fetch");
+    assert!(call_count <= 15, "{call_count} calls for a fetch");
 
     simulation.create_core().start_operation().get_fresh_checkpoint().await.unwrap_err();
     let call_count = simulation.take_calls().len();

@@ -125,6 +125,10 @@ impl Pool {
         matches!(self.assignments.lock().get(&link), Some(Assignment::Admitted(_)))
     }
 
+    pub fn is_refused(&self, link: LinkId) -> bool {
+        matches!(self.assignments.lock().get(&link), Some(Assignment::Refused(_)))
+    }
+
     /// Makes the later calls of `link` start at the relay that has answered it.
     pub fn record_admission(&self, relay_index: usize, link: LinkId) {
         self.assignments.lock().insert(link, Assignment::Admitted(relay_index));

@@ -57,8 +57,10 @@ impl Transport for RelayTransport {
         link: LinkId,
     ) -> Result<Reply, TransportError> {
         let call = Call { pool: &self.pool, server, request, link, traffic: Traffic::default() };
-        let result =
-            call.run_attempts(self.pool.order_relays(link).into(), MAX_ATTEMPT_COUNT).await;
+        // The retry of a refused operation ends at its first refusal.
+        let attempt_count =
+            if self.pool.is_refused(link) { REFUSAL_ATTEMPT_COST } else { MAX_ATTEMPT_COUNT };
+        let result = call.run_attempts(self.pool.order_relays(link).into(), attempt_count).await;
         let Traffic { was_sent, bytes_sent, bytes_received, is_congested } = call.traffic;
         match result {
             Ok(response) => Ok(Reply {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use qcf_client::transport::{ErrorKind, LinkId, Pooling, RelayTransport, Transport};
 use qcf_protocol::{MailboxQuery, Nonce, Request};
 use tokio::task::JoinSet;
@@ -42,17 +43,13 @@ async fn backlog_refuses_new_sends_but_neither_admitted_ones_nor_fetches() {
     let send = async |link| transport.call(&server, &request, link).await;
     assert!(!send(admitted_link).await.unwrap().is_congested);
 
-    let mut sends = create_backlog(&cluster, &transport).await;
+    let sends = create_backlog(&cluster, &transport).await;
     let is_refused = async || {
-        // Some first requests are always admitted, so more and more of them wait too.
-        for _ in 0..8 {
-            let (transport, server) = (transport.clone(), server.clone());
-            let request = create_send_request(WITHHELD_NONCE);
-            sends.spawn(async move {
-                drop(transport.call(&server, &request, LinkId::generate()).await)
-            });
-        }
-        send(LinkId::generate()).await.is_err_and(|error| error.kind == ErrorKind::RelayOverloaded)
+        // Some new sends are always admitted.
+        let results = join_all((0..100).map(|_| send(LinkId::generate()))).await;
+        results
+            .into_iter()
+            .any(|result| result.is_err_and(|error| error.kind == ErrorKind::RelayOverloaded))
     };
     wait_until("a new send is refused", is_refused).await;
     send(admitted_link).await.unwrap();
