@@ -83,7 +83,8 @@ impl Automaton for Application {
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<sha256::Digest> {
         let (reply, receiver) = oneshot::channel();
-        if self.scheme.can_sign(context.view().get()) {
+        let view = context.view().get();
+        if self.scheme.can_sign(view) && self.router.lock().is_own_view(view) {
             self.emit(EngineEvent::Propose { slot: to_slot(&context), reply: BlockReply(reply) });
         }
         receiver
@@ -183,7 +184,8 @@ impl elector::Elector<Scheme> for Application {
     }
 
     fn elect(&self, round: Round, _certificate: elector::Input<'_, Scheme, Self>) -> Participant {
-        self.scheme.get_participant(self.router.lock().elect_leader(round.view().get()))
+        let leader = self.router.lock().elect_leader(round.view().get(), (self.clock)());
+        self.scheme.get_participant(leader)
     }
 }
 

@@ -145,7 +145,14 @@ impl Engine {
         let own_index = signer.as_ref().map(|(index, _)| *index);
         let scheme = Scheme::new(network, signer, first_signable_view);
         let epoch = scheme.get_epoch();
-        let mut router = Router::new(scheme.clone(), own_index, routing, timeouts, outbox.clone());
+        let mut router = Router::new(
+            scheme.clone(),
+            own_index,
+            routing,
+            timeouts,
+            outbox.clone(),
+            context.current(),
+        );
         router.penalties = penalties;
         router.committed_view = floor.1.as_ref().map_or(0, |certificate| certificate.view);
         let router = Arc::new(Mutex::new(router));
@@ -234,9 +241,20 @@ impl Engine {
     }
 
     /// Passes on a message of the vote, certificate or resolver channel from a member of the roster.
-    pub fn deliver(&mut self, channel: Channel, sender: ServerIndex, bytes: &Bytes) {
+    /// One without content is a heartbeat.
+    pub fn deliver(
+        &mut self,
+        channel: Channel,
+        sender: ServerIndex,
+        bytes: &Bytes,
+        now: SystemTime,
+    ) {
         let Some((epoch, content)) = split_epoch(bytes) else { return };
         if epoch != self.scheme.get_epoch() || content.len() > MAX_MESSAGE_SIZE {
+            return;
+        }
+        self.router.lock().record_peer_message(sender, now);
+        if content.is_empty() {
             return;
         }
         if channel == Channel::Votes
@@ -262,7 +280,7 @@ impl Engine {
         );
     }
 
-    /// Sends the votes and certificates that the router held back. Returns when to call this again.
+    /// Sends the heartbeat, and the votes and certificates that the router held back. Returns when to call this again.
     pub fn flush_deferred(&self, now: SystemTime) -> Option<SystemTime> {
         self.router.lock().flush_deferred(now)
     }

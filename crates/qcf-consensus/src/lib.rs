@@ -5,6 +5,7 @@
 
 mod adapters;
 mod engine;
+mod failure_detector;
 pub mod leaders;
 pub mod p2p;
 mod peers;

@@ -15,6 +15,7 @@ use qcf_protocol::{ServerIndex, VoteSubject};
 use crate::{
     Channel, Outbox, PeerKey, Timeouts, VoteRouting,
     engine::RETAINED_VIEW_COUNT,
+    failure_detector::FailureDetector,
     leaders::{ACTIVATION_DELAY_VIEWS, LeaderSchedule, Penalties},
     scheme::Scheme,
     votes::{EngineVote, VoteSummary, prefix_epoch, summarize_vote},
@@ -47,6 +48,8 @@ pub(crate) struct Router {
     certificates: BTreeSet<(u64, bool)>,
     /// In order of their deadline.
     deferred: VecDeque<Deferred>,
+    /// `None` with collectors, where most servers never hear each other.
+    failure_detector: Option<FailureDetector>,
 }
 
 struct Deferred {
@@ -64,6 +67,7 @@ impl Router {
         routing: VoteRouting,
         timeouts: Timeouts,
         outbox: Arc<dyn Outbox>,
+        now: SystemTime,
     ) -> Self {
         let config = scheme.get_network().get_config();
         let keys: Vec<_> =
@@ -78,6 +82,8 @@ impl Router {
             entered_views: vec![0; keys.len()],
             certificates: BTreeSet::new(),
             deferred: VecDeque::new(),
+            failure_detector: (routing != VoteRouting::Collectors)
+                .then(|| FailureDetector::new(keys.len(), timeouts, now)),
             scheme,
             own_index,
             routing,
@@ -91,9 +97,20 @@ impl Router {
         self.schedule.get_leader(&self.penalties, view)
     }
 
-    /// Returns the leader that the engine then expects in `view`.
-    pub(crate) fn elect_leader(&mut self, view: u64) -> ServerIndex {
+    pub(crate) fn is_own_view(&self, view: u64) -> bool {
+        Some(self.get_leader(view)) == self.own_index
+    }
+
+    /// Returns the leader that the engine then expects in `view`. If that one is down, it is this
+    /// server, which proposes nothing and so votes to nullify the view at once. A nullify vote names
+    /// no leader, and is safe at any time before a finalize vote.
+    pub(crate) fn elect_leader(&mut self, view: u64, now: SystemTime) -> ServerIndex {
         let leader = self.get_leader(view);
+        if let (Some(detector), Some(own_index)) = (&self.failure_detector, self.own_index)
+            && detector.is_down(leader, now)
+        {
+            return own_index;
+        }
         if view > self.committed_view + ACTIVATION_DELAY_VIEWS {
             let guessed_view = &mut self.guessed_views[usize::from(leader)];
             *guessed_view = Some(view).max(*guessed_view);
@@ -127,6 +144,12 @@ impl Router {
         self.own_votes.contains(vote)
     }
 
+    pub(crate) fn record_peer_message(&mut self, sender: ServerIndex, now: SystemTime) {
+        if let Some(detector) = &mut self.failure_detector {
+            detector.record_message(sender, now);
+        }
+    }
+
     pub(crate) fn record_peer_vote(&mut self, sender: ServerIndex, vote: &VoteSummary) {
         let entered_view =
             vote.view.saturating_add(matches!(vote.subject, VoteSubject::Finalize { .. }).into());
@@ -158,11 +181,11 @@ impl Router {
                     bytes,
                 });
             }
-            None => self.send(channel, bytes, |_| true),
+            None => self.send_to_all(channel, bytes, now),
         }
     }
 
-    /// Sends the deferred messages that are due and still needed. Returns the next deadline.
+    /// Sends the heartbeat and the deferred messages that are due and still needed. Returns the next deadline.
     pub(crate) fn flush_deferred(&mut self, now: SystemTime) -> Option<SystemTime> {
         while let Some(Deferred { channel, view, is_final, bytes, .. }) =
             self.deferred.pop_front_if(|next| next.deadline <= now)
@@ -180,14 +203,27 @@ impl Router {
                 _ => {}
             }
         }
-        self.deferred.front().map(|next| next.deadline)
+        if self.get_heartbeat_time().is_some_and(|time| time <= now) {
+            self.send_to_all(
+                Channel::Certificates,
+                prefix_epoch(self.scheme.get_epoch(), &[]),
+                now,
+            );
+        }
+        let deadlines =
+            [self.deferred.front().map(|next| next.deadline), self.get_heartbeat_time()];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn get_heartbeat_time(&self) -> Option<SystemTime> {
+        self.failure_detector.as_ref().map(FailureDetector::get_heartbeat_time)
     }
 
     fn route_vote_to_collectors(&self, content: Bytes, bytes: &Bytes) -> Option<(u64, bool)> {
         let VoteSummary { view, subject, .. } =
             summarize_vote(0, &EngineVote::decode(content).ok()?);
         let is_final = match subject {
-            VoteSubject::Notarize { .. } if Some(self.get_leader(view)) != self.own_index => false,
+            VoteSubject::Notarize { .. } if !self.is_own_view(view) => false,
             VoteSubject::Finalize { .. } => true,
             // The leader's vote is its proposal, and nullify votes are the fallback.
             _ => return None,
@@ -223,6 +259,13 @@ impl Router {
 
     fn list_collectors(&self, view: u64) -> Vec<ServerIndex> {
         (1..=COLLECTOR_COUNT).map(|offset| self.get_leader(view + offset)).collect()
+    }
+
+    fn send_to_all(&mut self, channel: Channel, bytes: Bytes, now: SystemTime) {
+        if let Some(detector) = &mut self.failure_detector {
+            detector.record_broadcast(now);
+        }
+        self.send(channel, bytes, |_| true);
     }
 
     fn send(&self, channel: Channel, bytes: Bytes, is_recipient: impl Fn(ServerIndex) -> bool) {

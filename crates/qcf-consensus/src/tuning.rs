@@ -68,8 +68,19 @@ impl Timeouts {
         self.scale(5.5)
     }
 
-    /// A leader that was silent this long is skipped at once. An honest server votes at least once in
-    /// each certification timeout.
+    /// A server that has cast no vote for this long shows that it is up.
+    pub fn get_heartbeat_interval(&self) -> Duration {
+        self.scale(2.8)
+    }
+
+    /// A leader that was silent this long is skipped at once. A server that crashed before a leader
+    /// timeout has been silent for 4 round trips when the next view starts.
+    pub fn get_silence_timeout(&self) -> Duration {
+        self.scale(3.8)
+    }
+
+    /// The engine's own limit of silence, which ignores heartbeats. An honest server votes at least
+    /// once in each certification timeout.
     pub fn get_skip_timeout(&self) -> Duration {
         self.scale(6.0)
     }

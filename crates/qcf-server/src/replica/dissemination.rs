@@ -190,7 +190,7 @@ impl<E: Runtime> Replica<E> {
         let Some(engine) = &self.engine else { return Vec::new() };
         let leaders = (first_view..first_view + LOOKAHEAD_VIEW_COUNT)
             .map(|view| (engine.get_leader(view), view));
-        let oldest_ms = self.now_ms.saturating_sub(to_ms(self.timeouts.get_skip_timeout()));
+        let oldest_ms = self.now_ms.saturating_sub(to_ms(self.timeouts.get_silence_timeout()));
         let mut live_count = 0;
         let is_needed = |&(leader, _): &(ServerIndex, u64)| {
             let is_needed = live_count < TARGET_LEADER_COUNT;

@@ -328,7 +328,12 @@ impl<E: Runtime> Replica<E> {
             }
             (Channel::Votes | Channel::Certificates | Channel::Resolver, Some(index)) => {
                 if let Some(engine) = &mut self.engine {
-                    engine.deliver(channel, index, &bytes);
+                    engine.deliver(
+                        channel,
+                        index,
+                        &bytes,
+                        UNIX_EPOCH + Duration::from_millis(self.now_ms),
+                    );
                 }
             }
         }

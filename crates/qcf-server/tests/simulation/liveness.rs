@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use qcf_consensus::{Channel, votes::decode_vote};
+use qcf_consensus::{Channel, leaders::LeaderSchedule, votes::decode_vote};
 use qcf_protocol::VoteSubject;
 use qcf_server::replica::messages::{ProposalMessage, decode_message};
 
@@ -46,6 +46,39 @@ fn timeouts_grow_until_a_slow_network_commits() {
         wait_for_blocks(cluster, 5).await;
         assert!(cluster.get_status(0).timeout_factor > 1);
     });
+}
+
+#[test]
+fn leaders_that_crash_together_cost_one_timeout() {
+    const SERVER_COUNT: usize = 10;
+    // With fewer than three crashes a spare server remains; with three, every live server's vote is needed.
+    for crash_count in 1..=3 {
+        Setup::new(SERVER_COUNT).run(async |cluster| {
+            cluster.check_convergence().await;
+            cluster.peers.lock().conditions.delay_ms = ONE_WAY_DELAY_MS - 10..=ONE_WAY_DELAY_MS;
+            let view = 3 * SERVER_COUNT as u64;
+            cluster
+                .wait_until("a rotation", 20_000, |cluster| cluster.get_status(0).view >= view)
+                .await;
+            let seed = cluster.network.get_config().compute_digest();
+            let schedule = LeaderSchedule { seed, server_count: SERVER_COUNT };
+            let (first_height, tip) =
+                (cluster.get_height(), cluster.get_replica(0).unwrap().get_tip().unwrap());
+            for view in view + 1..=view + crash_count {
+                cluster.crash_server(schedule.get_leader(tip.get_penalties(), view).into()).await;
+            }
+            wait_for_blocks(cluster, 30).await;
+
+            let headers: Vec<_> =
+                cluster.history.headers.range(first_height..).map(|(_, header)| header).collect();
+            let gap_ms = headers.windows(2).map(|pair| pair[1].time_ms - pair[0].time_ms).max();
+            // The block before, one leader timeout with its votes, the further crashed leaders, and slack.
+            let limit_ms = 100 + 450 + 50 * (crash_count - 1) + 150;
+            assert!(gap_ms <= Some(limit_ms), "{gap_ms:?} ms after {crash_count} crashes");
+            let (first, last) = (headers[0], headers[headers.len() - 1]);
+            assert_eq!(last.view - first.view, last.height - first.height + crash_count);
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,47 @@
+//! Tells which servers are down, soon enough that leaders that crash together cost one timeout.
+//!
+//! The engine waits longer than any timeout before it takes a leader for dead, because a live server
+//! is silent while it waits for a proposal. A heartbeat breaks that silence.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use qcf_protocol::{ServerIndex, roster::get_quorum};
+
+use crate::Timeouts;
+
+pub(crate) struct FailureDetector {
+    timeouts: Timeouts,
+    /// By roster index.
+    heard_times: Vec<SystemTime>,
+    /// When this server last sent something to everyone.
+    broadcast_time: SystemTime,
+}
+
+impl FailureDetector {
+    /// Every server counts as heard at `now`.
+    pub(crate) fn new(server_count: usize, timeouts: Timeouts, now: SystemTime) -> Self {
+        Self { timeouts, heard_times: vec![now; server_count], broadcast_time: now }
+    }
+
+    pub(crate) fn record_message(&mut self, sender: ServerIndex, now: SystemTime) {
+        self.heard_times[usize::from(sender)] = now;
+    }
+
+    pub(crate) fn record_broadcast(&mut self, now: SystemTime) {
+        self.broadcast_time = now;
+    }
+
+    pub(crate) fn get_heartbeat_time(&self) -> SystemTime {
+        self.broadcast_time + self.timeouts.get_heartbeat_interval()
+    }
+
+    /// Returns whether `peer` is silent while a quorum, counting this server, is not. Without that
+    /// quorum, the fault may be here.
+    pub(crate) fn is_down(&self, peer: ServerIndex, now: SystemTime) -> bool {
+        let oldest_time =
+            now.checked_sub(self.timeouts.get_silence_timeout()).unwrap_or(UNIX_EPOCH);
+        let heard_count = self.heard_times.iter().filter(|&&time| time >= oldest_time).count();
+        self.heard_times[usize::from(peer)] < oldest_time
+            && heard_count + 1 >= get_quorum(self.heard_times.len())
+    }
+}
