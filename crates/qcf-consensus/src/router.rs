@@ -105,11 +105,11 @@ impl Router {
     /// server, which proposes nothing and so votes to nullify the view at once. A nullify vote names
     /// no leader, and is safe at any time before a finalize vote.
     pub(crate) fn elect_leader(&mut self, view: u64, now: SystemTime) -> ServerIndex {
-        let leader = self.get_leader(view);
+        let mut leader = self.get_leader(view);
         if let (Some(detector), Some(own_index)) = (&self.failure_detector, self.own_index)
             && detector.is_down(leader, now)
         {
-            return own_index;
+            leader = own_index;
         }
         if view > self.committed_view + ACTIVATION_DELAY_VIEWS {
             let guessed_view = &mut self.guessed_views[usize::from(leader)];

@@ -17,8 +17,8 @@ use crate::{
 };
 
 const DEFAULT_SEEDS: Range<u64> = 0..4;
-/// In these, a lagging server expects the wrong leader, before and after a restart.
-const REGRESSION_SEEDS: [u64; 2] = [114, 230];
+/// In these, a lagging server expects the wrong leader, before and after a restart, or itself.
+const REGRESSION_SEEDS: [u64; 3] = [114, 230, 2215];
 const FAULT_COUNT: usize = 20;
 /// From the return of a quorum to the receipt of a new record.
 const RECOVERY_TIMEOUT_MS: u64 = 15_000;
