@@ -15,6 +15,7 @@ use super::{
     chain::{Branch, ChainError},
     committer::Commit,
     disk::run_blocking,
+    mempool::Entry,
     to_ms,
 };
 use crate::ledger::{Executed, Executor, Invalid};
@@ -303,7 +304,7 @@ impl<E: Runtime> Replica<E> {
         }
         let record_limit =
             self.congestion.get_record_limit(view.saturating_sub(self.get_committed_view()));
-        for candidate in self.mempool.list_entries().map(|entry| &entry.candidate) {
+        for Entry { candidate, .. } in self.mempool.list_entries() {
             let (submission, key) = (&candidate.submission, candidate.get_key());
             if body.submissions.len() == record_limit {
                 break;

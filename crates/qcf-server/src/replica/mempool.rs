@@ -40,10 +40,16 @@ pub struct Mempool {
     next_sequence: u64,
     /// The sequence numbers of the entries of this server's clients.
     own_sequences: BTreeSet<u64>,
-    peer_counts: HashMap<ServerIndex, usize>,
-    /// The entries without work, in each log and in all.
+    origin_counts: HashMap<Option<ServerIndex>, Counts>,
+    /// The entries without work in each log.
     free_counts: HashMap<LogId, u64>,
-    free_count: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    all: usize,
+    /// The entries without work.
+    free: u64,
 }
 
 impl Candidate {
@@ -72,8 +78,16 @@ impl Mempool {
         self.entries.get(self.sequences.get(key)?)
     }
 
-    pub fn list_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values()
+    /// Returns the entries in the order in which a block takes them: the oldest of each origin in turn.
+    /// One server's flood then takes neither the room nor the free allowance of the others.
+    pub fn list_entries(&self) -> Vec<&Entry> {
+        let mut ranks = HashMap::<_, usize>::new();
+        let mut take_rank =
+            |origin| *ranks.entry(origin).and_modify(|rank| *rank += 1).or_default();
+        let mut ranked: Vec<_> =
+            self.entries.values().map(|entry| (take_rank(entry.origin), entry)).collect();
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.into_iter().map(|(_, entry)| entry).collect()
     }
 
     /// Returns the sequence number after that of the latest entry of this server's clients.
@@ -89,9 +103,13 @@ impl Mempool {
             .collect()
     }
 
-    /// Returns how many entries lack work, in `log` and in all.
+    /// Returns how many entries without work are in `log`, and how many in all come before the next one
+    /// of this server's clients.
     pub fn get_free_counts(&self, log: LogId) -> (u64, u64) {
-        (self.free_counts.get(&log).copied().unwrap_or(0), self.free_count)
+        let turn_count = self.get_counts(None).free + 1;
+        let overall_count =
+            self.origin_counts.values().map(|counts| counts.free.min(turn_count)).sum();
+        (self.free_counts.get(&log).copied().unwrap_or(0), overall_count)
     }
 
     pub fn is_work_verified(&self, key: &RecordKey, submission: &Submission) -> bool {
@@ -99,12 +117,7 @@ impl Mempool {
     }
 
     pub fn has_room(&self, origin: Option<ServerIndex>) -> bool {
-        match origin {
-            None => self.own_sequences.len() < MAX_OWN_RECORD_COUNT,
-            Some(peer) => {
-                self.peer_counts.get(&peer).is_none_or(|&count| count < MAX_PEER_RECORD_COUNT)
-            }
-        }
+        self.get_counts(origin).all < origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
     }
 
     /// Adds `candidate` as the latest entry. It replaces an entry of the same record, and keeps that
@@ -119,13 +132,12 @@ impl Mempool {
         }
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        match origin {
-            None => drop(self.own_sequences.insert(sequence)),
-            Some(peer) => *self.peer_counts.entry(peer).or_default() += 1,
-        }
+        self.own_sequences.extend(origin.is_none().then_some(sequence));
+        let counts = self.origin_counts.entry(origin).or_default();
+        counts.all += 1;
         if candidate.submission.work.is_none() {
             *self.free_counts.entry(candidate.submission.log).or_default() += 1;
-            self.free_count += 1;
+            counts.free += 1;
         }
         self.sequences.insert(key, sequence);
         self.entries.insert(sequence, Entry { candidate, arrival_ms: now_ms, origin, waiters });
@@ -153,7 +165,8 @@ impl Mempool {
     /// Resolves every entry for which `get_outcome` has an outcome.
     pub fn resolve_all(&mut self, get_outcome: impl Fn(&Entry) -> Option<Result<u64, Rejection>>) {
         let outcomes: Vec<_> = self
-            .list_entries()
+            .entries
+            .values()
             .filter_map(|entry| Some((entry.candidate.get_key(), get_outcome(entry)?)))
             .collect();
         for (key, outcome) in outcomes {
@@ -161,21 +174,46 @@ impl Mempool {
         }
     }
 
+    fn get_counts(&self, origin: Option<ServerIndex>) -> Counts {
+        self.origin_counts.get(&origin).copied().unwrap_or_default()
+    }
+
     fn remove(&mut self, key: &RecordKey) -> Option<Entry> {
         let sequence = self.sequences.remove(key)?;
         let entry = self.entries.remove(&sequence)?;
-        match entry.origin {
-            None => drop(self.own_sequences.remove(&sequence)),
-            Some(peer) => *self.peer_counts.entry(peer).or_default() -= 1,
-        }
+        self.own_sequences.remove(&sequence);
+        let counts = self.origin_counts.entry(entry.origin).or_default();
+        counts.all -= 1;
         let Submission { log, work, .. } = &entry.candidate.submission;
         if work.is_none() {
-            self.free_count -= 1;
+            counts.free -= 1;
             match self.free_counts.remove(log) {
                 Some(count) if count > 1 => drop(self.free_counts.insert(*log, count - 1)),
                 _ => {}
             }
         }
         Some(entry)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_crypto::ibe::G1Bytes;
+    use qcf_protocol::Record;
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn a_flood_from_one_peer_comes_before_one_record_of_each_other_origin_at_most() {
+        let (mut mempool, mut rng) = (Mempool::default(), StdRng::seed_from_u64(1));
+        let log = LogId { period: 0, mailbox: 0 };
+        for origin in [Some(1); 100].into_iter().chain([Some(2), None]) {
+            let record = Record::create_cover(&G1Bytes([0; 48]), 0, &mut rng);
+            mempool.insert(Candidate::new(Submission { log, record, work: None }), origin, 0);
+        }
+        let origins: Vec<_> = mempool.list_entries().iter().map(|entry| entry.origin).collect();
+        assert_eq!(origins[..4], [Some(1), Some(2), None, Some(1)]);
+        assert_eq!(mempool.get_free_counts(log), (102, 4));
     }
 }
