@@ -12,8 +12,23 @@
 
 **A second weakness, found by reading.** Of more than f penalties, the f that ended last were kept. Long penalties of servers that had since recovered then gave each newly failed one a second turn to waste. The f that began last are now kept.
 
-| Other options for the second dead leader, none built | Why not |
+## Two dead leaders in a row
+
+**Problem.** The next full-size storm had two dead leaders in a row, as a third of all must. Its gap was 1.11 s, within that goal, but it put submit to receipt at 1.30 s at p99, against a goal of 1 s.
+
+**Choice.** A server that has cast no vote for 2.8 round trips sends a heartbeat, so after one timeout the dead differ from the waiting. The engine has no input for a dead leader. But its elector is ours: a server elects itself, proposes nothing, and so votes to nullify at once. Under load no heartbeat is ever due.
+
+| Crashed leaders in a row, simulated with 10 servers | Time between two blocks before | After |
+|---|---|---|
+| 1 | 538 ms | 542 ms |
+| 2 | 994 ms | 594 ms |
+| 3 | 1,048 ms | 650 ms |
+
+The first version returned early, before it noted that its election was a guess. Two of 240 random seeds then had a lagging server accuse itself of equivocation; 2215 is now a regression seed.
+
+| Other options, none built | Why not |
 |---|---|
+| Shorter timeouts | The idle wait and the next section need them |
 | A skip timeout below the leader timeout | The engine refuses it, rightly: a live server is silent for a whole timeout too |
 | Choose the next leader among the signers of the nullification | Servers assemble different certificates unless exactly a quorum is up |
 | Feed the engine an unsigned nullify vote of the leader, which it acts on before checking | It relies on an accident of the engine, and could displace the real vote |
@@ -27,7 +42,7 @@
 | The leader enters its view late, for lack of their votes | 1.5 round trips, until a lazy certificate came | 0.5: every server sends the next leader its notarization at once, one more message in 78 |
 | The leader lacks the parent block | One random peer, then three every 2 round trips | 1.15: it asks f + 1 signers of the notarization |
 | A voter lacks the parent and some records | One after the other, and an earlier query to the liar delayed both | 1.15: both from the leader, at once |
-| An honest server is silent through a whole certification timeout | Skipped as dead after 5.6 round trips, 0.1 more | After 6 |
+| An honest server is silent through a whole certification timeout | Skipped as dead after 5.6 round trips, 0.1 more | After 6, unless its heartbeat is missing too |
 
 With all four, no honest view fails in the same simulation. They were not measured one by one. Asking f + 1 signers costs up to 14 copies of a block, but only a leader that lacks a notarized parent asks.
 
