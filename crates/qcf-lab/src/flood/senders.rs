@@ -1,22 +1,19 @@
 //! Honest senders: the real client, which solves a puzzle when a server asks for one.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use async_trait::async_trait;
-use parking_lot::Mutex;
 use qcf_client::core::{Core, Outcome, Timing};
 use qcf_client::retry::draw_poisson_interval;
-use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportError};
-use qcf_protocol::{Address, Descriptor, Digest, Request};
+use qcf_protocol::{Address, Digest};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::statistics::get_percentile;
 use crate::temporary_cluster::TemporaryCluster;
+use crate::transport::WorkTap;
 
 pub struct Senders {
     core: Core,
@@ -35,16 +32,9 @@ pub struct Sends {
     pub p99_ms: f64,
 }
 
-/// Notes the records that are submitted with work.
-struct WorkTap {
-    inner: Arc<RelayTransport>,
-    paid_ids: Mutex<HashSet<Digest>>,
-}
-
 impl Senders {
     pub fn new(cluster: &TemporaryCluster, duration_s: u32) -> Self {
-        let transport =
-            Arc::new(WorkTap { inner: cluster.create_transport(), paid_ids: Mutex::default() });
+        let transport = Arc::new(WorkTap::new(cluster.create_transport()));
         let core = Core::new(cluster.network.clone(), transport.clone(), Timing::default());
         Self { core, transport, duration: Duration::from_secs(duration_s.into()) }
     }
@@ -72,7 +62,7 @@ impl Senders {
             })
             .collect();
         latencies_ms.sort_unstable_by(f64::total_cmp);
-        let paid_ids = self.transport.paid_ids.lock();
+        let paid_ids = self.transport.list_paid_ids();
         Ok(Sends {
             count: outcomes.len(),
             saved: outcomes.iter().flatten().count(),
@@ -92,21 +82,4 @@ async fn send_record(core: Core, address: Address) -> Option<(Digest, Duration)>
     let start = Instant::now();
     matches!(operation.submit(&submission).await, Outcome::Saved(_))
         .then(|| (submission.compute_id(), start.elapsed()))
-}
-
-#[async_trait]
-impl Transport for WorkTap {
-    async fn call(
-        &self,
-        server: &Descriptor,
-        request: &Request,
-        link: LinkId,
-    ) -> Result<Reply, TransportError> {
-        if let Request::Submit(submission) = request
-            && submission.work.is_some()
-        {
-            self.paid_ids.lock().insert(submission.compute_id());
-        }
-        self.inner.call(server, request, link).await
-    }
 }

@@ -169,6 +169,9 @@ pub struct ShardEntry {
     pub initial_lengths: Vec<(LogId, u64)>,
     pub preloaded_record_count: u64,
     pub preload_ms: u64,
+    /// The records that were submitted with proof of work after time 0.
+    #[serde(default)]
+    pub paid_record_count: usize,
     pub phone_count: usize,
     pub sampled_phone_count: usize,
     /// The CPU time of the shard's process from time 0 until its last operation ended.

@@ -9,7 +9,7 @@ use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportE
 use qcf_protocol::{Descriptor, Network, Request};
 
 use super::Host;
-use crate::transport::create_relay_transport;
+use crate::transport::{WorkTap, create_relay_transport};
 
 /// Adds half of a round trip before each call and half after it.
 struct DelayedTransport {
@@ -33,8 +33,8 @@ impl Transport for DelayedTransport {
 }
 
 impl Host {
-    /// Returns the core that the simulated phones of a shard share.
-    pub(super) fn create_phone_core(&self, network: &Network) -> Core {
+    /// Returns the core that the simulated phones of a shard share, and its transport.
+    pub(super) fn create_phone_core(&self, network: &Network) -> (Core, Arc<WorkTap>) {
         let inner = create_relay_transport(network);
         let transport: Arc<dyn Transport> = match self.options.delays.added_round_trip_ms {
             0 => Arc::new(inner),
@@ -42,7 +42,8 @@ impl Host {
                 Arc::new(DelayedTransport { inner, one_way_delay: Duration::from_millis(ms) / 2 })
             }
         };
-        Core::new(network.clone(), transport, self.get_timing())
+        let tap = Arc::new(WorkTap::new(transport));
+        (Core::new(network.clone(), tap.clone(), self.get_timing()), tap)
     }
 
     /// Returns a core for the lab's own calls, which has no added delay and hedges late.

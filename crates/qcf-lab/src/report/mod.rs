@@ -115,6 +115,7 @@ pub struct Generator {
     pub sampled_phone_count: usize,
     pub preloaded_record_count: u64,
     pub preload_ms: u64,
+    pub paid_record_count: usize,
     /// The fraction of its machine's cores that each shard used.
     pub cpu_utilization: Vec<f64>,
 }
@@ -307,6 +308,7 @@ impl Accumulator {
             sampled_phone_count: shards.clone().map(|shard| shard.sampled_phone_count).sum(),
             preloaded_record_count: shards.clone().map(|shard| shard.preloaded_record_count).sum(),
             preload_ms: shards.clone().map(|shard| shard.preload_ms).max().unwrap_or(0),
+            paid_record_count: shards.clone().map(|shard| shard.paid_record_count).sum(),
             cpu_utilization: shards.map(get_utilization).collect(),
         }
     }

@@ -98,10 +98,11 @@ async fn run_job(
     let sends = workload.tasks.iter().filter(|task| matches!(task.kind, TaskKind::Send { .. }));
     let create_governor =
         |ramp| RampGovernor::new(ramp, sends.map(|task| task.at_us), workload.share);
+    let (core, work_tap) = host.create_phone_core(network);
     let shard = Arc::new(Shard {
         index,
         ramp: header.ramp.map(create_governor).map(|governor| (governor, cover)),
-        core: host.create_phone_core(network),
+        core,
         clock: Clock::new(exchange.wait_for(Topic::Start).await?),
         exchange: exchange.clone(),
         writer,
@@ -117,6 +118,7 @@ async fn run_job(
         initial_lengths,
         preloaded_record_count: backlog.len() as u64,
         preload_ms,
+        paid_record_count: work_tap.list_paid_ids().len(),
         phone_count: workload.phone_count,
         sampled_phone_count: workload.sampled_phones.len(),
         cpu_ms: read_cpu_ms() - start_cpu_ms,
