@@ -109,3 +109,6 @@ No record is lost: those sends are `unknown`, and resolve. Where the pinned core
 the cluster got about one, the flood alone cut agreement to under one block a second, before anyone paid.
 The profile of such a run is flat. Filling blocks round-robin by the server that a record came from would keep one
 server from taking the whole allowance; it was not built. The test is unchanged.
+
+A variant of the test with 1/64 of the record difficulty, which also requires that sends paid, passed 6 of 6 runs
+pinned to 2 cores at load 50. It lightens the senders' workload, and leaves the flood and the timeouts as they are.
