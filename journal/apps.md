@@ -45,3 +45,34 @@ Its events arrive before decryption ends, so the label says Fresh only once no s
 UniFFI polls a future on the caller's thread, which would verify signatures on an app's main thread.
 Each call is therefore a tokio task that is aborted when the foreign future is dropped. UniFFI 0.33's
 Swift template has no cancellation handler, hence `cancel_pending_calls`.
+
+## Release builds, all interfaces
+
+Medians in ms for a profile of 10 / 100,000 messages, against 4 local servers with the default relay delay, on 32 shared
+cores at a load of about 35. The network calls vary by 100 ms or more between runs and do not depend on the inbox.
+
+| | A page of 50 | Fetch, nothing new | Send |
+|---|---|---|---|
+| Command line | 9 / 9 | 349 / 237 | 602 / 551 |
+| Library | 0.07 / 0.4 | 285 / 262 | 451 / 596 |
+| Python | 1.4 / 8 | 302 / 223 | 564 / 511 |
+| Kotlin | 1.7 / 7.5 | 181 / 344 | 454 / 594 |
+| `qcf ui` | 4 / 10 | 264 / 302 | Not timed |
+
+`qcf ui` starts in 18 / 358 ms, because it checks the profile's integrity first.
+
+## What scripts and pasted input found
+
+Over 150 command lines, clean and malformed, were run against real clusters, with servers and relays paused or stopped,
+periods of 1 s, and clocks that were 3 days slow, 56 years slow and 100 years fast. These failed:
+
+| Input | Result | Now |
+|---|---|---|
+| `mailto://ada@news.example` | Read as `//ada@news.example`, which would get a receipt and never arrive | Refused |
+| `cluster status` with 12 of 40 killed | A killed leader, with a null `pid`, in 8 of 60 calls | It waits for an active one: 0 of 60 with 13 killed |
+| `cluster status` without one server's `config.toml` | Failed as a whole | Shows that server as down |
+| `--socks5 9050`, `--socks5 socks5h://...` | `refused` after 12 s | Exit code 2; accepted |
+| A passphrase file that ends in a blank line | A wrong passphrase | The same passphrase |
+
+Reading the code found four more: a deletion that stopped halfway at an unknown id, `cluster up` overwriting a
+`founding.toml`, `cluster start` leaving the relays stopped after `down`, and the demo using the user's `QCF_SOCKS5`.

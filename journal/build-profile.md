@@ -24,3 +24,19 @@ Level 0 looked best after a first run in which every cluster test passed. That w
 cluster that falls behind does more work, so on a busy machine it saves nothing and fails. The second
 profile is the best of the three, and is the one in `Cargo.toml`. It totals 40 min of CPU as measured here, so a cold run on two cores
 probably still misses 15 minutes; that run was not made. On the 32 cores it took 7 min.
+
+## The README's commands on two cores
+A fresh clone at commit 90ace9f under `taskset`, with the crates already downloaded. Other jobs shared the two cores.
+
+| Command | Wall time | CPU time |
+|---|---|---|
+| `cargo run --release --bin qcf -- demo` | 15 min 45 s, of which the demo took 35 s | 27 min |
+| `cargo test --workspace` | 28 min, of which the build took 17 | 39 min |
+
+One test failed: the lab's `flood` mode. The flood uses up the allowance, so one process solves the proof of work of about
+30 senders (6.9 s of Argon2) beside four flooded servers (18 s of CPU), and some sends pass their 12 s.
+
+Of 1,711 s of CPU in a cold release build, `qcf` and `qcf-server` take 156 s each, and the C sources of SQLite, AWS-LC and
+zstd 205 s. Crates that Commonware pulls in and that no hot path uses (`similar`, `criterion`, OpenTelemetry, `reqwest`,
+`sysinfo`, zstd) take about 170 s. Building them unoptimized would therefore save under 10%, so the release profile has no
+overrides.

@@ -55,3 +55,21 @@ Release binaries, median of 5 alternating runs at a load of about 40, with 100,0
 The changes were timed together, and all three commands have the cache. `send`, `fetch` and `outbox` take the same
 time with 10 and with 100,000 messages. The rest is reading and decrypting each row, with no hot spot above 10%.
 A short id needs that scan because the index holds keyed hashes of the ids; a full id does not.
+
+## Scanning on several threads
+Release binaries, old and new alternately on 32 shared cores at a load of about 35, with 100,000 messages. Times are
+ms, as the median and range of 5 runs (3 for the deletion).
+
+| Command | Before | After | Change |
+|---|---|---|---|
+| `qcf inbox` | 1,167 (1,038 to 1,447) | 765 (728 to 852) | Other threads decrypt while SQLite checks the file; escaping copies only text that it changes |
+| The same on 2 cores (3 runs) | 1,194 (1,188 to 1,277) | 939 (888 to 959) | |
+| `qcf inbox --json` | 1,179 (1,078 to 1,230) | 838 (781 to 904) | The same |
+| `qcf reply` with a short id; 650 with a whole id | 1,240 (1,171 to 1,339) | 741 (667 to 954) | The scan decrypts in parallel |
+| `qcf delete` of 10 short ids | 5,461 (5,101 to 5,774) | 230 (222 to 239) | One scan and one transaction instead of ten of each |
+| `qcf inbox --last 50` | | 9, as with 10 messages | New: it reads one page |
+
+The two changes to `qcf inbox` were timed together. What remains is SQLite's integrity check (about 270 ms), formatting,
+and page faults for 45 MB of output. Comparing the row ids of the index with those of the table might replace the check
+for a listing; it was not built, since `--last` serves the person who reads and the full listing serves only exports.
+Changing the passphrase of that profile takes 2.6 s, and is rare.

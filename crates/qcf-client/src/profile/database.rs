@@ -131,21 +131,21 @@ impl Transaction<'_> {
     }
 
     /// Like [`Self::list`], for a table that may be large: other threads decrypt and `convert` the
-    /// entries while this one runs `meanwhile`, whose error is returned first.
-    pub fn scan<E: Entry, T: Send>(
+    /// entries while this one runs `concurrent_task`, whose error is returned first.
+    pub fn scan_table<E: Entry, T: Send>(
         &self,
         convert: impl Fn(E) -> T + Sync,
-        meanwhile: impl FnOnce() -> StorageResult<()>,
+        concurrent_task: impl FnOnce() -> StorageResult<()>,
     ) -> StorageResult<Vec<T>> {
         let (rows, cipher) = (self.select_rows::<E>("ASC", 0, u32::MAX)?, self.cipher);
         let convert_row = |sealed: &Vec<u8>| decode_entry(cipher, sealed).map(&convert);
         if rows.len() < MIN_PARALLEL_ROW_COUNT {
-            return meanwhile().and_then(|()| rows.iter().map(convert_row).collect());
+            return concurrent_task().and_then(|()| rows.iter().map(convert_row).collect());
         }
         let mut converted = Ok(Vec::new());
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| converted = rows.par_iter().map(convert_row).collect());
-            meanwhile()
+            concurrent_task()
         })?;
         converted
     }

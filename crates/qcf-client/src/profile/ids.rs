@@ -60,8 +60,10 @@ impl Profile {
     /// Decrypts every entry, because the file's index holds only keyed hashes of the ids.
     fn list_sorted_ids(&self) -> Result<Vec<Digest>, ProfileError> {
         let mut ids = self.read(|transaction| {
-            let inbox_ids = transaction.scan(|entry: InboxEntry| entry.message.id, || Ok(()))?;
-            let outbox_ids = transaction.scan(|entry: OutboxEntry| entry.get_id(), || Ok(()))?;
+            let inbox_ids =
+                transaction.scan_table(|entry: InboxEntry| entry.message.id, || Ok(()))?;
+            let outbox_ids =
+                transaction.scan_table(|entry: OutboxEntry| entry.get_id(), || Ok(()))?;
             Ok([inbox_ids, outbox_ids].concat())
         })?;
         ids.sort_unstable();

@@ -88,7 +88,8 @@ impl Profile {
     /// Returns every fetched message that has not been deleted, in the order of arrival.
     pub fn list_messages(&self) -> Result<Vec<Message>, ProfileError> {
         self.read(|transaction| {
-            transaction.scan(|entry: InboxEntry| entry.message, || transaction.check_structure())
+            transaction
+                .scan_table(|entry: InboxEntry| entry.message, || transaction.check_structure())
         })
     }
 

@@ -140,7 +140,9 @@ impl Transaction<'_> {
 
         if fetched.freshness == Freshness::Fresh {
             if let Mailbox::Reply(id) = mailbox
-                && self.get::<OpenRequest>(&id)?.is_none_or(|request| request.is_over(time_ms))
+                && self
+                    .get::<OpenRequest>(&id)?
+                    .is_none_or(|request| request.is_polling_finished(time_ms))
             {
                 return self.delete::<Subscription>(&mailbox).map(|_| missed_periods);
             }
@@ -174,7 +176,7 @@ impl Transaction<'_> {
                 Mailbox::Own => mailbox == Mailbox::Own && fetched.freshness == Freshness::Fresh,
                 Mailbox::Reply(_) => self.get::<Subscription>(&request.mailbox)?.is_none(),
             };
-            if is_read && request.is_over(time_ms) {
+            if is_read && request.is_polling_finished(time_ms) {
                 self.close_request(&request.id)?;
             }
         }
@@ -183,7 +185,7 @@ impl Transaction<'_> {
 }
 
 impl OpenRequest {
-    fn is_over(&self, time_ms: u64) -> bool {
+    fn is_polling_finished(&self, time_ms: u64) -> bool {
         time_ms > self.key.get_ticket().get_polling_window().end
     }
 }

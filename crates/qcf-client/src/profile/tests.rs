@@ -28,7 +28,8 @@ fn create_profile(directory: &Path, passphrase: Option<&str>, row_count: u32) ->
 
 fn read_rows(directory: &Path, passphrase: Option<&str>) -> Result<Vec<Row>, ProfileErrorKind> {
     let read = |profile: Profile| {
-        profile.read(|transaction| transaction.scan(|row| row, || transaction.check_structure()))
+        profile
+            .read(|transaction| transaction.scan_table(|row| row, || transaction.check_structure()))
     };
     Profile::open(directory, passphrase).and_then(read).map_err(|error| error.kind)
 }

@@ -160,6 +160,8 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         client = await self.open_client("encrypted", passphrase="correct")
         with self.assertRaisesRegex(qcf.QcfError.Passphrase, "wrong"):
             await self.open_client("encrypted", passphrase="incorrect")
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "socks5_proxy"):
+            await self.open_client("source", proxy="9050")
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "257 bytes"):
             await client.send("ada@news.example", "x" * 257)
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "invalid address"):

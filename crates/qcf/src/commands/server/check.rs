@@ -33,20 +33,20 @@ const CONFIG_MODE_MASK: u32 = 0o022;
 #[derive(Serialize)]
 struct Check {
     name: &'static str,
-    result: Verdict,
+    result: CheckStatus,
     detail: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Verdict {
+enum CheckStatus {
     Ok,
     Warning,
     Failed,
 }
 
-/// An error is [`Verdict::Failed`].
-type Finding = Result<(Verdict, String)>;
+/// An error is [`CheckStatus::Failed`].
+type CheckResult = Result<(CheckStatus, String)>;
 
 pub fn run(config_file: &Path) -> CommandResult {
     let config = ServerConfig::load(config_file).or_bad_input()?;
@@ -54,11 +54,11 @@ pub fn run(config_file: &Path) -> CommandResult {
     let checks = block_on(async { Ok(run_checks(config_file, &config).await) })?;
 
     let format_check = |check: &Check| {
-        let verdict = format!("{:?}", check.result).to_lowercase();
-        format!("{verdict:8} {:12} {}", check.name, check.detail)
+        let status = format!("{:?}", check.result).to_lowercase();
+        format!("{status:8} {:12} {}", check.name, check.detail)
     };
     let text = checks.iter().map(format_check).collect::<Vec<_>>().join("\n");
-    let failure = checks.iter().find(|check| check.result == Verdict::Failed);
+    let failure = checks.iter().find(|check| check.result == CheckStatus::Failed);
     let error = failure.map(|check| &check.detail);
     let report =
         Report::new(json!({ "ok": error.is_none(), "error": error, "checks": checks }), text);
@@ -66,26 +66,26 @@ pub fn run(config_file: &Path) -> CommandResult {
 }
 
 async fn run_checks(config_file: &Path, config: &ServerConfig) -> Vec<Check> {
-    let mut findings = vec![
+    let mut results = vec![
         ("permissions", check_permissions(config_file, config)),
         ("disk", check_disk(&config.data_directory)),
         ("mail", check_mail(config)),
     ];
     match &config.founding_file {
         Some(founding_file) if !config.network_file.exists() => {
-            findings.push(("keys", check_founding(founding_file, config)));
+            results.push(("keys", check_founding(founding_file, config)));
         }
-        _ => findings.extend(check_membership(config).await),
+        _ => results.extend(check_membership(config).await),
     }
-    let to_check = |(name, finding): (_, Finding)| {
+    let to_check = |(name, check_result): (_, CheckResult)| {
         let (result, detail) =
-            finding.unwrap_or_else(|error| (Verdict::Failed, format_error(&error)));
+            check_result.unwrap_or_else(|error| (CheckStatus::Failed, format_error(&error)));
         Check { name, result, detail }
     };
-    findings.into_iter().map(to_check).collect()
+    results.into_iter().map(to_check).collect()
 }
 
-async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, Finding)> {
+async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, CheckResult)> {
     let network = match load_latest_network(config) {
         Ok(network) => network,
         Err(error) => return vec![("network", Err(error))],
@@ -93,13 +93,13 @@ async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, Finding)>
     // The clock check follows roster changes, so that the keys are checked against the latest.
     let (clock, network) = match connect_to_network(network.clone(), None) {
         Ok(core) => (check_clock(&core).await, Network::clone(&core.get_network())),
-        Err(error) => (Ok((Verdict::Warning, format!("not checked: {error}"))), network),
+        Err(error) => (Ok((CheckStatus::Warning, format!("not checked: {error}"))), network),
     };
     vec![("clock", clock), ("keys", check_keys(&config.key_directory, &network))]
 }
 
 /// Adds the changes that the server has seen, for when no other server answers. A key directory
-/// that cannot be opened is the finding of other checks.
+/// that cannot be opened is reported by other checks.
 fn load_latest_network(config: &ServerConfig) -> Result<Network> {
     let mut network = load_network(&config.network_file)?;
     if let Ok(keys) = KeyDirectory::open(&config.key_directory) {
@@ -110,7 +110,7 @@ fn load_latest_network(config: &ServerConfig) -> Result<Network> {
     Ok(network)
 }
 
-fn check_permissions(config_file: &Path, config: &ServerConfig) -> Finding {
+fn check_permissions(config_file: &Path, config: &ServerConfig) -> CheckResult {
     check_mode(config_file, CONFIG_MODE_MASK)?;
     let password_file = config.mail.smtp.as_ref().and_then(|smtp| smtp.password_file.as_ref());
     let tls_key_file = config.mail.intake.as_ref().and_then(|intake| intake.key_file.as_ref());
@@ -119,7 +119,7 @@ fn check_permissions(config_file: &Path, config: &ServerConfig) -> Finding {
     }
     let keys = KeyDirectory::open(&config.key_directory)?;
     check_key_modes(&config.key_directory, &keys.get_vote_directory())?;
-    Ok((Verdict::Ok, "only the owner can read the keys".into()))
+    Ok((CheckStatus::Ok, "only the owner can read the keys".into()))
 }
 
 /// Checks `path` and everything under it but the vote journal, which holds no secret.
@@ -147,37 +147,39 @@ fn check_mode(path: &Path, forbidden_bits: u32) -> Result<()> {
     Ok(())
 }
 
-fn check_disk(data_directory: &Path) -> Finding {
+fn check_disk(data_directory: &Path) -> CheckResult {
     let existing = data_directory.ancestors().find(|path| path.exists()).unwrap_or(data_directory);
     let describe = || format!("cannot write data_directory {}", data_directory.display());
     ensure!(existing.is_dir(), "{} is not a directory", existing.display());
     rustix::fs::access(existing, rustix::fs::Access::WRITE_OK).with_context(describe)?;
     let statistics = rustix::fs::statvfs(existing).with_context(describe)?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    let verdict = if free_bytes < LOW_DISK_BYTES { Verdict::Warning } else { Verdict::Ok };
-    Ok((verdict, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
+    let status = if free_bytes < LOW_DISK_BYTES { CheckStatus::Warning } else { CheckStatus::Ok };
+    Ok((status, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
 }
 
 /// Reads the password and certificate files. It connects to no mail server.
-fn check_mail(config: &ServerConfig) -> Finding {
+fn check_mail(config: &ServerConfig) -> CheckResult {
     Registrar::new(&config.mail, &KeyDirectory::open(&config.key_directory)?.load_identity()?)?;
     Ok(match &config.mail.smtp {
-        Some(smtp) => (Verdict::Ok, format!("challenge mails go to {}:{}", smtp.host, smtp.port)),
-        None => (Verdict::Warning, "mail.smtp is not set, so no challenge mail is sent".into()),
+        Some(smtp) => {
+            (CheckStatus::Ok, format!("challenge mails go to {}:{}", smtp.host, smtp.port))
+        }
+        None => (CheckStatus::Warning, "mail.smtp is not set, so no challenge mail is sent".into()),
     })
 }
 
-fn check_founding(founding_file: &Path, config: &ServerConfig) -> Finding {
+fn check_founding(founding_file: &Path, config: &ServerConfig) -> CheckResult {
     let founding = Founding::load(founding_file)?;
     let identity = KeyDirectory::open(&config.key_directory)?.load_identity()?.get_public_key();
     let is_member =
         founding.list_descriptors().iter().any(|server| server.identity_key == identity);
     ensure!(is_member, "the identity key {identity} is not in {}", founding_file.display());
     let digest = founding.compute_short_digest();
-    Ok((Verdict::Warning, format!("no share yet; the server will join the founding {digest}")))
+    Ok((CheckStatus::Warning, format!("no share yet; the server will join the founding {digest}")))
 }
 
-fn check_keys(key_directory: &Path, network: &Network) -> Finding {
+fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
     let keys = KeyDirectory::open(key_directory)?;
     let identity = keys.load_identity()?.get_public_key();
     let roster = &network.get_config().roster;
@@ -190,21 +192,24 @@ fn check_keys(key_directory: &Path, network: &Network) -> Finding {
         "{directory} holds no share or signing key for roster version {version}; a reshare \
          repairs that"
     );
-    Ok((Verdict::Ok, format!("the keys are those of server {index} in roster version {version}")))
+    Ok((
+        CheckStatus::Ok,
+        format!("the keys are those of server {index} in roster version {version}"),
+    ))
 }
 
-async fn check_clock(core: &Core) -> Finding {
+async fn check_clock(core: &Core) -> CheckResult {
     let operation = core.start_operation();
     let mut skews_ms = Vec::new();
     for _ in 0..CLOCK_SAMPLE_COUNT {
         let start_ms = get_unix_time_ms();
         let agreed_ms = match operation.get_fresh_checkpoint().await {
             Ok(checkpoint) => checkpoint.get_time_ms(),
-            Err(error) => return Ok((Verdict::Warning, format!("not checked: {error}"))),
+            Err(error) => return Ok((CheckStatus::Warning, format!("not checked: {error}"))),
         };
         skews_ms.push(compute_skew_ms(start_ms, agreed_ms, get_unix_time_ms()));
     }
-    judge_skews(skews_ms)
+    check_median_skew(skews_ms)
 }
 
 /// Returns how far the local clock is provably ahead, given that the block with `agreed_ms` was
@@ -213,7 +218,7 @@ fn compute_skew_ms(start_ms: u64, agreed_ms: u64, end_ms: u64) -> i64 {
     agreed_ms.max(start_ms).min(end_ms) as i64 - agreed_ms as i64
 }
 
-fn judge_skews(mut skews_ms: Vec<i64>) -> Finding {
+fn check_median_skew(mut skews_ms: Vec<i64>) -> CheckResult {
     skews_ms.sort_unstable();
     let skew_ms = skews_ms[skews_ms.len() / 2];
     ensure!(
@@ -222,7 +227,7 @@ fn judge_skews(mut skews_ms: Vec<i64>) -> Finding {
         skew_ms.unsigned_abs() as f64 / 1000.0,
         if skew_ms > 0 { "ahead of" } else { "behind" },
     );
-    Ok((Verdict::Ok, format!("no skew above {MAX_CLOCK_SKEW_MS} ms from agreed time")))
+    Ok((CheckStatus::Ok, format!("no skew above {MAX_CLOCK_SKEW_MS} ms from agreed time")))
 }
 
 #[cfg(test)]
@@ -238,8 +243,8 @@ mod tests {
 
     #[test]
     fn skew_is_named_unless_only_a_minority_of_leaders_shows_it() {
-        assert!(judge_skews(vec![-2900, 0, 0, -2900, 0]).is_ok());
-        let message = judge_skews(vec![-2500, 0, -2500]).unwrap_err().to_string();
+        assert!(check_median_skew(vec![-2900, 0, 0, -2900, 0]).is_ok());
+        let message = check_median_skew(vec![-2500, 0, -2500]).unwrap_err().to_string();
         assert!(message.contains("2.5 s behind"), "{message}");
     }
 }
