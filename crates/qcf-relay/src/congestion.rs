@@ -69,9 +69,19 @@ impl CongestionControl {
                     session.request_probe();
                 }
             }
-            self.path.update_limit(select_median(path_ratios));
-            self.sends.update_limit(select_median(send_ratios));
+            update_admission("operations", &self.path, path_ratios);
+            update_admission("sends", &self.sends, send_ratios);
         }
+    }
+}
+
+fn update_admission(subject: &str, admission: &Admission, delay_ratios: Vec<f64>) {
+    let was_limiting = admission.is_limiting();
+    admission.update_limit(select_median(delay_ratios));
+    match (was_limiting, admission.is_limiting()) {
+        (false, true) => tracing::warn!("overloaded: limiting new {subject}"),
+        (true, false) => tracing::info!("no longer limiting new {subject}"),
+        _ => {}
     }
 }
 

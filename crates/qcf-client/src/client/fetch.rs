@@ -161,9 +161,9 @@ impl Client {
         let key_status = last_key_period.map(|last_period| {
             match schedule.get_period(time_ms).cmp(&last_period) {
                 std::cmp::Ordering::Less => KeyStatus::Valid,
-                std::cmp::Ordering::Equal => KeyStatus::Expiring {
-                    end_ms: schedule.get_period_start_ms(last_period.saturating_add(1)),
-                },
+                std::cmp::Ordering::Equal => {
+                    KeyStatus::Expiring { end_ms: schedule.get_period_end_ms(last_period) }
+                }
                 std::cmp::Ordering::Greater => KeyStatus::Expired,
             }
         });

@@ -10,14 +10,14 @@ use std::{
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use qcf_protocol::{LogId, MailboxSelector, VerifiedPage, constants::CURSOR_ALIGNMENT};
 use tokio::time::{Instant, sleep_until};
 
 use super::{
     Operation, Snapshot, Unanswered,
     download::Download,
-    picker::ServerPicker,
-    race::{COMMIT_DELAY_ROUND_TRIPS, READ_DELAY_ROUND_TRIPS, Race},
+    snapshots::{Arrival, SnapshotRaces},
 };
 
 /// What to fetch.
@@ -93,69 +93,25 @@ impl Operation {
         plan: &FetchPlan,
         mut on_event: impl FnMut(FetchEvent),
     ) -> Result<Fetched, Unanswered> {
-        let (start, timeout) = (Instant::now(), self.get_timing().timeout);
+        let start = Instant::now();
         let budget_end = plan.time_budget.and_then(|budget| start.checked_add(budget));
-        // Both races start with the same single server: few servers learn of the fetch, and a storm of
-        // fetches costs half the small calls. A silent server shows within the hedging delay of the head.
-        let picker = ServerPicker::new(self);
-        let request_head = |server| async move {
-            let call_start = Instant::now();
-            Ok((self.request_head(server, &plan.selector).await?, call_start.elapsed()))
-        };
-        let request_fresh = |server| self.request_fresh(server, Some(&plan.selector));
-        let mut head_race =
-            Race::new(self, picker.copy_order(self), 1, READ_DELAY_ROUND_TRIPS, request_head);
-        let mut fresh_race = Some(
-            Race::new(self, picker, 1, COMMIT_DELAY_ROUND_TRIPS, request_fresh).into_follower(),
-        );
+        // Dropping the races cancels their calls, once the fresh checkpoint has arrived or timed out.
+        let mut races = Some(SnapshotRaces::new(self, &plan.selector));
         let mut download = Download::new(self);
         let mut best: Option<Snapshot> = None;
         let mut logs = BTreeMap::<LogId, LogProgress>::new();
         let mut total_count = 0;
-        let mut has_widened = false;
-        let mut fresh_deadline = start + timeout;
+        let mut timeout = plan.time_budget.unwrap_or(Duration::MAX);
 
-        while fresh_race.is_some() || !download.is_idle() {
-            let is_waiting = fresh_race.is_some();
-            let (server, snapshot) = tokio::select! {
+        while races.is_some() || !download.is_idle() {
+            // On a slow link, the fresh checkpoint may be queued behind pages.
+            let may_time_out = download.is_idle();
+            let wait_for_snapshot =
+                races.as_mut().map(|races| races.wait_for_snapshot(may_time_out));
+            let arrival = tokio::select! {
                 biased;
                 () = sleep_until(budget_end.unwrap_or(start)), if budget_end.is_some() => break,
-                Some(answer) = async { Some(fresh_race.as_mut()?.wait_for_answer().await) } => {
-                    fresh_race = None;
-                    answer
-                }
-                // On a slow link, the fresh checkpoint may be queued behind pages.
-                () = sleep_until(fresh_deadline), if is_waiting && download.is_idle() => {
-                    fresh_race = None;
-                    continue;
-                }
-                () = sleep_until(fresh_deadline - timeout / 4), if is_waiting && !has_widened => {
-                    if best.is_none() && self.is_congested() && fresh_deadline < start + timeout * 3 / 2 {
-                        // The wait so far was for admission, and says nothing about a quorum.
-                        fresh_deadline += timeout / 4;
-                        continue;
-                    }
-                    // The fetch is about to be stale. One of f + 1 heads is from an honest server.
-                    if best.is_some() || !self.is_congested() {
-                        head_race.start_wave(self.get_network().get_config().roster.get_fault_limit() + 1);
-                    }
-                    has_widened = true;
-                    continue;
-                }
-                (server, (snapshot, latency)) = head_race.wait_for_answer(), if is_waiting => {
-                    if let Some(fresh_race) = fresh_race.as_mut().filter(|_| best.is_none()) {
-                        // This server is alive, which is not known of the others that have the request.
-                        fresh_race.add_server(server);
-                        download.expect_latency(latency);
-                        if self.is_congested() {
-                            fresh_deadline = fresh_deadline.max(Instant::now() + timeout / 2);
-                        }
-                    }
-                    if !has_widened {
-                        head_race.suspend();
-                    }
-                    (server, snapshot)
-                }
+                Some(arrival) = OptionFuture::from(wait_for_snapshot) => arrival,
                 page = download.wait_for_page(), if !download.is_idle() => {
                     let Ok(page) = page else { break };
                     if let Some(log) = logs.get_mut(&page.get_head().get_log()) {
@@ -166,7 +122,15 @@ impl Operation {
                 }
             };
 
+            let Some(Arrival { server, snapshot, first_latency }) = arrival else {
+                timeout = races.map_or(timeout, |races| races.get_timeout());
+                break;
+            };
+            races.take_if(|_| snapshot.nonce.is_some());
             download.add_source(server);
+            if let Some(latency) = first_latency {
+                download.expect_latency(latency);
+            }
             let added_count = enqueue_new_records(plan, &snapshot, &mut logs, &mut download);
             if added_count > 0 {
                 total_count += added_count;
@@ -178,10 +142,8 @@ impl Operation {
             best = best.into_iter().chain([snapshot]).max_by_key(get_rank);
         }
 
-        let snapshot = best.ok_or_else(|| Unanswered {
-            timeout: plan.time_budget.unwrap_or(Duration::MAX).min(fresh_deadline - start),
-            ..self.describe_timeout("a checkpoint")
-        })?;
+        let snapshot =
+            best.ok_or_else(|| Unanswered { timeout, ..self.describe_timeout("a checkpoint") })?;
         let is_fresh = snapshot.nonce.is_some() && download.is_idle();
         Ok(Fetched {
             freshness: if is_fresh { Freshness::Fresh } else { Freshness::Stale },

@@ -15,6 +15,7 @@ mod picker;
 mod race;
 mod records;
 mod search;
+mod snapshots;
 mod sources;
 mod submit;
 

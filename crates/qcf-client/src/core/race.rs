@@ -2,9 +2,13 @@
 //!
 //! Overload has the opposite effect: one server is asked at a time, after a jittered backoff.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
 use qcf_protocol::{Rejection, ServerIndex};
 use rand::{RngExt, rngs::StdRng};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -96,7 +100,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
     /// Returns the next verified answer, however long that takes. Cancelling it loses nothing.
     pub async fn wait_for_answer(&mut self) -> (ServerIndex, T) {
         loop {
-            let wake_time = self.get_wake_time();
+            let timer = OptionFuture::from(self.get_wake_time().map(measure_timer_lag));
             tokio::select! {
                 biased;
                 Some((server, result)) = self.in_flight.next() => {
@@ -106,18 +110,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
                         Err(fault) => self.replace_attempt(server, fault),
                     }
                 }
-                () = sleep_until(wake_time.unwrap_or_else(Instant::now)), if wake_time.is_some() => {
-                    let lag = wake_time.map(|time| time.elapsed());
-                    if lag > Some(self.operation.get_timing().round_trip) && !self.operation.is_congested() {
-                        // This process is overloaded, and the answer may be waiting in its own queues.
-                        self.operation.record_congestion();
-                    } else if self.is_backing_off() {
-                        self.start_attempts(1);
-                        self.schedule_hedge();
-                    } else {
-                        self.start_wave(self.operation.get_timing().hedge_width);
-                    }
-                }
+                Some(lag) = timer => self.handle_timer(lag),
                 else => std::future::pending().await,
             }
         }
@@ -153,6 +146,18 @@ impl<'a, T: Send + 'a> Race<'a, T> {
                 self.schedule = Schedule::Retry(Instant::now() + delay);
             }
             _ => self.schedule_hedge(),
+        }
+    }
+
+    fn handle_timer(&mut self, lag: Duration) {
+        if lag > self.operation.get_timing().round_trip && !self.operation.is_congested() {
+            // This process is overloaded, and the answer may be waiting in its own queues.
+            self.operation.record_congestion();
+        } else if self.is_backing_off() {
+            self.start_attempts(1);
+            self.schedule_hedge();
+        } else {
+            self.start_wave(self.operation.get_timing().hedge_width);
         }
     }
 
@@ -245,4 +250,10 @@ impl Operation {
             .await
             .map_err(|_| self.describe_timeout(subject))
     }
+}
+
+/// Sleeps until `time`, and returns how much later than that the task runs.
+async fn measure_timer_lag(time: Instant) -> Duration {
+    sleep_until(time).await;
+    time.elapsed()
 }

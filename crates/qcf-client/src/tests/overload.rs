@@ -1,9 +1,10 @@
 //! Backing off from overloaded relays, and not from servers that only claim overload.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
+use futures::poll;
 use qcf_protocol::Rejection;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, advance, sleep, timeout};
 
 use super::{
     fetch::{create_simulation, fetch_records},
@@ -66,4 +67,17 @@ async fn false_claims_of_overload_cause_no_backoff() {
         let lie_count = calls.iter().filter(|call| call.server < 4).count() as u32;
         assert!(elapsed <= COMMIT_TIME + lie_count.div_ceil(2) * ROUND_TRIP, "{elapsed:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn timer_that_fires_late_causes_no_hedging() {
+    let (simulation, _) = create_simulation(40, 0);
+    simulation.set_all(Behavior::Silent);
+    let operation = simulation.create_core().start_operation();
+    let mut request = pin!(operation.get_fresh_checkpoint());
+    assert!(poll!(&mut request).is_pending());
+    // The process does not run for 4 round trips beyond the hedging delay.
+    advance(10 * ROUND_TRIP).await;
+    timeout(ROUND_TRIP, request).await.unwrap_err();
+    assert_eq!(simulation.take_calls().len(), Timing::default().hedge_width);
 }
