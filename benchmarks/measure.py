@@ -15,8 +15,12 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
 
 ROUTINGS = ["all_to_all", "lazy_certificates", "collectors"]
 COUNTERS = [
@@ -34,16 +38,18 @@ WARMUP_S = 12
 FAULT_TIME_DIVISOR = 4
 
 
-def run_program(program, *arguments):
+def run_program(program: Path, *arguments: object) -> str:
     command = [str(part) for part in (program, *arguments)]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def run_qcf(options, *arguments):
+def run_qcf(options: argparse.Namespace, *arguments: object) -> JsonObject:
     return json.loads(run_program(options.binaries / "qcf", *arguments, "--json"))
 
 
-def time_qcf(options, *arguments):
+def time_qcf(
+    options: argparse.Namespace, *arguments: object
+) -> tuple[JsonObject, int, int]:
     """Returns the command's output, wall time in ms and CPU time in ms."""
     start_cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     start_s = time.monotonic()
@@ -53,12 +59,14 @@ def time_qcf(options, *arguments):
     return output, round(wall_s * 1000), round(cpu_s * 1000)
 
 
-def print_result(**fields):
+def print_result(**fields: object) -> None:
     print(json.dumps(fields, separators=(",", ":")), flush=True)
 
 
 @contextmanager
-def start_cluster(options, directory, *arguments):
+def start_cluster(
+    options: argparse.Namespace, directory: Path, *arguments: object
+) -> Iterator[tuple[JsonObject, int]]:
     """Yields the cluster's status and start time in ms, and then stops the cluster."""
     status, start_ms, _ = time_qcf(
         options, "cluster", "up", "--dir", directory, *arguments
@@ -69,14 +77,14 @@ def start_cluster(options, directory, *arguments):
         run_qcf(options, "cluster", "down", "--dir", directory)
 
 
-def set_vote_routing(directory, routing):
+def set_vote_routing(directory: Path, routing: str) -> None:
     for path in directory.glob("server-*/config.toml"):
         path.write_text(
             re.sub("vote_routing = .*", f'vote_routing = "{routing}"', path.read_text())
         )
 
 
-def read_cpu_s(processes):
+def read_cpu_s(processes: list[JsonObject]) -> float:
     stats = [Path(f"/proc/{process['pid']}/stat").read_text() for process in processes]
     user_and_system = [stat.rpartition(")")[2].split()[11:13] for stat in stats]
     return sum(int(ticks) for pair in user_and_system for ticks in pair) / os.sysconf(
@@ -84,7 +92,7 @@ def read_cpu_s(processes):
     )
 
 
-def read_counters(servers):
+def read_counters(servers: list[JsonObject]) -> dict[str, float]:
     """Returns each counter's sum over `servers`."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     statuses = [
@@ -96,7 +104,12 @@ def read_counters(servers):
     return totals | {"cpu_ms": read_cpu_s(servers) * 1000, "time_s": time.monotonic()}
 
 
-def replay_trace(options, directory, lines, *arguments):
+def replay_trace(
+    options: argparse.Namespace,
+    directory: Path,
+    lines: list[JsonObject],
+    *arguments: object,
+) -> JsonObject:
     with tempfile.TemporaryDirectory() as scratch:
         trace, history, report = (
             Path(scratch, name) for name in ["trace", "history", "report"]
@@ -108,7 +121,9 @@ def replay_trace(options, directory, lines, *arguments):
         return json.loads(report.read_text())
 
 
-def time_first_use(options, directory, profile, send_count):
+def time_first_use(
+    options: argparse.Namespace, directory: Path, profile: Path, send_count: int
+) -> JsonObject:
     """Registers, sends `send_count` requests and fetches. Returns the times of each step."""
     network = ["--network", directory / "network.toml", "--profile"]
     maildir = ["--maildir-root", directory / "mail"]
@@ -134,7 +149,7 @@ def time_first_use(options, directory, profile, send_count):
     }
 
 
-def measure_first_use(options, scratch):
+def measure_first_use(options: argparse.Namespace, scratch: Path) -> None:
     """A new cluster's start time and idle CPU, and the times of register, send and fetch."""
     directory = scratch / "cluster"
     arguments = ["--servers", options.servers, "--base-port", options.base_port]
@@ -153,7 +168,7 @@ def measure_first_use(options, scratch):
     )
 
 
-def measure_fetch(options, scratch):
+def measure_fetch(options: argparse.Namespace, scratch: Path) -> None:
     """A fetch of a backlog of --records, in a network with one mailbox."""
     directory = scratch / "cluster"
     header = {"op": "config", "nodes": options.servers, "users": 1000, "history_s": 1}
@@ -165,7 +180,7 @@ def measure_fetch(options, scratch):
         )
 
 
-def measure_block_cost(options, scratch):
+def measure_block_cost(options: argparse.Namespace, scratch: Path) -> None:
     """What one block of an idle cluster costs each server."""
     directory = options.cluster or scratch / "cluster"
     arguments = ["--servers", options.servers, "--base-port", options.base_port]
@@ -187,7 +202,7 @@ def measure_block_cost(options, scratch):
         )
 
 
-def generate_short_trace(options):
+def generate_short_trace(options: argparse.Namespace) -> list[JsonObject]:
     arguments = [
         "--scale",
         options.scale,
@@ -207,7 +222,7 @@ def generate_short_trace(options):
     return [header, *sorted(events, key=lambda event: event["at_ms"])]
 
 
-def measure_latency(options, scratch):
+def measure_latency(options: argparse.Namespace, scratch: Path) -> None:
     """The first 20 s of --profile, with a round trip of 100 ms."""
     lines, founded = (
         generate_short_trace(options),
@@ -236,7 +251,7 @@ def measure_latency(options, scratch):
         print_result(profile=options.profile, routing=routing, **fields, **costs)
 
 
-def main():
+def main() -> None:
     measurements = {
         "first-use": measure_first_use,
         "fetch": measure_fetch,

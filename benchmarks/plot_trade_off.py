@@ -7,6 +7,7 @@ Usage: plot_trade_off.py QCF_BINARY OUTPUT_FILE
 import json
 import subprocess
 import sys
+from typing import Any
 
 import matplotlib.pyplot as plt
 
@@ -34,12 +35,12 @@ MEASURED_MAILBOX_COUNTS = [256, 2048, 16384]
 USER_COUNT = 2_000_000
 
 
-def load_estimates(binary, arguments):
+def load_estimates(binary: str, arguments: list[str]) -> list[dict[str, Any]]:
     command = [binary, "plan", "--json", "--mailbox-bits", "8,9,10,11,12,13,14"]
     return json.loads(subprocess.check_output(command + arguments))["estimates"]
 
 
-def main():
+def main() -> None:
     binary, output_file = sys.argv[1:]
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "qcf", "font.size": 9})
     figure, axes = plt.subplots(1, 3, figsize=(10, 3.9), layout="constrained")

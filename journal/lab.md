@@ -107,8 +107,9 @@ send pays. That is about 30 sends and 8.5 s of Argon2, on 30 threads that share 
 
 No record is lost: those sends are `unknown`, and resolve. Where the pinned cores were themselves contended and
 the cluster got about one, the flood alone cut agreement to under one block a second, before anyone paid.
-The profile of such a run is flat. Filling blocks round-robin by the server that a record came from would keep one
-server from taking the whole allowance; it was not built. The test is unchanged.
+The profile of such a run is flat.
 
-A variant of the test with 1/64 of the record difficulty, which also requires that sends paid, passed 6 of 6 runs
-pinned to 2 cores at load 50. It lightens the senders' workload, and leaves the flood and the timeouts as they are.
+A variant of the test with 1/64 of the record difficulty passed 6 of 6 runs on 2 cores. It was dropped, as it
+lightens the workload and hides the fault: one server took the whole allowance, because blocks were filled in
+order of arrival. Since ae50399 orders records fairly by origin, no honest send pays. In three runs of the
+unchanged trace on 2 cores, in the dev profile, the slowest submit took 0.58, 0.40 and 0.52 s.
