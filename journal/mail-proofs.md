@@ -41,7 +41,8 @@ of its own `List-*`, `Sender` or `Reply-To` headers, proves the list's address t
 - **Wrong guess:** that its canonicalization needed no test of ours. Messages signed by dkimpy showed
   that it fails a `relaxed` body whose last line holds only white space. We hash a trimmed copy.
 - `lettre` speaks SMTP to the relay, under our own small pool, so that one place maps its errors,
-  which quote addresses, to bare reply codes.
+  which quote addresses, to bare reply codes. `mail-send` has since replaced it, to pipeline
+  ([registration.md](registration.md)).
 - The receiving server is ours, because it must refuse an oversized message early, never record a
   peer's address and bound every buffer. It replies 552 at the limit and then discards the rest:
   closing the connection instead looks like a temporary failure to the sender.
