@@ -15,9 +15,10 @@ import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 USER_COUNT = 2_000_000
-FAULTS = {
+FAULTS: dict[str, list[dict[str, Any]]] = {
     "none": [],
     "kill": [{"action": "kill"}],
     "withhold": [{"action": "byzantine", "mode": "withhold"}],
@@ -27,12 +28,12 @@ FAULTS = {
 }
 
 
-def generate_trace(options):
+def generate_trace(options: argparse.Namespace) -> list[dict[str, Any]]:
     """Returns the events of a trace in which as many servers as possible are faulty from time 0."""
     rng = random.Random(options.seed)
     faulty_servers = rng.sample(range(options.servers), (options.servers - 1) // 3)
     faults = FAULTS[options.fault]
-    events = [
+    events: list[dict[str, Any]] = [
         {"at_ms": 0, "op": "fault", "nodes": faulty_servers[index :: len(faults)]}
         | fault
         for index, fault in enumerate(faults)
@@ -51,7 +52,7 @@ def generate_trace(options):
     return [header, *sorted(events, key=lambda event: event["at_ms"])]
 
 
-def pin_processes(directory, server_count, core_count):
+def pin_processes(directory: Path, server_count: int, core_count: int) -> None:
     """Gives each server `core_count` cores, and the replay's other processes the rest."""
     cores = sorted(os.sched_getaffinity(0))
     for process in Path("/proc").glob("[0-9]*"):
@@ -67,7 +68,7 @@ def pin_processes(directory, server_count, core_count):
                 os.sched_setaffinity(int(thread.name), own_cores)
 
 
-def run_replay(options, directory):
+def run_replay(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
     trace, report = directory / "trace.jsonl", directory / "report.json"
     trace.write_text(
         "".join(json.dumps(event) + "\n" for event in generate_trace(options))
@@ -96,7 +97,7 @@ def run_replay(options, directory):
     return json.loads(report.read_text())
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("lab", type=Path, help="the qcf-lab binary")
     parser.add_argument("--servers", type=int, default=7)

@@ -188,7 +188,7 @@ rows marked * are from 2d8876f. A row has 180 to 1,200 registrations, so a p99 r
 | The work during the checkpoint | 165 ms at p50, and 200 ms at p99 |
 | Hedging five wide | 0.8 s at p99 against 13 silent servers, and 100 ms at p50 |
 | The checkpoint cache | 0.12 of a server's cores at 100 a second |
-| Shares on all cores | On 4 cores, checking with 13 forged fell from 29 to 12 ms, and combining from 22 to 6.5 ms. It costs CPU: against forgers the generator used 15 to 25% more, probably for rayon's 32 threads spinning. |
+| Shares on all cores | On 4 cores, checking with 13 forged fell from 29 to 12 ms, and combining from 22 to 6.5 ms. It costs CPU: against forgers the generator used 17 to 27% more, probably for rayon's 32 threads spinning. |
 
 - One core for a server is too little. Registrations then queue and none fails, and sends keep a p99 of 1.07 s.
   So a server with half this machine's speed has no slack at 100 a second.
@@ -197,6 +197,9 @@ rows marked * are from 2d8876f. A row has 180 to 1,200 registrations, so a p99 r
   gave 1.38 / 1.93 s, in one run.
 - **A wrong experiment:** `RAYON_NUM_THREADS=1` was meant to show the gain of parallel share checks, and gave a
   p50 of 6 to 7 s. All simulated phones share that one thread.
+
+On 40 separate machines, one run at 5237404 with the default SMTP pool gave 1,546 / 1,878 ms for `onboarding`'s 6,000
+registrations, with none failed and about 1.1 cores on each honest server, and 1,590 / 2,008 ms in `storm`.
 
 ### Options set aside
 
