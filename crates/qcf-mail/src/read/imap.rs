@@ -48,6 +48,8 @@ pub enum ImapError {
     TlsRequired,
     #[error("invalid TLS configuration for the IMAP server: {0}")]
     TlsConfig(io::Error),
+    #[error("TLS with the IMAP server failed ({0}); check the port, the TLS mode and the CA file")]
+    Tls(io::Error),
     #[error("the connection to the IMAP server failed: {0}")]
     Connection(#[from] io::Error),
     #[error("the IMAP server refused the user name or password; it may require an app password")]
@@ -165,5 +167,10 @@ async fn start_tls(
     stream: Box<dyn Stream>,
 ) -> Result<Box<dyn Stream>, ImapError> {
     let tls = TlsClient::new(&config.host, config.ca_file.as_deref());
-    Ok(tls.map_err(ImapError::TlsConfig)?.start_tls(stream).await?)
+    let result = tls.map_err(ImapError::TlsConfig)?.start_tls(stream).await;
+    result.map_err(|error| match error.kind() {
+        // rustls reports its errors as invalid data.
+        io::ErrorKind::InvalidData => ImapError::Tls(error),
+        _ => ImapError::Connection(error),
+    })
 }

@@ -101,7 +101,7 @@ async fn codes_are_read_from_dovecot() {
     let result = ImapReader::connect(&config).await.unwrap().read_new_codes().await;
     assert!(matches!(result, Err(ImapError::UnknownFolder(_))));
     let config = ImapConfig { ca_file: None, ..build_default() };
-    assert!(matches!(ImapReader::connect(&config).await, Err(ImapError::Connection(_))));
+    assert!(matches!(ImapReader::connect(&config).await, Err(ImapError::Tls(_))));
     let config = ImapConfig { password: "wrong".to_owned().into(), ..build_default() };
     assert!(matches!(ImapReader::connect(&config).await, Err(ImapError::LoginRefused)));
 }
