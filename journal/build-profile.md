@@ -34,7 +34,9 @@ A fresh clone at commit 90ace9f under `taskset`, with the crates already downloa
 | `cargo test --workspace` | 28 min, of which the build took 17 | 39 min |
 
 One test failed: the lab's `flood` mode. The flood uses up the allowance, so one process solves the proof of work of about
-30 senders (6.9 s of Argon2) beside four flooded servers (18 s of CPU), and some sends pass their 12 s.
+30 senders (6.9 s of Argon2) beside four flooded servers (18 s of CPU), and some sends pass their 12 s. By hand on two
+cores, that trace failed in 2 of 4 runs. Once a single server could no longer take the whole allowance, the unchanged trace
+passed 4 of 4, with a slowest send of 1.2 s.
 
 Of 1,711 s of CPU in a cold release build, `qcf` and `qcf-server` take 156 s each, and the C sources of SQLite, AWS-LC and
 zstd 205 s. Crates that Commonware pulls in and that no hot path uses (`similar`, `criterion`, OpenTelemetry, `reqwest`,
