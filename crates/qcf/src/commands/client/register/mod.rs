@@ -4,7 +4,7 @@ mod email;
 mod imap;
 mod sources;
 
-use std::{path::PathBuf, time::Duration};
+use std::time::Duration;
 
 use anyhow::anyhow;
 use clap::Args;
@@ -28,9 +28,6 @@ pub struct Arguments {
     /// Your email address
     #[arg(allow_hyphen_values = true)]
     address: String,
-    /// Also save the one email as FILE, to send it with another program
-    #[arg(long, value_name = "FILE", requires = "email")]
-    email_file: Option<PathBuf>,
     /// Have the missing codes of an unfinished registration mailed again [default with a Maildir or IMAP]
     #[arg(long)]
     resend: bool,
@@ -62,8 +59,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let progress = Progress::start("waiting for a checkpoint");
         let mut warned_refusal = None;
         let on_event = |event| match event {
-            Event::SendEmail(email) => progress
-                .suspend(|| email::show_email(&email, &address, arguments.email_file.as_deref())),
+            Event::SendEmail(email) => progress.suspend(|| {
+                email::show_email(&email, &address, arguments.proof.email_file.as_deref())
+            }),
             Event::Progress(counts) => {
                 if let Some(reason) = counts
                     .email_refusal

@@ -25,6 +25,8 @@ use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
 
 /// Each read of pasted text is scanned with this much of the text before it, where a code may start.
 const PASTE_OVERLAP_SIZE: usize = 1024;
+/// Reaches the mails of a Maildir, which are in its subdirectories.
+const MAX_DIRECTORY_DEPTH: usize = 2;
 
 /// Without any of these, the proof is `--email` if the network lists the domain, or else `--paste`.
 #[derive(Args)]
@@ -35,6 +37,10 @@ pub struct ProofArguments {
     /// Send one prefilled email instead of receiving a code from each server
     #[arg(long, group = "proof")]
     email: bool,
+    /// Like --email, and also save the email as FILE, to send it with another program
+    #[arg(long, value_name = "FILE")]
+    #[arg(conflicts_with_all = ["paste", "codes", "maildir", "maildir_root", "imap"])]
+    pub email_file: Option<PathBuf>,
     /// Read the mailed codes from standard input
     #[arg(long, group = "proof")]
     paste: bool,
@@ -88,7 +94,10 @@ impl ProofArguments {
             Box::new(self.imap_settings.connect(host, address).await?)
         } else if !self.codes.is_empty() {
             Box::new(FixedCodes(read_paths(&self.codes).or_bad_input()?))
-        } else if self.email || (!self.paste && is_email_proof_available(network, address)) {
+        } else if self.email
+            || self.email_file.is_some()
+            || (!self.paste && is_email_proof_available(network, address))
+        {
             return Ok(None);
         } else {
             if io::stdin().is_terminal() {
@@ -144,7 +153,7 @@ fn read_paths(paths: &[PathBuf]) -> anyhow::Result<BTreeSet<Code>> {
     let mut codes = BTreeSet::new();
     for path in paths {
         let describe = |path: &Path| format!("cannot read codes from {}", path.display());
-        for file in list_files(path).with_context(|| describe(path))? {
+        for file in list_files(path, MAX_DIRECTORY_DEPTH).with_context(|| describe(path))? {
             codes.extend(read_codes_from_file(&file).with_context(|| describe(&file))?);
         }
     }
@@ -155,14 +164,19 @@ fn read_paths(paths: &[PathBuf]) -> anyhow::Result<BTreeSet<Code>> {
     Ok(codes)
 }
 
-/// Returns the files in the directory `path`, or else `path` itself.
-fn list_files(path: &Path) -> io::Result<Vec<PathBuf>> {
+/// Returns the files up to `depth` levels below the directory `path`, or else `path` itself.
+fn list_files(path: &Path, depth: usize) -> io::Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let paths =
-        fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    Ok(paths.into_iter().filter(|path| path.is_file()).collect())
+    let mut files = Vec::new();
+    for entry in fs::read_dir(path)? {
+        let path = entry?.path();
+        if path.is_file() || (path.is_dir() && depth > 1) {
+            files.extend(list_files(&path, depth - 1)?);
+        }
+    }
+    Ok(files)
 }
 
 #[cfg(test)]
@@ -170,6 +184,15 @@ mod tests {
     use std::io::Write;
 
     use super::*;
+
+    #[test]
+    fn codes_are_found_in_a_maildir() {
+        let code = Code { server_index: 3, tag: [1; 8], mac: [2; 12] };
+        let maildir = tempfile::tempdir().unwrap();
+        fs::create_dir(maildir.path().join("cur")).unwrap();
+        fs::write(maildir.path().join("cur/1"), code.to_text()).unwrap();
+        assert_eq!(read_paths(&[maildir.path().into()]).unwrap(), [code].into());
+    }
 
     #[tokio::test]
     async fn code_that_spans_two_reads_is_reported_before_the_stream_ends() {
