@@ -16,7 +16,11 @@ import subprocess
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
 
 SERVER_COUNT = 7
 # 16 mailboxes of 880 records, which is the mean fetch of `storm`.
@@ -35,8 +39,8 @@ RECOVERY_S = 20
 STEP_LIMIT_S = 1
 
 
-def write_trace(path, options):
-    header = {"op": "config", "nodes": SERVER_COUNT, "users": USER_COUNT}
+def write_trace(path: Path, options: argparse.Namespace) -> None:
+    header: JsonObject = {"op": "config", "nodes": SERVER_COUNT, "users": USER_COUNT}
     if options.operation == "fetch":
         header |= {"history_s": 100, "history_rate": BACKLOG_RECORD_COUNT / 100}
     else:
@@ -58,11 +62,11 @@ def write_trace(path, options):
                 print(json.dumps(event), file=file)
 
 
-def run_command(command):
+def run_command(command: str) -> None:
     subprocess.run(command.split(), check=True, stdout=subprocess.DEVNULL)
 
 
-def limit_bandwidth(class_id, ports, rate_mbit):
+def limit_bandwidth(class_id: int, ports: list[int], rate_mbit: int) -> None:
     """Puts all packets from and to `ports` through one first-in, first-out link."""
     run_command(
         f"tc class add dev lo parent 1: classid 1:{class_id} htb rate {rate_mbit}mbit"
@@ -78,12 +82,12 @@ def limit_bandwidth(class_id, ports, rate_mbit):
             )
 
 
-def pin_processes(directory, pattern, cores):
+def pin_processes(directory: Path, pattern: str, cores: str) -> None:
     for pid_file in directory.glob(pattern):
         run_command(f"taskset -a -c -p {cores} {int(pid_file.read_text())}")
 
 
-def run_replay(directory, options):
+def run_replay(directory: Path, options: argparse.Namespace) -> None:
     """Ignores the exit code, because the checker counts a shed fetch as a violation."""
     replay = subprocess.Popen(
         f"{options.lab} replay {directory}/trace.jsonl --dir {directory}/lab"
@@ -99,19 +103,21 @@ def run_replay(directory, options):
                 pin_processes(directory, f"lab/**/{kind}-*/*pid", cores)
 
 
-def get_percentiles(values):
-    values = sorted(values) or [float("nan")]
-    return [round(values[int(len(values) * rank)], 2) for rank in [0.5, 0.99]]
+def get_percentiles(values: Iterable[float]) -> list[float]:
+    ordered = sorted(values) or [float("nan")]
+    return [round(ordered[int(len(ordered) * rank)], 2) for rank in [0.5, 0.99]]
 
 
-def get_wait_s(call):
+def get_wait_s(call: JsonObject) -> float:
     is_success = call["outcome"] in ["fresh", "saved"]
     return (call["end_us"] - call["scheduled_us"]) / 1e6 if is_success else float("inf")
 
 
-def summarize_calls(calls, options):
+def summarize_calls(calls: list[JsonObject], options: argparse.Namespace) -> JsonObject:
     end_s = WARMUP_S + options.duration_s
-    overloaded = [call for call in calls if WARMUP_S <= call["scheduled_us"] / 1e6 < end_s]
+    overloaded = [
+        call for call in calls if WARMUP_S <= call["scheduled_us"] / 1e6 < end_s
+    ]
     successes = [call for call in calls if get_wait_s(call) < float("inf")]
     completion_counts = Counter(call["end_us"] // 10**6 for call in successes)
     # The first two seconds fill the pipeline.
@@ -121,7 +127,9 @@ def summarize_calls(calls, options):
     slow_counts = Counter(
         call["scheduled_us"] // 10**6 for call in calls if get_wait_s(call) > limit_s
     )
-    slow_seconds = [second for second, count in slow_counts.items() if count > BASE_RATE / 100]
+    slow_seconds = [
+        second for second, count in slow_counts.items() if count > BASE_RATE / 100
+    ]
     return {
         "goodput_per_s": round(sum(goodput) / len(goodput)),
         "outcomes": Counter(call["outcome"] for call in overloaded),
@@ -130,24 +138,32 @@ def summarize_calls(calls, options):
         ),
         "calls": get_percentiles(call["request_count"] for call in overloaded),
         "recovery_s": max([end_s - 1, *slow_seconds]) + 1 - end_s,
-        "completions": [completion_counts[second] for second in range(end_s + RECOVERY_S)],
+        "completions": [
+            completion_counts[second] for second in range(end_s + RECOVERY_S)
+        ],
     }
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("lab", type=Path, help="the qcf-lab binary")
     parser.add_argument("operation", choices=["fetch", "send"])
-    parser.add_argument("rate", type=int, help="operations a second during the overload")
+    parser.add_argument(
+        "rate", type=int, help="operations a second during the overload"
+    )
     parser.add_argument("--duration-s", type=int, default=20)
-    parser.add_argument("--relay-mbit", type=int, help="one link for both hops of all relays")
+    parser.add_argument(
+        "--relay-mbit", type=int, help="one link for both hops of all relays"
+    )
     parser.add_argument("--peer-mbit", type=int, help="one link between all servers")
     parser.add_argument("--server-cores", help="a CPU list that all servers share")
     parser.add_argument("--relay-cores", help="a CPU list that all relays share")
     parser.add_argument("--seed", type=int, default=os.getpid())
     options = parser.parse_args()
     if [name for _, name in socket.if_nameindex()] != ["lo"]:
-        parser.error("the network namespace has other interfaces; run it under `unshare -n`")
+        parser.error(
+            "the network namespace has other interfaces; run it under `unshare -n`"
+        )
 
     run_command("ip link set lo up mtu 9000 gso_max_size 18000")
     run_command("tc qdisc add dev lo root handle 1: htb")
@@ -162,8 +178,10 @@ def main():
         with (directory / "history.jsonl").open() as file:
             entries = [json.loads(line) for line in file]
         report = json.loads((directory / "report.json").read_text())
-    is_measured = lambda entry: entry["type"] == options.operation and "is_setup" not in entry
-    summary = summarize_calls(list(filter(is_measured, entries)), options)
+    calls = [entry for entry in entries if entry["type"] == options.operation]
+    summary = summarize_calls(
+        [call for call in calls if "is_setup" not in call], options
+    )
     summary["submit_p99_ms"] = report["submit"]["p99_ms"]
     # A large value means that the load generator, and not the cluster, was overloaded.
     summary["start_delay_p99_ms"] = report["generator"]["start_delay"]["p99_ms"]
