@@ -205,7 +205,9 @@ impl<E: Runtime> Replica<E> {
 
     fn admit_client_record(&self, candidate: &Candidate) -> Result<(), Rejection> {
         let Submission { log, work, .. } = candidate.submission;
-        self.check_record(&candidate.submission)?;
+        self.check_record(&candidate.submission, MAX_CLOCK_LEAD_MS)?;
+        // A record that waited here to become valid would look like a backlog to the relays.
+        self.check_record(&candidate.submission, 0).map_err(|_| Rejection::Unavailable)?;
         if !self.mempool.has_room(None) {
             return Err(Rejection::Overloaded);
         }
@@ -224,16 +226,16 @@ impl<E: Runtime> Replica<E> {
         if is_covered { Ok(()) } else { Err(Rejection::WorkRequired) }
     }
 
-    /// Refuses a record that no block of the next few seconds could hold.
-    fn check_record(&self, submission: &Submission) -> Result<(), Rejection> {
+    /// Refuses a record that no block up to `lead_ms` from now could hold. The sender's checkpoint may
+    /// be ahead of this server's checkpoint and clock.
+    fn check_record(&self, submission: &Submission, lead_ms: u64) -> Result<(), Rejection> {
         let Submission { log, record, .. } = submission;
         let (agreed_ms, schedule) =
             (self.chain.get_committed().time_ms, self.network.get_schedule());
         if record.is_expired(agreed_ms) {
             return Err(Rejection::Expired);
         }
-        // The sender's checkpoint may be a few blocks ahead of this server's.
-        let times_ms = [agreed_ms, self.now_ms, self.now_ms + MAX_CLOCK_LEAD_MS];
+        let times_ms = [agreed_ms, self.now_ms, self.now_ms + lead_ms];
         let is_valid = log.mailbox
             < self.network.get_config().parameters.get_layout(log.period).get_mailbox_count()
             && times_ms
@@ -251,7 +253,7 @@ impl<E: Runtime> Replica<E> {
         });
         if adds_nothing
             || !self.mempool.has_room(Some(sender))
-            || self.check_record(submission).is_err()
+            || self.check_record(submission, MAX_CLOCK_LEAD_MS).is_err()
             || self.chain.get_index().get_position(&key, submission.record.get_expiry_s()).is_some()
         {
             return true;

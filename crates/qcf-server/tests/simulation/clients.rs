@@ -124,7 +124,7 @@ impl Cluster {
             Some(Change { proposal, approvals: (0..).zip(approvals).collect(), handover });
     }
 
-    fn create_submission(&mut self) -> Submission {
+    pub fn create_submission(&mut self) -> Submission {
         let (schedule, now_ms) = (*self.network.get_schedule(), self.get_time_ms());
         let log = LogId {
             period: schedule.get_period(now_ms),

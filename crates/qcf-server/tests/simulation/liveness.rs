@@ -2,11 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::{Arc, Mutex},
 };
 
+use futures::FutureExt;
 use qcf_consensus::{Channel, leaders::LeaderSchedule, votes::decode_vote};
-use qcf_protocol::VoteSubject;
+use qcf_protocol::{Rejection, VoteSubject, testing::START_MS};
 use qcf_server::replica::messages::{ProposalMessage, decode_message};
 
 use crate::{
@@ -109,6 +111,26 @@ fn faulty_servers_that_withhold_blocks_and_votes_fail_no_view_of_an_honest_leade
         let withheld_count =
             views.filter(|view| committed_views.contains(view) && is_faulty(*view));
         assert!(withheld_count.count() >= 10, "too few withheld blocks were notarized");
+    });
+}
+
+#[test]
+fn a_record_that_is_not_yet_valid_does_not_wait_at_a_server() {
+    const PERIOD_MS: u64 = 12_000;
+    Setup { period_ms: PERIOD_MS, ..Setup::new(4) }.run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.run_for(START_MS + PERIOD_MS - 1000 - cluster.get_time_ms()).await;
+        let mut submission = cluster.create_submission();
+        submission.log.period += 1;
+        let replica = cluster.get_replica(0).unwrap().clone();
+        let outcome = replica.submit_record(submission.clone()).await;
+        assert_eq!(outcome.err(), Some(Rejection::Unavailable));
+
+        cluster.run_for(1100).await;
+        let mut receipt = pin!(replica.submit_record(submission));
+        assert!(receipt.as_mut().now_or_never().is_none());
+        wait_for_blocks(cluster, 5).await;
+        assert!(receipt.now_or_never().unwrap().is_ok());
     });
 }
 
