@@ -1,7 +1,9 @@
 //! What one member keeps on disk about one ceremony, in the order in which it is written.
 
-use std::fs::{File, TryLockError};
-use std::path::PathBuf;
+use std::{
+    fs::{File, TryLockError},
+    path::PathBuf,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, multisig};
@@ -9,8 +11,10 @@ use qcf_protocol::{Handover, Roster};
 use rand::RngExt;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::files::{erase_path, read_private, write_private};
-use crate::{Error, RosterKeys};
+use crate::{
+    Error, RosterKeys,
+    files::{erase_path, read_private, write_private},
+};
 
 /// The source of the signing key and the dealt polynomial, erased when the ceremony completes.
 const SEED_FILE: &str = "seed.key";

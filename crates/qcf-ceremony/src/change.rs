@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 
 use qcf_crypto::{Digest, ed25519};
-use qcf_protocol::change::APPROVAL_LABEL;
 use qcf_protocol::{
     Change, Descriptor, Handover, Link, Network, Parameters, Proposal, Roster, ServerIndex,
+    change::APPROVAL_LABEL,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::descriptor::validate_members;
-use crate::driver::run_ceremony;
-use crate::plan::Plan;
 use crate::{
     Document, Error, JoinOptions, KeyDirectory, Linger, OperatorKey, ShortDigest, SignedDescriptor,
+    descriptor::validate_members, driver::run_ceremony, plan::Plan,
 };
 
 /// A proposal with the evidence gathered for it so far. All of it is checked against the reader's

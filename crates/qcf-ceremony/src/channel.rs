@@ -6,14 +6,20 @@
 use std::io;
 
 use commonware_codec::{Copying, DecodeExt, Encode, FixedSize, Read};
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
-use commonware_cryptography::handshake::sake;
-use commonware_cryptography::transcript::Transcript;
-use commonware_cryptography::{ChaCha20Poly1305, Cipher, Signer};
+use commonware_cryptography::{
+    ChaCha20Poly1305, Cipher, Signer,
+    ed25519::{PrivateKey, PublicKey},
+    handshake::sake,
+    transcript::Transcript,
+};
 use commonware_math::algebra::Random;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+};
 use zeroize::Zeroizing;
 
 /// Upper bound on a frame. The largest message, an echo, takes about 220 bytes a member.

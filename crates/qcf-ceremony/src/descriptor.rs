@@ -6,8 +6,10 @@ use qcf_crypto::ed25519;
 use qcf_protocol::Descriptor;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{create_signing_key, load_signing_key};
-use crate::{Document, Error};
+use crate::{
+    Document, Error,
+    files::{create_signing_key, load_signing_key},
+};
 
 const IDENTITY_PROOF_LABEL: &str = "qcf-v1-descriptor-identity";
 const OPERATOR_PROOF_LABEL: &str = "qcf-v1-descriptor-operator";

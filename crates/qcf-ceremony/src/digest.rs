@@ -1,7 +1,6 @@
 //! The digest that operators read to each other.
 
-use std::fmt;
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
 use qcf_crypto::Digest;
 

@@ -7,24 +7,25 @@
 use std::num::NonZeroU32;
 
 use commonware_codec::{Copying, Decode, DecodeExt, Encode, Write};
-use commonware_cryptography::bls12381::dkg::feldman_desmedt as engine;
-use commonware_cryptography::bls12381::primitives::group::{Private, Share};
-use commonware_cryptography::bls12381::primitives::sharing::{Mode, ModeVersion};
-use commonware_cryptography::bls12381::primitives::variant::MinPk;
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
-use commonware_cryptography::transcript::{Transcript, Version};
+use commonware_cryptography::{
+    bls12381::{
+        dkg::feldman_desmedt as engine,
+        primitives::{
+            group::{Private, Share},
+            sharing::{Mode, ModeVersion},
+            variant::MinPk,
+        },
+    },
+    ed25519::{PrivateKey, PublicKey},
+    transcript::{Transcript, Version},
+};
 use commonware_parallel::Sequential;
-use commonware_utils::ordered::Set;
-use commonware_utils::{N3f1, Participant};
-use qcf_crypto::ibe::G1Bytes;
-use qcf_crypto::{Digest, ed25519};
+use commonware_utils::{N3f1, Participant, ordered::Set};
+use qcf_crypto::{Digest, ed25519, ibe::G1Bytes};
 use qcf_protocol::roster::Roster;
 use zeroize::Zeroizing;
 
-use crate::Error;
-use crate::message::Dealing;
-use crate::plan::Plan;
-use crate::progress::Fault;
+use crate::{Error, message::Dealing, plan::Plan, progress::Fault};
 
 const NAMESPACE: &[u8] = b"qcf ceremony v1";
 const G1_BYTES: usize = 48;

@@ -1,26 +1,32 @@
 //! Runs a ceremony's state machine against the key directory and the network, on its own thread.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
-use std::sync::mpsc as std_mpsc;
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::mpsc as std_mpsc,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
 
 use qcf_crypto::ed25519;
 use qcf_protocol::Handover;
-use tokio::net::TcpListener;
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, watch},
+    time::{Instant, MissedTickBehavior, interval, timeout},
+};
 
-use crate::Error;
-use crate::attempt::Attempt;
-use crate::dkg::convert_private_key;
-use crate::key_directory::KeyDirectory;
-use crate::link::{Event, Links, Status};
-use crate::machine::{Action, Machine};
-use crate::message::{Message, Step};
-use crate::plan::Plan;
-use crate::progress::{Fault, Progress};
+use crate::{
+    Error,
+    attempt::Attempt,
+    dkg::convert_private_key,
+    key_directory::KeyDirectory,
+    link::{Event, Links, Status},
+    machine::{Action, Machine},
+    message::{Message, Step},
+    plan::Plan,
+    progress::{Fault, Progress},
+};
 
 /// How long a member that has the result keeps offering it to peers that have not confirmed it.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(60);

@@ -1,8 +1,10 @@
 //! The failures of a key directory, an operator's file or a ceremony.
 
-use std::io;
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use qcf_protocol::VerifyError;
 

@@ -2,17 +2,16 @@
 
 use std::path::Path;
 
-use qcf_crypto::Digest;
-use qcf_crypto::hash::hash_labeled;
-use qcf_protocol::constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS};
-use qcf_protocol::{Config, Descriptor, Genesis, Network, Parameters, RelayEntry, Schedule};
+use qcf_crypto::{Digest, hash::hash_labeled};
+use qcf_protocol::{
+    Config, Descriptor, Genesis, Network, Parameters, RelayEntry, Schedule,
+    constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::descriptor::validate_members;
-use crate::driver::run_ceremony;
-use crate::plan::Plan;
 use crate::{
-    Document, Error, JoinOptions, KeyDirectory, Linger, ShortDigest, SignedDescriptor, save_network,
+    Document, Error, JoinOptions, KeyDirectory, Linger, ShortDigest, SignedDescriptor,
+    descriptor::validate_members, driver::run_ceremony, plan::Plan, save_network,
 };
 
 /// Everything in a network file except the keys that the ceremony generates. Whoever assembles it

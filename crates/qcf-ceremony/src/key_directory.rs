@@ -7,19 +7,24 @@
 //! votes/                                     the consensus vote journal
 //! ```
 
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{Link, Network, Roster};
 use zeroize::Zeroizing;
 
-use crate::Error;
-use crate::attempt::Attempt;
-use crate::files::{
-    create_private_directory, create_signing_key, load_network, load_signing_key, write_atomically,
+use crate::{
+    Error,
+    attempt::Attempt,
+    files::{
+        create_private_directory, create_signing_key, load_network, load_signing_key,
+        write_atomically,
+    },
+    plan::Plan,
 };
-use crate::plan::Plan;
 
 const IDENTITY_FILE: &str = "identity.key";
 const NETWORK_FILE: &str = "network.toml";

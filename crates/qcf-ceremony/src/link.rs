@@ -3,22 +3,24 @@
 //! Each connection replays the peer's whole outbox, so a member that was killed or cut off needs
 //! no record of what it had received.
 
-use std::io;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use qcf_crypto::Digest;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{mpsc, watch},
+    task::{AbortHandle, JoinSet},
+    time::{sleep, timeout},
+};
 use zeroize::Zeroizing;
 
-use crate::channel::{Channel, FrameReceiver, FrameSender};
-use crate::message::{Message, Step};
-use crate::progress::Fault;
+use crate::{
+    channel::{Channel, FrameReceiver, FrameSender},
+    message::{Message, Step},
+    progress::Fault,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);

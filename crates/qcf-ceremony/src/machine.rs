@@ -6,19 +6,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use qcf_crypto::hash::derive_key;
-use qcf_crypto::{Digest, ed25519, multisig};
+use qcf_crypto::{Digest, ed25519, hash::derive_key, multisig};
 use qcf_protocol::roster::Roster;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use rand::{SeedableRng, rngs::StdRng};
 use zeroize::Zeroizing;
 
-use crate::Error;
-use crate::dkg::{Dkg, Scalar};
-use crate::key_directory::RosterKeys;
-use crate::message::{Announcement, Message, Step};
-use crate::plan::Plan;
-use crate::progress::Fault;
+use crate::{
+    Error,
+    dkg::{Dkg, Scalar},
+    key_directory::RosterKeys,
+    message::{Announcement, Message, Step},
+    plan::Plan,
+    progress::Fault,
+};
 
 /// What the caller must do next.
 pub(crate) enum Action {

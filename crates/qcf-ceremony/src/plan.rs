@@ -1,15 +1,10 @@
 //! What every member agrees on before a ceremony starts, and what follows from it.
 
 use commonware_cryptography::ed25519::PublicKey;
-use qcf_crypto::ibe::G1Bytes;
-use qcf_crypto::{Digest, ed25519};
-use qcf_protocol::change::ENDORSEMENT_LABEL;
-use qcf_protocol::roster::get_quorum;
-use qcf_protocol::{Descriptor, Member, Roster};
+use qcf_crypto::{Digest, ed25519, ibe::G1Bytes};
+use qcf_protocol::{Descriptor, Member, Roster, change::ENDORSEMENT_LABEL, roster::get_quorum};
 
-use crate::Error;
-use crate::dkg::convert_public_key;
-use crate::message::Announcement;
+use crate::{Error, dkg::convert_public_key, message::Announcement};
 
 pub(crate) struct Plan {
     /// The digest of the founding file or of the proposal.

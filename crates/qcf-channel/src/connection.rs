@@ -107,7 +107,8 @@ impl Connection {
             ping_request: Notify::new(),
         };
         let driver = tokio::spawn(async move {
-            // The socket is polled first, so that a stall of this process does not look like silence.
+            // The socket is polled first, so that a stall of this process does not look like
+            // silence.
             tokio::select! {
                 biased;
                 _ = connection => {}

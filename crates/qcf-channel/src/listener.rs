@@ -37,8 +37,8 @@ use crate::{
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 /// 10 MB/s of requests at a 100 ms round trip, which is 10,000 sends a second on one connection.
 const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
-/// Reading pauses after this many bytes until every decoded request has been accepted. Otherwise the
-/// canceled requests that queue up during a stall of this process would exceed the reset limit.
+/// Reading pauses after this many bytes until every decoded request has been accepted. Otherwise
+/// the canceled requests that queue up during a stall of this process would exceed the reset limit.
 const READ_QUOTA_BYTES: usize = 32 << 10;
 /// A connection with queued responses must read this much in each stall timeout.
 const MIN_PROGRESS_BYTES: u64 = 16 << 10;
@@ -77,7 +77,8 @@ pub struct Limits {
     pub max_request_bytes: usize,
     /// The memory of all requests in progress. Requests beyond it get status 429.
     pub memory_budget_bytes: usize,
-    /// The time allowed for a handshake, for a request body, and between reads of queued responses.
+    /// The time allowed for a handshake, for a request body, and between reads of queued
+    /// responses.
     pub stall_timeout: Duration,
 }
 

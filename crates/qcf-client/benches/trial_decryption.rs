@@ -1,4 +1,5 @@
-//! Compares trial decryption with bare blst pairings on precomputed lines, and scales it over cores.
+//! Compares trial decryption with bare blst pairings on precomputed lines, and scales it over
+//! cores.
 //!
 //! `cargo bench -p qcf-client --bench trial_decryption`
 

@@ -17,7 +17,8 @@ pub struct Keyring {
     reply_keys: Vec<(Digest, ReplyKey)>,
 }
 
-/// What a record says, with every claim in it verified. A note that is not UTF-8 has replacement characters.
+/// What a record says, with every claim in it verified. A note that is not UTF-8 has replacement
+/// characters.
 pub enum Content {
     /// `sender` is the proven address of a named request.
     Request {
@@ -53,7 +54,8 @@ impl Keyring {
         self.reply_keys.push((request_id, key));
     }
 
-    /// Returns `None` for a record that is invalid, is meant for someone else, or holds a forged name or notice.
+    /// Returns `None` for a record that is invalid, is meant for someone else, or holds a forged
+    /// name or notice.
     pub fn decrypt_record(&self, log: LogId, record: &Record) -> Option<Content> {
         self.open_as_recipient(log, record).or_else(|| {
             self.reply_keys.iter().find_map(|(request_id, key)| {
@@ -82,7 +84,8 @@ impl Keyring {
             RecordKind::Notice => {
                 return verify_notice(&self.network, address, body).ok().map(Content::Notice);
             }
-            // Anyone can encrypt to an address, but a real reply is sealed under its request's secret.
+            // Anyone can encrypt to an address, but a real reply is sealed under its request's
+            // secret.
             RecordKind::Reply => return None,
         };
         Some(Content::Request {
@@ -105,7 +108,8 @@ impl Decryptor {
         self.0.current_num_threads()
     }
 
-    /// Returns the content of each of `records` that decrypts, with its index, in order. Blocks until done.
+    /// Returns the content of each of `records` that decrypts, with its index, in order. Blocks
+    /// until done.
     pub fn decrypt_records(
         &self,
         keyring: &Keyring,

@@ -62,7 +62,8 @@ pub(crate) struct AddressedSender<'a> {
 pub(crate) struct ChannelReceiver(pub(crate) mpsc::Receiver<Message<PublicKey>>);
 
 impl Application {
-    /// An event that finds the queue full is lost, which costs a view or delays a commit until the next one.
+    /// An event that finds the queue full is lost, which costs a view or delays a commit until the
+    /// next one.
     fn emit(&self, event: EngineEvent) -> Feedback {
         let _ = self.events.try_send(event);
         Feedback::Ok

@@ -56,8 +56,9 @@ pub struct EngineConfig {
     pub network: Arc<Network>,
     /// `None` follows the votes of others.
     pub signer: Option<(ServerIndex, SigningKey)>,
-    /// `None` replays the journal and follows the votes of others without signing. Signing needs a new
-    /// engine: this one would not journal a nullify vote that it had once been unable to sign.
+    /// `None` replays the journal and follows the votes of others without signing. Signing needs a
+    /// new engine: this one would not journal a nullify vote that it had once been unable to
+    /// sign.
     pub first_signable_view: Option<u64>,
     /// The last committed block, with its certificate if it belongs to this epoch.
     pub floor: (Digest, Option<Certificate>),
@@ -84,7 +85,8 @@ pub enum EngineEvent {
         slot: Slot,
         reply: BlockReply,
     },
-    /// The reply is `true` once the block is valid and on disk, and `false` if it can never be valid.
+    /// The reply is `true` once the block is valid and on disk, and `false` if it can never be
+    /// valid.
     Verify {
         slot: Slot,
         block: Digest,
@@ -129,8 +131,8 @@ impl BlockReply {
 }
 
 impl Engine {
-    /// Replays the epoch's vote journal from the runtime's storage, and follows the votes of the peers.
-    /// Stops `predecessor` first.
+    /// Replays the epoch's vote journal from the runtime's storage, and follows the votes of the
+    /// peers. Stops `predecessor` first.
     pub fn start(context: impl Runtime, config: EngineConfig, predecessor: Option<Self>) -> Self {
         let EngineConfig {
             network,
@@ -240,8 +242,8 @@ impl Engine {
         }
     }
 
-    /// Passes on a message of the vote, certificate or resolver channel from a member of the roster.
-    /// One without content is a heartbeat.
+    /// Passes on a message of the vote, certificate or resolver channel from a member of the
+    /// roster. One without content is a heartbeat.
     pub fn deliver(
         &mut self,
         channel: Channel,
@@ -280,7 +282,8 @@ impl Engine {
         );
     }
 
-    /// Sends the heartbeat, and the votes and certificates that the router held back. Returns when to call this again.
+    /// Sends the heartbeat, and the votes and certificates that the router held back. Returns when
+    /// to call this again.
     pub fn flush_deferred(&self, now: SystemTime) -> Option<SystemTime> {
         self.router.lock().flush_deferred(now)
     }
@@ -301,8 +304,9 @@ impl Engine {
         self.held_votes[usize::from(server)].values().map(|vote| vote.to_vec()).collect()
     }
 
-    /// Returns the votes among `held_votes` that are above `view`, carry this server's valid signature
-    /// and are not in its journal. Any one proves that the journal was rolled back or is still replaying.
+    /// Returns the votes among `held_votes` that are above `view`, carry this server's valid
+    /// signature and are not in its journal. Any one proves that the journal was rolled back or
+    /// is still replaying.
     pub fn find_forgotten_votes(
         &self,
         held_votes: &[Vec<u8>],

@@ -1,7 +1,7 @@
 //! Tells which servers are down, soon enough that leaders that crash together cost one timeout.
 //!
-//! The engine waits longer than any timeout before it takes a leader for dead, because a live server
-//! is silent while it waits for a proposal. A heartbeat breaks that silence.
+//! The engine waits longer than any timeout before it takes a leader for dead, because a live
+//! server is silent while it waits for a proposal. A heartbeat breaks that silence.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 

@@ -1,10 +1,10 @@
 //! Who proposes in each view, and how a server that wastes its turn loses the next ones.
 //!
-//! The penalties follow from the finalized chain alone: a view counts against its leader only if the
-//! chain skips it. While honest servers reach each other within `round_trip_ms`, the timeouts cover
-//! every delay that liars can add (`docs/architecture.md`), so an honest leader's view is not skipped.
-//! On a slower network it may be, so at most f servers are ever excluded. Servers that disagree on a
-//! leader lose that view and nothing else.
+//! The penalties follow from the finalized chain alone: a view counts against its leader only if
+//! the chain skips it. While honest servers reach each other within `round_trip_ms`, the timeouts
+//! cover every delay that liars can add (`docs/architecture.md`), so an honest leader's view is not
+//! skipped. On a slower network it may be, so at most f servers are ever excluded. Servers that
+//! disagree on a leader lose that view and nothing else.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{Digest, ServerIndex, roster::get_fault_limit};
 
-/// A penalty starts this many views after the block that records it, when every server has finalized that block.
+/// A penalty starts this many views after the block that records it, when every server has
+/// finalized that block.
 pub(crate) const ACTIVATION_DELAY_VIEWS: u64 = 4;
 /// The first penalty lasts about 50 s at 40 servers; each further one lasts four times as long.
 const FIRST_PENALTY_ROTATIONS: u64 = 8;
@@ -78,8 +79,8 @@ impl LeaderSchedule {
                 };
             }
         }
-        // At most f servers are excluded, so most leaders are honest whoever was penalized. Beyond f,
-        // some of them work, most likely those that failed longest ago.
+        // At most f servers are excluded, so most leaders are honest whoever was penalized. Beyond
+        // f, some of them work, most likely those that failed longest ago.
         let mut active: Vec<_> =
             next.0.values_mut().filter(|penalty| penalty.end_view > start_view).collect();
         active.sort_by_key(|penalty| std::cmp::Reverse(penalty.start_view));
@@ -111,7 +112,8 @@ mod tests {
 
     const SCHEDULE: LeaderSchedule = LeaderSchedule { seed: Digest([7; 32]), server_count: 40 };
 
-    /// Runs `view_count` views in which `is_skipped` decides by leader, and calls `inspect` before each.
+    /// Runs `view_count` views in which `is_skipped` decides by leader, and calls `inspect` before
+    /// each.
     fn run_views(
         view_count: u64,
         is_skipped: impl Fn(ServerIndex, u64) -> bool,

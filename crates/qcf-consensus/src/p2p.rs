@@ -27,7 +27,8 @@ use qcf_protocol::{Digest, Roster, constants::MAX_SERVER_COUNT};
 
 use crate::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey};
 
-/// Listens on `listen_address`. Returns the sending half and the messages of all channels, fairly merged.
+/// Listens on `listen_address`. Returns the sending half and the messages of all channels, fairly
+/// merged.
 pub fn start_network(
     context: &Context,
     network_id: &Digest,
@@ -125,9 +126,9 @@ fn create_config(
     config.dial_frequency = Duration::from_millis(10);
     config.peer_connection_cooldown = Duration::from_millis(500);
     config.dial_timeout = Duration::from_secs(2);
-    // A connection's reader admits two pings in this interval and blocks on a third, so pings that queue
-    // during a pause or partition would prolong it. None queue at over twice the 60 s read timeout.
-    // Votes and status queries keep the connections open.
+    // A connection's reader admits two pings in this interval and blocks on a third, so pings that
+    // queue during a pause or partition would prolong it. None queue at over twice the 60 s
+    // read timeout. Votes and status queries keep the connections open.
     config.ping_frequency = Duration::from_secs(300);
     config.tracked_peer_sets = NZUsize!(2);
     config.block_duration = Duration::from_secs(30);

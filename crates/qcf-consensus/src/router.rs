@@ -31,7 +31,8 @@ pub(crate) struct Router {
     pub(crate) penalties: Penalties,
     /// The view of the committed checkpoint, which `penalties` are from.
     pub(crate) committed_view: u64,
-    /// For each server, the highest view that it was elected for while a penalty may have been unknown here.
+    /// For each server, the highest view that it was elected for while a penalty may have been
+    /// unknown here.
     guessed_views: Vec<Option<u64>>,
     /// The engine replays its journal before it sends anything.
     is_replaying: bool,
@@ -44,7 +45,8 @@ pub(crate) struct Router {
     keys: Vec<PeerKey>,
     /// The highest view that each server has shown by its votes to have entered.
     entered_views: Vec<u64>,
-    /// The (view, is a finalization) of the notarizations and finalizations that the engine has sent.
+    /// The (view, is a finalization) of the notarizations and finalizations that the engine has
+    /// sent.
     certificates: BTreeSet<(u64, bool)>,
     /// In order of their deadline.
     deferred: VecDeque<Deferred>,
@@ -102,8 +104,8 @@ impl Router {
     }
 
     /// Returns the leader that the engine then expects in `view`. If that one is down, it is this
-    /// server, which proposes nothing and so votes to nullify the view at once. A nullify vote names
-    /// no leader, and is safe at any time before a finalize vote.
+    /// server, which proposes nothing and so votes to nullify the view at once. A nullify vote
+    /// names no leader, and is safe at any time before a finalize vote.
     pub(crate) fn elect_leader(&mut self, view: u64, now: SystemTime) -> ServerIndex {
         let mut leader = self.get_leader(view);
         if let (Some(detector), Some(own_index)) = (&self.failure_detector, self.own_index)
@@ -130,7 +132,8 @@ impl Router {
     }
 
     pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {
-        // An earlier engine may have cast this vote under a wrong guess, whoever the true leader is.
+        // An earlier engine may have cast this vote under a wrong guess, whoever the true leader
+        // is.
         if self.is_replaying {
             self.guessed_views.iter_mut().for_each(|view| *view = Some(vote.view).max(*view));
         }
@@ -185,7 +188,8 @@ impl Router {
         }
     }
 
-    /// Sends the heartbeat and the deferred messages that are due and still needed. Returns the next deadline.
+    /// Sends the heartbeat and the deferred messages that are due and still needed. Returns the
+    /// next deadline.
     pub(crate) fn flush_deferred(&mut self, now: SystemTime) -> Option<SystemTime> {
         while let Some(Deferred { channel, view, is_final, bytes, .. }) =
             self.deferred.pop_front_if(|next| next.deadline <= now)
@@ -249,7 +253,8 @@ impl Router {
         if !is_first || is_collector {
             return None;
         }
-        // Faulty servers can withhold their votes from the next leader, which must not enter its view late.
+        // Faulty servers can withhold their votes from the next leader, which must not enter its
+        // view late.
         if let (view, false) = key {
             let next_leader = self.get_leader(view + 1);
             self.send(Channel::Certificates, bytes.clone(), |server| server == next_leader);
@@ -269,7 +274,8 @@ impl Router {
     }
 
     fn send(&self, channel: Channel, bytes: Bytes, is_recipient: impl Fn(ServerIndex) -> bool) {
-        // Any message makes the peers wait for this server's turn, which it cannot take behind the fence.
+        // Any message makes the peers wait for this server's turn, which it cannot take behind the
+        // fence.
         if self.scheme.is_fenced() {
             return;
         }

@@ -17,15 +17,16 @@ pub struct Tuning {
 #[serde(rename_all = "snake_case")]
 pub enum VoteRouting {
     /// Every server sends its votes and every certificate to every other. Off: it doubles the
-    /// messages of `LazyCertificates` for no lower latency. It is the engine's own pattern, kept to compare.
+    /// messages of `LazyCertificates` for no lower latency. It is the engine's own pattern, kept to
+    /// compare.
     AllToAll,
     /// Votes go to everyone; a certificate goes only to the next leader, and to servers whose votes
     /// show that they lack it.
     #[default]
     LazyCertificates,
-    /// Votes go to the next three leaders, who send the certificates. Its messages grow linearly with
-    /// the roster. Off: it adds half a round trip to the median receipt, and more at p99. Turn it on
-    /// at about 100 servers, where it halves each server's CPU time per block.
+    /// Votes go to the next three leaders, who send the certificates. Its messages grow linearly
+    /// with the roster. Off: it adds half a round trip to the median receipt, and more at p99.
+    /// Turn it on at about 100 servers, where it halves each server's CPU time per block.
     Collectors,
 }
 
@@ -34,7 +35,8 @@ pub enum VoteRouting {
 #[serde(rename_all = "snake_case")]
 pub enum Dissemination {
     /// Records go to the next leaders, who send whole blocks. It needs fewer messages at low rates.
-    /// Off: the leader's uplink limits throughput. Turn it on only for a network that stays near idle.
+    /// Off: the leader's uplink limits throughput. Turn it on only for a network that stays near
+    /// idle.
     WholeBlocks,
     /// The server that takes a record sends it to everyone, and proposals name records by id.
     #[default]
@@ -48,7 +50,8 @@ pub struct Timeouts {
 }
 
 impl Timeouts {
-    /// The time between two blocks on a network that is fast enough. Half of it is the mean wait of a record.
+    /// The time between two blocks on a network that is fast enough. Half of it is the mean wait of
+    /// a record.
     pub fn get_block_interval(&self) -> Duration {
         self.scale(1.5)
     }
@@ -58,7 +61,8 @@ impl Timeouts {
         self.scale(2.6)
     }
 
-    /// One hop for the leader to enter the view, the idle wait, one hop for the proposal, and slack.
+    /// One hop for the leader to enter the view, the idle wait, one hop for the proposal, and
+    /// slack.
     pub fn get_leader_timeout(&self) -> Duration {
         self.scale(4.0)
     }

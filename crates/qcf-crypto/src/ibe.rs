@@ -97,7 +97,8 @@ impl IdentityKey {
 impl PreparedKey {
     /// Derives the secret of `point` and passes it to `open`, which authenticates and decrypts.
     ///
-    /// The subgroup check runs only after `open` succeeds, which saves a tenth of each failed trial.
+    /// The subgroup check runs only after `open` succeeds, which saves a tenth of each failed
+    /// trial.
     pub fn decapsulate<T>(
         &self,
         point: &G1Bytes,

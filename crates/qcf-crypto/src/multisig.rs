@@ -85,7 +85,8 @@ pub fn aggregate<'a>(
     Ok(Signature(sum.to_signature().compress()))
 }
 
-/// Verifies that every one of `keys` signed `message`. Each key needs a verified proof of possession.
+/// Verifies that every one of `keys` signed `message`. Each key needs a verified proof of
+/// possession.
 pub fn verify<'a>(
     keys: impl IntoIterator<Item = &'a PublicKey>,
     message: &[u8],

@@ -19,7 +19,8 @@ use crate::{
 /// The size of one compressed key share.
 pub const KEY_SHARE_SIZE: usize = 96;
 
-/// The size of each random weight. An invalid share passes one check with probability 2^-63 at most.
+/// The size of each random weight. An invalid share passes one check with probability 2^-63 at
+/// most.
 const WEIGHT_SIZE: usize = 8;
 
 /// One server's share of the master secret, zeroized on drop.
@@ -32,7 +33,8 @@ pub struct PublicPolynomial(Vec<G1Affine>);
 /// Checks servers' key shares for one list of identities, and combines them.
 pub struct ShareVerifier {
     polynomial: PublicPolynomial,
-    /// One secret weight per identity. The weighted sum of a server's shares is checked in their stead.
+    /// One secret weight per identity. The weighted sum of a server's shares is checked in their
+    /// stead.
     identity_weights: Vec<u8>,
     /// The sum of the hashed identities under `identity_weights`.
     identity_sum: G2Affine,

@@ -1,9 +1,13 @@
-//! Invalid points are refused, and hashing to the curve agrees with py_ecc, which produced the vectors.
+//! Invalid points are refused, and hashing to the curve agrees with py_ecc, which produced the
+//! vectors.
 
 use blstrs::{G1Affine, G2Affine, Scalar};
-use qcf_crypto::ibe::{G1Bytes, IdentityKey, MasterPublicKey, hash_identity};
-use qcf_crypto::threshold::{MasterShare, PublicPolynomial};
-use qcf_crypto::{CryptoError, ed25519, multisig};
+use qcf_crypto::{
+    CryptoError, ed25519,
+    ibe::{G1Bytes, IdentityKey, MasterPublicKey, hash_identity},
+    multisig,
+    threshold::{MasterShare, PublicPolynomial},
+};
 
 const MESSAGE: &[u8] = b"ada@news.example";
 const SECRET: [u8; 32] = [7; 32];

@@ -58,8 +58,8 @@ impl Client {
         self.tasks.cancel_all();
     }
 
-    /// Reads the whole profile, and fails if damage could hide a message from the inbox's pages. Call
-    /// it once after showing the first page; a background fetch does not need it.
+    /// Reads the whole profile, and fails if damage could hide a message from the inbox's pages.
+    /// Call it once after showing the first page; a background fetch does not need it.
     pub async fn check_integrity(&self) -> Result<()> {
         self.run_offline(|profile| Ok(profile.check_integrity()?)).await
     }

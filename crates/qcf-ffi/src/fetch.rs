@@ -68,11 +68,12 @@ pub trait WatchListener: Send + Sync {
 
 #[uniffi::export]
 impl Client {
-    /// Reads one mailbox: that of the replies to `request_id`, or else the profile's own, or else the
-    /// reply mailbox that was polled longest ago. Fetching several in a row links them; `watch` does not.
+    /// Reads one mailbox: that of the replies to `request_id`, or else the profile's own, or else
+    /// the reply mailbox that was polled longest ago. Fetching several in a row links them;
+    /// `watch` does not.
     ///
-    /// After `time_budget_ms` and one more batch of decryptions, the fetch ends with a stale result,
-    /// and the next one continues from there.
+    /// After `time_budget_ms` and one more batch of decryptions, the fetch ends with a stale
+    /// result, and the next one continues from there.
     #[uniffi::method(default(request_id = None, time_budget_ms = None, listener = None))]
     pub async fn fetch(
         &self,
@@ -99,7 +100,8 @@ impl Client {
         self.run(|client| async move { Ok(client.fetch(&options).await?.into()) }).await
     }
 
-    /// Fetches every mailbox, each on its own random schedule, until it is cancelled or the profile fails.
+    /// Fetches every mailbox, each on its own random schedule, until it is cancelled or the profile
+    /// fails.
     #[uniffi::method(default(mean_interval_ms = 10000))]
     pub async fn watch(
         &self,

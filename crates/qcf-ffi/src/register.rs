@@ -15,8 +15,8 @@ use crate::{
 pub enum Proof {
     /// The user sends the one message that the listener receives. The network must list the domain.
     Email,
-    /// Each server mails a code. Pass empty `text` to have them mailed, which ends in `CodesMissing`,
-    /// and then the text that the user pastes.
+    /// Each server mails a code. Pass empty `text` to have them mailed, which ends in
+    /// `CodesMissing`, and then the text that the user pastes.
     PastedCodes { text: String },
     /// Each server mails a code, and the library reads them from this Maildir.
     Maildir { directory: String },
@@ -64,11 +64,11 @@ pub trait RegisterListener: Send + Sync {
 
 #[uniffi::export]
 impl Client {
-    /// Registers `address`, or renews its keys. After an error or a cancellation, a call within a day
-    /// continues with the codes that were collected.
+    /// Registers `address`, or renews its keys. After an error or a cancellation, a call within a
+    /// day continues with the codes that were collected.
     ///
-    /// `resend` has the missing codes mailed again, and `restart` discards the unfinished registration.
-    /// `timeout_s` limits the wait for mail, by default to 15 minutes.
+    /// `resend` has the missing codes mailed again, and `restart` discards the unfinished
+    /// registration. `timeout_s` limits the wait for mail, by default to 15 minutes.
     #[uniffi::method(default(resend = false, restart = false, timeout_s = None))]
     pub async fn register_address(
         &self,

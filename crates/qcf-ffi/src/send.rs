@@ -56,7 +56,8 @@ impl Client {
         Ok(SendReport::new(report.await?, &self.get_network()))
     }
 
-    /// Sends a request that proves the profile's address. That address and the note share about 95 bytes.
+    /// Sends a request that proves the profile's address. That address and the note share about 95
+    /// bytes.
     pub async fn send_named(&self, address: String, note: String) -> Result<SendReport> {
         let (address, note) = (parse_address(&address)?, parse_note(note)?);
         let report =

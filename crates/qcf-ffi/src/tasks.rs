@@ -1,4 +1,5 @@
-//! Runs calls on a tokio runtime, so that the app's thread never verifies, decrypts or waits for a disk.
+//! Runs calls on a tokio runtime, so that the app's thread never verifies, decrypts or waits for a
+//! disk.
 
 use std::sync::LazyLock;
 

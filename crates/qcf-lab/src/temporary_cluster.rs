@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use qcf::cluster::{Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, Topology};
-use qcf_client::register::{MaildirCodes, Proof, RegisterOptions, Registered};
-use qcf_client::transport::RelayTransport;
-use qcf_client::{Client, Core, Profile};
+use qcf_client::{
+    Client, Core, Profile,
+    register::{MaildirCodes, Proof, RegisterOptions, Registered},
+    transport::RelayTransport,
+};
 use qcf_mail::read::get_maildir_path;
 use qcf_protocol::{Address, Network, Parameters};
 use tempfile::TempDir;

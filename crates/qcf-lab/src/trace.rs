@@ -1,10 +1,14 @@
 //! The trace format: a header, then operations and faults sorted by time, as JSON Lines.
 
-use std::io::{BufRead, Write};
-use std::path::Path;
+use std::{
+    io::{BufRead, Write},
+    path::Path,
+};
 
-use qcf_protocol::address::Address;
-use qcf_protocol::constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MIN_SERVER_COUNT};
+use qcf_protocol::{
+    address::Address,
+    constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MIN_SERVER_COUNT},
+};
 use serde::{Deserialize, Serialize};
 
 /// A parsed and validated trace.
@@ -31,8 +35,8 @@ pub struct Header {
     /// Seeds the backlog.
     #[serde(default)]
     pub seed: u64,
-    /// The reporter count of the model that generated the sends. With it, a skewed backlog is drawn
-    /// from that model; without it, from the recipients of the trace's sends.
+    /// The reporter count of the model that generated the sends. With it, a skewed backlog is
+    /// drawn from that model; without it, from the recipients of the trace's sends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reporters: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -238,7 +242,8 @@ impl Header {
 }
 
 impl Ramp {
-    /// Returns the limit of a whole send, so that waiting in its first step cannot hide an overload.
+    /// Returns the limit of a whole send, so that waiting in its first step cannot hide an
+    /// overload.
     pub fn get_send_limit_ms(&self) -> u64 {
         2 * self.p99_limit_ms
     }

@@ -1,7 +1,6 @@
 //! The transport of the lab's clients, which share their connections to the relays.
 
-use std::collections::HashSet;
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;

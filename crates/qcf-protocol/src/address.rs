@@ -2,7 +2,8 @@
 //!
 //! The canonical form is the IBE identity, so two spellings of one address must give the same
 //! bytes, and two addresses must never do so. Ambiguous input is refused rather than guessed at.
-//! Changing the result for an accepted input changes identities, and requires a new protocol version.
+//! Changing the result for an accepted input changes identities, and requires a new protocol
+//! version.
 
 use std::{fmt, io, str::FromStr};
 

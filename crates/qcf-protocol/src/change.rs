@@ -16,7 +16,8 @@ use crate::{
 
 /// An operator key signs [`Proposal::compute_digest`] under this label.
 pub const APPROVAL_LABEL: &str = "qcf-v1-approval";
-/// An identity key signs the pair ([`Proposal::compute_digest`], [`Roster::compute_digest`]) under this label.
+/// An identity key signs the pair ([`Proposal::compute_digest`], [`Roster::compute_digest`]) under
+/// this label.
 pub const ENDORSEMENT_LABEL: &str = "qcf-v1-endorsement";
 
 /// What the operators approve.
@@ -29,7 +30,8 @@ pub struct Proposal {
     /// Random, so that a retry is another proposal with a ceremony of its own.
     pub attempt: Digest,
     pub parameters: Parameters,
-    /// The servers of the next roster, which a ceremony reshares to. `None` keeps the roster and its keys.
+    /// The servers of the next roster, which a ceremony reshares to. `None` keeps the roster and
+    /// its keys.
     pub descriptors: Option<Vec<Descriptor>>,
 }
 
@@ -55,7 +57,8 @@ impl Proposal {
         hash_labeled("qcf-v1-proposal", self)
     }
 
-    /// Verifies that this proposal follows the latest epoch and that a quorum of its operators approved it.
+    /// Verifies that this proposal follows the latest epoch and that a quorum of its operators
+    /// approved it.
     pub fn verify_approvals(
         &self,
         network: &Network,
@@ -95,7 +98,8 @@ impl Proposal {
 }
 
 impl Change {
-    /// Returns the next configuration. A block must also pass [`Proposal::check_layouts`] at its time.
+    /// Returns the next configuration. A block must also pass [`Proposal::check_layouts`] at its
+    /// time.
     ///
     /// A handover costs one pairing check for each member, which is too slow to repeat within the
     /// timeout of every view that proposes it, so `network` remembers a success.

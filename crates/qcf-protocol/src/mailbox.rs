@@ -58,7 +58,8 @@ pub struct VerifiedHead {
     proof: HeadProof,
 }
 
-/// A mailbox under each layout, by the layout's first period, for a client that does not know the time.
+/// A mailbox under each layout, by the layout's first period, for a client that does not know the
+/// time.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MailboxQuery(pub Vec<LogId>);
 
@@ -134,7 +135,8 @@ impl HeadProof {
     }
 }
 
-/// Verifies that `proofs` are the heads of the mailbox of `selector` in every retained period, oldest first.
+/// Verifies that `proofs` are the heads of the mailbox of `selector` in every retained period,
+/// oldest first.
 pub fn verify_heads(
     network: &Network,
     checkpoint: &VerifiedCheckpoint,

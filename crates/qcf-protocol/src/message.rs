@@ -19,7 +19,8 @@ pub enum Request {
     Head(MailboxQuery),
     /// Answered with [`Response::Fresh`] once a checkpoint holds the nonce.
     Fresh(Nonce, MailboxQuery),
-    /// Answered with [`Response::Receipt`] once a checkpoint holds the record. Repeating it is safe.
+    /// Answered with [`Response::Receipt`] once a checkpoint holds the record. Repeating it is
+    /// safe.
     Submit(Box<Submission>),
     Page(PageRequest),
     /// Asks for the link that starts this epoch.
@@ -43,7 +44,8 @@ pub enum Response {
 
 /// A checkpoint with the queried mailbox's head in each retained period, oldest first.
 ///
-/// `proofs` is empty if the query names a mailbox that does not exist, as when the client's layouts are outdated.
+/// `proofs` is empty if the query names a mailbox that does not exist, as when the client's layouts
+/// are outdated.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heads {
     pub checkpoint: Checkpoint,
@@ -94,7 +96,8 @@ impl Request {
 }
 
 impl Response {
-    /// Everything but a large page or a link takes [`RESPONSE_SIZE`] bytes. Pages have eight more sizes.
+    /// Everything but a large page or a link takes [`RESPONSE_SIZE`] bytes. Pages have eight more
+    /// sizes.
     pub fn encode(&self) -> Vec<u8> {
         encode_padded(self, RESPONSE_SIZE, CURSOR_ALIGNMENT as usize * RECORD_SIZE)
     }

@@ -97,7 +97,8 @@ impl Config {
 }
 
 impl Network {
-    /// Trusts `genesis`, and checks only what later code relies on. Its founders ran [`Roster::validate`].
+    /// Trusts `genesis`, and checks only what later code relies on. Its founders ran
+    /// [`Roster::validate`].
     pub fn new(genesis: Genesis, relays: Vec<RelayEntry>) -> Result<Self, VerifyError> {
         require(genesis.max_mailbox_bits <= MAX_MAILBOX_BITS, "max_mailbox_bits exceeds 15")?;
         require(genesis.schedule.period_ms >= MIN_PERIOD_MS, "a period must last 1 s or more")?;
@@ -202,7 +203,8 @@ impl Network {
         encode_labeled("qcf-v1-identity", &(self.id, period, address))
     }
 
-    /// The hash never depends on the period: the intersection of changing mailboxes would name a user.
+    /// The hash never depends on the period: the intersection of changing mailboxes would name a
+    /// user.
     pub fn select_mailbox(&self, address: &Address) -> MailboxSelector {
         MailboxSelector {
             hash: hash_labeled("qcf-v1-mailbox", &(self.id, address)),

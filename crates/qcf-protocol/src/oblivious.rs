@@ -70,8 +70,8 @@ pub struct Route {
 }
 
 /// What a client tells a relay about a sealed request, so that an overloaded relay refuses only new
-/// operations of the right kind. The calls on the client's connection show both facts anyway, and the
-/// relay forwards neither.
+/// operations of the right kind. The calls on the client's connection show both facts anyway, and
+/// the relay forwards neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestClass {
     /// Whether the operation has had no answer yet.

@@ -28,7 +28,8 @@ const MAX_DIFFICULTY: u32 = 1 << 17;
 pub struct Parameters {
     /// Records a second that need no work, in all mailboxes together.
     pub overall_allowance_per_s: u32,
-    /// Records a second that need no work, in one mailbox. The desk mailbox has the overall allowance.
+    /// Records a second that need no work, in one mailbox. The desk mailbox has the overall
+    /// allowance.
     pub mailbox_allowance_per_s: u32,
     /// The mean number of Argon2id evaluations for a record past the allowance.
     pub record_difficulty: u32,
@@ -59,7 +60,8 @@ pub struct MailboxSelector {
     pub address: Option<Address>,
 }
 
-/// Returns the largest `mailbox_bits` that leaves a mean of [`MIN_USERS_PER_MAILBOX`] users or more.
+/// Returns the largest `mailbox_bits` that leaves a mean of [`MIN_USERS_PER_MAILBOX`] users or
+/// more.
 pub fn get_default_mailbox_bits(user_count: u64) -> u8 {
     ((user_count / MIN_USERS_PER_MAILBOX).max(1).ilog2() as u8).min(MAX_MAILBOX_BITS)
 }

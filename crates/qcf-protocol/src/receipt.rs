@@ -106,7 +106,8 @@ impl ReceiptFile {
 
     pub fn verify(self, network: &Network) -> Result<Receipt, VerifyError> {
         require(self.network_id == *network.get_id(), "the receipt is from another network")?;
-        // Starting at the genesis verifies every link in the file, including those that `network` knows.
+        // Starting at the genesis verifies every link in the file, including those that `network`
+        // knows.
         let mut network = Network::new(network.get_genesis().clone(), Vec::new())?;
         for link in self.links {
             require(link.config.epoch > network.get_config().epoch, "the receipt repeats a link")?;

@@ -86,7 +86,8 @@ impl Plaintext {
 }
 
 impl Record {
-    /// Encrypts to `address` in the period of `log`. Returns the secret shared with the recipient too.
+    /// Encrypts to `address` in the period of `log`. Returns the secret shared with the recipient
+    /// too.
     pub fn encrypt(
         network: &Network,
         address: &Address,
@@ -152,7 +153,8 @@ impl Record {
         u32::from_le_bytes(bytemuck::cast_ref::<_, Fields>(self).expiry_s)
     }
 
-    /// Returns whether a block at `time_ms`, and so every later one, can no longer hold this record.
+    /// Returns whether a block at `time_ms`, and so every later one, can no longer hold this
+    /// record.
     pub fn is_expired(&self, time_ms: u64) -> bool {
         time_ms > u64::from(self.get_expiry_s()) * 1000
     }

@@ -37,12 +37,14 @@ impl Schedule {
         self.get_period_end_ms(period).saturating_add(self.get_max_lifetime_ms())
     }
 
-    /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after it closes.
+    /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after it
+    /// closes.
     pub fn get_retained_periods(&self, time_ms: u64) -> RangeInclusive<u32> {
         let first_open_period =
             self.get_period(time_ms.saturating_sub(self.get_max_lifetime_ms() + 1));
         let period = self.get_period(time_ms);
-        // Periods below 6 s are shorter than the lifetime of a record; three exist at most all the same.
+        // Periods below 6 s are shorter than the lifetime of a record; three exist at most all the
+        // same.
         first_open_period.saturating_sub(1).max(period.saturating_sub(2))..=period
     }
 

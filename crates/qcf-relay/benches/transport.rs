@@ -2,7 +2,8 @@
 //! The client's and the gateway's figures include building or comparing the page.
 //!
 //! Usage: `cargo bench -p qcf-relay --bench transport`. `CALLS_IN_FLIGHT` sets the concurrency.
-//! `ROUND_TRIP_MS` delays both hops in a proxy, which models neither TCP's handshake nor its window.
+//! `ROUND_TRIP_MS` delays both hops in a proxy, which models neither TCP's handshake nor its
+//! window.
 
 // The tests use the rest of these modules.
 #![allow(dead_code)]

@@ -1,8 +1,8 @@
 //! Admission control: under overload new operations are refused, so that admitted ones finish.
 //!
-//! While a delay stays above its target, the requests in progress are limited, and the limit follows
-//! the delay. A limit on concurrency, unlike one on rate, slows arrivals by itself as soon as a queue
-//! grows, so it is stable although the delay is measured late (`journal/overload.md`).
+//! While a delay stays above its target, the requests in progress are limited, and the limit
+//! follows the delay. A limit on concurrency, unlike one on rate, slows arrivals by itself as soon
+//! as a queue grows, so it is stable although the delay is measured late (`journal/overload.md`).
 
 use std::time::Duration;
 
@@ -12,20 +12,22 @@ use parking_lot::Mutex;
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Limiting starts after this many updates in a row above the target, so a burst is not refused.
 const ONSET_UPDATE_COUNT: u32 = 5;
-/// Limiting ends after this many in a row with under half of the limit in use. Refused clients return
-/// for that long, and would all be admitted at once.
+/// Limiting ends after this many in a row with under half of the limit in use. Refused clients
+/// return for that long, and would all be admitted at once.
 const RELEASE_UPDATE_COUNT: u32 = 30;
-/// An update without delay raises the limit by this fraction, and one at twice the target lowers it so.
+/// An update without delay raises the limit by this fraction, and one at twice the target lowers it
+/// so.
 const GAIN: f64 = 0.05;
 /// Below this ratio the queue is empty, and the limit is far too low, as after an outage.
 const EMPTY_DELAY_RATIO: f64 = 0.05;
 const EMPTY_GAIN: f64 = 0.12;
 /// A delay beyond this multiple of the target lowers the limit no faster.
 const MAX_DELAY_RATIO: f64 = 3.0;
-/// An admitted operation counts as this many requests that it has yet to make. Otherwise a gap below
-/// the limit would admit many operations before the first of them returns for its pages.
+/// An admitted operation counts as this many requests that it has yet to make. Otherwise a gap
+/// below the limit would admit many operations before the first of them returns for its pages.
 const RESERVED_REQUEST_COUNT: f64 = 3.0;
-/// The part of those reservations that outlasts an update, which gives them a life of half a second.
+/// The part of those reservations that outlasts an update, which gives them a life of half a
+/// second.
 const RESERVATION_DECAY: f64 = 0.8;
 
 /// Counts the requests in progress, and decides whether another operation may start.

@@ -1,8 +1,8 @@
 //! Which delays limit which operations.
 //!
-//! The path's queueing delay limits every operation. The servers' wait for blocks limits only sends,
-//! so that reads continue without a quorum. Each is the median over the servers, which the faulty
-//! third cannot raise.
+//! The path's queueing delay limits every operation. The servers' wait for blocks limits only
+//! sends, so that reads continue without a quorum. Each is the median over the servers, which the
+//! faulty third cannot raise.
 
 use std::{convert::Infallible, time::Duration};
 

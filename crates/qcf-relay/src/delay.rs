@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The lowest round trip is that of this window and the one before, so it follows a change of route.
+/// The lowest round trip is that of this window and the one before, so it follows a change of
+/// route.
 const BASE_WINDOW: Duration = Duration::from_secs(300);
 
 /// The round trips of the probes to one server.

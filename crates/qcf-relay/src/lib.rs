@@ -15,19 +15,18 @@ mod upstream;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use qcf_channel::Limits;
-use qcf_crypto::ed25519;
-use qcf_protocol::oblivious::MAX_SEALED_SIZE;
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
-
 pub use config::RelayConfig;
 use forward::Forwarder;
 pub use forward::sample_delay;
 pub use key_file::{create_key_file, load_key_file};
+use qcf_channel::Limits;
+use qcf_crypto::ed25519;
+use qcf_protocol::oblivious::MAX_SEALED_SIZE;
 use roster::RosterFollower;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
 
 /// Runs a relay until SIGINT or SIGTERM.
 pub fn run(config: RelayConfig) -> anyhow::Result<()> {

@@ -2,21 +2,15 @@
 //!
 //! Both render one status value. A metric has no labels, so none can name an address or a mailbox.
 
-use std::fmt::Write;
-use std::io;
-use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::{fmt::Write, io, sync::Arc, time::UNIX_EPOCH};
 
-use axum::Router;
-use axum::http::header::CONTENT_TYPE;
-use axum::routing::get;
+use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use qcf_mail::outbound::QueueStatistics;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::net::TcpListener;
 
-use crate::registration::Registrar;
-use crate::{ReplicaHandle, Status, Tip};
+use crate::{ReplicaHandle, Status, Tip, registration::Registrar};
 
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 

@@ -1,17 +1,18 @@
 //! The server's configuration file. `packaging/server.example.toml` documents every setting.
 
-use std::io;
-use std::net::SocketAddr;
-use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::{
+    io,
+    net::SocketAddr,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use qcf_consensus::Tuning;
 use serde::{Deserialize, Serialize};
 use tracing::level_filters::LevelFilter;
 
-use crate::cover::CoverConfig;
-use crate::registration::MailConfig;
+use crate::{cover::CoverConfig, registration::MailConfig};
 
 /// The round trip between distant sites in the reference deployment.
 pub const DEFAULT_ROUND_TRIP_MS: u64 = 100;

@@ -85,7 +85,8 @@ async fn schedule_sends<F: Future<Output = ()> + Send + 'static>(
 /// Returns `None` if cover is disabled.
 fn compute_mean_interval(config: CoverConfig, network: &Network) -> Option<Duration> {
     let epoch = network.get_config();
-    // Around a change of layout, the largest one keeps every mailbox at the configured rate or above.
+    // Around a change of layout, the largest one keeps every mailbox at the configured rate or
+    // above.
     let mailbox_count = epoch.parameters.layouts.iter().map(count_used_mailboxes).max()?;
     let records_per_hour =
         f64::from(config.records_per_mailbox_per_hour) * f64::from(mailbox_count);

@@ -1,5 +1,5 @@
-//! Assembles the server process: the replica on one runtime and the clients' services on another, so
-//! that a storm of reads never queues ahead of a vote.
+//! Assembles the server process: the replica on one runtime and the clients' services on another,
+//! so that a storm of reads never queues ahead of a vote.
 
 use std::{net::SocketAddr, sync::Arc, thread::available_parallelism, time::Duration};
 
@@ -26,8 +26,8 @@ const MAX_CLIENT_THREAD_COUNT: usize = 8;
 /// Bounds the threads that peers' page queries can start.
 const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
-/// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at all
-/// times, so stopping needs no further step.
+/// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at
+/// all times, so stopping needs no further step.
 pub fn run(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     let network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)?;
@@ -61,7 +61,8 @@ pub fn run(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             let replica = Replica::open(context.child("replica"), replica_config)?;
             let clients =
                 client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), hooks));
-            // On a worker thread, the replica exchanges messages with the engine without waking another thread.
+            // On a worker thread, the replica exchanges messages with the engine without waking
+            // another thread.
             let replica = tokio::spawn(replica.run(inbound));
             let (mut terminate, mut interrupt) =
                 (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

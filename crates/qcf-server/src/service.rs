@@ -8,7 +8,8 @@ use crate::{
     registration::{Context, Registrar},
 };
 
-/// How long a request waits for a block, in round trips. It outlasts several failed leaders in a row.
+/// How long a request waits for a block, in round trips. It outlasts several failed leaders in a
+/// row.
 const COMMIT_TIMEOUT: u32 = 50;
 /// How long a page waits for this server to reach the client's checkpoint, in round trips.
 const PAGE_TIMEOUT: u32 = 4;

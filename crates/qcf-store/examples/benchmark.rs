@@ -1,14 +1,19 @@
 //! Measures the store on skewed appends: `benchmark DIRECTORY MAILBOX_COUNT RECORD_COUNT`.
 //! `DIRECTORY` must not exist, and is removed afterwards. Linux only.
 
-use std::error::Error;
-use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::time::{Duration, Instant};
+use std::{
+    error::Error,
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::{Duration, Instant},
+};
 
-use qcf_protocol::constants::{PAGE_RECORD_COUNT, RECORD_SIZE};
-use qcf_protocol::{Record, mailbox::split_into_pages};
+use qcf_protocol::{
+    Record,
+    constants::{PAGE_RECORD_COUNT, RECORD_SIZE},
+    mailbox::split_into_pages,
+};
 use qcf_store::Store;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 

@@ -1,14 +1,14 @@
 //! The write-ahead log of blocks and certificates, in segment files that are pruned whole.
 
-use std::io;
-use std::path::Path;
-use std::sync::Arc;
+use std::{io, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 
-use crate::checksum::{CHECKSUM_SIZE, Format, verify_frame, write_frame};
-use crate::error::{Error, Result, WithPath};
-use crate::file::{DataFile, Directory};
+use crate::{
+    checksum::{CHECKSUM_SIZE, Format, verify_frame, write_frame},
+    error::{Error, Result, WithPath},
+    file::{DataFile, Directory},
+};
 
 /// A sync starts a new segment once the active one has this size, which therefore bounds what
 /// pruning leaves behind: 0.7% of a log of 1.8 million records.

@@ -1,7 +1,9 @@
 //! Storage failures. Absent data is never an error, and an error is never reported as absent data.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 /// The result of a storage operation.
 pub type Result<T> = std::result::Result<T, Error>;

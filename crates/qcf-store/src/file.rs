@@ -1,10 +1,12 @@
 //! File system access shared by the mailbox store and the block log.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use atomic_write_file::AtomicWriteFile;
 
@@ -119,7 +121,8 @@ impl DataFile {
         self.handle.set_len(size).with_path(&self.path)
     }
 
-    /// Fills `buffer` from `offset`. Callers read only what was written, so a short file is corrupt.
+    /// Fills `buffer` from `offset`. Callers read only what was written, so a short file is
+    /// corrupt.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         match self.handle.read_exact_at(buffer, offset) {
             Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => {

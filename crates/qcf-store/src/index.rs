@@ -4,10 +4,12 @@ use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::checksum::compute_checksum;
-use crate::error::{Error, Result};
-use crate::file::DataFile;
-use crate::layout::{EXTENT_RECORD_COUNT, GROUP_EXTENT_COUNT, OWNER_SIZE, get_owner_offset};
+use crate::{
+    checksum::compute_checksum,
+    error::{Error, Result},
+    file::DataFile,
+    layout::{EXTENT_RECORD_COUNT, GROUP_EXTENT_COUNT, OWNER_SIZE, get_owner_offset},
+};
 
 /// Takes 4 bytes for each extent of 32 records, and is the only memory that grows with the logs.
 #[derive(Default)]

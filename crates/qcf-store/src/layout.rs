@@ -6,8 +6,7 @@
 
 use std::ops::Range;
 
-use qcf_protocol::constants::RECORD_SIZE;
-use qcf_protocol::merkle::get_split;
+use qcf_protocol::{constants::RECORD_SIZE, merkle::get_split};
 
 use crate::checksum::CHECKSUM_SIZE;
 
@@ -70,8 +69,9 @@ impl Span {
 
     /// Returns the file offset of this span, given the numbers of its mailbox's `extents`.
     ///
-    /// An extent's first node is the root of its own records. Its second is the one inner node whose
-    /// left child ends with this extent, so the nodes lie in in-order and each has one slot.
+    /// An extent's first node is the root of its own records. Its second is the one inner node
+    /// whose left child ends with this extent, so the nodes lie in in-order and each has one
+    /// slot.
     pub fn get_offset(&self, extents: &[u32]) -> u64 {
         let (position, offset) = match self {
             Self::Records(range) => {

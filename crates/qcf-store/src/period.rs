@@ -1,19 +1,25 @@
 //! All mailbox logs of one period, in one file.
 
-use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    ops::Range,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
-use qcf_protocol::merkle::{compute_root, hash_leaf, hash_node};
-use qcf_protocol::{Digest, Record};
+use qcf_protocol::{
+    Digest, Record,
+    merkle::{compute_root, hash_leaf, hash_node},
+};
 
-use crate::checksum::{compute_checksum, verify_frame, write_frame};
-use crate::error::{Error, Result};
-use crate::file::DataFile;
-use crate::index::{Index, IndexSnapshot};
-use crate::layout::{EXTENT_RECORD_COUNT, RECORD_FRAME_SIZE, Span, get_owner_offset};
+use crate::{
+    checksum::{compute_checksum, verify_frame, write_frame},
+    error::{Error, Result},
+    file::DataFile,
+    index::{Index, IndexSnapshot},
+    layout::{EXTENT_RECORD_COUNT, RECORD_FRAME_SIZE, Span, get_owner_offset},
+};
 
 /// A period file with its index. Reads take positions that the caller has checked against
 /// [`Self::get_length`], which never decreases.
@@ -167,7 +173,8 @@ impl Period {
         Ok(digests.iter().map(|digests| compute_root(digests)).collect())
     }
 
-    /// Reads `spans` in one batch, and passes each verified frame's span index and content to `visit`.
+    /// Reads `spans` in one batch, and passes each verified frame's span index and content to
+    /// `visit`.
     fn read_spans(
         &self,
         mailbox: u32,

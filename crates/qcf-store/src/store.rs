@@ -1,20 +1,17 @@
 //! The mailbox logs of all retained periods, and the snapshots that make them durable.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::path::Path;
-use std::sync::Arc;
-use std::{fs, io};
+use std::{collections::BTreeMap, fs, io, ops::Range, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
-use qcf_protocol::merkle::list_proof_subtrees;
-use qcf_protocol::{Digest, Frontier, Record};
+use qcf_protocol::{Digest, Frontier, Record, merkle::list_proof_subtrees};
 
-use crate::checksum::Format;
-use crate::error::{Error, Result, WithPath};
-use crate::file::Directory;
-use crate::period::{Period, PeriodSnapshot};
+use crate::{
+    checksum::Format,
+    error::{Error, Result, WithPath},
+    file::Directory,
+    period::{Period, PeriodSnapshot},
+};
 
 const SNAPSHOT_NAME: &str = "snapshot";
 /// Exists once a read has found corruption.
@@ -142,7 +139,8 @@ impl Store {
 
     /// Syncs every append that finished before the call, then atomically publishes the lengths with
     /// `metadata` and deletes the periods before `first_period`. Appends and reads continue
-    /// meanwhile, so the next [`Self::open`] may also find records that were appended during the call.
+    /// meanwhile, so the next [`Self::open`] may also find records that were appended during the
+    /// call.
     pub fn snapshot(&self, first_period: u32, metadata: &[u8]) -> Result<()> {
         let mut published = self.published.lock();
         {
@@ -156,8 +154,8 @@ impl Store {
         remove_period_files(&self.directory, |number| number < first_period)
     }
 
-    /// Repeats the last [`Self::snapshot`], if any, with the current lengths. A state transfer keeps
-    /// its progress this way.
+    /// Repeats the last [`Self::snapshot`], if any, with the current lengths. A state transfer
+    /// keeps its progress this way.
     pub fn sync(&self) -> Result<()> {
         self.publish(&mut self.published.lock())
     }

@@ -1,12 +1,16 @@
 //! The mailbox store against an in-memory model, with power loss and damaged files.
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
-use qcf_protocol::Record;
-use qcf_protocol::merkle::{PartialTree, compute_root};
+use qcf_protocol::{
+    Record,
+    merkle::{PartialTree, compute_root},
+};
 use qcf_store::{Error, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::tempdir;

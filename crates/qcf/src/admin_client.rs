@@ -1,7 +1,6 @@
 //! Reads a server's loopback admin endpoint.
 
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Result;
 use serde::de::DeserializeOwned;

@@ -1,15 +1,19 @@
 //! Parses the command line, runs one command and prints its outcome.
 
-use std::ffi::OsString;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::process::ExitCode;
+use std::{
+    ffi::OsString,
+    panic::{AssertUnwindSafe, catch_unwind},
+    process::ExitCode,
+};
 
 use anyhow::anyhow;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use serde_json::json;
 
-use crate::commands::Command;
-use crate::outcome::{CommandError, CommandResult, Format, Report, print_result};
+use crate::{
+    commands::Command,
+    outcome::{CommandError, CommandResult, Format, Report, print_result},
+};
 
 const EXIT_CODE_HELP: &str = "\
 Exit codes:

@@ -1,11 +1,12 @@
 //! An operator's connection to a running network.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use qcf_client::core::{Core, Timing};
-use qcf_client::transport::{Pooling, RelayTransport, Socks5Transport, Transport};
+use qcf_client::{
+    core::{Core, Timing},
+    transport::{Pooling, RelayTransport, Socks5Transport, Transport},
+};
 use qcf_protocol::{Change, Config, Network};
 
 /// Longer than a phone's, because every server first verifies all the keys of a new roster.

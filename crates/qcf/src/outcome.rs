@@ -1,8 +1,10 @@
 //! What a command returns, and the only code that writes it to standard output.
 
-use std::fmt::Display;
-use std::io::{self, Write};
-use std::process::ExitCode;
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use serde::Serialize;
 use serde_json::json;

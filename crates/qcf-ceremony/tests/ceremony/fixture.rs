@@ -1,8 +1,12 @@
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::Duration;
-use std::{fs, process, thread};
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+    process,
+    sync::atomic::{AtomicU8, Ordering},
+    thread,
+    time::Duration,
+};
 
 use qcf_ceremony::*;
 use qcf_protocol::{Network, Parameters, Schedule};
@@ -21,7 +25,8 @@ pub struct Server {
 
 impl Server {
     pub fn create(name: &str) -> Self {
-        // A loopback address of its own keeps the port free of other tests and outgoing connections.
+        // A loopback address of its own keeps the port free of other tests and outgoing
+        // connections.
         static SERVER_COUNT: AtomicU8 = AtomicU8::new(1);
         let [.., high, low] = process::id().to_be_bytes();
         let ip = Ipv4Addr::new(127, high | 0x80, low, SERVER_COUNT.fetch_add(1, Ordering::Relaxed));

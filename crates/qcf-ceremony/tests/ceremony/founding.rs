@@ -1,9 +1,12 @@
-use std::io::Write;
-use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::PermissionsExt;
-use std::sync::mpsc;
-use std::time::Duration;
-use std::{fs, thread};
+use std::{
+    fs,
+    io::Write,
+    net::{TcpListener, TcpStream},
+    os::unix::fs::PermissionsExt,
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
 
 use qcf_ceremony::*;
 

@@ -39,7 +39,8 @@ struct Target {
 }
 
 impl Client {
-    /// Downloads `mailbox`, or the default one, and notifies `spooled` after each stored batch of pages.
+    /// Downloads `mailbox`, or the default one, and notifies `spooled` after each stored batch of
+    /// pages.
     pub(super) async fn download_mailbox(
         &self,
         mailbox: Option<Mailbox>,

@@ -14,7 +14,8 @@ use crate::{
     core::{FetchEvent, Freshness, LogRange, Traffic},
 };
 
-/// How to fetch. The default reads the first of [`Profile::list_mailboxes`](crate::Profile::list_mailboxes) to its end.
+/// How to fetch. The default reads the first of
+/// [`Profile::list_mailboxes`](crate::Profile::list_mailboxes) to its end.
 #[derive(Clone, Default)]
 pub struct FetchOptions {
     mailbox: Option<Mailbox>,
@@ -29,7 +30,8 @@ pub struct FetchProgress {
     /// Rises when a later checkpoint arrives.
     pub total_count: u64,
     pub downloaded_count: u64,
-    /// Omits up to 31 records before the cursor, and includes those that an interrupted fetch left.
+    /// Omits up to 31 records before the cursor, and includes those that an interrupted fetch
+    /// left.
     pub decrypted_count: u64,
 }
 
@@ -46,7 +48,8 @@ pub struct FetchReport {
     pub logs: Vec<LogRange>,
     /// The messages that are new to the profile. They are in its inbox too.
     pub messages: Vec<Message>,
-    /// Periods that the servers deleted before this profile had read them to their end. Reported once.
+    /// Periods that the servers deleted before this profile had read them to their end. Reported
+    /// once.
     pub missed_periods: Range<u32>,
     /// Present for [`Mailbox::Own`].
     pub key_status: Option<KeyStatus>,
@@ -57,7 +60,8 @@ pub struct FetchReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyStatus {
     Valid,
-    /// The current period is the last with a key. It ends at this agreed time, in Unix milliseconds.
+    /// The current period is the last with a key. It ends at this agreed time, in Unix
+    /// milliseconds.
     Expiring {
         end_ms: u64,
     },
@@ -66,7 +70,8 @@ pub enum KeyStatus {
 }
 
 impl FetchOptions {
-    /// Reads `mailbox`. Fetching several mailboxes one after another links them; [`Client::watch`] does not.
+    /// Reads `mailbox`. Fetching several mailboxes one after another links them; [`Client::watch`]
+    /// does not.
     pub fn with_mailbox(self, mailbox: Mailbox) -> Self {
         Self { mailbox: Some(mailbox), ..self }
     }

@@ -20,7 +20,8 @@ use crate::{Core, Decryptor, Error, Profile};
 /// Sends, fetches and replies for one user. Clones share their state.
 ///
 /// Dropping a method's future cancels it, at any moment and without loss: a record that may have
-/// been sent is in the outbox, and a downloaded page is in the profile. No result depends on the clock.
+/// been sent is in the outbox, and a downloaded page is in the profile. No result depends on the
+/// clock.
 #[derive(Clone)]
 pub struct Client {
     core: Core,

@@ -41,7 +41,8 @@ enum Draft {
 }
 
 impl Client {
-    /// Sends an anonymous request. It needs no registration, and replies arrive in [`Mailbox::Reply`].
+    /// Sends an anonymous request. It needs no registration, and replies arrive in
+    /// [`Mailbox::Reply`].
     pub async fn send(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
         self.send_draft(Some(recipient.clone()), |checkpoint| {
             let (submission, key) = checkpoint.create_request(recipient, note);
@@ -50,8 +51,8 @@ impl Client {
         .await
     }
 
-    /// Sends a request that proves the profile's address. The proof leaves room for about 95 bytes of
-    /// address and note together. Replies arrive in [`Mailbox::Own`].
+    /// Sends a request that proves the profile's address. The proof leaves room for about 95 bytes
+    /// of address and note together. Replies arrive in [`Mailbox::Own`].
     pub async fn send_named(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
         let identity = self
             .profile

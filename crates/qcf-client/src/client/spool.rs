@@ -27,7 +27,8 @@ impl Client {
         self.profile.run_blocking(move |_| client.run_batch()).await
     }
 
-    /// Erases the keys that `downloaded` shows to be of no more use. Returns whether the spool is empty.
+    /// Erases the keys that `downloaded` shows to be of no more use. Returns whether the spool is
+    /// empty.
     pub(super) async fn erase_unneeded_keys(&self, downloaded: &Downloaded) -> Result<bool, Error> {
         let (mailbox, fetched) = (downloaded.mailbox, downloaded.fetched.clone());
         let schedule = *self.core.get_network().get_schedule();
@@ -61,7 +62,8 @@ impl Client {
         let messages = self.profile.write(|transaction| {
             let mut messages = Vec::new();
             for (page, contents) in pages.iter().zip(contents) {
-                // A concurrent fetch may have finished this page, and the user may have deleted its messages.
+                // A concurrent fetch may have finished this page, and the user may have deleted its
+                // messages.
                 if !transaction.delete::<SpooledPage>(&(page.mailbox, page.log, page.start))? {
                     continue;
                 }

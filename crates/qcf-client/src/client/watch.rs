@@ -42,8 +42,9 @@ struct Watch<F> {
 impl Client {
     /// Fetches every mailbox of the profile until the future is dropped or the profile fails.
     ///
-    /// Each mailbox has its own Poisson schedule with a mean of `mean_interval`, and each fetch its own
-    /// connection and nonces. `on_event` must return at once, or messages would delay the schedule.
+    /// Each mailbox has its own Poisson schedule with a mean of `mean_interval`, and each fetch its
+    /// own connection and nonces. `on_event` must return at once, or messages would delay the
+    /// schedule.
     pub async fn watch(
         &self,
         mean_interval: Duration,

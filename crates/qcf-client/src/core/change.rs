@@ -2,8 +2,7 @@
 
 use qcf_protocol::{Change, Config, Request, Response};
 
-use super::race::COMMIT_DELAY_ROUND_TRIPS;
-use super::{Fault, Operation, Unanswered};
+use super::{Fault, Operation, Unanswered, race::COMMIT_DELAY_ROUND_TRIPS};
 
 impl Operation {
     /// Submits `change` until a verified link starts its epoch, and returns that epoch's

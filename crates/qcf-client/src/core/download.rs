@@ -1,8 +1,9 @@
 //! Downloads pages from several servers at once, and returns them verified and in order.
 //!
-//! A late page may mean a slow server or a slow link, and only the first justifies a second request.
-//! So a page is requested again when another server has delivered a page that was requested no
-//! earlier. While nothing arrives at all, a single page is requested again, at growing intervals.
+//! A late page may mean a slow server or a slow link, and only the first justifies a second
+//! request. So a page is requested again when another server has delivered a page that was
+//! requested no earlier. While nothing arrives at all, a single page is requested again, at growing
+//! intervals.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
@@ -19,7 +20,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{Fault, Operation, Unanswered, race::READ_DELAY_ROUND_TRIPS, sources::Sources};
 
-/// The pages in flight: 0.7 MB at first and 2.7 MB at most, which is 215 Mbit/s at a 100 ms round trip.
+/// The pages in flight: 0.7 MB at first and 2.7 MB at most, which is 215 Mbit/s at a 100 ms round
+/// trip.
 const INITIAL_WINDOW: usize = 8;
 const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 32;

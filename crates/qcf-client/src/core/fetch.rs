@@ -84,7 +84,8 @@ impl FetchPlan {
 }
 
 impl Operation {
-    /// Downloads and verifies the records after the cursors. Fails only if no server shows a checkpoint.
+    /// Downloads and verifies the records after the cursors. Fails only if no server shows a
+    /// checkpoint.
     ///
     /// `on_event` must return at once: if it waited for decryption, the pace of the download would
     /// depend on what decrypts.
@@ -95,7 +96,8 @@ impl Operation {
     ) -> Result<Fetched, Unanswered> {
         let start = Instant::now();
         let budget_end = plan.time_budget.and_then(|budget| start.checked_add(budget));
-        // Dropping the races cancels their calls, once the fresh checkpoint has arrived or timed out.
+        // Dropping the races cancels their calls, once the fresh checkpoint has arrived or timed
+        // out.
         let mut races = Some(SnapshotRaces::new(self, &plan.selector));
         let mut download = Download::new(self);
         let mut best: Option<Snapshot> = None;

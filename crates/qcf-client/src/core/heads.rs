@@ -73,8 +73,9 @@ impl FreshCheckpoint {
         self.network.get_config().parameters.get_layout(self.get_period())
     }
 
-    /// Waits until a random time after this checkpoint's arrival. Call it before submitting: a request
-    /// takes longer to prepare than cover, so the time between the two calls would reveal the kind.
+    /// Waits until a random time after this checkpoint's arrival. Call it before submitting: a
+    /// request takes longer to prepare than cover, so the time between the two calls would
+    /// reveal the kind.
     pub async fn wait_for_submit_time(&self) {
         let jitter = draw_poisson_interval(SUBMIT_JITTER, &mut rand::rng());
         sleep_until(self.arrival_time + MIN_SUBMIT_DELAY + jitter).await;
@@ -109,7 +110,8 @@ impl Operation {
         selector: Option<&MailboxSelector>,
     ) -> Result<Snapshot, Fault> {
         loop {
-            // Each call has its own nonce, so that servers cannot match the calls of one client by it.
+            // Each call has its own nonce, so that servers cannot match the calls of one client by
+            // it.
             let nonce = Nonce(rand::rng().random());
             let query = self.create_query(selector);
             let Response::Fresh(heads, proof) =

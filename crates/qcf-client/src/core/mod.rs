@@ -1,8 +1,8 @@
 //! The protocol client without storage: fresh checkpoints, submissions and verified pages.
 //!
-//! One [`Core`] serves any number of concurrent [`Operation`]s. It shares only verified public facts
-//! between them (configurations and certificates), and never which servers answered: a client that
-//! remembered that would be recognizable by its choice of servers.
+//! One [`Core`] serves any number of concurrent [`Operation`]s. It shares only verified public
+//! facts between them (configurations and certificates), and never which servers answered: a client
+//! that remembered that would be recognizable by its choice of servers.
 
 mod certificates;
 mod change;
@@ -42,7 +42,8 @@ const SOCKS5_ROUND_TRIP: Duration = Duration::from_millis(600);
 /// How long a client waits, and how many servers it asks at once.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    /// The expected round trip to a server through the transport. Every hedging delay derives from it.
+    /// The expected round trip to a server through the transport. Every hedging delay derives from
+    /// it.
     pub round_trip: Duration,
     /// How long one step may go without a verified answer. A send has two steps.
     pub timeout: Duration,
@@ -88,8 +89,8 @@ impl Core {
         }))
     }
 
-    /// Uses the SOCKS5 proxy at `proxy_address`, or else the network's relays. `round_trip` replaces
-    /// the default of that transport. Does no I/O.
+    /// Uses the SOCKS5 proxy at `proxy_address`, or else the network's relays. `round_trip`
+    /// replaces the default of that transport. Does no I/O.
     pub fn with_standard_transport(
         network: Network,
         proxy_address: Option<String>,

@@ -109,8 +109,8 @@ impl Operation {
         self.traffic.lock().clone()
     }
 
-    /// Calls one server of the latest known roster, without a timeout. The response is not verified,
-    /// and is never [`Response::Rejected`].
+    /// Calls one server of the latest known roster, without a timeout. The response is not
+    /// verified, and is never [`Response::Rejected`].
     pub async fn call(&self, server: ServerIndex, request: &Request) -> Result<Response, Fault> {
         let network = self.get_network();
         let member = network
@@ -131,7 +131,8 @@ impl Operation {
         }
     }
 
-    /// Verifies a checkpoint from `server`, which must supply the links to its epoch if that is new.
+    /// Verifies a checkpoint from `server`, which must supply the links to its epoch if that is
+    /// new.
     pub async fn verify_checkpoint(
         &self,
         server: ServerIndex,
@@ -152,8 +153,9 @@ impl Operation {
         }
     }
 
-    /// Returns the round trip from which hedging delays derive. Under congestion it is longer, because
-    /// a late answer is then in a queue, and a second request would only lengthen that queue.
+    /// Returns the round trip from which hedging delays derive. Under congestion it is longer,
+    /// because a late answer is then in a queue, and a second request would only lengthen that
+    /// queue.
     pub(super) fn estimate_round_trip(&self) -> Duration {
         let factor = if self.is_congested() { CONGESTED_ROUND_TRIP_FACTOR } else { 1 };
         factor * self.get_timing().round_trip

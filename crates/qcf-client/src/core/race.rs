@@ -23,10 +23,11 @@ pub(super) const COMMIT_DELAY_ROUND_TRIPS: u32 = 6;
 /// From the third wave on, the hedging delay doubles up to this: three silent waves in a row mean
 /// congestion far more often than faulty servers. 14 servers are still asked within 11 s.
 const MAX_DELAY_ROUND_TRIPS: u32 = 24;
-/// The first and the last ceiling of the backoff from overload. Refused clients end up retrying every
-/// 3 s on average, which leaves room for new ones.
+/// The first and the last ceiling of the backoff from overload. Refused clients end up retrying
+/// every 3 s on average, which leaves room for new ones.
 const OVERLOAD_BACKOFF_ROUND_TRIPS: [u32; 2] = [5, 60];
-/// This many rejections are replaced at once, since they may be lies. More are rare with a third lying.
+/// This many rejections are replaced at once, since they may be lies. More are rare with a third
+/// lying.
 const IMMEDIATE_REJECTION_COUNT: usize = 4;
 
 type Attempt<'a, T> =
@@ -51,7 +52,8 @@ pub(super) struct Race<'a, T> {
 /// When further servers are asked.
 #[derive(Clone, Copy)]
 enum Schedule {
-    /// A wave follows this many round trips after `start`. The estimate of one may change meanwhile.
+    /// A wave follows this many round trips after `start`. The estimate of one may change
+    /// meanwhile.
     Hedge {
         start: Instant,
         round_trip_count: f64,
@@ -228,7 +230,8 @@ impl<'a, T: Send + 'a> Race<'a, T> {
 }
 
 impl Operation {
-    /// Returns the first success of `attempt` at randomly chosen servers. `subject` names it in the error.
+    /// Returns the first success of `attempt` at randomly chosen servers. `subject` names it in the
+    /// error.
     pub(super) async fn run_race<
         'a,
         T: Send + 'a,

@@ -14,8 +14,9 @@ use super::{
 };
 
 impl Operation {
-    /// Returns an aligned position in the log of `selector` in `period`, shortly before every record
-    /// that was agreed at `time_ms` or later. The calls reveal nothing finer than `time_ms`.
+    /// Returns an aligned position in the log of `selector` in `period`, shortly before every
+    /// record that was agreed at `time_ms` or later. The calls reveal nothing finer than
+    /// `time_ms`.
     pub async fn find_position(
         &self,
         selector: &MailboxSelector,

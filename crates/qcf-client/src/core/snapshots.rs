@@ -32,7 +32,8 @@ pub(super) struct Arrival {
 
 impl<'a> SnapshotRaces<'a> {
     /// Both races start with the same single server: few servers learn of the fetch, and a storm of
-    /// fetches costs half the small calls. A silent server shows within the hedging delay of the head.
+    /// fetches costs half the small calls. A silent server shows within the hedging delay of the
+    /// head.
     pub fn new(operation: &'a Operation, selector: &'a MailboxSelector) -> Self {
         let request_head = move |server| async move {
             let call_start = Instant::now();
@@ -53,8 +54,8 @@ impl<'a> SnapshotRaces<'a> {
         }
     }
 
-    /// Returns the next verified snapshot, or `None` at the deadline if `may_time_out`. Cancelling it
-    /// loses nothing.
+    /// Returns the next verified snapshot, or `None` at the deadline if `may_time_out`. Cancelling
+    /// it loses nothing.
     pub async fn wait_for_snapshot(&mut self, may_time_out: bool) -> Option<Arrival> {
         loop {
             let widening_time = self.deadline - self.operation.get_timing().timeout / 4;

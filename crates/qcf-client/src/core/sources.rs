@@ -7,7 +7,8 @@ use tokio::time::Instant;
 
 use super::{Operation, picker::ServerPicker};
 
-/// The pages in flight at a server that has shown a verified head, and at one that has delivered a page.
+/// The pages in flight at a server that has shown a verified head, and at one that has delivered a
+/// page.
 const INITIAL_CAPACITY: usize = 2;
 const FULL_CAPACITY: usize = 8;
 /// A download tries further servers until it has this many sources.
@@ -88,7 +89,8 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// Chooses the server for a page that failed or is late at the `excluded` servers. `None` means later.
+    /// Chooses the server for a page that failed or is late at the `excluded` servers. `None` means
+    /// later.
     pub fn choose_for_retry(&mut self, excluded: &[ServerIndex]) -> Option<ServerIndex> {
         if let Some(source) = self.choose_source(excluded) {
             return Some(source);
@@ -118,7 +120,8 @@ impl<'a> Sources<'a> {
             .map(|(server, _)| *server)
     }
 
-    /// Returns a server that has not been tried. If it is silent, that costs one late page and no bytes.
+    /// Returns a server that has not been tried. If it is silent, that costs one late page and no
+    /// bytes.
     fn explore(&mut self) -> Option<ServerIndex> {
         let busy_count = self
             .loads

@@ -1,7 +1,7 @@
 //! Encryption and authentication of profile rows.
 //!
-//! Every profile uses this code. Without a passphrase the key is derived from the header alone, so it
-//! hides nothing and serves as a checksum.
+//! Every profile uses this code. Without a passphrase the key is derived from the header alone, so
+//! it hides nothing and serves as a checksum.
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -98,7 +98,8 @@ impl Profile {
         self.write(|transaction| transaction.put(&OwnDevice(key)))
     }
 
-    /// Stores a registration on `network`. Keys, cursors and messages of earlier registrations remain.
+    /// Stores a registration on `network`. Keys, cursors and messages of earlier registrations
+    /// remain.
     pub fn store_credential(
         &self,
         network: &Network,

@@ -25,8 +25,9 @@ const SCHEMA: &str = "
     CREATE TABLE entry (id INTEGER PRIMARY KEY, kind TEXT NOT NULL, key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
     CREATE INDEX entry_by_kind ON entry (kind);";
 
-/// A write-ahead log would keep deleted rows in a second file, so the profile uses a rollback journal.
-/// The cache of at most 16 MiB holds the indexes of 100,000 entries, which the integrity check reads at random.
+/// A write-ahead log would keep deleted rows in a second file, so the profile uses a rollback
+/// journal. The cache of at most 16 MiB holds the indexes of 100,000 entries, which the integrity
+/// check reads at random.
 const SETTINGS: &str = "
     PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON;
     PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON; PRAGMA trusted_schema = OFF;
@@ -124,7 +125,8 @@ impl Transaction<'_> {
         rows.iter().map(|sealed| decode_entry(self.cipher, sealed)).collect()
     }
 
-    /// Returns at most `max_count` entries, newest first, after the newest `offset`. Decrypts no others.
+    /// Returns at most `max_count` entries, newest first, after the newest `offset`. Decrypts no
+    /// others.
     pub fn list_newest<E: Entry>(&self, offset: u32, max_count: u32) -> StorageResult<Vec<E>> {
         let rows = self.select_rows::<E>("DESC", offset, max_count)?;
         rows.iter().map(|sealed| decode_entry(self.cipher, sealed)).collect()
@@ -173,7 +175,8 @@ impl Transaction<'_> {
         Ok(statement.execute([self.get_index::<E>(key)])? > 0)
     }
 
-    /// Checks the file's trees and indexes, where damage could hide an entry instead of altering it.
+    /// Checks the file's trees and indexes, where damage could hide an entry instead of altering
+    /// it.
     pub fn check_structure(&self) -> StorageResult<()> {
         let verdict: String =
             self.inner.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
@@ -227,7 +230,8 @@ impl Transaction<'_> {
     }
 }
 
-/// Builds the file under a temporary name, so that an empty or partial `profile.db` always means damage.
+/// Builds the file under a temporary name, so that an empty or partial `profile.db` always means
+/// damage.
 fn create_file(directory: &Path, header: &Header) -> StorageResult<()> {
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]

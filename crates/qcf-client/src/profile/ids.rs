@@ -9,8 +9,8 @@ use crate::{Error, InputError};
 const MIN_ID_PREFIX_LENGTH: usize = 8;
 
 impl Profile {
-    /// Returns the id of the message or outbox entry that starts with `prefix`: 8 or more hexadecimal
-    /// digits. A whole id is returned without a lookup.
+    /// Returns the id of the message or outbox entry that starts with `prefix`: 8 or more
+    /// hexadecimal digits. A whole id is returned without a lookup.
     pub fn find_id(&self, prefix: &str) -> Result<Digest, Error> {
         Ok(self.find_ids(&[prefix])?[0])
     }
@@ -32,7 +32,8 @@ impl Profile {
         Ok(ids?)
     }
 
-    /// Overwrites the message or outbox entry `id` with its keys. A request that was sent gets no more replies.
+    /// Overwrites the message or outbox entry `id` with its keys. A request that was sent gets no
+    /// more replies.
     pub fn delete(&self, id: &Digest) -> Result<(), Error> {
         self.delete_all(&[*id])
     }

@@ -1,8 +1,8 @@
 //! The mailboxes that a profile reads, their cursors, and the pages that await decryption.
 //!
-//! A cursor advances when its page is stored, not when it is decrypted. Decryption takes longer for a
-//! record that matches, so a cursor that waited for it would show the servers, after an interrupted
-//! fetch, how many records matched.
+//! A cursor advances when its page is stored, not when it is decrypted. Decryption takes longer for
+//! a record that matches, so a cursor that waited for it would show the servers, after an
+//! interrupted fetch, how many records matched.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -66,13 +66,15 @@ impl Subscription {
 }
 
 impl Profile {
-    /// Returns the mailboxes that the profile reads: its own first, then the one polled longest ago.
+    /// Returns the mailboxes that the profile reads: its own first, then the one polled longest
+    /// ago.
     pub fn list_mailboxes(&self) -> Result<Vec<Mailbox>, ProfileError> {
         let subscriptions = self.read(|transaction| transaction.list_subscriptions())?;
         Ok(subscriptions.into_iter().map(|subscription| subscription.mailbox).collect())
     }
 
-    /// Returns whether downloaded records await trial decryption, so that the inbox may lack messages.
+    /// Returns whether downloaded records await trial decryption, so that the inbox may lack
+    /// messages.
     pub fn has_undecrypted_records(&self) -> Result<bool, ProfileError> {
         self.read(|transaction| Ok(transaction.count::<SpooledPage>()? > 0))
     }
@@ -161,8 +163,8 @@ impl Transaction<'_> {
         Ok(missed_periods)
     }
 
-    /// Erases the keys that can no longer decrypt anything new after `fetched`, a fetch of `mailbox`.
-    /// The spool must be empty.
+    /// Erases the keys that can no longer decrypt anything new after `fetched`, a fetch of
+    /// `mailbox`. The spool must be empty.
     pub(crate) fn erase_unneeded_keys(
         &self,
         mailbox: Mailbox,

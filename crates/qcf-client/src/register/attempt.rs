@@ -90,7 +90,8 @@ impl Attempt {
     }
 }
 
-/// Returns the time of a claim that is made at `time_ms`: the start of its minute, or of its period.
+/// Returns the time of a claim that is made at `time_ms`: the start of its minute, or of its
+/// period.
 pub(super) fn round_claim_time(schedule: &Schedule, time_ms: u64) -> u32 {
     let period_start_ms = schedule.get_period_start_ms(schedule.get_period(time_ms));
     let minute_start_s = to_seconds(time_ms) / TIME_STEP_S * TIME_STEP_S;

@@ -47,7 +47,8 @@ impl Session<'_> {
         }
     }
 
-    /// Calls once. Returns `None` unless the server answers, in time, in a way that a retry would not change.
+    /// Calls once. Returns `None` unless the server answers, in time, in a way that a retry would
+    /// not change.
     pub async fn call_once(&self, index: ServerIndex, step: Step) -> Option<RegistrationResponse> {
         let request = RegistrationRequest {
             epoch: self.network.get_config().epoch,
@@ -109,7 +110,8 @@ impl Session<'_> {
         }
     }
 
-    /// Returns the step for the next proof. Asks for the challenge mail meanwhile, once, if `needs_challenge`.
+    /// Returns the step for the next proof. Asks for the challenge mail meanwhile, once, if
+    /// `needs_challenge`.
     async fn wait_for_proof(&self, index: ServerIndex, needs_challenge: &mut bool) -> Step {
         let receive_proof = async {
             loop {

@@ -108,7 +108,8 @@ async fn start_attempt(
     Ok((attempt, fresh, work))
 }
 
-/// Returns the attempt to resume, or else `attempt`, which is on disk before any server hears of it.
+/// Returns the attempt to resume, or else `attempt`, which is on disk before any server hears of
+/// it.
 async fn prepare_attempt(
     profile: Option<&Profile>,
     attempt: Attempt,

@@ -57,7 +57,8 @@ impl MaildirCodes {
 impl CodeSource for MaildirCodes {
     async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError> {
         loop {
-            // The mails of one registration arrive together, so polling is fastest after an arrival.
+            // The mails of one registration arrive together, so polling is fastest after an
+            // arrival.
             sleep((self.last_arrival.elapsed() / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
                 .await;
             let reader = self.reader.clone();

@@ -15,8 +15,8 @@ use tokio::{sync::watch, time::Instant};
 use super::{Attempt, Code, Progress};
 use crate::core::FreshCheckpoint;
 
-/// The candidates that are kept for one server until it has refused them. The true code is lost if it
-/// arrives behind this many false ones, which takes 45 MB of mail.
+/// The candidates that are kept for one server until it has refused them. The true code is lost if
+/// it arrives behind this many false ones, which takes 45 MB of mail.
 const MAX_CANDIDATE_COUNT: usize = 1 << 20;
 /// Codes of other registrations are kept only to count the distinct ones.
 const MAX_FOREIGN_CODE_COUNT: usize = 10_000;

@@ -14,7 +14,8 @@ use crate::Timing;
 const GRACE_ROUND_TRIPS: u32 = 20;
 
 impl State {
-    /// Fails if the registration, which started `elapsed` ago, can no longer reach a quorum of shares.
+    /// Fails if the registration, which started `elapsed` ago, can no longer reach a quorum of
+    /// shares.
     pub fn check_viability(
         &self,
         timing: &Timing,

@@ -16,7 +16,8 @@ use super::{
 };
 use crate::{Address, FetchOptions, Mailbox, WatchEvent, profile::Subscription};
 
-/// Returns the requests of two fetches with their times, without nonces and servers, which are random.
+/// Returns the requests of two fetches with their times, without nonces and servers, which are
+/// random.
 async fn observe_fetches(
     simulation: &Simulation,
     user: &User,

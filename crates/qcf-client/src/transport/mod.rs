@@ -8,9 +8,8 @@ mod relay;
 mod socks5;
 
 use async_trait::async_trait;
-use qcf_protocol::{Descriptor, Request, Response, oblivious::SealError};
-
 pub use pool::Pooling;
+use qcf_protocol::{Descriptor, Request, Response, oblivious::SealError};
 pub use relay::RelayTransport;
 pub use socks5::Socks5Transport;
 

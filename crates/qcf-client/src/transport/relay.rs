@@ -32,7 +32,8 @@ use super::{
 const DIAL_STAGGER: Duration = Duration::from_millis(400);
 /// One call is sent on this many connections at most, so that overload is not multiplied.
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// The attempts that an overloaded relay uses up: one more relay is tried, and then the caller backs off.
+/// The attempts that an overloaded relay uses up: one more relay is tried, and then the caller
+/// backs off.
 const REFUSAL_ATTEMPT_COST: usize = 2;
 
 /// Sends each call through one of several relays, and repeats it through another if that relay is

@@ -4,16 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use qcf_client::Outcome;
-use qcf_client::core::FetchPlan;
-use qcf_client::retry::draw_poisson_interval;
-use qcf_protocol::constants::CURSOR_ALIGNMENT;
-use qcf_protocol::{Address, LogId, PageRequest, Request};
+use qcf_client::{Outcome, core::FetchPlan, retry::draw_poisson_interval};
+use qcf_protocol::{Address, LogId, PageRequest, Request, constants::CURSOR_ALIGNMENT};
 use rand::rngs::StdRng;
 use serde::Serialize;
 
-use super::experiment::{Experiment, Results, TrialQueue};
-use super::tap::record_calls;
+use super::{
+    experiment::{Experiment, Results, TrialQueue},
+    tap::record_calls,
+};
 
 /// The reference mailbox: its phones, and the mean time between the fetches of each.
 const PHONE_COUNT: u32 = 977;
@@ -22,7 +21,8 @@ const FETCH_INTERVAL: Duration = Duration::from_secs(4 * 3600);
 /// peak, and the busiest reporter's.
 const RECORD_RATES: [u32; 4] = [30, 600, 5_600, 94_000];
 
-/// How well a server that sees every fetch of a mailbox links one to the same phone's previous fetch.
+/// How well a server that sees every fetch of a mailbox links one to the same phone's previous
+/// fetch.
 #[derive(Serialize)]
 pub struct CursorLinkage {
     pub records_per_hour: u32,

@@ -1,16 +1,14 @@
 //! Which client sent this record? A simulation with the relay's delays and the client's hedging.
 //!
 //! The observer knows when each client's submission enters the relay, and when its copies reach the
-//! seized servers. The delays are memoryless, so the maximum-likelihood guess is the last submission
-//! that entered before the first copy arrived.
+//! seized servers. The delays are memoryless, so the maximum-likelihood guess is the last
+//! submission that entered before the first copy arrived.
 
 use std::time::Duration;
 
-use qcf_client::Timing;
-use qcf_client::retry::draw_poisson_interval;
+use qcf_client::{Timing, retry::draw_poisson_interval};
 use qcf_relay::sample_delay;
-use rand::rngs::StdRng;
-use rand::seq::index::sample;
+use rand::{rngs::StdRng, seq::index::sample};
 use serde::Serialize;
 
 use crate::reference;

@@ -1,4 +1,5 @@
-//! `qcf-lab audit`: measures what servers, relays and sources learn. docs/privacy.md has the method.
+//! `qcf-lab audit`: measures what servers, relays and sources learn. docs/privacy.md has the
+//! method.
 
 mod classifier;
 mod cursors;
@@ -12,26 +13,27 @@ mod tap;
 mod traffic;
 mod volume;
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use qcf::outcome::print_diagnostic;
 use qcf_client::{Core, Timing};
 use qcf_protocol::Parameters;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use rand::{SeedableRng, rngs::StdRng};
 
-use self::experiment::{Experiment, Results};
-use self::linkability::Linkability;
-pub use self::plot::draw_linkability;
-pub use self::report::Audit;
-use self::report::Question;
-use self::tap::Tap;
-use self::traffic::Phone;
-use self::volume::ExtraRequest;
-use crate::reference;
-use crate::temporary_cluster::TemporaryCluster;
+use self::{
+    experiment::{Experiment, Results},
+    linkability::Linkability,
+    report::Question,
+    tap::Tap,
+    traffic::Phone,
+    volume::ExtraRequest,
+};
+pub use self::{plot::draw_linkability, report::Audit};
+use crate::{reference, temporary_cluster::TemporaryCluster};
 
 /// One hour at the reference peak is 1.8 million sends, for 10,000 pairs.
 const SKEWED_SENDS_PER_PAIR: usize = 180;

@@ -5,14 +5,18 @@ use std::ops::ControlFlow;
 use anyhow::{Context, Result, ensure};
 use qcf_client::register::{Proof, RegisterOptions};
 use qcf_crypto::{ed25519, work::Work};
-use qcf_protocol::registration::{
-    ChallengeWork, Claim, RegistrationRequest, RegistrationResponse, Step, to_seconds,
+use qcf_protocol::{
+    Address, Request, Response, ServerIndex,
+    registration::{
+        ChallengeWork, Claim, RegistrationRequest, RegistrationResponse, Step, to_seconds,
+    },
 };
-use qcf_protocol::{Address, Request, Response, ServerIndex};
 
-use super::experiment::{Experiment, Results, TrialQueue};
-use super::tap::record_calls;
-use super::traffic::{Phone, list_addresses};
+use super::{
+    experiment::{Experiment, Results, TrialQueue},
+    tap::record_calls,
+    traffic::{Phone, list_addresses},
+};
 use crate::temporary_cluster::SERVER_COUNT;
 
 impl Experiment<'_> {

@@ -4,11 +4,13 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::classifier::Auc;
-use super::cursors::CursorLinkage;
-use super::linkability::Linkability;
-use super::seizure::Seizure;
-use super::volume::{DeskResult, ExtraRequest};
+use super::{
+    classifier::Auc,
+    cursors::CursorLinkage,
+    linkability::Linkability,
+    seizure::Seizure,
+    volume::{DeskResult, ExtraRequest},
+};
 
 #[derive(Serialize)]
 pub struct Audit {

@@ -1,23 +1,29 @@
 //! Does a seized server or relay hold an address, a value derived from one, a note or a client's
 //! network address? The processes log at trace level, through successes and failures.
 
-use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD_NO_PAD;
-use qcf_client::register::{FixedCodes, Proof, RegisterOptions};
-use qcf_client::transport::{Pooling, RelayTransport};
-use qcf_client::{Core, FetchOptions, Note, Timing};
-use qcf_crypto::hash::hash_parts;
-use qcf_crypto::ibe::hash_identity;
-use qcf_protocol::registration::{Claim, RegistrationRequest, Step};
-use qcf_protocol::{Address, Network, Parameters, RelayEntry, Request};
+use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
+use qcf_client::{
+    Core, FetchOptions, Note, Timing,
+    register::{FixedCodes, Proof, RegisterOptions},
+    transport::{Pooling, RelayTransport},
+};
+use qcf_crypto::{hash::hash_parts, ibe::hash_identity};
+use qcf_protocol::{
+    Address, Network, Parameters, RelayEntry, Request,
+    registration::{Claim, RegistrationRequest, Step},
+};
 use serde::Serialize;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
+    net::{TcpListener, TcpSocket, TcpStream},
+};
 
 use super::traffic::require_saved;
 use crate::temporary_cluster::TemporaryCluster;
@@ -36,8 +42,8 @@ pub struct Seizure {
     pub pattern_count: usize,
     /// Each secret that was found, with its location.
     pub findings: Vec<String>,
-    /// The positive control: the scan finds the address in the mail sink's files, and every secret in
-    /// a log that prints them.
+    /// The positive control: the scan finds the address in the mail sink's files, and every secret
+    /// in a log that prints them.
     pub is_control_caught: bool,
 }
 

@@ -4,9 +4,11 @@
 //! operation, with times that no relay delay has blurred. A distinguisher that fails on it fails on
 //! the view of f servers, of a relay and of a source.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -56,7 +58,8 @@ pub async fn record_calls<T>(lookup_delay: Duration, future: impl Future<Output 
     record_calls_after(Duration::ZERO, lookup_delay, future).await
 }
 
-/// Like [`record_calls`], with the first calls held for `idle_time`, as if the user had started later.
+/// Like [`record_calls`], with the first calls held for `idle_time`, as if the user had started
+/// later.
 pub async fn record_calls_after<T>(
     idle_time: Duration,
     lookup_delay: Duration,
@@ -117,8 +120,8 @@ impl Transport for Tap {
 }
 
 impl View {
-    /// Returns the counts, sizes, times, servers and positions of the calls. Every view gives the same
-    /// number of features, with -1 for an absent one.
+    /// Returns the counts, sizes, times, servers and positions of the calls. Every view gives the
+    /// same number of features, with -1 for an absent one.
     pub fn extract_features(&self) -> Vec<f32> {
         let origin = self.0.first().map_or_else(Instant::now, |call| call.start);
         let to_seconds = |time: Instant| (time - origin).as_secs_f32();
@@ -163,7 +166,8 @@ impl View {
         })
     }
 
-    /// Returns the seconds from the latest earlier response to `call`, which is the client's own time.
+    /// Returns the seconds from the latest earlier response to `call`, which is the client's own
+    /// time.
     fn measure_reaction_time(&self, call: &Call) -> f32 {
         let ends = self.0.iter().filter_map(|other| Some(other.response?.0));
         ends.filter(|end| *end <= call.start)

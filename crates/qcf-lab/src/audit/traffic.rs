@@ -1,24 +1,30 @@
 //! The experiments on sends and fetches: is the address registered, and of what kind is the record?
 
-use std::collections::{BTreeSet, HashSet};
-use std::time::Duration;
+use std::{
+    collections::{BTreeSet, HashSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use qcf_client::core::FetchPlan;
-use qcf_client::{Client, FetchOptions, Note, Outcome, SendReport};
-use qcf_protocol::constants::{MAX_NOTE_SIZE, RECORD_SIZE};
-use qcf_protocol::registration::{Notice, OwnershipCertificate};
-use qcf_protocol::{Address, Digest, Record};
+use qcf_client::{Client, FetchOptions, Note, Outcome, SendReport, core::FetchPlan};
+use qcf_protocol::{
+    Address, Digest, Record,
+    constants::{MAX_NOTE_SIZE, RECORD_SIZE},
+    registration::{Notice, OwnershipCertificate},
+};
 use rand::distr::{Alphanumeric, SampleString};
 use rayon::prelude::*;
 
-use super::classifier::Samples;
-use super::experiment::{Experiment, Results, TrialQueue};
-use super::tap::{View, record_calls, record_calls_after};
+use super::{
+    classifier::Samples,
+    experiment::{Experiment, Results, TrialQueue},
+    tap::{View, record_calls, record_calls_after},
+};
 
-/// The phones share a processor that is busiest after each block. Without a random pause of about two
-/// blocks, a send's first call would leave at a phase of the block cycle that depends on its kind.
+/// The phones share a processor that is busiest after each block. Without a random pause of about
+/// two blocks, a send's first call would leave at a phase of the block cycle that depends on its
+/// kind.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(300);
 
 /// A registered reporter and a source who writes to her mailbox. No other phone reads it.

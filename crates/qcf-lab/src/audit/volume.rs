@@ -1,18 +1,18 @@
 //! What the public lengths of mailboxes reveal: one extra request under cover, and skewed traffic
 //! with and without the desk mailbox.
 
-use std::collections::HashMap;
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use qcf_client::retry::draw_poisson_interval;
-use qcf_protocol::constants::RECORD_SIZE;
-use qcf_protocol::{Address, Layout, Network};
+use qcf_protocol::{Address, Layout, Network, constants::RECORD_SIZE};
 use qcf_server::cover::CoverConfig;
 use rand::rngs::StdRng;
 use serde::Serialize;
 
-use crate::generate::recipients::{RecipientModel, format_user_address};
-use crate::reference;
+use crate::{
+    generate::recipients::{RecipientModel, format_user_address},
+    reference,
+};
 
 const DESK_COUNTS: [usize; 4] = [0, 10, 100, 300];
 
@@ -69,7 +69,8 @@ impl ExtraRequest {
     }
 }
 
-/// The likelihood ratio of a count k is k / `mean_count`. Both windows of a pair have the same cover.
+/// The likelihood ratio of a count k is k / `mean_count`. Both windows of a pair have the same
+/// cover.
 fn simulate_advantage(mean_count: f64, pair_count: usize, rng: &mut StdRng) -> f64 {
     let window = Duration::from_secs_f64(mean_count);
     let is_positive = |count: usize| count as f64 > mean_count;

@@ -1,18 +1,23 @@
 //! What a mode can change, and the honest server that it acts on.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, Outbox, PeerKey};
 use qcf_protocol::{Request, Response, Submission};
-use qcf_server::replica::messages::{Answer, RecoveryMessage, decode_message, encode_message};
-use qcf_server::{Handler, ReplicaHandle};
+use qcf_server::{
+    Handler, ReplicaHandle,
+    replica::messages::{Answer, RecoveryMessage, decode_message, encode_message},
+};
 
-use crate::serve::control::Control;
-use crate::trace::Mode;
+use crate::{serve::control::Control, trace::Mode};
 
 /// Each default is the honest behavior.
 #[async_trait]
@@ -68,8 +73,8 @@ impl Server {
         std::future::pending().await
     }
 
-    /// Sends a message. If it answers a peer that catches up, `falsify` may change the answer first,
-    /// and returns whether it did.
+    /// Sends a message. If it answers a peer that catches up, `falsify` may change the answer
+    /// first, and returns whether it did.
     pub fn send_falsified_answer(
         &self,
         channel: Channel,

@@ -2,8 +2,10 @@
 //! registrations. A notice looks like any record, so no leader can single those out in a block.
 
 use async_trait::async_trait;
-use qcf_protocol::registration::{RegistrationResponse, Step};
-use qcf_protocol::{Request, Response, Submission};
+use qcf_protocol::{
+    Request, Response, Submission,
+    registration::{RegistrationResponse, Step},
+};
 
 use super::behavior::{Behavior, Server};
 

@@ -1,13 +1,17 @@
 //! Shows two histories. Half of the peers get the honest messages. The other half get a valid twin
 //! of each proposal, signed votes that conflict with the honest ones, and no certificate.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qcf_consensus::votes::{VoteSummary, decode_vote, encode_vote};
-use qcf_consensus::{Channel, PeerKey};
+use qcf_consensus::{
+    Channel, PeerKey,
+    votes::{VoteSummary, decode_vote, encode_vote},
+};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{Block, Body, Digest, Submission, VoteSubject};
 use qcf_server::replica::messages::{
@@ -20,7 +24,8 @@ const MAX_TWIN_COUNT: usize = 64;
 
 #[derive(Default)]
 pub struct Equivocate {
-    /// The candidates for the block that is being built. A compact proposal names them only by key.
+    /// The candidates for the block that is being built. A compact proposal names them only by
+    /// key.
     candidates: Mutex<HashMap<RecordKey, Submission>>,
     /// The digest of the twin of each recent proposal, by epoch and view.
     twins: Mutex<BTreeMap<(u64, u64), Digest>>,

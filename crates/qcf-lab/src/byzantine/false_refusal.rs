@@ -1,8 +1,7 @@
 //! Claims that there is no quorum, keeps the record, and submits it later, several times.
 //! A client that believed the claim would report `refused` for a record that then appears.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use qcf_protocol::{Rejection, Request, Response};

@@ -2,13 +2,12 @@
 //! them, on every channel.
 
 use bytes::Bytes;
-use qcf_consensus::votes::encode_vote;
-use qcf_consensus::{Channel, PeerKey};
+use qcf_consensus::{Channel, PeerKey, votes::encode_vote};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{Block, Body, Digest, Header, LogId, Record, Submission, VoteSubject};
-use qcf_server::Tip;
-use qcf_server::replica::messages::{
-    PendingMessage, ProposalMessage, Query, RecoveryMessage, encode_message,
+use qcf_server::{
+    Tip,
+    replica::messages::{PendingMessage, ProposalMessage, Query, RecoveryMessage, encode_message},
 };
 use rand::RngExt;
 

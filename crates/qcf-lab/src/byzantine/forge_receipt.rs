@@ -3,9 +3,9 @@
 
 use async_trait::async_trait;
 use qcf_crypto::multisig;
-use qcf_protocol::merkle::PartialTree;
 use qcf_protocol::{
     Head, MailboxQuery, ReceiptProof, Request, Response, Signers, Submission, VoteSubject,
+    merkle::PartialTree,
 };
 use qcf_server::Tip;
 

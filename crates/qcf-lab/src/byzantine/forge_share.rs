@@ -1,10 +1,14 @@
 //! Answers before any honest server, with shares that are right for every period but one.
 
 use async_trait::async_trait;
-use qcf_crypto::ibe::Ephemeral;
-use qcf_crypto::threshold::{KEY_SHARE_SIZE, MasterShare};
-use qcf_protocol::registration::{Claim, RegistrationResponse, ShareRequest, Step};
-use qcf_protocol::{Request, Response};
+use qcf_crypto::{
+    ibe::Ephemeral,
+    threshold::{KEY_SHARE_SIZE, MasterShare},
+};
+use qcf_protocol::{
+    Request, Response,
+    registration::{Claim, RegistrationResponse, ShareRequest, Step},
+};
 use qcf_server::Tip;
 use rand::RngExt;
 

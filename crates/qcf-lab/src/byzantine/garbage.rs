@@ -1,7 +1,9 @@
 //! Sends random bytes and damaged copies of its real messages on every channel.
 
-use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::{
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, PeerKey};

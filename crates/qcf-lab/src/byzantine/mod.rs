@@ -15,8 +15,10 @@ mod stall;
 mod truncate_read;
 mod withhold;
 
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -25,8 +27,7 @@ use qcf_protocol::{Request, Response, Roster, Submission};
 use qcf_server::{Handler, Hooks, ReplicaHandle};
 
 use self::behavior::{Behavior, Server};
-use crate::serve::control::Control;
-use crate::trace::Mode;
+use crate::{serve::control::Control, trace::Mode};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use qcf_protocol::registration::Step;
-use qcf_protocol::{Request, Response};
+use qcf_protocol::{Request, Response, registration::Step};
 
 use super::behavior::{Behavior, Server};
 

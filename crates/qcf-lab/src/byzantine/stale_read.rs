@@ -1,17 +1,19 @@
 //! Serves authentic state that is 15 s old as the latest, to clients and to peers that catch up.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, PeerKey};
-use qcf_protocol::merkle::LeafProof;
-use qcf_protocol::{MailboxQuery, Nonce, NonceProof, PageRequest, Rejection, Request, Response};
-use qcf_server::Tip;
-use qcf_server::replica::messages::Answer;
+use qcf_protocol::{
+    MailboxQuery, Nonce, NonceProof, PageRequest, Rejection, Request, Response, merkle::LeafProof,
+};
+use qcf_server::{Tip, replica::messages::Answer};
 
 use super::behavior::{Behavior, RoundRobin, Server};
 

@@ -1,5 +1,5 @@
-//! Omits trailing or interior records from pages and blocks, for clients and for peers that catch up.
-//! Its heads are right, so that clients choose it as a source of pages.
+//! Omits trailing or interior records from pages and blocks, for clients and for peers that catch
+//! up. Its heads are right, so that clients choose it as a source of pages.
 
 use std::sync::Arc;
 

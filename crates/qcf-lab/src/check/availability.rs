@@ -2,18 +2,23 @@
 
 use anyhow::{Result, bail, ensure};
 
-use super::evidence::{Evidence, Line, get_final_outcome};
-use super::verdict::Findings;
-use crate::history::{Call, FaultEntry, FetchEntry, FetchOutcome, SendEntry, SendOutcome};
-use crate::report::latency::{Span, find_longest_gap_us};
-use crate::trace::Action;
+use super::{
+    evidence::{Evidence, Line, get_final_outcome},
+    verdict::Findings,
+};
+use crate::{
+    history::{Call, FaultEntry, FetchEntry, FetchOutcome, SendEntry, SendOutcome},
+    report::latency::{Span, find_longest_gap_us},
+    trace::Action,
+};
 
 /// The promise is about a second. Three leave room for a loaded machine and a second failed leader.
 const MAX_STALL_ROUND_TRIPS: u64 = 30;
 const MIN_ROUND_TRIP_MS: u64 = 100;
 /// The stall is measured over the operations that overlap this window around the fault.
 const WINDOW_BEFORE_US: i64 = 1_000_000;
-/// The window outlasts the limit by this much, so that clipping hides no stall that exceeds the limit.
+/// The window outlasts the limit by this much, so that clipping hides no stall that exceeds the
+/// limit.
 const WINDOW_MARGIN_US: i64 = 2_000_000;
 /// With fewer operations in the window, a gap shows one client's retries and not a stall.
 const MIN_OPERATION_COUNT: usize = 100;

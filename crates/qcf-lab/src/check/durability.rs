@@ -3,9 +3,11 @@
 use anyhow::{Context, Result, bail, ensure};
 use qcf_protocol::{Header, LogId};
 
-use super::evidence::{Evidence, Observation, get_final_outcome};
-use super::inbox::check_inboxes;
-use super::verdict::Findings;
+use super::{
+    evidence::{Evidence, Observation, get_final_outcome},
+    inbox::check_inboxes,
+    verdict::Findings,
+};
 use crate::history::{LogEntry, SendEntry, SendOutcome};
 
 pub fn check_durability(evidence: &Evidence) -> Findings {
@@ -50,7 +52,8 @@ fn check_chain(earlier: (usize, &Header), later: (usize, &Header)) -> Result<()>
     Ok(())
 }
 
-/// Takes two heads of one log in order of height. This rule needs no disk, so it covers deleted logs.
+/// Takes two heads of one log in order of height. This rule needs no disk, so it covers deleted
+/// logs.
 fn check_growth(earlier: &Observation, later: &Observation) -> Result<()> {
     let is_extension =
         earlier.head.length < later.head.length || earlier.head.root == later.head.root;

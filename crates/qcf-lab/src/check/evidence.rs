@@ -8,8 +8,7 @@ use qcf_protocol::{
 };
 use rayon::prelude::*;
 
-use super::logs::AgreedLogs;
-use super::timeline::Timeline;
+use super::{logs::AgreedLogs, timeline::Timeline};
 use crate::history::{
     Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, LogEntry, ProcessKind,
     ReceiptEvidence, RegisterEntry, Run, SendEntry, SendOutcome, ServerEntry,

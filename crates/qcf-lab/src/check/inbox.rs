@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Result, ensure};
 use qcf_protocol::{Digest, LogId};
 
-use super::evidence::{Evidence, Line, get_final_outcome};
-use super::verdict::Findings;
+use super::{
+    evidence::{Evidence, Line, get_final_outcome},
+    verdict::Findings,
+};
 use crate::history::{DecryptedMessage, FetchEntry, Inbox, SendOutcome, digest_note};
 
 /// What the history says was sent to one address.

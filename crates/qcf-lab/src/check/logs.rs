@@ -1,12 +1,16 @@
 //! The agreed logs, as the reference server read them from its disk after the run.
 
-use std::collections::{HashMap, HashSet};
-use std::convert::Infallible;
-use std::ops::Range;
+use std::{
+    collections::{HashMap, HashSet},
+    convert::Infallible,
+    ops::Range,
+};
 
 use anyhow::{Context, Result, ensure};
-use qcf_protocol::merkle::{Frontier, compute_root};
-use qcf_protocol::{Digest, LogId, Network};
+use qcf_protocol::{
+    Digest, LogId, Network,
+    merkle::{Frontier, compute_root},
+};
 use rayon::prelude::*;
 
 use crate::history::Run;

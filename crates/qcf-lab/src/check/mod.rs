@@ -21,9 +21,11 @@ use std::path::Path;
 use anyhow::Result;
 use rayon::prelude::*;
 
-use self::evidence::Evidence;
 pub use self::verdict::Verdicts;
-use self::verdict::{Findings, Promise, Verdict};
+use self::{
+    evidence::Evidence,
+    verdict::{Findings, Promise, Verdict},
+};
 use crate::history::{Entry, Run, read_history};
 
 /// Fails only if `history_file` is not a well-formed history.

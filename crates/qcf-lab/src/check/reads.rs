@@ -3,12 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use qcf_protocol::mailbox::verify_heads;
-use qcf_protocol::{Digest, LogId};
+use qcf_protocol::{Digest, LogId, mailbox::verify_heads};
 use rayon::prelude::*;
 
-use super::evidence::{Evidence, Line, parse_address};
-use super::verdict::Findings;
+use super::{
+    evidence::{Evidence, Line, parse_address},
+    verdict::Findings,
+};
 use crate::history::{Encoded, FetchEntry, FetchOutcome, FetchedRange, digest_leaves};
 
 /// Pairs of a time and the greatest value that a client had verified by then. Both increase.
@@ -19,7 +20,8 @@ struct Validator<'a> {
     evidence: &'a Evidence,
     /// By shard, since only the times of one shard compare exactly.
     heights: HashMap<usize, RunningMaximum>,
-    /// The digest of each distinct range of an agreed log. Phones of one mailbox share most ranges.
+    /// The digest of each distinct range of an agreed log. Phones of one mailbox share most
+    /// ranges.
     digests: HashMap<(LogId, u64, u64), Digest>,
 }
 

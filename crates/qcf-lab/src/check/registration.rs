@@ -1,14 +1,17 @@
 //! P4 and P8: a registration yields the right keys, and leaves a notice that its owner can read.
 
 use anyhow::{Context, Result, ensure};
-use qcf_crypto::ibe::IdentityKey;
-use qcf_crypto::threshold::{PublicPolynomial, ShareVerifier};
-use qcf_protocol::RecordKind;
-use qcf_protocol::registration::verify_notice;
+use qcf_crypto::{
+    ibe::IdentityKey,
+    threshold::{PublicPolynomial, ShareVerifier},
+};
+use qcf_protocol::{RecordKind, registration::verify_notice};
 
-use super::availability::is_service_expected;
-use super::evidence::{Evidence, parse_address};
-use super::verdict::Findings;
+use super::{
+    availability::is_service_expected,
+    evidence::{Evidence, parse_address},
+    verdict::Findings,
+};
 use crate::history::{Call, CredentialEvidence};
 
 pub fn check_keys(evidence: &Evidence) -> Findings {
@@ -43,7 +46,8 @@ pub fn check_notices(evidence: &Evidence) -> Findings {
     findings
 }
 
-/// A key is a share under the constant polynomial of the master key, so one batch verifies them all.
+/// A key is a share under the constant polynomial of the master key, so one batch verifies them
+/// all.
 fn verify_keys(evidence: &Evidence, call: &Call, credential: &CredentialEvidence) -> Result<()> {
     let (network, address, keys) = (&evidence.network, parse_address(call)?, &credential.keys.0);
     ensure!(!keys.is_empty(), "the credential has no key");

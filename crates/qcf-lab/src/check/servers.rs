@@ -3,9 +3,7 @@
 use anyhow::{bail, ensure};
 use qcf_protocol::constants::MAX_CLOCK_LEAD_MS;
 
-use super::evidence::Evidence;
-use super::timeline::SKEW_MARGIN_US;
-use super::verdict::Findings;
+use super::{evidence::Evidence, timeline::SKEW_MARGIN_US, verdict::Findings};
 use crate::history::{Call, InvalidAnswer};
 
 pub fn check_agreed_time(evidence: &Evidence) -> Findings {

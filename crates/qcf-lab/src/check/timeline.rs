@@ -3,14 +3,15 @@
 //! The two questions have different answers while a server lies or recovers, and around the time
 //! of a fault. An operation that overlaps such a time may have any outcome.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use qcf_protocol::roster::{get_fault_limit, get_quorum};
 
 use super::evidence::Line;
-use crate::history::{Call, CrashEntry, FaultEntry};
-use crate::trace::Action;
+use crate::{
+    history::{Call, CrashEntry, FaultEntry},
+    trace::Action,
+};
 
 /// Service resumes within this long after a quorum is back.
 const RESUME_TIMEOUT_US: i64 = 5_000_000;
@@ -46,7 +47,8 @@ enum Event {
 }
 
 impl Timeline {
-    /// `activity` lists each sample that a server answered: the server, the time and whether it was active.
+    /// `activity` lists each sample that a server answered: the server, the time and whether it was
+    /// active.
     pub fn new(
         server_count: usize,
         faults: &[Line<FaultEntry>],

@@ -12,7 +12,8 @@ pub struct Arguments {
     /// The pairs of observations for each question
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(50..=100_000))]
     pairs: u32,
-    /// The pairs of whole registrations, each of which costs as much as 20 sends [default: PAIRS / 10]
+    /// The pairs of whole registrations, each of which costs as much as 20 sends [default: PAIRS /
+    /// 10]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
     registration_pairs: Option<u32>,
     /// Write the plot of linkability against relay delay and load

@@ -1,19 +1,23 @@
 //! `qcf-lab host`: this host's part of a replay on several hosts.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use qcf::outcome::{CommandResult, OrBadInput, Report};
 use serde_json::json;
 
-use super::get_exit;
-use super::options::{DelayArguments, check_writable};
-use super::replay::get_trace_name;
-use crate::replay::files::copy_directory;
-use crate::replay::plan::Plan;
-use crate::replay::{HostOptions, Job, Outputs, run_host};
-use crate::trace::Trace;
+use super::{
+    get_exit,
+    options::{DelayArguments, check_writable},
+    replay::get_trace_name,
+};
+use crate::{
+    replay::{HostOptions, Job, Outputs, files::copy_directory, plan::Plan, run_host},
+    trace::Trace,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,7 +41,8 @@ pub struct Arguments {
     histories: Option<PathBuf>,
     #[command(flatten)]
     delays: DelayArguments,
-    /// Time 0 of the first trace in Unix seconds, if every host is ready by then [default: when they are]
+    /// Time 0 of the first trace in Unix seconds, if every host is ready by then [default: when
+    /// they are]
     #[arg(long, value_name = "S")]
     start_at: Option<u32>,
 }

@@ -11,8 +11,7 @@ mod replay;
 mod report;
 mod serve;
 
-use std::ffi::OsString;
-use std::process::ExitCode;
+use std::{ffi::OsString, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use qcf::outcome::{CommandResult, Exit, Format};

@@ -1,10 +1,11 @@
 //! `qcf-lab prepare`: the directory that every host of a replay starts from.
 
-use std::net::IpAddr;
-use std::path::PathBuf;
+use std::{net::IpAddr, path::PathBuf};
 
-use qcf::cluster::DEFAULT_USER_COUNT;
-use qcf::outcome::{CommandResult, OrBadInput, Report};
+use qcf::{
+    cluster::DEFAULT_USER_COUNT,
+    outcome::{CommandResult, OrBadInput, Report},
+};
 
 use super::options::PeriodArgument;
 use crate::replay::plan::{Hosts, Plan};

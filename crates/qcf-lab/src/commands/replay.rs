@@ -1,18 +1,29 @@
 //! `qcf-lab replay`: one trace on a cluster on this machine.
 
-use std::net::Ipv4Addr;
-use std::path::{Path, PathBuf};
+use std::{
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
-use qcf::cluster::{DEFAULT_RELAY_COUNT, PortRange};
-use qcf::outcome::{CommandResult, OrBadInput, Report};
+use qcf::{
+    cluster::{DEFAULT_RELAY_COUNT, PortRange},
+    outcome::{CommandResult, OrBadInput, Report},
+};
 
-use super::get_exit;
-use super::options::{DelayArguments, PeriodArgument, check_writable};
-use crate::replay::plan::{Hosts, Plan};
-use crate::replay::{HostOptions, Job, Outputs, run_host};
-use crate::report;
-use crate::trace::Trace;
+use super::{
+    get_exit,
+    options::{DelayArguments, PeriodArgument, check_writable},
+};
+use crate::{
+    replay::{
+        HostOptions, Job, Outputs,
+        plan::{Hosts, Plan},
+        run_host,
+    },
+    report,
+    trace::Trace,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {

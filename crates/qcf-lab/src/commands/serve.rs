@@ -1,10 +1,14 @@
 //! `qcf-lab serve`: `qcf server run` with the lab's hooks.
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use qcf::commands::server::prepare_server;
-use qcf::outcome::{CommandResult, Report};
+use qcf::{
+    commands::server::prepare_server,
+    outcome::{CommandResult, Report},
+};
 
 use crate::serve::LabHooks;
 

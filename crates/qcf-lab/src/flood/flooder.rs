@@ -1,9 +1,13 @@
 //! A flooder of one mailbox: it takes the whole free allowance, and buys more with every core.
 
-use std::ops::ControlFlow;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::{
+    ops::ControlFlow,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use qcf_client::core::{Core, Timing};
@@ -14,8 +18,10 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use crate::statistics::get_percentile;
-use crate::temporary_cluster::{SERVER_COUNT, TemporaryCluster};
+use crate::{
+    statistics::get_percentile,
+    temporary_cluster::{SERVER_COUNT, TemporaryCluster},
+};
 
 /// With 8 cores, this fills the mempool of each of the 4 servers.
 pub const UNPRICED_CALLS_PER_CORE: usize = 512;

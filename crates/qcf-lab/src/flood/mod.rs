@@ -9,11 +9,15 @@ use anyhow::Result;
 use qcf_protocol::Parameters;
 use serde::Serialize;
 
-use self::flooder::{Flood, Work, measure_work};
-use self::senders::{Senders, Sends};
-use crate::generate::recipients::{RecipientModel, format_user_address};
-use crate::reference;
-use crate::temporary_cluster::TemporaryCluster;
+use self::{
+    flooder::{Flood, Work, measure_work},
+    senders::{Senders, Sends},
+};
+use crate::{
+    generate::recipients::{RecipientModel, format_user_address},
+    reference,
+    temporary_cluster::TemporaryCluster,
+};
 
 const HOT_SPOT_SENDS_PER_S: u32 = 250;
 /// The honest load during the flood: to other mailboxes, and to the flooded one.

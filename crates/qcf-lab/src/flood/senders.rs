@@ -1,19 +1,20 @@
 //! Honest senders: the real client, which solves a puzzle when a server asks for one.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use qcf_client::core::{Core, Outcome, Timing};
-use qcf_client::retry::draw_poisson_interval;
+use qcf_client::{
+    core::{Core, Outcome, Timing},
+    retry::draw_poisson_interval,
+};
 use qcf_protocol::{Address, Digest};
 use serde::Serialize;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
 
-use crate::statistics::get_percentile;
-use crate::temporary_cluster::TemporaryCluster;
-use crate::transport::WorkTap;
+use crate::{statistics::get_percentile, temporary_cluster::TemporaryCluster, transport::WorkTap};
 
 pub struct Senders {
     core: Core,
@@ -39,8 +40,8 @@ impl Senders {
         Self { core, transport, duration: Duration::from_secs(duration_s.into()) }
     }
 
-    /// Starts sends at Poisson times, whether or not earlier ones have ended. The records are cover,
-    /// which costs the servers as much as a request.
+    /// Starts sends at Poisson times, whether or not earlier ones have ended. The records are
+    /// cover, which costs the servers as much as a request.
     pub async fn send_at_rate(
         &self,
         sends_per_s: u32,

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use qcf_protocol::roster::get_fault_limit;
-use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
-use rand::{RngExt, SeedableRng};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use crate::trace::{Action, Event, Fault, Mode, Operation, Role, Target};
 

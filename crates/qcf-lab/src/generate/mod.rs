@@ -6,13 +6,16 @@ pub mod recipients;
 use std::ops::Range;
 
 use qcf_protocol::constants::MAX_NOTE_SIZE;
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use self::faults::FaultSchedule;
-use self::recipients::{RecipientModel, format_user_address};
-use crate::reference;
-use crate::trace::{Event, Header, Operation, Ramp, Trace};
+use self::{
+    faults::FaultSchedule,
+    recipients::{RecipientModel, format_user_address},
+};
+use crate::{
+    reference,
+    trace::{Event, Header, Operation, Ramp, Trace},
+};
 
 // The reference setting, at scale 1. Rates are per second.
 const SEND_RATE: f64 = reference::PEAK_SENDS_PER_S as f64;

@@ -1,10 +1,8 @@
 //! Binary evidence inside a JSON line.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use base64::{Engine, engine::general_purpose::STANDARD};
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A value whose JSON form is the base64 of its wire encoding.
 #[derive(Clone, Debug, PartialEq)]

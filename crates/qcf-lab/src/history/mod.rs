@@ -8,9 +8,11 @@ mod operations;
 mod servers;
 mod writer;
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
-use std::path::Path;
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader},
+    path::Path,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use qcf_crypto::hash::hash_labeled;
@@ -18,10 +20,7 @@ use qcf_protocol::Checkpoint;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub use self::encoded::Encoded;
-pub use self::operations::*;
-pub use self::servers::*;
-pub use self::writer::HistoryWriter;
+pub use self::{encoded::Encoded, operations::*, servers::*, writer::HistoryWriter};
 use crate::trace;
 
 pub const HISTORY_VERSION: u32 = 1;

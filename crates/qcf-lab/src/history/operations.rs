@@ -119,7 +119,8 @@ pub struct FetchedRange {
     pub head: Encoded<HeadProof>,
     /// The position that the phone asked to start from.
     pub cursor: u64,
-    /// The records at `start..end` were delivered. `start` is `cursor` or an aligned position below.
+    /// The records at `start..end` were delivered. `start` is `cursor` or an aligned position
+    /// below.
     pub start: u64,
     pub end: u64,
     /// [`digest_leaves`] of the delivered records.

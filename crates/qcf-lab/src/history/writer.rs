@@ -1,9 +1,11 @@
 //! Writes history lines from many tasks.
 
-use std::collections::HashSet;
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::{
+    collections::HashSet,
+    fs::File,
+    io::{self, BufWriter, Write},
+    path::Path,
+};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;

@@ -1,7 +1,6 @@
 //! The role that moves a replay from phase to phase, and collects its history.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use qcf::runtime::get_unix_time_ms;
@@ -9,11 +8,14 @@ use qcf_client::core::Core;
 use qcf_protocol::constants::ALLOWANCE_BURST_S;
 use tokio::time::{Instant, timeout_at};
 
-use super::clock::{Clock, convert_ms_to_us};
-use super::exchange::{Exchange, Reference, Topic};
-use super::plan::PRELOAD_MARKER;
-use super::supervisor::DUMP_TIMEOUT;
-use super::{Host, Job, run_blocking};
+use super::{
+    Host, Job,
+    clock::{Clock, convert_ms_to_us},
+    exchange::{Exchange, Reference, Topic},
+    plan::PRELOAD_MARKER,
+    run_blocking,
+    supervisor::DUMP_TIMEOUT,
+};
 use crate::history::{Entry, HISTORY_VERSION, Run, ServerEntry};
 
 /// Covers the ceremony and the start of 128 servers on a small machine.

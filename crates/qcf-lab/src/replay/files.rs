@@ -1,9 +1,11 @@
 //! Operations on directory trees.
 
-use std::fs::{self, DirBuilder, Permissions};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::{
+    fs::{self, DirBuilder, Permissions},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    path::Path,
+};
 
 /// Copies the tree at `source` to `destination`, readable by its owner only.
 pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {

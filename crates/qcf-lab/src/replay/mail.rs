@@ -1,17 +1,20 @@
 //! The collector's mail sink. It speaks SMTP and keeps only the challenge codes, in memory.
 
-use std::collections::HashMap;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::Stream;
 use parking_lot::Mutex;
-use qcf_mail::code::Code;
-use qcf_mail::inbound::{self, Mail, Receiver, Refusal, ServerOptions};
-use qcf_mail::read::extract_codes_from_message;
+use qcf_mail::{
+    code::Code,
+    inbound::{self, Mail, Receiver, Refusal, ServerOptions},
+    read::extract_codes_from_message,
+};
 use qcf_protocol::Address;
-use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::{net::TcpListener, sync::watch};
 
 /// 128 servers with 128 pooled connections each.
 const MAX_CONNECTION_COUNT: usize = 16_384;

@@ -15,29 +15,31 @@ mod shard;
 mod supervisor;
 mod transport;
 
-use std::fs::File;
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
+use std::{
+    fs::File,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use qcf::cluster::{Cleanup, Cluster, Guard, Process, Program};
-use qcf::progress::Progress;
+use qcf::{
+    cluster::{Cleanup, Cluster, Guard, Process, Program},
+    progress::Progress,
+};
 use qcf_crypto::hash::hash_parts;
 use qcf_protocol::{Digest, Network};
-use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
-use tokio::sync::OnceCell;
-use tokio::task::JoinSet;
+use tokio::{net::TcpListener, runtime::Runtime, sync::OnceCell, task::JoinSet};
 
-use self::exchange::{Exchange, Session, Topic, serve_exchange};
-use self::mail::MailSink;
-use self::plan::{Delays, Plan, WORK_DIRECTORY};
 pub use self::results::Outputs;
-use self::results::ResultWriter;
-use crate::report::Report;
-use crate::trace::Trace;
+use self::{
+    exchange::{Exchange, Session, Topic, serve_exchange},
+    mail::MailSink,
+    plan::{Delays, Plan, WORK_DIRECTORY},
+    results::ResultWriter,
+};
+use crate::{report::Report, trace::Trace};
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -1,21 +1,24 @@
 //! Which host runs what, and the directory that every host starts from.
 
-use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use qcf::cluster::{
     Cluster, ClusterSpec, Endpoint, Layout, Program, Topology, count_running,
     estimate_round_trip_ms,
 };
-use qcf_protocol::Parameters;
-use qcf_protocol::parameters::get_default_mailbox_bits;
+use qcf_protocol::{Parameters, parameters::get_default_mailbox_bits};
 use qcf_server::config::DEFAULT_ROUND_TRIP_MS;
 use serde::{Deserialize, Serialize};
 
 use super::files::remove_directory;
-use crate::serve::control::{read_json, write_json};
-use crate::trace::Header;
+use crate::{
+    serve::control::{read_json, write_json},
+    trace::Header,
+};
 
 const PLAN_VERSION: u32 = 1;
 /// The ports that a topology has for relays.

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use qcf::cluster::Process;
 
-use super::clock::Clock;
-use super::exchange::{Exchange, Topic};
-use super::sampler::sample_process;
-use super::{Host, wait_for_exit};
+use super::{
+    Host,
+    clock::Clock,
+    exchange::{Exchange, Topic},
+    sampler::sample_process,
+    wait_for_exit,
+};
 use crate::history::{HistoryWriter, ProcessKind};
 
 pub(super) async fn run_relay(host: Arc<Host>, exchange: Exchange, index: usize) -> Result<()> {

@@ -1,16 +1,20 @@
 //! Merges each trace's history and writes its report, while the hosts prepare the next trace.
 
-use std::fs::File;
-use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::{
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 
-use crate::history::Entry;
-use crate::report::{Report, write_report};
+use crate::{
+    history::Entry,
+    report::{Report, write_report},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 

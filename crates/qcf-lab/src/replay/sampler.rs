@@ -1,7 +1,6 @@
 //! Samples the CPU time, memory and status of a process.
 
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Result;
 use qcf::cluster::Process;

@@ -1,11 +1,12 @@
 //! The clients of the lab: the real relay transport, behind a simulated link.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use qcf_client::core::{Core, Timing};
-use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportError};
+use qcf_client::{
+    core::{Core, Timing},
+    transport::{LinkId, RelayTransport, Reply, Transport, TransportError},
+};
 use qcf_protocol::{Descriptor, Network, Request};
 
 use super::Host;

@@ -6,25 +6,27 @@ mod resources;
 mod text;
 mod views;
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result};
-use qcf_protocol::constants::RECORD_SIZE;
-use qcf_protocol::{Network, ServerIndex};
+use qcf_protocol::{Network, ServerIndex, constants::RECORD_SIZE};
 use serde::Serialize;
 
-use self::latency::{Span, Summary, find_longest_gap_us, summarize_spans, summarize_windows};
-use self::ramp::{RampResult, summarize_ramp};
-use self::resources::{Resources, Restart, get_timeout_factor, measure_restart, summarize_samples};
-use self::views::{View, list_initial_exclusions, list_views};
-use crate::check::{Verdicts, check_entries};
-use crate::history::{
-    Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind, Run,
-    SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
+use self::{
+    latency::{Span, Summary, find_longest_gap_us, summarize_spans, summarize_windows},
+    ramp::{RampResult, summarize_ramp},
+    resources::{Resources, Restart, get_timeout_factor, measure_restart, summarize_samples},
+    views::{View, list_initial_exclusions, list_views},
 };
-use crate::statistics::{compute_ratio, get_percentile};
-use crate::trace::{Action, Header};
+use crate::{
+    check::{Verdicts, check_entries},
+    history::{
+        Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind,
+        Run, SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
+    },
+    statistics::{compute_ratio, get_percentile},
+    trace::{Action, Header},
+};
 
 /// Error texts name servers, so an outage can produce thousands of them.
 const MAX_ERROR_TEXT_COUNT: usize = 16;
@@ -92,7 +94,8 @@ pub struct Outcomes {
 pub struct Setting {
     pub trace: Header,
     pub mailbox_count: u64,
-    /// The records at time 0 in the mailboxes that the trace uses, those of earlier traces included.
+    /// The records at time 0 in the mailboxes that the trace uses, those of earlier traces
+    /// included.
     pub initial_record_count: u64,
     /// The servers that had a leader penalty at time 0.
     pub initial_excluded_leaders: Vec<ServerIndex>,

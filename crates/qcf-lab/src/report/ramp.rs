@@ -3,8 +3,7 @@
 use serde::Serialize;
 
 use super::latency::{Span, Summary, summarize_windows};
-use crate::statistics::compute_ratio;
-use crate::trace::Ramp;
+use crate::{statistics::compute_ratio, trace::Ramp};
 
 /// The service has recovered once this many seconds in a row are within the limit.
 const RECOVERED_S: usize = 3;

@@ -2,8 +2,10 @@
 
 use serde::Serialize;
 
-use crate::history::{FaultEntry, SampleEntry, StatusSample};
-use crate::statistics::compute_ratio;
+use crate::{
+    history::{FaultEntry, SampleEntry, StatusSample},
+    statistics::compute_ratio,
+};
 
 /// Rates cover the time in which the process ran and, for peer traffic, answered.
 #[derive(Debug, Default, Serialize)]
@@ -122,8 +124,7 @@ pub fn measure_restart(restart: &FaultEntry, samples: &[SampleEntry]) -> Restart
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::ProcessKind;
-    use crate::trace::Action;
+    use crate::{history::ProcessKind, trace::Action};
 
     #[test]
     fn counters_that_restart_with_the_process_are_not_subtracted() {

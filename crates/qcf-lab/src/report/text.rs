@@ -2,8 +2,7 @@
 
 use std::fmt;
 
-use super::Report;
-use super::latency::Summary;
+use super::{Report, latency::Summary};
 
 impl Report {
     /// Returns the headline figures on one line. Latencies are p50/p99 in milliseconds.

@@ -1,14 +1,15 @@
 //! The consensus views around a gap in receipts.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use qcf_protocol::ServerIndex;
 use serde::Serialize;
 
-use crate::history::{CommitEntry, FaultEntry};
-use crate::statistics::get_percentile;
-use crate::trace::{Action, Mode};
+use crate::{
+    history::{CommitEntry, FaultEntry},
+    statistics::get_percentile,
+    trace::{Action, Mode},
+};
 
 /// Commits this long before and after the gap are listed too.
 const MARGIN_MS: i64 = 500;

@@ -1,8 +1,6 @@
 //! Logs each checkpoint that this server reaches, with the leaders of the views before it.
 
-use std::fs::File;
-use std::io::Write;
-use std::path::PathBuf;
+use std::{fs::File, io::Write, path::PathBuf};
 
 use anyhow::{Context, Result};
 use qcf::runtime::get_unix_time_ms;
@@ -38,7 +36,8 @@ impl CommitLog {
         let config = tip.network.get_config_at(header.epoch)?;
         let server_count = config.roster.members.len();
         let schedule = LeaderSchedule { seed: config.compute_digest(), server_count };
-        // A penalty names the views that it covers, so the latest penalties also explain recent views.
+        // A penalty names the views that it covers, so the latest penalties also explain recent
+        // views.
         let penalties = tip.get_penalties();
         let views =
             previous.view.max(header.view.saturating_sub(MAX_LEADER_COUNT)) + 1..=header.view;

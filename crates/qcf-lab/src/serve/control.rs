@@ -1,15 +1,16 @@
-//! What a supervisor and its server process tell each other, through files in the server's directory.
-//! Files outlive a kill, so a restarted server is still isolated or Byzantine.
+//! What a supervisor and its server process tell each other, through files in the server's
+//! directory. Files outlive a kill, so a restarted server is still isolated or Byzantine.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Write,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::trace::Mode;
 

@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use qcf_protocol::mailbox::split_into_pages;
-use qcf_protocol::merkle::compute_root;
-use qcf_protocol::{Digest, LogId, MailboxQuery, PageRequest, Record};
+use qcf_protocol::{
+    Digest, LogId, MailboxQuery, PageRequest, Record, mailbox::split_into_pages,
+    merkle::compute_root,
+};
 use qcf_server::ReplicaHandle;
 
 use super::control::DumpRequest;

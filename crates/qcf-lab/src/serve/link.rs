@@ -1,8 +1,12 @@
 //! A server's simulated links to its peers: a constant delay, and isolation.
 
-use std::sync::Arc;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::{Duration, Instant};
+use std::{
+    sync::{
+        Arc,
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use parking_lot::RwLock;

@@ -5,18 +5,18 @@ pub mod control;
 mod dump;
 mod link;
 
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use qcf_consensus::Outbox;
 use qcf_protocol::Submission;
 use qcf_server::{Handler, Hooks, ReplicaHandle};
 
-use self::commits::CommitLog;
-use self::control::{Control, ControlFiles, DumpRequest, DumpResult, read_json, write_json};
-use self::link::SimulatedLinks;
+use self::{
+    commits::CommitLog,
+    control::{Control, ControlFiles, DumpRequest, DumpResult, read_json, write_json},
+    link::SimulatedLinks,
+};
 use crate::byzantine::ByzantineHooks;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);

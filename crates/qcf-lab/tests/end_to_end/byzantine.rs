@@ -1,7 +1,9 @@
 //! One replay for each mode: the lie is told, it is caught, and no promise is violated.
 
-use qcf_lab::history::{Call, CommitEntry, Entry};
-use qcf_lab::trace::Mode;
+use qcf_lab::{
+    history::{Call, CommitEntry, Entry},
+    trace::Mode,
+};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -9,7 +11,8 @@ use crate::harness::*;
 /// The time by which every server has read its mode.
 const FIRST_OPERATION_MS: u64 = 300;
 
-/// A client draws its first server at random. All of 60 calls miss one of four with probability 3e-8.
+/// A client draws its first server at random. All of 60 calls miss one of four with probability
+/// 3e-8.
 const CALL_COUNT: u64 = 60;
 
 fn create_mode_fault(mode: Mode, nodes: Value) -> Value {

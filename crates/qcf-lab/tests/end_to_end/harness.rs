@@ -1,8 +1,10 @@
 //! Writes traces, runs `qcf-lab` in a temporary directory, and reads its results.
 
-use std::fs::File;
-use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
+use std::{
+    fs::File,
+    path::PathBuf,
+    process::{Command, Output, Stdio},
+};
 
 use qcf_lab::history::{CommitEntry, Entry, Run, read_history};
 use serde_json::{Value, json};

@@ -1,4 +1,5 @@
-//! A bounded SMTP server (RFC 5321) with SIZE, PIPELINING, CHUNKING, 8BITMIME, SMTPUTF8 and STARTTLS.
+//! A bounded SMTP server (RFC 5321) with SIZE, PIPELINING, CHUNKING, 8BITMIME, SMTPUTF8 and
+//! STARTTLS.
 //!
 //! It holds messages in memory only, adds no `Received` header and never reads a peer's address.
 
@@ -118,8 +119,9 @@ pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> io::Result
 
 /// Serves SMTP on `listener` until the future is dropped, which also ends every session.
 pub async fn serve<R: Receiver>(listener: TcpListener, options: ServerOptions, receiver: Arc<R>) {
-    // The default backlog of 128 overflows when many pools connect at once. A client whose connection
-    // is dropped there may believe it open, and wait for the greeting until its timeout.
+    // The default backlog of 128 overflows when many pools connect at once. A client whose
+    // connection is dropped there may believe it open, and wait for the greeting until its
+    // timeout.
     let backlog = options.max_connections.clamp(MIN_BACKLOG, i32::MAX as usize) as i32;
     if let Err(error) = SockRef::from(&listener).listen(backlog) {
         tracing::warn!(%error, "raising the SMTP listener's backlog failed");

@@ -19,8 +19,8 @@ pub struct SmtpConfig {
     pub username: Option<String>,
     /// A file whose first line is the password of `username`.
     pub password_file: Option<PathBuf>,
-    /// The default carries 120 mails a second to a relay 100 ms away that supports no extension, and
-    /// 480 with PIPELINING and CHUNKING. Postfix allows a client 50 connections.
+    /// The default carries 120 mails a second to a relay 100 ms away that supports no extension,
+    /// and 480 with PIPELINING and CHUNKING. Postfix allows a client 50 connections.
     pub max_connections: usize,
     /// Mails that may be waiting or in flight. The default holds ten minutes of greylisting at 100
     /// registrations a second.

@@ -123,7 +123,8 @@ impl QueueState {
     }
 }
 
-/// An outage would log one line per mail, so only failures 1, 2, 4, 8 and so on of a kind are logged.
+/// An outage would log one line per mail, so only failures 1, 2, 4, 8 and so on of a kind are
+/// logged.
 fn count_failure(counter: &AtomicU64, error: SendError, description: &str) {
     let count = counter.fetch_add(1, Relaxed) + 1;
     if count.is_power_of_two() {

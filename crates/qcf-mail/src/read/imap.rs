@@ -32,7 +32,8 @@ pub struct ImapConfig {
     pub host: String,
     /// Usually 993 with [`TlsMode::Implicit`] and 143 with [`TlsMode::Starttls`].
     pub port: u16,
-    /// [`TlsMode::None`] is accepted only for a loopback `host`, such as a provider's local bridge.
+    /// [`TlsMode::None`] is accepted only for a loopback `host`, such as a provider's local
+    /// bridge.
     pub tls: TlsMode,
     /// PEM certificates to trust instead of the system's.
     pub ca_file: Option<PathBuf>,

@@ -124,7 +124,8 @@ async fn connections_recipients_commands_and_idle_time_are_bounded() {
     RawClient::connect(address, 220).await.exchange("", &[421]).await;
 }
 
-/// The test's only thread accepts nothing while it connects, so each connection waits in the backlog.
+/// The test's only thread accepts nothing while it connects, so each connection waits in the
+/// backlog.
 #[tokio::test]
 async fn burst_of_connections_fits_the_backlog() {
     let options = ServerOptions::default();

@@ -30,8 +30,8 @@ async fn send_once(client: &SmtpClient, recipient: &str) -> Result<(), SendError
         .await
 }
 
-/// Sends one mail to a server that offers `extensions`, and then gives each reply of `dialogue` only
-/// when it has read the whole request beside it. It closes the connection after the last.
+/// Sends one mail to a server that offers `extensions`, and then gives each reply of `dialogue`
+/// only when it has read the whole request beside it. It closes the connection after the last.
 async fn send_to_script(extensions: &str, dialogue: &[(&str, &str)]) -> Result<(), SendError> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = SmtpConfig::for_plaintext(listener.local_addr().unwrap());

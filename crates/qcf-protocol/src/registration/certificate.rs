@@ -13,7 +13,8 @@ const MALFORMED: VerifyError = VerifyError::Invalid("the ownership certificate i
 /// A quorum's statement that a device key belongs to an address, which the context supplies.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OwnershipCertificate {
-    /// Not an epoch: a roster also signs in later epochs, which a reader of the notice cannot know yet.
+    /// Not an epoch: a roster also signs in later epochs, which a reader of the notice cannot know
+    /// yet.
     pub roster_version: u32,
     pub device_key: ed25519::PublicKey,
     pub time_s: u32,
@@ -51,7 +52,8 @@ impl OwnershipCertificate {
         Claim { address: address.clone(), device_key: self.device_key, time_s: self.time_s }
     }
 
-    /// Encodes the signers as a length and a bitmap without trailing zeros: each byte is one less for a note.
+    /// Encodes the signers as a length and a bitmap without trailing zeros: each byte is one less
+    /// for a note.
     pub(super) fn encode_compact(&self) -> Vec<u8> {
         let bitmap_size = (u128::BITS - self.signers.0.leading_zeros()).div_ceil(8) as u8;
         let mut bytes = encode(&(

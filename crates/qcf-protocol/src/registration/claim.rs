@@ -67,7 +67,8 @@ impl Claim {
         hash_labeled("qcf-v1-challenge-work", &(self.compute_digest(network), work_time_s))
     }
 
-    /// Refuses a claim that is expired at `now_s`, or dated ahead to earn the keys of later periods.
+    /// Refuses a claim that is expired at `now_s`, or dated ahead to earn the keys of later
+    /// periods.
     pub fn check_time(&self, now_s: u32) -> Result<(), Refusal> {
         check_age(self.time_s, CLAIM_LIFETIME_S, now_s, Refusal::ClaimExpired)
     }

@@ -14,7 +14,8 @@ pub type CodeMac = [u8; 12];
 /// Every request repeats the claim, because servers keep no state between steps.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RegistrationRequest {
-    /// A server answers only in this epoch, so that a change never makes an honest answer look forged.
+    /// A server answers only in this epoch, so that a change never makes an honest answer look
+    /// forged.
     pub epoch: u64,
     pub claim: Claim,
     pub step: Step,
@@ -24,7 +25,8 @@ pub struct RegistrationRequest {
 pub enum Step {
     /// Asks for a challenge mail. Answered with [`RegistrationResponse::Accepted`].
     Challenge(ChallengeWork),
-    /// Answered with [`RegistrationResponse::Token`] if one of the candidates is this server's code.
+    /// Answered with [`RegistrationResponse::Token`] if one of the candidates is this server's
+    /// code.
     RedeemCode(Vec<CodeMac>),
     /// Asks an intake server for the claim's email. Answered with [`RegistrationResponse::Email`].
     CollectEmail,

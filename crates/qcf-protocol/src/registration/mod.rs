@@ -26,7 +26,8 @@ pub const CLAIM_LIFETIME_S: u32 = 24 * 3600;
 pub const WORK_LIFETIME_S: u32 = 600;
 /// A notice earns shares for this long after the expiry of its record.
 pub const NOTICE_LIFETIME_S: u32 = 3600 - 180;
-/// How far a client's time, which comes from a fresh checkpoint, may be ahead of a lagging server's.
+/// How far a client's time, which comes from a fresh checkpoint, may be ahead of a lagging
+/// server's.
 pub const MAX_TIME_LEAD_S: u32 = 60;
 /// Anyone can mail a false code, so a client may have several candidates for one server.
 pub const MAX_CODES_PER_REQUEST: usize = 256;

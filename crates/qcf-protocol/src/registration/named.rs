@@ -69,8 +69,8 @@ impl NamedSender<'_> {
 }
 
 impl<'a> NamedRequest<'a> {
-    /// Verifies the `body` of a [`RecordKind::NamedRequest`] record in `log` whose U is `point`, and
-    /// that was decrypted with a key of `recipient`.
+    /// Verifies the `body` of a [`RecordKind::NamedRequest`] record in `log` whose U is `point`,
+    /// and that was decrypted with a key of `recipient`.
     pub fn verify(
         network: &Network,
         recipient: &Address,

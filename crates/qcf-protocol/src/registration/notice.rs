@@ -13,7 +13,8 @@ use crate::{
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
     pub certificate: OwnershipCertificate,
-    /// Hashed to the record's ephemeral scalar. It tests a guessed address, so no server stores it.
+    /// Hashed to the record's ephemeral scalar. It tests a guessed address, so no server stores
+    /// it.
     pub seed: [u8; 32],
 }
 
@@ -38,7 +39,8 @@ pub fn verify_notice(
 }
 
 impl Notice {
-    /// Encrypts the notice to `address`, for its own mailbox in `period`. The result is deterministic.
+    /// Encrypts the notice to `address`, for its own mailbox in `period`. The result is
+    /// deterministic.
     pub fn create_submission(
         &self,
         network: &Network,
@@ -66,7 +68,8 @@ impl PostedNotice {
             || self.receipt.log.period < *retained_periods.start()
     }
 
-    /// Verifies that the owner of the address of `claim` will fetch, decrypt and accept a notice of it.
+    /// Verifies that the owner of the address of `claim` will fetch, decrypt and accept a notice of
+    /// it.
     ///
     /// `verify_checkpoint` returns a verified checkpoint with the header of its argument, as
     /// [`Checkpoint::verify`] does. The rest costs one pairing check and one encryption.

@@ -27,7 +27,8 @@ fn get_address() -> Address {
     Address::parse("ada@news.example").unwrap()
 }
 
-/// Returns a network of 7 servers with `record_count` records in the mailbox of [`get_address`], and that mailbox's head.
+/// Returns a network of 7 servers with `record_count` records in the mailbox of [`get_address`],
+/// and that mailbox's head.
 fn create_filled_network(record_count: usize) -> (TestNetwork, VerifiedHead) {
     let (mut test, mut rng) = (TestNetwork::new(7, 3, 1), StdRng::seed_from_u64(2));
     let selector = test.network.select_mailbox(&get_address());

@@ -10,7 +10,8 @@ use tokio::time::Instant;
 /// The target of the waiting requests' mean age, in round trips. That age is half of the wait for a
 /// block, which is usually 3.3. Unlike the wait of finished requests, it also rises during a stall.
 const TARGET_AGE_ROUND_TRIPS: u32 = 3;
-/// With fewer waiting requests, load is not why blocks are slow, and the age would date single requests.
+/// With fewer waiting requests, load is not why blocks are slow, and the age would date single
+/// requests.
 const MIN_REQUEST_COUNT: u32 = 128;
 
 /// The requests of sends that are in progress.

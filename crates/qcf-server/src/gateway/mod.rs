@@ -7,7 +7,9 @@ mod keys;
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use backlog::WaitingSends;
 use bytes::Bytes;
+use keys::KeyRing;
 use qcf_channel::{Answer, Limits, Reservation, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
@@ -15,9 +17,6 @@ use qcf_protocol::{
     oblivious::{KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH},
 };
 use tokio::net::TcpListener;
-
-use backlog::WaitingSends;
-use keys::KeyRing;
 
 /// Whoever seizes a running server can open the recorded requests of this long at most.
 pub const KEY_LIFETIME: Duration = Duration::from_secs(3600);
@@ -36,8 +35,8 @@ pub trait Handler: Send + Sync {
     async fn handle(&self, request: Request) -> Response;
 }
 
-/// Serves `handler` on `listener` until the future is dropped. `round_trip` is that between servers,
-/// and a new gateway key is generated every `key_lifetime`.
+/// Serves `handler` on `listener` until the future is dropped. `round_trip` is that between
+/// servers, and a new gateway key is generated every `key_lifetime`.
 pub async fn serve(
     listener: TcpListener,
     identity_key: ed25519::SigningKey,

@@ -8,8 +8,8 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    /// Takes `token_count` tokens at `time_ms` from the bucket that is full at `full_us`. Returns its
-    /// new state, or `None` if it holds too few.
+    /// Takes `token_count` tokens at `time_ms` from the bucket that is full at `full_us`. Returns
+    /// its new state, or `None` if it holds too few.
     pub fn take_tokens(&self, full_us: u64, time_ms: u64, token_count: u64) -> Option<u64> {
         let time_us = time_ms.saturating_mul(1000);
         let cost_us = token_count * 1_000_000 / u64::from(self.rate_per_s);

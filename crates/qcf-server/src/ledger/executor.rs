@@ -24,8 +24,8 @@ pub struct Executed {
     pub ledger: Arc<Ledger>,
     /// The key and position of each of the block's submissions.
     pub placements: Vec<(RecordKey, u64)>,
-    /// Each key with its expiry, as in the `RecordIndex`, so that a commit changes no verdict on two
-    /// records with one key.
+    /// Each key with its expiry, as in the `RecordIndex`, so that a commit changes no verdict on
+    /// two records with one key.
     pub keys: HashSet<(RecordKey, u32)>,
     /// The configuration that the block's change leads to.
     pub next_config: Option<Config>,

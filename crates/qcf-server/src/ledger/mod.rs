@@ -1,6 +1,7 @@
 //! The agreed state after a block, and the rules that lead from one block to the next.
 //!
-//! Nothing here reads a clock or the network. A ledger holds each log's right edge, not its records.
+//! Nothing here reads a clock or the network. A ledger holds each log's right edge, not its
+//! records.
 
 mod allowance;
 mod executor;
@@ -11,16 +12,15 @@ mod tests;
 
 use std::sync::Arc;
 
+pub use allowance::Allowance;
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use executor::{Executed, Executor, Invalid, execute_block};
 use qcf_consensus::leaders::Penalties;
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
     Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Parameters,
     constants::ALLOWANCE_BURST_S, merkle::Tree,
 };
-
-pub use allowance::Allowance;
-pub use executor::{Executed, Executor, Invalid, execute_block};
 pub use record_index::{RecordIndex, RecordKey, to_record_key};
 pub use summary::Summary;
 

@@ -9,7 +9,8 @@ use qcf_store::Store;
 
 use super::Ledger;
 
-/// The first half of a record's id. Only a sender can find two records with one key, and loses the second.
+/// The first half of a record's id. Only a sender can find two records with one key, and loses the
+/// second.
 pub type RecordKey = [u8; 16];
 
 pub fn to_record_key(id: &Digest) -> RecordKey {

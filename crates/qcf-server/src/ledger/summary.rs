@@ -59,7 +59,8 @@ impl Summary {
         periods.zip(&self.heads).flat_map(list_period)
     }
 
-    /// Rebuilds the ledger of a verified summary from `store`, which holds every record up to its heads.
+    /// Rebuilds the ledger of a verified summary from `store`, which holds every record up to its
+    /// heads.
     pub fn restore_ledger(&self, network: &Network, store: &Store) -> anyhow::Result<Ledger> {
         let header = &self.checkpoint.header;
         let restore_mailbox = |period, mailbox, head: &Head| {

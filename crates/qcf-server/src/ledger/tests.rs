@@ -13,7 +13,8 @@ use super::*;
 const PERIOD_MS: u64 = 3_600_000;
 const LOG: LogId = LogId { period: 0, mailbox: 1 };
 
-/// A chain of blocks in one view each, with a free allowance of 10 records for a mailbox and 20 in all.
+/// A chain of blocks in one view each, with a free allowance of 10 records for a mailbox and 20 in
+/// all.
 struct TestChain {
     test: TestNetwork,
     ledger: Arc<Ledger>,

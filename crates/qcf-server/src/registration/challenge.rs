@@ -70,7 +70,8 @@ impl Challenger {
                 server_count,
                 SystemTime::now(),
             );
-            // A full queue is a result of SMTP, which the answer must not reveal. The queue counts it.
+            // A full queue is a result of SMTP, which the answer must not reveal. The queue counts
+            // it.
             queue.enqueue(claim.address.clone(), mail);
         }
         Ok(RegistrationResponse::Accepted)

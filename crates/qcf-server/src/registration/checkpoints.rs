@@ -1,4 +1,5 @@
-//! Remembers which recent blocks are final, so that the notices of one block cost one pairing check.
+//! Remembers which recent blocks are final, so that the notices of one block cost one pairing
+//! check.
 
 use std::collections::VecDeque;
 
@@ -13,8 +14,8 @@ const CAPACITY: usize = 64;
 pub(super) struct CheckpointCache(Mutex<VecDeque<VerifiedCheckpoint>>);
 
 impl CheckpointCache {
-    /// Returns a verified checkpoint with the header of `checkpoint`. It may have another certificate,
-    /// since each server aggregates the votes that reached it first.
+    /// Returns a verified checkpoint with the header of `checkpoint`. It may have another
+    /// certificate, since each server aggregates the votes that reached it first.
     pub fn verify_header(
         &self,
         network: &Network,

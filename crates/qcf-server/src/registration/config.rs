@@ -12,7 +12,8 @@ use qcf_mail::{
 use qcf_protocol::Address;
 use serde::{Deserialize, Serialize};
 
-/// A server without `sender` and `smtp` mails no challenge, and so is faulty for the challenge proof.
+/// A server without `sender` and `smtp` mails no challenge, and so is faulty for the challenge
+/// proof.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MailConfig {

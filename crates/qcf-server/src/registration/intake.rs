@@ -83,7 +83,8 @@ impl ProofStore {
         {
             return Ok(RegistrationResponse::Email(Some(proof.message.clone())));
         }
-        // A refusal is reported once, so that a resumed registration waits for the corrected message.
+        // A refusal is reported once, so that a resumed registration waits for the corrected
+        // message.
         match self.refusals.lock().remove(&digest) {
             Some(error) => Err(Refusal::Email(error)),
             None => Ok(RegistrationResponse::Email(None)),
@@ -112,7 +113,8 @@ impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for Intak
             .ok_or_else(|| inbound::Refusal::permanent("No intake is configured"))?;
         match state.email_verifier.verify_message(&mail.message, &network).await {
             Ok(proof) => {
-                // The digest hides the claimed address. A client that claims another one finds this.
+                // The digest hides the claimed address. A client that claims another one finds
+                // this.
                 store.refusals.lock().insert(proof.digest, ProofError::OtherSender);
                 store.proofs.lock().insert(proof.address.clone(), proof);
                 Ok(())

@@ -20,7 +20,8 @@ use super::{
 };
 use crate::ledger::{Executed, Executor, Invalid};
 
-/// The finalizations that wait for their blocks. A later one commits what an earlier one would have.
+/// The finalizations that wait for their blocks. A later one commits what an earlier one would
+/// have.
 const MAX_FINALIZATION_COUNT: usize = 256;
 
 /// What the engine waits for.
@@ -218,8 +219,8 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    /// Returns f + 1 voters of the block that a leader builds on. Its proposer may have withheld it, and
-    /// the leader has no time to ask one server after another.
+    /// Returns f + 1 voters of the block that a leader builds on. Its proposer may have withheld
+    /// it, and the leader has no time to ask one server after another.
     fn list_parent_holders(&self) -> Vec<PeerKey> {
         let (_, signers) = self.epoch.last_notarization;
         let holders = self.epoch.list_peers().filter(|&(index, _)| signers.contains(index));
@@ -265,7 +266,8 @@ impl<E: Runtime> Replica<E> {
         if (block.header.view, block.header.parent) != (slot.view, slot.parent) {
             return refuse("the header names another view or parent");
         }
-        // A faulty leader can put the parent at the limit of the fastest clocks, and time must increase.
+        // A faulty leader can put the parent at the limit of the fastest clocks, and time must
+        // increase.
         let earliest_ms = parent?.ledger.time_ms + 1;
         if block.header.time_ms > earliest_ms.max(self.now_ms + MAX_CLOCK_LEAD_MS) {
             return Ok(None);
@@ -319,7 +321,8 @@ impl<E: Runtime> Replica<E> {
         executor.build_block(body)
     }
 
-    /// The block travels while it is synced here. Only the leader's vote, which follows the sync, commits to it.
+    /// The block travels while it is synced here. Only the leader's vote, which follows the sync,
+    /// commits to it.
     fn propose_block(&mut self, executed: Arc<Executed>, reply: BlockReply) {
         let (block, digest) = (executed.block.clone(), executed.ledger.digest);
         self.send_proposal(&executed);

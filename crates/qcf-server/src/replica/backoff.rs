@@ -37,8 +37,8 @@ impl Backoff {
         self.finalization_count = self.finalization_count.saturating_add(1);
     }
 
-    /// Doubles the factor once more views in a row have failed than `fault_limit` leaders explain, and
-    /// halves it after a long run of finalizations. Returns whether it changed.
+    /// Doubles the factor once more views in a row have failed than `fault_limit` leaders explain,
+    /// and halves it after a long run of finalizations. Returns whether it changed.
     pub fn adjust_factor(&mut self, fault_limit: usize) -> bool {
         // The order is reshuffled, so the faulty leaders can end one rotation and start the next.
         let factor = if self.failed_view_count > 2 * fault_limit as u64 + 2 * USUAL_VIEW_GAP {

@@ -30,8 +30,8 @@ struct Fetch {
 }
 
 impl<E: Runtime> Replica<E> {
-    /// Notes that the block `digest` is needed. Each of `holders` is asked once, without waiting for
-    /// earlier queries. Random peers are asked otherwise.
+    /// Notes that the block `digest` is needed. Each of `holders` is asked once, without waiting
+    /// for earlier queries. Random peers are asked otherwise.
     pub(super) fn fetch_block(&mut self, digest: Digest, holders: &[PeerKey]) {
         let due_ms = self.add_round_trips(FETCH_DELAY);
         let fetch =
@@ -74,8 +74,8 @@ impl<E: Runtime> Replica<E> {
         self.block_fetches.0.values().map(|fetch| fetch.due_ms).min()
     }
 
-    /// A faulty leader chooses `digest`, and so every ancestor. The chain keeps a block until its view is
-    /// committed, so it takes one at most for each view that has begun.
+    /// A faulty leader chooses `digest`, and so every ancestor. The chain keeps a block until its
+    /// view is committed, so it takes one at most for each view that has begun.
     pub(super) fn insert_ancestry(&mut self, mut digest: Digest, blocks: Vec<Arc<Block>>) {
         let epoch = self.network.get_config().epoch;
         let finalized = self.finalizations.range(..=(epoch, u64::MAX)).next_back();

@@ -11,7 +11,8 @@ use crate::ledger::{Executed, Invalid, Ledger, RecordIndex, RecordKey, execute_b
 
 /// How many committed blocks stay in memory for peers that lag: about 15 s of them.
 pub const RETAINED_BLOCK_COUNT: u64 = 96;
-/// Past this many blocks, or uncommitted records (70 MB), a proposal is stored only once the engine needs it.
+/// Past this many blocks, or uncommitted records (70 MB), a proposal is stored only once the engine
+/// needs it.
 const MAX_BLOCK_COUNT: usize = 512;
 const MAX_RECORD_COUNT: usize = 200_000;
 
@@ -69,7 +70,8 @@ impl Chain {
                 >= MAX_RECORD_COUNT
     }
 
-    /// Stores `block` and returns its digest, unless its body differs from the one that its header names.
+    /// Stores `block` and returns its digest, unless its body differs from the one that its header
+    /// names.
     pub fn insert_block(&mut self, block: Arc<Block>) -> Option<Digest> {
         let digest = (block.body.compute_digest() == block.header.body_digest)
             .then(|| block.header.compute_digest())?;
@@ -172,8 +174,8 @@ impl Chain {
 }
 
 impl Branch {
-    /// Returns whether the last block holds a change. Such a block is proposed again until it is final,
-    /// so that every server starts the next epoch from the same block.
+    /// Returns whether the last block holds a change. Such a block is proposed again until it is
+    /// final, so that every server starts the next epoch from the same block.
     pub fn ends_epoch(&self) -> bool {
         self.blocks.last().is_some_and(|executed| executed.next_config.is_some())
     }

@@ -44,7 +44,8 @@ impl Committer {
         let mut snapshot_time_ms = 0;
         while let Some(Commit { tip, blocks, unsaved_blocks, nonce_proofs }) = commits.recv().await
         {
-            // The block log cannot replay a transfer, and retired keys wait for the snapshot after a change.
+            // The block log cannot replay a transfer, and retired keys wait for the snapshot after
+            // a change.
             let is_urgent = blocks.last().is_none_or(|executed| executed.next_config.is_some());
             let (disk, checkpoint) = (self.disk.clone(), Box::new(tip.checkpoint.clone()));
             let write = move || {
@@ -68,7 +69,8 @@ impl Committer {
             }
             if is_urgent {
                 self.start_snapshot(&context, tip.clone()).await?;
-                // After the snapshot, so that no restart finds an epoch that its intact data has not reached.
+                // After the snapshot, so that no restart finds an epoch that its intact data has
+                // not reached.
                 if tip.network.get_config().epoch > 0 {
                     let keys = self.keys.clone();
                     run_blocking(&context, move || keys.save_links(&tip.network)).await?;

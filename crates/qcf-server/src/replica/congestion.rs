@@ -21,8 +21,8 @@ impl Congestion {
         self.proven_record_count = record_count.max(self.proven_record_count * 7 / 8);
     }
 
-    /// Returns how many records to propose `view_gap` views after the committed one: somewhat more than
-    /// the network has just carried, halved for each view that it is late.
+    /// Returns how many records to propose `view_gap` views after the committed one: somewhat more
+    /// than the network has just carried, halved for each view that it is late.
     pub fn get_record_limit(&self, view_gap: u64) -> usize {
         let late_view_count =
             view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);

@@ -54,7 +54,8 @@ struct Snapshot {
 
 impl Disk {
     /// Opens or creates `directory`, and verifies its logs against its own checkpoint.
-    /// A corrupt store or block log is replaced by an empty one, which the server refills from its peers.
+    /// A corrupt store or block log is replaced by an empty one, which the server refills from its
+    /// peers.
     pub fn open(directory: &Path, network: Network) -> anyhow::Result<(Self, Recovered)> {
         let (store, mut recovered) =
             open_or_replace(directory, "mailboxes", |path| open_store(path, network.clone()))?;
@@ -86,7 +87,8 @@ impl Disk {
         self.block_log.sync()
     }
 
-    /// Makes the logs durable up to `tip`, then deletes the periods and blocks that it no longer needs.
+    /// Makes the logs durable up to `tip`, then deletes the periods and blocks that it no longer
+    /// needs.
     pub fn save_snapshot(&self, tip: &Tip) -> anyhow::Result<()> {
         let summary = Summary::new(&tip.checkpoint, &tip.ledger);
         let snapshot = Snapshot {
@@ -105,7 +107,8 @@ impl Disk {
     }
 }
 
-/// Returns `None` if the store lacks the log at the requested length. The range is not empty and lies within that length.
+/// Returns `None` if the store lacks the log at the requested length. The range is not empty and
+/// lies within that length.
 pub fn read_page(store: &Store, request: &PageRequest) -> qcf_store::Result<Option<Page>> {
     let PageRequest { log, length, start, end } = *request;
     let Some(proof) = store.prove_range(log.period, log.mailbox, length, start..end)? else {
@@ -145,8 +148,8 @@ fn open_store(path: &Path, mut network: Network) -> anyhow::Result<(Store, Recov
     Ok((store, Recovered { network, checkpoint, ledger, index, entries: Vec::new() }))
 }
 
-/// Calls `open` on the subdirectory `name`, and again on an empty one if that is corrupt. The corrupt
-/// files are kept, in case no peer has the data either.
+/// Calls `open` on the subdirectory `name`, and again on an empty one if that is corrupt. The
+/// corrupt files are kept, in case no peer has the data either.
 fn open_or_replace<T>(
     directory: &Path,
     name: &str,

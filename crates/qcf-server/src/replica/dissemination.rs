@@ -12,13 +12,15 @@ use super::{
     to_ms,
 };
 
-/// How many of the next leaders get a server's nonce root: the third still has it in time if two fail.
+/// How many of the next leaders get a server's nonce root: the third still has it in time if two
+/// fail.
 const TARGET_LEADER_COUNT: usize = 3;
 /// How far ahead of this server's view a leader is looked for, or a proposal is kept.
 pub const LOOKAHEAD_VIEW_COUNT: u64 = 8;
 
 // The following times are in round trips.
-/// The least time between two messages to a peer: it bounds the messages under load at little latency.
+/// The least time between two messages to a peer: it bounds the messages under load at little
+/// latency.
 const FLUSH_INTERVAL: f64 = 0.2;
 /// A record that a client repeats after this long is sent to the peers again.
 const RESEND_AGE: f64 = 10.0;
@@ -102,7 +104,8 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    /// Sends the new records and nonces of this server's clients. Returns when to try again if it is too early.
+    /// Sends the new records and nonces of this server's clients. Returns when to try again if it
+    /// is too early.
     pub(super) fn flush_pending(&mut self) -> Option<u64> {
         let mark = FlushMark {
             epoch: self.network.get_config().epoch,
@@ -226,8 +229,8 @@ impl<E: Runtime> Replica<E> {
         if is_covered { Ok(()) } else { Err(Rejection::WorkRequired) }
     }
 
-    /// Refuses a record that no block up to `lead_ms` from now could hold. The sender's checkpoint may
-    /// be ahead of this server's checkpoint and clock.
+    /// Refuses a record that no block up to `lead_ms` from now could hold. The sender's checkpoint
+    /// may be ahead of this server's checkpoint and clock.
     fn check_record(&self, submission: &Submission, lead_ms: u64) -> Result<(), Rejection> {
         let Submission { log, record, .. } = submission;
         let (agreed_ms, schedule) =

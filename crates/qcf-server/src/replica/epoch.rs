@@ -24,7 +24,8 @@ pub struct Epoch {
     pub view: u64,
     /// The view and the signers of the highest notarization.
     pub last_notarization: (u64, Signers),
-    /// The views whose leader has sent a proposal, with the proposal while some of its records are missing.
+    /// The views whose leader has sent a proposal, with the proposal while some of its records are
+    /// missing.
     pub proposals: BTreeMap<u64, Option<Box<CompactBlock>>>,
     pub duties: Duties,
     /// A verified change that waits for a block.
@@ -130,7 +131,8 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    /// Replaces the engine with one that starts at the committed state, or with none while that state is of an earlier epoch.
+    /// Replaces the engine with one that starts at the committed state, or with none while that
+    /// state is of an earlier epoch.
     pub(super) fn start_engine(&mut self) {
         let predecessor = self.engine.take();
         if !self.is_in_latest_epoch() {

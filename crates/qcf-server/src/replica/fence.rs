@@ -1,4 +1,5 @@
-//! Keeps a server that has started from signing until it cannot contradict a vote of an earlier run.
+//! Keeps a server that has started from signing until it cannot contradict a vote of an earlier
+//! run.
 //!
 //! The vote journal lives with the keys, so a lost or restored data directory forgets no vote. A
 //! restored image of the whole disk does, and the server cannot tell. So every start is fenced, and
@@ -23,7 +24,8 @@ pub struct Fence {
     /// `None` while the fence stands.
     first_signable_view: Option<u64>,
     nonce: Option<oneshot::Receiver<(Arc<Tip>, NonceProof)>>,
-    /// The peers that have answered in this epoch, each with the votes that the journal lacked then.
+    /// The peers that have answered in this epoch, each with the votes that the journal lacked
+    /// then.
     answers: BTreeMap<ServerIndex, Vec<VoteSummary>>,
 }
 

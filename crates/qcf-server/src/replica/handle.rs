@@ -122,7 +122,8 @@ impl ReplicaHandle {
         })
     }
 
-    /// Waits until the log has the requested length, since the client's checkpoint may be a block ahead.
+    /// Waits until the log has the requested length, since the client's checkpoint may be a block
+    /// ahead.
     pub async fn read_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
         if !request.is_valid() {
             return Err(Rejection::Invalid);

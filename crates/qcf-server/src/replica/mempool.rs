@@ -7,8 +7,8 @@ use tokio::sync::oneshot;
 
 use crate::ledger::{RecordKey, to_record_key};
 
-/// The records of its own clients that a server holds at once. A quorum of servers at this limit fills
-/// several blocks, so a longer queue would only add latency.
+/// The records of its own clients that a server holds at once. A quorum of servers at this limit
+/// fills several blocks, so a longer queue would only add latency.
 const MAX_OWN_RECORD_COUNT: usize = 1024;
 /// A peer may be a few blocks ahead, and so have replaced records that this server still holds.
 const MAX_PEER_RECORD_COUNT: usize = 4 * MAX_OWN_RECORD_COUNT;
@@ -78,8 +78,9 @@ impl Mempool {
         self.entries.get(self.sequences.get(key)?)
     }
 
-    /// Returns the entries in the order in which a block takes them: the oldest of each origin in turn.
-    /// One server's flood then takes neither the room nor the free allowance of the others.
+    /// Returns the entries in the order in which a block takes them: the oldest of each origin in
+    /// turn. One server's flood then takes neither the room nor the free allowance of the
+    /// others.
     pub fn list_entries(&self) -> Vec<&Entry> {
         let mut ranks = HashMap::<_, usize>::new();
         let mut take_rank =
@@ -103,8 +104,8 @@ impl Mempool {
             .collect()
     }
 
-    /// Returns how many entries without work are in `log`, and how many in all come before the next one
-    /// of this server's clients.
+    /// Returns how many entries without work are in `log`, and how many in all come before the next
+    /// one of this server's clients.
     pub fn get_free_counts(&self, log: LogId) -> (u64, u64) {
         let turn_count = self.get_counts(None).free + 1;
         let overall_count =
@@ -120,8 +121,8 @@ impl Mempool {
         self.get_counts(origin).all < origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
     }
 
-    /// Adds `candidate` as the latest entry. It replaces an entry of the same record, and keeps that
-    /// entry's waiters and, if it has none itself, its work.
+    /// Adds `candidate` as the latest entry. It replaces an entry of the same record, and keeps
+    /// that entry's waiters and, if it has none itself, its work.
     pub fn insert(&mut self, mut candidate: Candidate, origin: Option<ServerIndex>, now_ms: u64) {
         let key = candidate.get_key();
         let mut waiters = Vec::new();

@@ -1,4 +1,5 @@
-//! The replica: one task that owns the chain and connects the engine, the peers, the disk and the clients.
+//! The replica: one task that owns the chain and connects the engine, the peers, the disk and the
+//! clients.
 //!
 //! It takes time, randomness and tasks only from its runtime, so a simulation runs the same code.
 
@@ -38,8 +39,11 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream::{self, BoxStream, FuturesUnordered},
 };
+pub use handle::{ReplicaHandle, Tip};
+pub use key_source::KeySource;
 use qcf_consensus::{Channel, Engine, Inbound, Outbox, PeerKey, Runtime, Timeouts, Tuning};
 use qcf_protocol::{Certificate, Checkpoint, Digest, Network};
+pub use status::{State, Status};
 use tokio::sync::{mpsc, watch};
 
 use self::{
@@ -62,9 +66,6 @@ use self::{
     transfer::Transferred,
 };
 use crate::Hooks;
-pub use handle::{ReplicaHandle, Tip};
-pub use key_source::KeySource;
-pub use status::{State, Status};
 
 const COMMAND_QUEUE_CAPACITY: usize = 4096;
 /// The checkpoints that may wait for the disk. Beyond them the replica falls behind instead.

@@ -1,4 +1,5 @@
-//! The nonces that wait for a block: this server's own, and the roots that its peers ask it to propose.
+//! The nonces that wait for a block: this server's own, and the roots that its peers ask it to
+//! propose.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -69,7 +70,8 @@ impl NoncePool {
         self.trees.back().map(|(tree, _)| tree.get_root())
     }
 
-    /// Returns the roots for a block of this server. A peer that still waits afterwards sends its root again.
+    /// Returns the roots for a block of this server. A peer that still waits afterwards sends its
+    /// root again.
     pub fn take_roots(&mut self) -> Vec<Digest> {
         let peer_roots = std::mem::take(&mut self.peer_roots);
         self.build_own_root()
@@ -102,7 +104,8 @@ impl NoncePool {
         (0..).zip(sequences).filter_map(prove_nonce).collect()
     }
 
-    /// Forgets the nonces whose clients have left, and the peers' roots that arrived before `oldest_ms`.
+    /// Forgets the nonces whose clients have left, and the peers' roots that arrived before
+    /// `oldest_ms`.
     pub fn remove_abandoned(&mut self, oldest_ms: u64) {
         self.waiting.retain(|_, (_, reply)| !reply.is_closed());
         self.peer_roots.retain(|_, (_, arrival_ms)| *arrival_ms >= oldest_ms);

@@ -48,7 +48,8 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// `first_query_id` is random, so that an answer to an earlier run of this server matches no query.
+    /// `first_query_id` is random, so that an answer to an earlier run of this server matches no
+    /// query.
     pub fn new(outbox: Arc<dyn Outbox>, first_query_id: u64) -> Self {
         Self {
             outbox,
@@ -59,7 +60,8 @@ impl Peers {
         }
     }
 
-    /// Sends `query` now. The future yields `None` if `peer` has no answer or gives none within `timeout`.
+    /// Sends `query` now. The future yields `None` if `peer` has no answer or gives none within
+    /// `timeout`.
     pub fn send_query<C: Clock>(
         self: &Arc<Self>,
         clock: &C,

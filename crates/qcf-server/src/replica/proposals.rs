@@ -49,7 +49,8 @@ impl<E: Runtime> Replica<E> {
                 self.epoch.proposals.insert(block.header.view, None);
                 self.chain.insert_block(block);
             }
-            // A few bytes name a record, so a longer list would rebuild into a block of many megabytes.
+            // A few bytes name a record, so a longer list would rebuild into a block of many
+            // megabytes.
             ProposalMessage::Compact(block)
                 if block.records.len() <= MAX_BLOCK_RECORD_COUNT
                     && self.expects_proposal(sender, &block.header) =>
@@ -88,7 +89,8 @@ impl<E: Runtime> Replica<E> {
         Query::Records { digest, indexes: missing.map(|(index, _)| index).collect() }
     }
 
-    /// Rebuilds the proposed block `digest` with the submissions that its leader supplied, by index.
+    /// Rebuilds the proposed block `digest` with the submissions that its leader supplied, by
+    /// index.
     pub(super) fn supply_records(&mut self, digest: &Digest, supplied: HashMap<u32, Submission>) {
         if let Some(block) = self
             .find_incomplete_proposal(digest)

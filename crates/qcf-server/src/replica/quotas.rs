@@ -1,5 +1,5 @@
-//! Limits the bytes that the replica decodes for each peer and serves to it. The network limits only
-//! the message count.
+//! Limits the bytes that the replica decodes for each peer and serves to it. The network limits
+//! only the message count.
 
 use std::collections::HashMap;
 
@@ -32,7 +32,8 @@ enum Bucket {
 }
 
 impl Quotas {
-    /// Returns whether `message` is within its sender's quota. Messages below 1 KiB, such as votes, always are.
+    /// Returns whether `message` is within its sender's quota. Messages below 1 KiB, such as votes,
+    /// always are.
     pub fn admit_message(&mut self, message: &Inbound, server_count: usize, now_ms: u64) -> bool {
         let (bucket, rate_per_s) = match message.channel {
             Channel::Recovery => (Bucket::Recovery, 2 * MAX_SERVED_KIB_PER_S),

@@ -1,4 +1,5 @@
-//! Catching up: asks peers for their status, and starts a state transfer when fetching blocks is not enough.
+//! Catching up: asks peers for their status, and starts a state transfer when fetching blocks is
+//! not enough.
 
 use std::sync::Arc;
 
@@ -55,7 +56,8 @@ impl<E: Runtime> Replica<E> {
             || !self.is_in_latest_epoch()
     }
 
-    /// Asks for the peers' status while this server is fenced or stalled, and transfers the state if blocks do not help.
+    /// Asks for the peers' status while this server is fenced or stalled, and transfers the state
+    /// if blocks do not help.
     pub(super) fn check_progress(&mut self) {
         if (!self.fence.is_lifted() || self.is_stalled())
             && self.now_ms >= self.recovery.next_status_ms
@@ -98,13 +100,15 @@ impl<E: Runtime> Replica<E> {
         Ok(())
     }
 
-    /// Tells every peer the checkpoint that ends the epoch: the engine that would send it is about to stop.
+    /// Tells every peer the checkpoint that ends the epoch: the engine that would send it is about
+    /// to stop.
     pub(super) fn announce_finalization(&self, checkpoint: &Checkpoint) {
         let message = RecoveryMessage::EpochEnd(Box::new(checkpoint.clone()));
         self.peers.send(Channel::Recovery, &self.epoch.list_peer_keys(), encode_message(&message));
     }
 
-    /// Passes a peer's checkpoint to the engine, which verifies it unless it has it, and blocks a peer that forged it.
+    /// Passes a peer's checkpoint to the engine, which verifies it unless it has it, and blocks a
+    /// peer that forged it.
     pub(super) fn forward_checkpoint(&mut self, peer: PeerKey, checkpoint: &Checkpoint) {
         if let (Some(engine), Some(&index)) = (&self.engine, self.epoch.indexes.get(&peer))
             && checkpoint.header.epoch == self.network.get_config().epoch

@@ -53,7 +53,8 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    /// Returns the block `digest` and its ancestors above `above_height`, as many as `peer` may be sent.
+    /// Returns the block `digest` and its ancestors above `above_height`, as many as `peer` may be
+    /// sent.
     fn list_blocks(
         &mut self,
         peer: PeerKey,

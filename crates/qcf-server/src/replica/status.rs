@@ -20,7 +20,8 @@ pub enum State {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
-    /// Whether the server answers clients. A recovering server does once no peer shows a later checkpoint.
+    /// Whether the server answers clients. A recovering server does once no peer shows a later
+    /// checkpoint.
     pub is_serving: bool,
     pub index: Option<ServerIndex>,
     pub epoch: u64,

@@ -136,7 +136,8 @@ async fn thirteen_of_forty_servers_lie_in_every_way() {
     );
 }
 
-/// Servers 1 and 3 are among the first five. The codes of 5 and 6 arrive only once the lie has shown.
+/// Servers 1 and 3 are among the first five. The codes of 5 and 6 arrive only once the lie has
+/// shown.
 #[tokio::test(flavor = "multi_thread")]
 async fn late_codes_replace_the_servers_that_lie_first() {
     let network = Fixture::start(7).await.get_network();

@@ -176,7 +176,8 @@ impl Fixture {
         self.registrars[index].get_mail_statistics().sent
     }
 
-    /// Registers the reporter without a profile, and with a timeout that only a failing test reaches.
+    /// Registers the reporter without a profile, and with a timeout that only a failing test
+    /// reaches.
     pub async fn register(
         self: &Arc<Self>,
         proof: Proof<'_>,

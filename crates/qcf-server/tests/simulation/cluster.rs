@@ -252,7 +252,8 @@ impl Cluster {
         self.get_time_ms() - start_ms
     }
 
-    /// Waits until every member votes and has every saved record, and checks their logs and all votes.
+    /// Waits until every member votes and has every saved record, and checks their logs and all
+    /// votes.
     pub async fn check_convergence(&mut self) {
         let height = self.get_height() + 1;
         let is_current = |cluster: &Self, server| {

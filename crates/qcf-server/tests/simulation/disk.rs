@@ -20,7 +20,8 @@ pub struct DiskImage {
 
 impl DiskImage {
     pub fn create_empty() -> Self {
-        // Simulated time stands still during an fsync, so a file system in memory only saves real time.
+        // Simulated time stands still during an fsync, so a file system in memory only saves real
+        // time.
         let data = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         Self { data, votes: VoteStorage::default(), links: Arc::default() }
     }

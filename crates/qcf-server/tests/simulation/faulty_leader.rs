@@ -92,7 +92,8 @@ fn a_block_time_at_the_limit_of_the_fastest_clocks_fails_no_later_view() {
             cluster.start_server(server).await;
         }
         cluster.check_convergence().await;
-        // The faulty server notarizes only its own blocks, so the others need the slowest clock's vote.
+        // The faulty server notarizes only its own blocks, so the others need the slowest clock's
+        // vote.
         let (mut own_views, mut is_leading) = (BTreeSet::new(), false);
         cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
             is_leading |= (message.sender, message.channel) == (FAULTY_SERVER, Channel::Proposals);

@@ -57,9 +57,9 @@ impl History {
         assert_eq!(*position, proof.position, "one record at two positions of {:?}", proof.log);
     }
 
-    /// Reads and verifies the first `mailbox_count` logs of each period of a server. Checks that they
-    /// hold each record once, and every record that was saved by then. Returns `None` if the server
-    /// declines to answer.
+    /// Reads and verifies the first `mailbox_count` logs of each period of a server. Checks that
+    /// they hold each record once, and every record that was saved by then. Returns `None` if
+    /// the server declines to answer.
     pub fn audit_server(
         &self,
         network: &Network,

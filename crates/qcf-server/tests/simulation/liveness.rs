@@ -23,8 +23,8 @@ fn a_server_that_missed_many_views_keeps_its_timeouts() {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
         cluster.peers.lock().conditions.delay_ms = ONE_WAY_DELAY_MS..=ONE_WAY_DELAY_MS;
-        // Each return meets another phase of the view. The first status queries are lost, as they are
-        // before a restarted server has connected.
+        // Each return meets another phase of the view. The first status queries are lost, as they
+        // are before a restarted server has connected.
         for down_ms in [2000, 2030, 2060, 2090, 2120] {
             cluster.crash_server(0).await;
             cluster.run_for(down_ms).await;
@@ -53,7 +53,8 @@ fn timeouts_grow_until_a_slow_network_commits() {
 #[test]
 fn leaders_that_crash_together_cost_one_timeout() {
     const SERVER_COUNT: usize = 10;
-    // With fewer than three crashes a spare server remains; with three, every live server's vote is needed.
+    // With fewer than three crashes a spare server remains; with three, every live server's vote is
+    // needed.
     for crash_count in 1..=3 {
         Setup::new(SERVER_COUNT).run(async |cluster| {
             cluster.check_convergence().await;
@@ -74,7 +75,8 @@ fn leaders_that_crash_together_cost_one_timeout() {
             let headers: Vec<_> =
                 cluster.history.headers.range(first_height..).map(|(_, header)| header).collect();
             let gap_ms = headers.windows(2).map(|pair| pair[1].time_ms - pair[0].time_ms).max();
-            // The block before, one leader timeout with its votes, the further crashed leaders, and slack.
+            // The block before, one leader timeout with its votes, the further crashed leaders, and
+            // slack.
             let limit_ms = 100 + 450 + 50 * (crash_count - 1) + 150;
             assert!(gap_ms <= Some(limit_ms), "{gap_ms:?} ms after {crash_count} crashes");
             let (first, last) = (headers[0], headers[headers.len() - 1]);
@@ -139,9 +141,9 @@ async fn wait_for_blocks(cluster: &mut Cluster, block_count: u64) {
     cluster.wait_until("more blocks", 60_000, |cluster| cluster.get_height() >= height).await;
 }
 
-/// The first `fault_limit` servers are faulty. They send nothing to as many honest ones, which so lack
-/// their blocks and enter the next view late. They answer no query, and notarize only their own blocks.
-/// `leaders` receives the proposer of each view.
+/// The first `fault_limit` servers are faulty. They send nothing to as many honest ones, which so
+/// lack their blocks and enter the next view late. They answer no query, and notarize only their
+/// own blocks. `leaders` receives the proposer of each view.
 fn create_withholding_filter(
     fault_limit: usize,
     leaders: Arc<Mutex<BTreeMap<u64, usize>>>,

@@ -1,4 +1,5 @@
-//! The peer network in memory: ordered links with delay, loss and partitions. It records every vote.
+//! The peer network in memory: ordered links with delay, loss and partitions. It records every
+//! vote.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

@@ -45,8 +45,8 @@ enum Fault {
 #[derive(Default)]
 struct Injector {
     backups: BTreeMap<usize, DiskImage>,
-    /// The servers that lost data, each with a height from which its earlier votes no longer matter.
-    /// At most f servers are in this state.
+    /// The servers that lost data, each with a height from which its earlier votes no longer
+    /// matter. At most f servers are in this state.
     damaged: BTreeMap<usize, u64>,
 }
 
@@ -145,7 +145,8 @@ async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
     );
 }
 
-/// Leaves exactly a quorum running on a healthy network. Returns the time until it saves a new record.
+/// Leaves exactly a quorum running on a healthy network. Returns the time until it saves a new
+/// record.
 async fn heal_quorum(cluster: &mut Cluster) -> u64 {
     let mut members = cluster.list_members();
     if cluster.clients.change.as_ref().is_some_and(|change| change.handover.is_some()) {
@@ -272,7 +273,8 @@ impl Injector {
         cluster.start_server(server).await;
     }
 
-    /// A server can learn its forgotten votes only from peers that hold them, so no other fault overlaps this one.
+    /// A server can learn its forgotten votes only from peers that hold them, so no other fault
+    /// overlaps this one.
     async fn restore_image(&mut self, cluster: &mut Cluster, server: usize) {
         cluster.peers.lock().conditions = Conditions::default();
         start_everywhere(cluster).await;

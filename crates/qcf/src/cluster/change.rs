@@ -1,17 +1,22 @@
 //! Changes of a local cluster, approved with the operator keys in its directory.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
-use std::time::Duration;
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Stdio},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use qcf_ceremony::{ChangeFile, Document, KeyDirectory, OperatorKey, load_network, save_network};
 use qcf_protocol::{Config, Network, Parameters};
 
-use super::files::{create_server_keys, write_toml};
-use super::layout::{KEY_DIRECTORY, NETWORK_FILE, OPERATOR_KEY_FILE};
-use super::{Cluster, poll_until};
+use super::{
+    Cluster,
+    files::{create_server_keys, write_toml},
+    layout::{KEY_DIRECTORY, NETWORK_FILE, OPERATOR_KEY_FILE},
+    poll_until,
+};
 use crate::operator::{connect_to_network, submit_change};
 
 /// Allows for 128 servers on 2 cores.

@@ -1,25 +1,25 @@
 //! Writes the keys and configuration files of a new cluster.
 
-use std::fs;
-use std::path::Path;
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use qcf_ceremony::{Addresses, Document, Founding, KeyDirectory, OperatorKey, SignedDescriptor};
-use qcf_protocol::constants::MAX_MAILBOX_BITS;
-use qcf_protocol::{RelayEntry, Schedule};
+use qcf_protocol::{RelayEntry, Schedule, constants::MAX_MAILBOX_BITS};
 use qcf_relay::RelayConfig;
 use qcf_server::config::{LogLevel, ServerConfig};
 use serde::Serialize;
 
-use super::Cluster;
-use super::layout::{
-    DATA_DIRECTORY, FOUNDING_FILE, KEY_DIRECTORY, Layout, MAILDIR_ROOT, NETWORK_FILE,
-    OPERATOR_KEY_FILE,
+use super::{
+    Cluster,
+    layout::{
+        DATA_DIRECTORY, FOUNDING_FILE, KEY_DIRECTORY, Layout, MAILDIR_ROOT, NETWORK_FILE,
+        OPERATOR_KEY_FILE,
+    },
+    mail::{configure_server_mail, configure_sink},
+    process::count_running,
+    spec::{ClusterSpec, estimate_round_trip_ms},
+    topology::{ServerEndpoints, Topology},
 };
-use super::mail::{configure_server_mail, configure_sink};
-use super::process::count_running;
-use super::spec::{ClusterSpec, estimate_round_trip_ms};
-use super::topology::{ServerEndpoints, Topology};
 use crate::runtime::get_unix_time_ms;
 
 const RELAY_KEY_FILE: &str = "relay.key";

@@ -3,15 +3,19 @@
 //! A guard is a `qcf cluster guard` process that reads a pipe from the launcher. The kernel closes
 //! the pipe however the launcher ends, and the guard then kills the cluster's processes.
 
-use std::io::{self, Read, Write};
-use std::os::unix::process::CommandExt;
-use std::path::Path;
-use std::process::{Child, Stdio};
+use std::{
+    io::{self, Read, Write},
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Stdio},
+};
 
 use anyhow::{Context, Result};
 
-use super::layout::Layout;
-use super::process::{Program, kill_processes};
+use super::{
+    layout::Layout,
+    process::{Program, kill_processes},
+};
 
 /// What a guard does when its owner ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

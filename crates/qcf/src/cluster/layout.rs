@@ -1,7 +1,9 @@
 //! The paths inside a cluster directory.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use super::process::Process;
 

@@ -1,17 +1,20 @@
-//! The mail settings of a cluster. The sink takes all mail, and plays the provider of the DKIM domains.
+//! The mail settings of a cluster. The sink takes all mail, and plays the provider of the DKIM
+//! domains.
 
-use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result};
 use qcf_mailsink::{ProviderConfig, SinkConfig};
 use qcf_protocol::Address;
 use qcf_server::registration::{IntakeConfig, MailConfig};
 
-use super::spec::ClusterSpec;
-use super::topology::{Endpoint, Topology};
+use super::{
+    spec::ClusterSpec,
+    topology::{Endpoint, Topology},
+};
 
-/// Makes the servers that have an intake endpoint the intake servers, if `spec` lists a DKIM domain.
+/// Makes the servers that have an intake endpoint the intake servers, if `spec` lists a DKIM
+/// domain.
 pub(super) fn add_intake_addresses(spec: &mut ClusterSpec, topology: &Topology) -> Result<()> {
     let intakes = list_intakes(spec, topology)?;
     spec.parameters.intake_addresses = intakes.into_iter().map(|(address, _)| address).collect();

@@ -25,22 +25,23 @@ mod startup;
 mod status;
 mod topology;
 
-use std::fs;
-use std::path::Path;
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use qcf_protocol::codec::parse_versioned_toml;
 use qcf_server::config::ServerConfig;
 use serde::{Deserialize, Serialize};
 
-pub use self::guard::{Cleanup, Guard, run_guard};
-pub use self::layout::Layout;
-pub use self::poll::poll_until;
-pub use self::ports::PortRange;
-pub use self::process::{Process, Program, count_running, kill_processes, stop_processes};
-pub use self::spec::*;
-pub use self::status::{ClusterStatus, ProcessStatus, ServerState, ServerStatus};
-pub use self::topology::{Endpoint, ServerEndpoints, Topology};
+pub use self::{
+    guard::{Cleanup, Guard, run_guard},
+    layout::Layout,
+    poll::poll_until,
+    ports::PortRange,
+    process::{Process, Program, count_running, kill_processes, stop_processes},
+    spec::*,
+    status::{ClusterStatus, ProcessStatus, ServerState, ServerStatus},
+    topology::{Endpoint, ServerEndpoints, Topology},
+};
 
 const MANIFEST_VERSION: u32 = 1;
 

@@ -1,7 +1,9 @@
 //! Waiting for a condition in another process.
 
-use std::thread;
-use std::time::{Duration, Instant};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 

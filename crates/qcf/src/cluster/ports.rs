@@ -1,8 +1,10 @@
 //! Finding a free range of loopback ports.
 
-use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::ops::Range;
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    ops::Range,
+};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::net::TcpSocket;

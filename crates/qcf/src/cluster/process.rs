@@ -4,14 +4,16 @@
 //! holds the lock exactly as long as the child lives. A pid is used only while its file is locked:
 //! after a crash or a reboot, a process that has reused the pid is never signaled.
 
-use std::ffi::OsStr;
-use std::fs::{self, File, TryLockError};
-use std::io;
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::thread;
-use std::time::Duration;
+use std::{
+    ffi::OsStr,
+    fs::{self, File, TryLockError},
+    io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};

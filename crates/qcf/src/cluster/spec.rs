@@ -2,9 +2,9 @@
 
 use std::num::NonZero;
 
-use qcf_protocol::Parameters;
-use qcf_protocol::constants::DEFAULT_PERIOD_MS;
-use qcf_protocol::parameters::get_default_mailbox_bits;
+use qcf_protocol::{
+    Parameters, constants::DEFAULT_PERIOD_MS, parameters::get_default_mailbox_bits,
+};
 use qcf_server::config::DEFAULT_ROUND_TRIP_MS;
 use serde::{Deserialize, Serialize};
 

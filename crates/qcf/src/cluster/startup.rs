@@ -1,14 +1,17 @@
 //! Starting a cluster's processes and waiting until they serve.
 
-use std::fs;
-use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::{
+    fs,
+    net::{SocketAddr, TcpStream},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 
-use super::poll::poll_until;
-use super::ports::check_port_is_free;
-use super::{Cluster, Process, Program, ServerState, count_running};
+use super::{
+    Cluster, Process, Program, ServerState, count_running, poll::poll_until,
+    ports::check_port_is_free,
+};
 
 /// For each phase. It allows for 128 servers on 2 cores; a process that exits is reported at once.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(300);

@@ -1,15 +1,16 @@
 //! The state of a cluster's processes, from their pid files and admin endpoints.
 
-use std::path::PathBuf;
-use std::thread;
-use std::time::Duration;
+use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::Result;
 use qcf_protocol::roster::get_quorum;
 use serde::{Deserialize, Serialize};
 
-use super::layout::{DATA_DIRECTORY, KEY_DIRECTORY};
-use super::{Cluster, Process, poll_until};
+use super::{
+    Cluster, Process,
+    layout::{DATA_DIRECTORY, KEY_DIRECTORY},
+    poll_until,
+};
 use crate::admin_client::fetch_status;
 
 /// A killed server closes its sockets a moment before it releases its pid file.

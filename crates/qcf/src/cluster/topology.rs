@@ -1,7 +1,9 @@
 //! The addresses of a cluster's processes.
 
-use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::RangeInclusive;
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    ops::RangeInclusive,
+};
 
 use anyhow::{Result, ensure};
 use qcf_protocol::constants::{MAX_SERVER_COUNT, MIN_SERVER_COUNT};

@@ -4,8 +4,10 @@ use clap::{Args, CommandFactory};
 use clap_complete::Shell;
 use serde_json::json;
 
-use crate::cli::Cli;
-use crate::outcome::{CommandResult, Report};
+use crate::{
+    cli::Cli,
+    outcome::{CommandResult, Report},
+};
 
 #[derive(Args)]
 pub struct Arguments {

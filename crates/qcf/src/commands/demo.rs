@@ -1,24 +1,28 @@
 //! `qcf demo`: delivers a request before and after a third of the servers are killed.
 
-use std::ffi::OsString;
-use std::path::Path;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::{
+    ffi::OsString,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use qcf_protocol::roster::{get_fault_limit, get_quorum};
 use serde_json::{Value, json};
 
-use crate::cli::run_captured;
-use crate::cluster::{
-    Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Program,
-    Topology, kill_processes, poll_until,
+use crate::{
+    cli::run_captured,
+    cluster::{
+        Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Program,
+        Topology, kill_processes, poll_until,
+    },
+    outcome::{CommandResult, Exit, Format, OrBadInput, Report, print_line},
+    progress::Progress,
+    runtime::Interrupt,
+    terminal::quote_text,
 };
-use crate::outcome::{CommandResult, Exit, Format, OrBadInput, Report, print_line};
-use crate::progress::Progress;
-use crate::runtime::Interrupt;
-use crate::terminal::quote_text;
 
 const REPORTER_ADDRESS: &str = "ada@news.example";
 const FIRST_NOTE: &str = "I have the procurement files. Can we talk?";

@@ -6,9 +6,11 @@ use qcf_mailsink::SinkConfig;
 use serde_json::json;
 use tracing::Level;
 
-use crate::logging::initialize_logging;
-use crate::outcome::{CommandResult, OrBadInput, Report};
-use crate::runtime::{block_on, listen_for_termination};
+use crate::{
+    logging::initialize_logging,
+    outcome::{CommandResult, OrBadInput, Report},
+    runtime::{block_on, listen_for_termination},
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -6,8 +6,10 @@ use qcf_relay::{Relay, RelayConfig};
 use serde_json::json;
 use tracing::Level;
 
-use crate::logging::initialize_logging;
-use crate::outcome::{CommandResult, OrBadInput, Report};
+use crate::{
+    logging::initialize_logging,
+    outcome::{CommandResult, OrBadInput, Report},
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -6,11 +6,13 @@ use clap::{Args, value_parser};
 use qcf_client::core::ServerHealth;
 
 use super::client::context::ClientArguments;
-use crate::describe::describe_health;
-use crate::outcome::{CommandResult, Exit, Report};
-use crate::progress::Progress;
-use crate::runtime::block_on;
-use crate::terminal::{format_optional, format_table};
+use crate::{
+    describe::describe_health,
+    outcome::{CommandResult, Exit, Report},
+    progress::Progress,
+    runtime::block_on,
+    terminal::{format_optional, format_table},
+};
 
 #[derive(Args)]
 pub struct Arguments {

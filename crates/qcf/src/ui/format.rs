@@ -7,7 +7,8 @@ use crate::terminal::{escape_line, escape_text};
 
 const SHORT_ID_LENGTH: usize = 8;
 
-/// Isolates a stranger's text, so that its direction and its combining marks affect nothing around it.
+/// Isolates a stranger's text, so that its direction and its combining marks affect nothing around
+/// it.
 pub fn render_note(note: &str) -> Markup {
     html! {
         @if note.is_empty() {

@@ -22,7 +22,8 @@ const SECTIONS: [(Section, &str); 5] = [
 
 pub type PageResult = Result<Response, PageError>;
 
-/// An entry of the navigation. Its name is the page's title, so the browser's history holds no note or address.
+/// An entry of the navigation. Its name is the page's title, so the browser's history holds no note
+/// or address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Section {
     Inbox,

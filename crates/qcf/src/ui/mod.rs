@@ -1,6 +1,7 @@
 //! The local page of `qcf ui`: HTML without JavaScript, served on loopback.
 //!
-//! Every path is `/TOKEN/NAME`, so links are relative and only the guard and the launch URL know the token.
+//! Every path is `/TOKEN/NAME`, so links are relative and only the guard and the launch URL know
+//! the token.
 
 mod format;
 mod guard;
@@ -48,7 +49,8 @@ impl Ui {
         self.guard.get_launch_url()
     }
 
-    /// Serves the pages, and fetches each mailbox about every `mean_interval`, until the future is dropped.
+    /// Serves the pages, and fetches each mailbox about every `mean_interval`, until the future is
+    /// dropped.
     pub async fn serve(self, client: Client, mean_interval: Duration) -> io::Result<()> {
         let app = Arc::new(App {
             client,

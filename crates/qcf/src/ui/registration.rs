@@ -43,7 +43,8 @@ struct Task {
 struct PastedCodes(mpsc::Receiver<BTreeSet<Code>>);
 
 impl Registration {
-    /// Replaces the running registration. The client resumes an unfinished one for the same address.
+    /// Replaces the running registration. The client resumes an unfinished one for the same
+    /// address.
     pub fn start(
         &self,
         client: Client,

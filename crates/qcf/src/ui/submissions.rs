@@ -15,7 +15,8 @@ pub struct Submissions(Mutex<VecDeque<(Digest, Arc<OnceCell<Digest>>)>>);
 
 impl Submissions {
     /// Runs `send` unless a form with the same `fields` has created a record, and returns that
-    /// record's id. An error says why nothing will arrive. Closing the tab does not cancel the send.
+    /// record's id. An error says why nothing will arrive. Closing the tab does not cancel the
+    /// send.
     pub async fn send_once(
         &self,
         fields: &[&str],

@@ -1,9 +1,12 @@
-//! Generates the bindings from the compiled `qcf-ffi`, and runs its Python and Kotlin tests on a cluster.
+//! Generates the bindings from the compiled `qcf-ffi`, and runs its Python and Kotlin tests on a
+//! cluster.
 
-use std::env::{self, consts};
-use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::{
+    env::{self, consts},
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use tempfile::TempDir;
 use uniffi::{GenerateOptions, TargetLanguage};

@@ -1,16 +1,16 @@
 //! Changes of the roster and the parameters of a serving cluster.
 
-use std::ops::Range;
-use std::process::Stdio;
-use std::{fs, thread};
+use std::{fs, ops::Range, process::Stdio, thread};
 
 use qcf::cluster::ServerState;
 use qcf_ceremony::{KeyDirectory, load_network};
 use qcf_protocol::{Layout, Roster};
 use serde_json::{Value, json};
 
-use crate::founding::build_command;
-use crate::harness::{Output, TestCluster, wait_until};
+use crate::{
+    founding::build_command,
+    harness::{Output, TestCluster, wait_until},
+};
 
 const ADDRESS: &str = "ada@news.example";
 

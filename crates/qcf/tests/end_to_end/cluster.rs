@@ -1,9 +1,11 @@
 //! `qcf cluster` and `qcf demo`.
 
-use std::fs;
-use std::net::TcpListener;
-use std::path::Path;
-use std::process::{Child, Stdio};
+use std::{
+    fs,
+    net::TcpListener,
+    path::Path,
+    process::{Child, Stdio},
+};
 
 use qcf::cluster::{Cluster, Layout, Process, ServerState, count_running};
 use rustix::process::{Pid, Signal, kill_process};

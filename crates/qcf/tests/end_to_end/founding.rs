@@ -1,8 +1,10 @@
 //! Operators found a network with the command line alone.
 
-use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
 
 use crate::harness::{ClusterSlot, QcfCommand, wait_until};
 

@@ -1,12 +1,13 @@
 //! What an operator does with running servers: checks, status, metrics and restarts.
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
 
-use qcf::admin_client::fetch_text;
-use qcf::cluster::ServerState;
+use qcf::{admin_client::fetch_text, cluster::ServerState};
 use serde_json::Value;
 
 use crate::harness::{QcfCommand, TestCluster, wait_until};

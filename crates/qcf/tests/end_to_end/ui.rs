@@ -1,8 +1,10 @@
 //! `qcf ui` over HTTP, and in Chromium.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
-use std::process::{Child, Stdio};
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpStream,
+    process::{Child, Stdio},
+};
 
 use crate::harness::{TestClient, TestCluster, wait_until};
 

@@ -1,7 +1,6 @@
 //! The Python verifier, which shares no code with qcf, against the vectors and a live cluster.
 
-use std::fs;
-use std::process::Command;
+use std::{fs, process::Command};
 
 use qcf_client::Profile;
 use serde_json::Value;

@@ -1,20 +1,25 @@
-//! Builds valid histories on a network whose keys the test holds, so that a test can forge anything.
+//! Builds valid histories on a network whose keys the test holds, so that a test can forge
+//! anything.
 
 use std::collections::BTreeMap;
 
 use qcf_crypto::{ed25519, ibe::Ephemeral, multisig};
-use qcf_protocol::merkle::compute_root;
-use qcf_protocol::registration::{Claim, Notice, OwnershipCertificate, to_seconds};
-use qcf_protocol::testing::{START_MS, TestNetwork};
 use qcf_protocol::{
     Address, Checkpoint, HeadProof, LogId, MailboxQuery, Nonce, NonceProof, Record,
+    merkle::compute_root,
+    registration::{Claim, Notice, OwnershipCertificate, to_seconds},
+    testing::{START_MS, TestNetwork},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::check::check_history;
-use crate::check::verdict::{Promise, Status, Verdicts};
-use crate::history::*;
-use crate::trace::{Action, Header};
+use crate::{
+    check::{
+        check_history,
+        verdict::{Promise, Status, Verdicts},
+    },
+    history::*,
+    trace::{Action, Header},
+};
 
 pub const SERVER_COUNT: usize = 4;
 /// Each call lasts this long, and the next starts when it ends.

@@ -6,8 +6,7 @@ use qcf_protocol::{Digest, Header, Signers};
 
 use self::fixture::{History, get_status};
 use super::verdict::{Promise, Status};
-use crate::history::*;
-use crate::trace::Action;
+use crate::{history::*, trace::Action};
 
 /// Expects that `edit` makes a valid history violate `promise` with a message that holds `cause`.
 #[track_caller]

@@ -1,19 +1,19 @@
 //! The exchange's client. Every call retries while the collector is unreachable.
 
-use std::collections::BTreeSet;
-use std::path::Path;
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use qcf_mail::code::{Code, extract_codes};
 use qcf_protocol::Address;
 use reqwest::{RequestBuilder, Response, StatusCode};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 
-use super::server::WAIT_TIMEOUT;
-use super::{Session, Topic};
+use super::{Session, Topic, server::WAIT_TIMEOUT};
 
 /// Covers hosts that start at different times, and a partition from the collector.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(180);
@@ -183,8 +183,7 @@ mod tests {
     use qcf_protocol::Digest;
 
     use super::*;
-    use crate::replay::exchange::serve_exchange;
-    use crate::replay::mail::MailSink;
+    use crate::replay::{exchange::serve_exchange, mail::MailSink};
 
     struct Fixture {
         directory: tempfile::TempDir,

@@ -7,8 +7,10 @@ mod server;
 use qcf_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
-pub use self::client::{CodeStream, Exchange};
-pub use self::server::serve_exchange;
+pub use self::{
+    client::{CodeStream, Exchange},
+    server::serve_exchange,
+};
 
 /// One invocation of the collector. Requests name its `id`, so no file passes between two of them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,7 +20,8 @@ pub struct Session {
     pub input_digest: Digest,
 }
 
-/// The files of the exchange. Those from `Active` on exist once for each trace, and appear in this order.
+/// The files of the exchange. Those from `Active` on exist once for each trace, and appear in this
+/// order.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub enum Topic {
     /// The text of the network file, from the first server that finishes the ceremony.

@@ -1,25 +1,21 @@
 //! The exchange's HTTP server. It has no authentication, so it belongs on a private network.
 
-use std::convert::Infallible;
-use std::io::ErrorKind;
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{convert::Infallible, io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use axum::Router;
-use axum::body::Body;
-use axum::extract::{Path, State};
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::serve::ListenerExt;
+use axum::{
+    Router,
+    body::Body,
+    extract::{Path, State},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::{get, post},
+    serve::ListenerExt,
+};
 use futures::{StreamExt, TryStreamExt};
 use qcf_mail::code::Code;
 use qcf_protocol::Address;
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::{io::AsyncReadExt, net::TcpListener, sync::watch};
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use super::Session;

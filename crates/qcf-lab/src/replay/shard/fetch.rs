@@ -1,16 +1,17 @@
 //! A phone that reconnects: it verifies its pages and, if it is sampled, trial-decrypts them.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, mpsc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+};
 
-use qcf_client::core::{FetchEvent, FetchPlan, Fetched, Freshness};
-use qcf_client::{Content, Credential, Decryptor, Keyring};
-
+use qcf_client::{
+    Content, Credential, Decryptor, Keyring,
+    core::{FetchEvent, FetchPlan, Fetched, Freshness},
+};
 use qcf_protocol::{Digest, LogId, VerifiedPage};
 
-use super::send::join_blocking;
-use super::workload::Task;
-use super::{PendingCredential, Shard};
+use super::{PendingCredential, Shard, send::join_blocking, workload::Task};
 use crate::history::{
     DecryptedMessage, Encoded, Entry, FetchEntry, FetchOutcome, FetchedRange, Inbox, digest_leaves,
     digest_note,

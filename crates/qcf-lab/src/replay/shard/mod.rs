@@ -10,29 +10,39 @@ mod register;
 mod send;
 mod workload;
 
-use std::collections::HashMap;
-use std::num::NonZero;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    num::NonZero,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
-use futures::future::{BoxFuture, Shared, ready};
-use futures::{FutureExt, StreamExt};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared, ready},
+};
 use parking_lot::Mutex;
-use qcf_client::Credential;
-use qcf_client::core::{Core, Fault, Operation};
+use qcf_client::{
+    Credential,
+    core::{Core, Fault, Operation},
+};
 use qcf_protocol::{Address, Network};
 use tokio::task::JoinSet;
 
-use self::cover::CoverPool;
-use self::positions::Positions;
-use self::preload::Preloader;
-use self::ramp::RampGovernor;
-use self::workload::{Task, TaskKind, Workload};
-use super::clock::Clock;
-use super::exchange::{Exchange, Topic};
-use super::sampler::read_usage;
-use super::{Host, Job};
+use self::{
+    cover::CoverPool,
+    positions::Positions,
+    preload::Preloader,
+    ramp::RampGovernor,
+    workload::{Task, TaskKind, Workload},
+};
+use super::{
+    Host, Job,
+    clock::Clock,
+    exchange::{Exchange, Topic},
+    sampler::read_usage,
+};
 use crate::history::{Call, Entry, HistoryWriter, InvalidAnswer, SendEntry, ShardEntry};
 
 /// How long after the faults have ended the shard tries to resolve unknown outcomes.
@@ -47,7 +57,8 @@ struct Shard {
     exchange: Exchange,
     writer: Arc<HistoryWriter>,
     positions: Positions,
-    /// Present for a `ramp` trace, whose sends are cover so that encryption does not limit the rate.
+    /// Present for a `ramp` trace, whose sends are cover so that encryption does not limit the
+    /// rate.
     ramp: Option<(RampGovernor, Arc<CoverPool>)>,
     /// Written once they are resolved.
     unknown_sends: Mutex<Vec<SendEntry>>,

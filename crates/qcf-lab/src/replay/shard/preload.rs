@@ -1,29 +1,33 @@
 //! What a shard does before time 0: register its sampled phones, and save its part of the backlog.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
-use qcf_client::Credential;
-use qcf_client::core::{Core, FetchPlan, FreshCheckpoint, Outcome};
-use qcf_protocol::{Address, LogId, Network, Receipt, Submission};
-use tokio::sync::watch;
-use tokio::task::JoinSet;
-
-use super::cover::CoverPool;
-use super::register::register_address;
-use super::send::encrypt_note;
-use super::workload::{BacklogRecord, Task};
-use crate::history::{
-    Call, Encoded, Entry, HistoryWriter, RegisterEntry, SendEntry, SendOutcome, SubmissionEvidence,
+use qcf_client::{
+    Credential,
+    core::{Core, FetchPlan, FreshCheckpoint, Outcome},
 };
-use crate::replay::Host;
-use crate::replay::exchange::Exchange;
+use qcf_protocol::{Address, LogId, Network, Receipt, Submission};
+use tokio::{sync::watch, task::JoinSet};
+
+use super::{
+    cover::CoverPool,
+    register::register_address,
+    send::encrypt_note,
+    workload::{BacklogRecord, Task},
+};
+use crate::{
+    history::{
+        Call, Encoded, Entry, HistoryWriter, RegisterEntry, SendEntry, SendOutcome,
+        SubmissionEvidence,
+    },
+    replay::{Host, exchange::Exchange},
+};
 
 /// The records in flight from all shards: two full blocks.
 const TOTAL_RECORD_WINDOW: usize = 16384;
-/// The records in flight for each core of a shard, which limits a small machine that also runs the servers.
+/// The records in flight for each core of a shard, which limits a small machine that also runs the
+/// servers.
 const RECORD_WINDOW_PER_CORE: usize = 256;
 /// A registration lasts about 2 s, of which 0.2 s is proof of work.
 const REGISTRATION_WINDOW_PER_CORE: usize = 4;

@@ -2,8 +2,7 @@
 
 use parking_lot::Mutex;
 
-use crate::replay::clock::convert_ms_to_us;
-use crate::trace::Ramp;
+use crate::{replay::clock::convert_ms_to_us, trace::Ramp};
 
 /// Decides how often to run each send of the trace. Until a step passes the latency limit, once.
 pub struct RampGovernor {

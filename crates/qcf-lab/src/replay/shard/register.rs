@@ -1,20 +1,21 @@
 //! A registration by challenge mail, with the codes read from the collector's mail sink.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use async_trait::async_trait;
-use qcf_client::Credential;
-use qcf_client::core::Operation;
-use qcf_client::register::{Code, CodeSource, Proof, RegisterOptions, SourceError};
+use qcf_client::{
+    Credential,
+    core::Operation,
+    register::{Code, CodeSource, Proof, RegisterOptions, SourceError},
+};
 use qcf_protocol::Address;
 
-use super::workload::Task;
-use super::{PendingCredential, Shard};
-use crate::history::{CredentialEvidence, Encoded, Entry, HistoryWriter, RegisterEntry};
-use crate::replay::exchange::{CodeStream, Exchange};
+use super::{PendingCredential, Shard, workload::Task};
+use crate::{
+    history::{CredentialEvidence, Encoded, Entry, HistoryWriter, RegisterEntry},
+    replay::exchange::{CodeStream, Exchange},
+};
 
 /// The sink delivers at once, so a longer wait means that too few servers sent mail.
 const MAIL_TIMEOUT: Duration = Duration::from_secs(30);

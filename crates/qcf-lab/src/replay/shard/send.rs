@@ -7,8 +7,7 @@ use qcf_protocol::{Address, Digest, Submission};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::Instant;
 
-use super::Shard;
-use super::workload::Task;
+use super::{Shard, workload::Task};
 use crate::history::{
     Encoded, Entry, ReceiptEvidence, Resolution, SendEntry, SendOutcome, SubmissionEvidence,
     digest_note,

@@ -1,16 +1,17 @@
-//! One shard's part of a trace: the operations and backlog of its mailboxes, and its sampled phones.
+//! One shard's part of a trace: the operations and backlog of its mailboxes, and its sampled
+//! phones.
 
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use qcf_protocol::{Address, Network};
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use crate::generate::recipients::{RecipientModel, format_user_address};
-use crate::replay::clock::convert_ms_to_us;
-use crate::trace::{Operation, Trace};
+use crate::{
+    generate::recipients::{RecipientModel, format_user_address},
+    replay::clock::convert_ms_to_us,
+    trace::{Operation, Trace},
+};
 
 /// At least one phone in this many is sampled.
 const SAMPLE_INTERVAL: usize = 300;

@@ -3,25 +3,26 @@
 mod faults;
 mod schedule;
 
-use std::fs::File;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{fs::File, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use qcf::cluster::Process;
-use qcf_server::State;
-use qcf_server::config::ServerConfig;
+use qcf_server::{State, config::ServerConfig};
 
 use self::schedule::Schedule;
-use super::clock::Clock;
-use super::exchange::{Exchange, Reference, Topic};
-use super::files::{evict_from_page_cache, measure_disk_bytes};
-use super::sampler::{StatusClient, sample_process};
-use super::{Host, Job, run_blocking, wait_for_exit};
-use crate::history::{Entry, HistoryWriter, ProcessKind, ServerEntry};
-use crate::serve::control::{
-    ControlFiles, DumpRequest, DumpResult, Settings, read_json, write_json,
+use super::{
+    Host, Job,
+    clock::Clock,
+    exchange::{Exchange, Reference, Topic},
+    files::{evict_from_page_cache, measure_disk_bytes},
+    run_blocking,
+    sampler::{StatusClient, sample_process},
+    wait_for_exit,
+};
+use crate::{
+    history::{Entry, HistoryWriter, ProcessKind, ServerEntry},
+    serve::control::{ControlFiles, DumpRequest, DumpResult, Settings, read_json, write_json},
 };
 
 /// How long a server gets to catch up and dump its logs after the faults have ended.

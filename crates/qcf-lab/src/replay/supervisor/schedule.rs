@@ -1,19 +1,24 @@
 //! Applies the faults of one trace to one server.
 
-use std::path::PathBuf;
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 
-use super::Supervisor;
-use super::faults::{ClusterFaults, ServerFaults, list_kills_before_rollback};
-use crate::history::{CrashEntry, Entry, FaultEntry, HistoryWriter};
-use crate::replay::clock::{Clock, convert_ms_to_us};
-use crate::replay::exchange::{Exchange, Topic};
-use crate::replay::files::{copy_directory, remove_directory};
-use crate::replay::{run_blocking, wait_for_exit};
-use crate::serve::control::Settings;
-use crate::trace::{Action, Fault, Target, Trace};
+use super::{
+    Supervisor,
+    faults::{ClusterFaults, ServerFaults, list_kills_before_rollback},
+};
+use crate::{
+    history::{CrashEntry, Entry, FaultEntry, HistoryWriter},
+    replay::{
+        clock::{Clock, convert_ms_to_us},
+        exchange::{Exchange, Topic},
+        files::{copy_directory, remove_directory},
+        run_blocking, wait_for_exit,
+    },
+    serve::control::Settings,
+    trace::{Action, Fault, Target, Trace},
+};
 
 const ROLLBACK_AGE_MS: u64 = 30_000;
 /// How long the witness waits for a working server to become the next leader.
@@ -146,7 +151,8 @@ impl<'a> Schedule<'a> {
             }
             Action::Rollback if before.is_stopped => {
                 let snapshot = self.last_kill.map(|kill| self.get_snapshot_path(kill));
-                // A snapshot is missing if the directory was wiped at its time, or was used already.
+                // A snapshot is missing if the directory was wiped at its time, or was used
+                // already.
                 let Some(snapshot) = snapshot.filter(|path| path.exists()) else {
                     return Ok(false);
                 };

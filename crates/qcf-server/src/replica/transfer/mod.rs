@@ -1,7 +1,8 @@
 //! State transfer: copies the logs of a recent checkpoint from peers that may lie.
 //!
-//! Every page is verified against the checkpoint before it is stored, and logs only grow, so whatever
-//! an interrupted transfer has stored is still right for the next one, even at another checkpoint.
+//! Every page is verified against the checkpoint before it is stored, and logs only grow, so
+//! whatever an interrupted transfer has stored is still right for the next one, even at another
+//! checkpoint.
 
 mod window;
 
@@ -25,7 +26,8 @@ use super::{
 };
 use crate::ledger::{Ledger, RecordIndex, Summary};
 
-/// The peers asked for a summary at once. If a third of all are silent, so are these four 1% of the time.
+/// The peers asked for a summary at once. If a third of all are silent, so are these four 1% of the
+/// time.
 const SUMMARY_SOURCE_COUNT: usize = 4;
 /// Lets the batches in flight arrive on a link of 25 Mbit/s. Other peers are asked long before.
 const PAGES_TIMEOUT: Duration = Duration::from_secs(10);

@@ -1,4 +1,5 @@
-//! Decides which peer is asked for which pages, and puts the answers back in order. No I/O and no clock.
+//! Decides which peer is asked for which pages, and puts the answers back in order. No I/O and no
+//! clock.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -43,7 +44,8 @@ pub struct Window {
     next_number: u64,
     slots: BTreeMap<u64, Slot>,
     sources: Vec<Source>,
-    /// How long a query is outstanding before it may be repeated, and how long a peer that declined is not asked.
+    /// How long a query is outstanding before it may be repeated, and how long a peer that
+    /// declined is not asked.
     retry_interval: Duration,
 }
 
@@ -105,8 +107,8 @@ impl Window {
 
     /// Returns the queries to send now. Each must end in one call of [`Self::record_outcome`].
     ///
-    /// A batch goes to a second peer only when no other is left in the window. A slow peer therefore
-    /// holds up nothing but its own share, and a slow link carries few duplicates.
+    /// A batch goes to a second peer only when no other is left in the window. A slow peer
+    /// therefore holds up nothing but its own share, and a slow link carries few duplicates.
     pub fn assign_batches(&mut self, now: SystemTime) -> Vec<(PeerKey, Arc<Batch>)> {
         while self.slots.len() < WINDOW_BATCH_COUNT && !self.remaining.is_empty() {
             let batch = Arc::new(self.create_batch());

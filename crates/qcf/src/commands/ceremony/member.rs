@@ -1,14 +1,15 @@
 //! What the commands that join a ceremony share.
 
-use std::path::PathBuf;
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use clap::Args;
 use qcf_ceremony::{Error, JoinOptions, KeyDirectory, Linger};
 use qcf_server::config::ServerConfig;
 
-use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
-use crate::progress::Progress;
+use crate::{
+    outcome::{CommandError, OrBadInput, print_diagnostic},
+    progress::Progress,
+};
 
 #[derive(Args)]
 pub struct MemberArguments {

@@ -8,17 +8,23 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand, value_parser};
 use qcf_ceremony::{Document, Founding, ShortDigest, SignedDescriptor, save_network};
-use qcf_protocol::constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS};
-use qcf_protocol::endpoint::is_endpoint;
-use qcf_protocol::parameters::get_default_mailbox_bits;
-use qcf_protocol::roster::{get_fault_limit, get_quorum};
-use qcf_protocol::{Descriptor, Parameters, RelayEntry, Schedule};
+use qcf_protocol::{
+    Descriptor, Parameters, RelayEntry, Schedule,
+    constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS},
+    endpoint::is_endpoint,
+    parameters::get_default_mailbox_bits,
+    roster::{get_fault_limit, get_quorum},
+};
 use serde_json::json;
 
-use self::member::{MemberArguments, classify_error};
-use self::parameters::{ParameterArguments, describe_parameters};
-use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
-use crate::runtime::get_unix_time_ms;
+use self::{
+    member::{MemberArguments, classify_error},
+    parameters::{ParameterArguments, describe_parameters},
+};
+use crate::{
+    outcome::{CommandError, CommandResult, OrBadInput, Report},
+    runtime::get_unix_time_ms,
+};
 
 /// By default, later changes may follow a growth of the user count by a factor of 16.
 const DEFAULT_SPARE_MAILBOX_BITS: u8 = 4;

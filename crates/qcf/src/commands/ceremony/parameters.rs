@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use qcf_protocol::address::canonicalize_domain;
-use qcf_protocol::{Address, Layout, Parameters};
+use qcf_protocol::{Address, Layout, Parameters, address::canonicalize_domain};
 
 #[derive(Args)]
 #[command(next_help_heading = "Parameters")]

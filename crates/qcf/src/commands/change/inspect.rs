@@ -4,9 +4,10 @@ use qcf_ceremony::ChangeFile;
 use qcf_protocol::{Descriptor, Network};
 use serde_json::json;
 
-use crate::commands::ceremony::describe_server;
-use crate::commands::ceremony::parameters::describe_parameters;
-use crate::outcome::{CommandResult, OrBadInput, Report};
+use crate::{
+    commands::ceremony::{describe_server, parameters::describe_parameters},
+    outcome::{CommandResult, OrBadInput, Report},
+};
 
 pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
     let network = file.verify_proposal(trusted).or_bad_input()?;

@@ -13,12 +13,16 @@ use qcf_protocol::Network;
 use serde_json::json;
 
 use self::inspect::describe_change;
-use super::ceremony::member::{MemberArguments, classify_error};
-use super::proxy::ProxyArguments;
-use crate::operator::{connect_to_network, submit_change};
-use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
-use crate::progress::Progress;
-use crate::runtime::block_on;
+use super::{
+    ceremony::member::{MemberArguments, classify_error},
+    proxy::ProxyArguments,
+};
+use crate::{
+    operator::{connect_to_network, submit_change},
+    outcome::{CommandError, CommandResult, OrBadInput, Report},
+    progress::Progress,
+    runtime::block_on,
+};
 
 #[derive(Subcommand)]
 pub enum Command {

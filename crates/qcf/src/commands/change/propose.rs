@@ -1,7 +1,6 @@
 //! `qcf change propose`.
 
-use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -9,10 +8,12 @@ use qcf_ceremony::{ChangeFile, Document, SignedDescriptor};
 use qcf_protocol::{Descriptor, Network, Parameters};
 
 use super::{ConnectionArguments, describe_change};
-use crate::commands::ceremony::parameters::ParameterArguments;
-use crate::outcome::{CommandResult, OrBadInput};
-use crate::progress::Progress;
-use crate::runtime::block_on;
+use crate::{
+    commands::ceremony::parameters::ParameterArguments,
+    outcome::{CommandResult, OrBadInput},
+    progress::Progress,
+    runtime::block_on,
+};
 
 #[derive(Args)]
 pub struct Arguments {

@@ -19,7 +19,8 @@ use crate::{
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Read the replies to this request [default: the profile's own mailbox, or else the reply mailbox polled longest ago]
+    /// Read the replies to this request [default: the profile's own mailbox, or else the reply
+    /// mailbox polled longest ago]
     #[arg(long, value_name = "ID")]
     request: Option<String>,
     /// Stop after about this long with a stale result; the next fetch continues from there

@@ -26,7 +26,8 @@ pub struct ListArguments {
 
 #[derive(Args)]
 pub struct DeleteArguments {
-    /// The id of a message or outbox entry, or its first 8 digits or more. A deleted request gets no more replies
+    /// The id of a message or outbox entry, or its first 8 digits or more. A deleted request gets
+    /// no more replies
     #[arg(required = true, value_name = "ID")]
     ids: Vec<String>,
     #[command(flatten)]

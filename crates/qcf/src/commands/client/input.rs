@@ -13,7 +13,8 @@ use crate::outcome::{CommandError, OrBadInput};
 
 const MAX_PASSPHRASE_FILE_SIZE: usize = 4096;
 
-/// Returns the content of `file` without the blank lines at its end, or else the environment `variable`.
+/// Returns the content of `file` without the blank lines at its end, or else the environment
+/// `variable`.
 pub fn read_passphrase(
     file: Option<&Path>,
     variable: &str,

@@ -58,7 +58,8 @@ impl<'a> MessageJson<'a> {
     }
 }
 
-/// Builds only the form that `format` prints, since an inbox may be large. Text ends in an empty line.
+/// Builds only the form that `format` prints, since an inbox may be large. Text ends in an empty
+/// line.
 pub fn render_messages(messages: &[Message], format: Format) -> (Vec<MessageJson<'_>>, String) {
     match format {
         Format::Json => (messages.iter().map(MessageJson::new).collect(), String::new()),

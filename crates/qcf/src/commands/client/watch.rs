@@ -15,8 +15,8 @@ use crate::{
     runtime::{block_on, listen_for_termination},
 };
 
-/// The events that wait for a blocked standard output. Later ones are dropped: their messages are in
-/// the inbox, and waiting would make the schedule depend on them.
+/// The events that wait for a blocked standard output. Later ones are dropped: their messages are
+/// in the inbox, and waiting would make the schedule depend on them.
 const MAX_QUEUED_EVENT_COUNT: usize = 4096;
 /// The final JSON object lists this many messages at most.
 const MAX_LISTED_MESSAGE_COUNT: usize = 100_000;

@@ -10,9 +10,11 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 
-use crate::cluster::{Cleanup, Cluster, Layout, count_running, run_guard, stop_processes};
-use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
-use crate::progress::Progress;
+use crate::{
+    cluster::{Cleanup, Cluster, Layout, count_running, run_guard, stop_processes},
+    outcome::{CommandError, CommandResult, OrBadInput, Report},
+    progress::Progress,
+};
 
 #[derive(Subcommand)]
 pub enum Command {

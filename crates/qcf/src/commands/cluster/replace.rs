@@ -4,10 +4,12 @@ use std::time::Instant;
 
 use serde_json::json;
 
-use crate::cluster::Cluster;
-use crate::outcome::{CommandResult, OrBadInput, Report};
-use crate::progress::Progress;
-use crate::runtime::Interrupt;
+use crate::{
+    cluster::Cluster,
+    outcome::{CommandResult, OrBadInput, Report},
+    progress::Progress,
+    runtime::Interrupt,
+};
 
 pub fn run(cluster: &Cluster, indexes: &[usize]) -> CommandResult {
     cluster.check_replacement(indexes).or_bad_input()?;

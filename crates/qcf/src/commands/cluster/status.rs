@@ -2,9 +2,11 @@
 
 use qcf_protocol::roster::get_quorum;
 
-use crate::cluster::{Cluster, ServerStatus};
-use crate::outcome::{CommandResult, Report};
-use crate::terminal::{format_optional, format_table};
+use crate::{
+    cluster::{Cluster, ServerStatus},
+    outcome::{CommandResult, Report},
+    terminal::{format_optional, format_table},
+};
 
 pub fn run(cluster: &Cluster) -> CommandResult {
     let status = cluster.get_status_with_leader()?;

@@ -4,18 +4,20 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, value_parser};
-use qcf_protocol::Parameters;
-use qcf_protocol::address::canonicalize_domain;
-use qcf_protocol::parameters::get_default_mailbox_bits;
+use qcf_protocol::{
+    Parameters, address::canonicalize_domain, parameters::get_default_mailbox_bits,
+};
 
 use super::Directory;
-use crate::cluster::{
-    Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Layout,
-    Topology, count_running,
+use crate::{
+    cluster::{
+        Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Layout,
+        Topology, count_running,
+    },
+    outcome::{CommandError, CommandResult, OrBadInput, Report},
+    progress::Progress,
+    runtime::Interrupt,
 };
-use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
-use crate::progress::Progress;
-use crate::runtime::Interrupt;
 
 const MAX_PERIOD_S: u64 = 10 * 365 * 86_400;
 

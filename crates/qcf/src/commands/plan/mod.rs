@@ -4,18 +4,21 @@ mod model;
 
 use clap::{Args, value_parser};
 use indicatif::DecimalBytes;
-use qcf_protocol::constants::{
-    MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_SERVER_COUNT, MIN_USERS_PER_MAILBOX,
+use qcf_protocol::{
+    constants::{MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_SERVER_COUNT, MIN_USERS_PER_MAILBOX},
+    parameters::get_default_mailbox_bits,
 };
-use qcf_protocol::parameters::get_default_mailbox_bits;
 use serde_json::json;
 
 use self::model::{Estimate, Percentiles, estimate_costs};
-use crate::outcome::{CommandResult, Report};
-use crate::terminal::format_table;
+use crate::{
+    outcome::{CommandResult, Report},
+    terminal::format_table,
+};
 
 const MAX_REPORTER_COUNT: u32 = 1_000_000;
-/// The reference deployment has 7,500 reporters and 300,000 reconnecting phones for 2 million users.
+/// The reference deployment has 7,500 reporters and 300,000 reconnecting phones for 2 million
+/// users.
 const REPORTERS_PER_USER: f64 = 0.00375;
 const RECONNECTING_PER_USER: f64 = 0.15;
 const MEAN_TO_PEAK_RATIO: f64 = 0.2;

@@ -1,9 +1,10 @@
 //! The cost model behind `qcf plan`. `docs/capacity.md` states its formulas.
 
-use qcf_protocol::constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT, RECORD_SIZE, RESPONSE_SIZE};
-use qcf_protocol::roster::get_quorum;
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
+use qcf_protocol::{
+    constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT, RECORD_SIZE, RESPONSE_SIZE},
+    roster::get_quorum,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
 use super::Arguments;

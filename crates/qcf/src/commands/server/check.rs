@@ -1,24 +1,23 @@
 //! `qcf server check`: finds what would stop a server or expose its keys. It changes nothing, so it
 //! may run beside the server.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::DecimalBytes;
 use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
 use qcf_client::Core;
 use qcf_protocol::Network;
-use qcf_server::config::ServerConfig;
-use qcf_server::registration::Registrar;
+use qcf_server::{config::ServerConfig, registration::Registrar};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::operator::connect_to_network;
-use crate::outcome::{CommandResult, Exit, OrBadInput, Report, format_error};
-use crate::progress::Progress;
-use crate::runtime::{block_on, get_unix_time_ms};
+use crate::{
+    operator::connect_to_network,
+    outcome::{CommandResult, Exit, OrBadInput, Report, format_error},
+    progress::Progress,
+    runtime::{block_on, get_unix_time_ms},
+};
 
 /// A third of the lead at which other servers stop voting for this server's blocks.
 const MAX_CLOCK_SKEW_MS: u64 = qcf_protocol::constants::MAX_CLOCK_LEAD_MS / 3;

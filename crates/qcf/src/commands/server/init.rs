@@ -1,7 +1,9 @@
 //! `qcf server init`.
 
-use std::net::{Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::{
+    net::{Ipv6Addr, SocketAddr},
+    path::PathBuf,
+};
 
 use clap::Args;
 use qcf_ceremony::{Addresses, Document, KeyDirectory, OperatorKey, SignedDescriptor};

@@ -1,16 +1,16 @@
 //! `qcf server run`.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use anyhow::anyhow;
 use qcf_ceremony::found_network;
-use qcf_server::NoHooks;
-use qcf_server::config::ServerConfig;
+use qcf_server::{NoHooks, config::ServerConfig};
 use serde_json::json;
 
-use crate::logging::initialize_logging;
-use crate::outcome::{CommandError, CommandResult, OrBadInput, Report};
+use crate::{
+    logging::initialize_logging,
+    outcome::{CommandError, CommandResult, OrBadInput, Report},
+};
 
 pub fn run(config_file: &Path) -> CommandResult {
     qcf_server::run(prepare_server(config_file)?, Arc::new(NoHooks))?;

@@ -1,9 +1,11 @@
 //! A cluster in a temporary directory, and clients of it.
 
-use std::fs::{self, File};
-use std::ops::Deref;
-use std::path::{Path, PathBuf};
-use std::thread;
+use std::{
+    fs::{self, File},
+    ops::Deref,
+    path::{Path, PathBuf},
+    thread,
+};
 
 use qcf::cluster::{
     Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, ServerState, Topology, kill_processes,
@@ -12,9 +14,7 @@ use qcf_protocol::Parameters;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::command::QCF_PATH;
-use super::slot::acquire_slot;
-use super::{Output, QcfCommand, wait_until};
+use super::{Output, QcfCommand, command::QCF_PATH, slot::acquire_slot, wait_until};
 
 const RELAY_COUNT: usize = 2;
 const MAILBOX_BITS: u8 = 4;

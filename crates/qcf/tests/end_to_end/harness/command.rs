@@ -1,8 +1,10 @@
 //! One invocation of the `qcf` binary.
 
-use std::ffi::OsStr;
-use std::io::{Seek, Write};
-use std::process::{Command, Stdio};
+use std::{
+    ffi::OsStr,
+    io::{Seek, Write},
+    process::{Command, Stdio},
+};
 
 use serde_json::Value;
 

@@ -6,8 +6,10 @@ mod slot;
 
 use std::time::Duration;
 
-pub use self::cluster::{ClusterSlot, TestClient, TestCluster};
-pub use self::command::{Output, QcfCommand, run_qcf};
+pub use self::{
+    cluster::{ClusterSlot, TestClient, TestCluster},
+    command::{Output, QcfCommand, run_qcf},
+};
 
 /// Only a failing test waits this long.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,9 +1,6 @@
 //! Limits the number of concurrent test clusters. The tests of `qcf-lab` include this file too.
 
-use std::fs::File;
-use std::path::Path;
-use std::thread;
-use std::time::Duration;
+use std::{fs::File, path::Path, thread, time::Duration};
 
 use qcf::cluster::poll_until;
 

@@ -12,7 +12,8 @@ use crate::harness::{TestCluster, wait_until};
 
 const UNKNOWN_RECIPIENT: &str = "ada.reed.unknown@news.example";
 
-/// Answers 550 for [`UNKNOWN_RECIPIENT`], and 451 for others until `is_accepting`. Both quote the address.
+/// Answers 550 for [`UNKNOWN_RECIPIENT`], and 451 for others until `is_accepting`. Both quote the
+/// address.
 #[derive(Default)]
 struct MailServer(Mutex<MailServerState>);
 

@@ -12,7 +12,8 @@ use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
 use crate::outcome::{print_diagnostic, print_warning};
 
-/// Prints the message as text, as a link and, on a terminal, as a QR code. Also writes it to `file`.
+/// Prints the message as text, as a link and, on a terminal, as a QR code. Also writes it to
+/// `file`.
 pub fn show_email(email: &ProofEmail, sender: &Address, file: Option<&Path>) {
     let link = email.build_mailto_link();
     let recipients: Vec<_> = email.recipients.iter().map(Address::as_str).collect();

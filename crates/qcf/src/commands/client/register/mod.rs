@@ -28,7 +28,8 @@ pub struct Arguments {
     /// Your email address
     #[arg(allow_hyphen_values = true)]
     address: String,
-    /// Have the missing codes of an unfinished registration mailed again [default with a Maildir or IMAP]
+    /// Have the missing codes of an unfinished registration mailed again [default with a Maildir
+    /// or IMAP]
     #[arg(long)]
     resend: bool,
     /// Discard an unfinished registration; its codes stop working

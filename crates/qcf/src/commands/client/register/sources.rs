@@ -23,7 +23,8 @@ use tokio::sync::mpsc;
 use super::imap::ImapArguments;
 use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
 
-/// Each read of pasted text is scanned with this much of the text before it, where a code may start.
+/// Each read of pasted text is scanned with this much of the text before it, where a code may
+/// start.
 const PASTE_OVERLAP_SIZE: usize = 1024;
 /// Reaches the mails of a Maildir, which are in its subdirectories.
 const MAX_DIRECTORY_DEPTH: usize = 2;
@@ -116,7 +117,8 @@ impl StreamCodes {
     fn spawn(stream: impl Read + Send + 'static) -> Self {
         let (sender, receiver) = mpsc::channel(16);
         std::thread::spawn(move || {
-            // Reading continues without a receiver: pasted text that is left unread would reach the shell.
+            // Reading continues without a receiver: pasted text that is left unread would reach the
+            // shell.
             let report_codes = |codes| drop(sender.blocking_send(Ok(codes)));
             let scanner = Scanner { stream, recent_text: Vec::new(), report_codes };
             // Codes in base64 parts appear only here, once the whole message is read.
