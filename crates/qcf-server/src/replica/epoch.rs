@@ -9,7 +9,12 @@ use qcf_ceremony::RosterKeys;
 use qcf_consensus::{Engine, EngineConfig, Outbox, PeerKey, Runtime, Timeouts};
 use qcf_protocol::{Change, Digest, Network, Rejection, ServerIndex, Signers};
 
-use super::{Replica, agreement::Duties, dissemination::Sent, messages::CompactBlock};
+use super::{
+    Replica,
+    agreement::Duties,
+    dissemination::{LOOKAHEAD_VIEW_COUNT, Sent},
+    messages::CompactBlock,
+};
 
 #[derive(Default)]
 pub struct Epoch {
@@ -117,6 +122,16 @@ impl<E: Runtime> Replica<E> {
     /// Returns whether the committed state has reached the latest known epoch.
     pub(super) fn is_in_latest_epoch(&self) -> bool {
         Some(self.chain.get_committed().config_digest) == self.epoch.config_digest
+    }
+
+    /// After a pause, the engine would work through every queued view, with a sync for each, and
+    /// vote in none that matters. A new one starts at the committed state and ignores them.
+    pub(super) fn replace_lagging_engine(&mut self) {
+        if self.engine.is_some()
+            && self.get_committed_view() > self.epoch.view + LOOKAHEAD_VIEW_COUNT
+        {
+            self.start_engine();
+        }
     }
 
     /// The engine's timeouts are fixed, so new ones take a new engine.

@@ -291,6 +291,7 @@ impl<E: Runtime> Replica<E> {
         self.evict_pending();
         self.check_progress();
         self.try_lift_fence();
+        self.replace_lagging_engine();
         self.adjust_timeouts();
         self.publish_status();
     }
