@@ -107,3 +107,75 @@ The README's "Try it yourself" commands all succeeded on 40 servers, with the pr
 Commit 6cbfc61 makes the lying peer the only source of a wiped server for four seconds, because a small
 transfer could end before that peer had connected. Reviewed by someone other than its author: it keeps
 every assertion and adds a partition, so it is at least as strict.
+
+## Repeat after admission control and the failure detector
+
+A third reviewer, who wrote none of the code, extended the recorder and the checker, read the changes since
+90ace9f, and ran everything once on the release build of a767aab, at a load average of up to 130. That run found
+finding 5. After its fix everything ran once more, on de4b095, at up to 70.
+
+### Changes to the check
+
+No rule was loosened for an existing scenario. The recorder now runs `qcf outbox` for profiles that reply,
+and the outage scenario keeps replies in flight: six ended `unknown` in the two runs, and all resolved.
+
+| New promise or gap | Scenario | Rule |
+|---|---|---|
+| A server that is wrongly suspected costs only time | Suspicion: 7 servers, 65 pauses of 280 to 700 ms, of one server up to all; 30 of them with f killed | These pauses excuse no failure |
+| P6 at 500 sends a second, with crashed leaders in a row | Leaders: 13 servers, nine kills of the next four leaders, `qcf-lab replay` beside the recorded clients | All earlier rules. The commits must show consecutive crashed leaders. |
+| Overload refuses cleanly | Slow servers, slow relays: 2,500 sends a second for 50 s, with 7 servers on one core or 3 relays on about a quarter of one. Meanwhile a leader is wiped, a leader and a relay are paused, and f + 1 are killed. | Until 15 s after the overload an operation may fail and receipts may pause; no other rule is waived. A relay must log that it limits. |
+| The lab's own sends | The last three | Each saved one is at its position on every disk, as parsed by this checker. No refused one is on any. Each unknown one resolves. |
+
+Five edits of these histories were each caught. Double signing has no rule: a search of the logs found nothing
+even when liars equivocated, so it could not fail and was removed. The check sees only its effect, logs that
+differ. At first the overload scenarios offered 5,000 sends a second, and overloaded only the load generator.
+
+### Results
+
+Each cell has the run on a767aab, and then the run on de4b095.
+
+| Scenario | Saved sends | The lab's saved sends | Fresh fetches | Longest receipt gap with a quorum and no overload, s | Violations |
+|---|---|---|---|---|---|
+| Faults | 716; 816 | | 427; 460 | 4.1; 0.9 | 1; 0 |
+| Outage | 258; 305 | | 171; 195 | 0.4; 0.3 | 0; 0 |
+| Periods | 769; 863 | | 416; 450 | 0.7; 0.6 | 0; 0 |
+| Large | 301; 374 | | 249; 296 | 1.2; 0.6 | 0; 0 |
+| Liars | 1,243; 1,365 | | 659; 714 | 1.8; 1.1 | 0; 0 |
+| Suspicion | 522; 627 | | 344; 384 | 1.7; 1.4 | 0; 0 |
+| Leaders | 787; 979 | 56,000; 56,000 | 524; 617 | 1.1; 0.9 | 0; 0 |
+| Slow servers | 493; 480 | 41,756; 65,302 | 372; 331 | 0.6; 0.5 | 0; 0 |
+| Slow relays | 379; 402 | 24,074; 34,930 | 245; 262 | 0.9; 0.4 | 0; 1 |
+
+No run lost a record or gave a wrong answer. The two violations are findings 5 and 8. The leaders scenario had
+15 and then 6 runs of two or more crashed leaders. In the second run's overloads, 195,629 sends were refused and
+4,184 ended `unknown` and resolved as saved. The lab's refusals all came before a record was built, so only the
+periods scenario exercises a refusal after a record has left.
+
+### Findings
+
+| # | Found by | Finding |
+|---|---|---|
+| 5 | The record | Two of 7 servers resumed after an 8 s pause and reported `active`, and 0.1 s later two others were killed. Nothing was saved for 4.1 s. The resumed replicas had the latest block within 0.5 s, but their engines worked through every missed view in order, with journal syncs in each. With 15 ms added to each fsync, the same faults delay a send by 4.4 to 5.0 s, in the build before this round's changes too; on an idle disk, by 0.9 to 1.4 s. de4b095 replaces an engine that is more than 8 views behind the committed state, and the send then takes 1.5 to 1.8 s with the slow fsync. That experiment is the evidence for the fix, since the scenario hits the case only on a busy disk. |
+| 6 | Reading | Servers admitted a record up to 3 s before it became valid. About 2,700 unpaid calls could then look like a backlog at most gateways, and make every relay limit sends for a few seconds in every 30. Not reproduced. 45179e1 refuses such records. |
+| 7 | The record | Refusing costs a relay CPU time. With the relays on a quarter of a core, the lab got no receipt for 49 s and 48 s, though its generator fell behind too. The recorded clients, which have their own connections, still saved 165 of 199 and 173 of 210 sends. No promise is broken, but far beyond a relay's CPU capacity admission control is not shown to preserve goodput. |
+| 8 | The record | Open. With those relays, and f + 1 servers killed for a part of the time, one fetch ended fresh and correct after 31.3 s. The rule allows every command 30 s; the interface promises that only when no quorum answers. The rule was not changed and the run not repeated. By reading, a fetch has no overall deadline without `--time-budget-s`: it waits up to 18 s for admission, and then up to 24 s for each page. So overload without a quorum could also take more than 30 s. |
+
+Reading found nothing else that could lose or duplicate a record, sign twice or link calls. A client's late timer
+now lengthens its hedging delays. Decryption runs on other threads, so it can affect that only through contention
+for a core, as it could affect any timing before; the audit does not run on a starved core.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `qcf-lab check` takes entries instead of a file | No rule changed |
+| A dump waits for the final height on disk | As strict: it is the height that was already required, and a test now asserts it |
+| The skipped view must be the liar's; a ramp step also bounds the whole send; one more kind of lie in the client's tests | Stricter |
+| Two hosts became three, with sends 400 ms apart instead of 100 | Every assertion remains, with two more. The kill moved to the first trace, so this test no longer applies a fault to a reused cluster; the three scenarios above do. |
+| The backoff, quota and expiring-map tests moved with their code | As strict |
+
+### Privacy audit
+
+`qcf-lab audit` ran once on each build, and passed. On de4b095 the ten questions with 10,000 pairs had an AUC of
+0.492 to 0.510 (limit 0.52), and whole registrations 0.491 with 1,000 pairs (limit 0.563). Every control scored
+0.99 or more, and the scan of disks and logs found nothing. The audit does not overload its relay.
