@@ -171,7 +171,7 @@ for a core, as it could affect any timing before; the audit does not run on a st
 | `qcf-lab check` takes entries instead of a file | No rule changed |
 | A dump waits for the final height on disk | As strict: it is the height that was already required, and a test now asserts it |
 | The skipped view must be the liar's; a ramp step also bounds the whole send; one more kind of lie in the client's tests | Stricter |
-| Two hosts became three, with sends 400 ms apart instead of 100 | Every assertion remains, with two more. The kill moved to the first trace, so this test no longer applies a fault to a reused cluster; the three scenarios above do. |
+| Two hosts became three, with sends 400 ms apart instead of 100 | Every assertion remains, with two more. The kill moved to the first trace, so this test no longer applied a fault to a reused cluster; the second trace has its kill again since. |
 | The backoff, quota and expiring-map tests moved with their code | As strict |
 
 ### Privacy audit

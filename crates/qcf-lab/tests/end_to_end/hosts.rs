@@ -36,8 +36,9 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
     let mut events: Vec<_> = (0..8).map(|user| create_send(user * 400, user)).collect();
     events.extend((0..4).map(|user| create_fetch(1000, user, 50)));
     let kill = create_fault(300, "kill", json!("leader"));
-    lab.write_trace("crash", header.clone(), [&events[..], &[kill]].concat());
-    lab.write_trace("warm", header.clone(), events.clone());
+    let crash_events = [&events[..], &[kill]].concat();
+    lab.write_trace("crash", header.clone(), crash_events.clone());
+    lab.write_trace("warm", header.clone(), crash_events);
     header["cold_start"] = true.into();
     lab.write_trace("cold", header, events);
     let _ports = prepare_hosts(&lab);
@@ -50,7 +51,7 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
         }
     });
 
-    for (name, preloaded_count, fault_count) in [("crash", 3000, 1), ("warm", 0, 0), ("cold", 0, 0)]
+    for (name, preloaded_count, fault_count) in [("crash", 3000, 1), ("warm", 0, 1), ("cold", 0, 0)]
     {
         let replayed = lab.read_results(name);
         expect_no_failure(&replayed, &[("send", 8), ("inbox", 4)]);
