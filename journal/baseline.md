@@ -50,3 +50,36 @@ cover is part of what the local cluster shows.
 **Wrong measurement.** The first row looked like the goal met. The cost of a block times the block rate
 (`vote-routing.md`) gave 4.2 cores, which did not agree. A server without state waits 10 s before it
 schedules cover, and our sample had ended by then. The script now waits 12 s.
+
+## On a quiet machine, at b3124e5
+
+The two commits in turn on a 32-core AMD EPYC that ran nothing else, three runs each, with `measure.py first-use`.
+
+| | `baseline` | b3124e5 |
+|---|---|---|
+| Idle cores, with cover | 4.98, 5.60, 5.59 | 5.02, 5.15, 5.47 |
+| `cluster up`, s | 2.8, 3.0, 2.3 | 3.0, 3.0, 2.6 |
+| `register`, ms | 990, 860, 931 | 689, 837, 810 |
+| `send`, ms | 428, 400, 355 | 526, 646, 558 |
+| `fetch` of 10 records, ms | 369, 230, 297 | 331, 507, 449 |
+
+On a shared machine the idle figure of one build ranged from 5.0 to 8.7. [leader-timing.md](leader-timing.md) says why it stays.
+
+## A tenth of the storm, where `baseline` keeps up
+
+`qcf-lab generate storm --scale 0.1` with a new seed for each run, then `qcf-lab replay --rtt-ms 100 --relay-delay-ms 0`:
+40 servers on that machine, each commit with its own lab, in turn. Times are p50 / p99 in ms. Nothing failed.
+
+| | `baseline` | a7268fa |
+|---|---|---|
+| Inbox, 100 phones | 487 / 1,666; 506 / 1,111; 489 / 3,004 | 542 / 1,342; 560 / 1,157; 539 / 907 |
+| Verified pages | 448 / 682; 451 / 693; 446 / 681 | 472 / 850; 471 / 840; 481 / 851 |
+| Submit | 452 / 614; 453 / 634; 453 / 638 | 433 / 622; 433 / 651; 439 / 693 |
+| Registration | 1,409 / 1,728; 1,416 / 1,667; 1,385 / 1,701 | 1,138 / 1,508; 1,149 / 1,336; 1,190 / 1,546 |
+
+**At this load the pages are slower than the baseline's,** by 25 ms at p50 and 165 ms at p99. The cause was not isolated, but the
+arithmetic fits one change: a fetch starts at one server instead of two ([storm.md](storm.md)), and each dead one costs a round trip
+to the relay. With 13 dead, one fetch in 100 meets four in a row. We keep it, since two servers cost every fetch 6 kB of its 16.
+
+Not built: a relay's greeting already lists the servers that it reaches, so a phone could skip the others for free. The lab's
+phones share old connections, so it could not have measured that.

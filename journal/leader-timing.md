@@ -62,6 +62,10 @@ The estimate is wrong where distances differ, as the parent's time is where cloc
 
 From proposal to readable commit took 191 ms at the median, of which 150 ms are the three hops. Each of the two block syncs took 4 ms. Without any pacing a view would last 131 ms, which would save 8 ms of mean wait for 12% more CPU time.
 
+## A resumed server voted in old views
+
+The promise check paused f servers for 8 s, resumed them and at once killed f others. Receipts stopped for 4.1 s. The resumed replicas had fetched the missed blocks within 0.5 s, but their engines went through every queued view, with syncs for each. A replica now replaces an engine that is more than 8 views behind its committed state. With 15 ms added to each sync, the next send took 4.4 to 5.0 s before and 1.3 to 1.8 s after. The simulation has no pause and no slow sync, so no test in the repository covers this.
+
 ## Idle CPU
 
 A profile of an idle server is flat: 36% kernel, mostly scheduling and 160 socket calls a block, and the rest spread over signatures and the runtime. The engine also creates, syncs and deletes one journal file in each view. The 2.5 cores for 40 idle servers therefore need half the blocks. Waiting longer while few records are pending would do that, but cover must look like any request, so every request on a quiet network would wait too: about 70 ms more for each of its two blocks, computed. We keep the latency; a real server idles at about 0.1 core.
