@@ -11,12 +11,11 @@ mod intake;
 mod shares;
 
 use std::{
-    num::NonZero,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    thread::available_parallelism,
 };
 
 use qcf_ceremony::RosterKeys;
@@ -26,7 +25,7 @@ use qcf_protocol::{
     Network, Rejection, Response, ServerIndex,
     registration::{Claim, Refusal, RegistrationRequest, RegistrationResponse, Step, to_seconds},
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 pub use self::config::{IntakeConfig, MailConfig};
 use self::{
@@ -57,8 +56,7 @@ struct State {
     email_verifier: EmailVerifier,
     /// `None` unless this server is an intake server.
     proof_store: Option<ProofStore>,
-    queue_slots: Semaphore,
-    cores: Arc<Semaphore>,
+    queue_slots: Arc<Semaphore>,
     registration_count: AtomicU64,
 }
 
@@ -84,9 +82,8 @@ impl Registrar {
             checkpoints: CheckpointCache::default(),
             email_verifier: EmailVerifier::new(config.dns.clone()),
             proof_store: config.intake.as_ref().map(|_| ProofStore::default()),
-            queue_slots: Semaphore::new(MAX_QUEUED_REQUEST_COUNT),
+            queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
             registration_count: AtomicU64::new(0),
-            cores: Arc::new(Semaphore::new(available_parallelism().map_or(1, NonZero::get))),
         })))
     }
 
@@ -148,14 +145,22 @@ impl Registrar {
         self.run_blocking(move || Ok(RegistrationResponse::Token(context.sign_token(&claim)))).await
     }
 
-    /// Runs `step` off the runtime's threads, on at most one thread for each core.
+    /// Runs `step` on a pool with one thread for each core. Its threads take the next step
+    /// themselves, so no core idles while a task of the busy runtime waits to hand one over.
     async fn run_blocking(&self, step: impl FnOnce() -> StepResult + Send + 'static) -> StepResult {
-        let _slot = self.0.queue_slots.try_acquire().map_err(|_| Rejection::Overloaded)?;
-        let core =
-            self.0.cores.clone().acquire_owned().await.map_err(|_| Rejection::Unavailable)?;
-        // The closure holds the permit, because it keeps running if the client cancels.
-        let task = tokio::task::spawn_blocking(move || (step(), core).0);
-        task.await.map_err(|_| Rejection::Unavailable)?
+        let slot =
+            self.0.queue_slots.clone().try_acquire_owned().map_err(|_| Rejection::Overloaded)?;
+        let (reply, receiver) = oneshot::channel();
+        // The closure holds the slot, because it stays queued if the client cancels.
+        rayon::spawn_fifo(move || {
+            let _slot = slot;
+            if !reply.is_closed()
+                && let Ok(result) = catch_unwind(AssertUnwindSafe(step))
+            {
+                let _ = reply.send(result);
+            }
+        });
+        receiver.await.map_err(|_| Rejection::Unavailable)?
     }
 }
 
