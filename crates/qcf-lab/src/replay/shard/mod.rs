@@ -103,13 +103,15 @@ async fn run_job(
     let initial_lengths = preloader.read_lengths(&workload.tasks).await?;
     let positions =
         Positions::new(&initial_lengths, &workload.backlog, preloader.get_period(), !needs_preload);
+    // Each epoch that the phones do not know costs a round trip, and the warm-up is short.
+    let current_network = preloader.get_network();
     drop(preloader);
     exchange.publish(Topic::Ready(index), &()).await?;
 
     let sends = workload.tasks.iter().filter(|task| matches!(task.kind, TaskKind::Send { .. }));
     let create_governor =
         |ramp| RampGovernor::new(ramp, sends.map(|task| task.at_us), workload.share);
-    let (core, work_tap) = host.create_phone_core(network);
+    let (core, work_tap) = host.create_phone_core(&current_network);
     let shard = Arc::new(Shard {
         index,
         ramp: header.ramp.map(create_governor).map(|governor| (governor, cover)),

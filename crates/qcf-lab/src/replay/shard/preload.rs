@@ -81,6 +81,10 @@ impl<'a> Preloader<'a> {
         Ok(Self { shared, exchange, record_window, core_count, _renewal: renewal })
     }
 
+    pub fn get_network(&self) -> Arc<Network> {
+        self.shared.core.get_network()
+    }
+
     pub fn get_period(&self) -> u32 {
         self.shared.checkpoint.borrow().get_period()
     }
