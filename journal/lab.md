@@ -113,3 +113,7 @@ A variant of the test with 1/64 of the record difficulty passed 6 of 6 runs on 2
 lightens the workload and hides the fault: one server took the whole allowance, because blocks were filled in
 order of arrival. Since ae50399 orders records fairly by origin, no honest send pays. In three runs of the
 unchanged trace on 2 cores, in the dev profile, the slowest submit took 0.58, 0.40 and 0.52 s.
+
+## Three ramps that ended in their first step
+
+They came after 18 traces, each with an epoch of its own. The phones started from the founding network file and fetched one link in each round trip, which outlasted the 1.5 s of warm-up. The sends of the first second then passed the 2 s limit, and the reports said 0 sends a second. The same delay is in the first second of the runs at the default relay delay. Phones now start with the epochs that the preload knew. A real client with an old network file pays those round trips once.

@@ -179,3 +179,7 @@ for a core, as it could affect any timing before; the audit does not run on a st
 `qcf-lab audit` ran once on each build, and passed. On de4b095 the ten questions with 10,000 pairs had an AUC of
 0.492 to 0.510 (limit 0.52), and whole registrations 0.491 with 1,000 pairs (limit 0.563). Every control scored
 0.99 or more, and the scan of disks and logs found nothing. The audit does not overload its relay.
+
+## After the change to the registration pool
+
+The unchanged check ran once more on 47f5b5d, the last change to the product, with no violation in any of the nine scenarios. The audit passed, with AUCs of 0.496 to 0.506, and 0.536 ± 0.036 for a whole registration on 1,000 pairs. That is near two standard errors, so the question was measured again on 6,000 pairs: 0.498 ± 0.015.

@@ -201,6 +201,21 @@ rows marked * are from 2d8876f. A row has 180 to 1,200 registrations, so a p99 r
 On 40 separate machines, one run at 5237404 with the default SMTP pool gave 1,546 / 1,878 ms for `onboarding`'s 6,000
 registrations, with none failed and about 1.1 cores on each honest server, and 1,590 / 2,008 ms in `storm`.
 
+### Four of six further runs failed
+
+| Commit | `onboarding` on 40 machines, p50 / p99 | Failed of 6,000 |
+|---|---|---|
+| c166a28 | 1.52 / 2.14 s; 2.03 / 2.56 s; 8.4 s at p50 | 0; 0; 1,404 |
+| de4b095, other machines | 5.3, 6.6 and 9.1 s at p50 | 467; 1,108; 1,488 |
+| 47f5b5d, the same machines and seeds | 1.46 / 1.74 s; 1.53 / 1.95 s; 1.44 / 1.68 s | 0; 0; 0 |
+
+The checker counted each failure as a violation of P4. With 13 liars every honest server is needed, and one or two fell behind.
+
+**Wrong guess.** We blamed the first failure on a slow machine whose host took a third of its CPU time. But on the next machines
+little was taken, and the late servers used only 1.1 to 1.3 of their 2 cores. Each step took a permit for a core, and a task of the client
+runtime then started it on a blocking thread, so a core idled through two wake-ups between steps. Steps now queue on a pool whose
+threads take the next one themselves. The idle time itself was not measured, and the last row ran on a new cluster with empty logs.
+
 ### Options set aside
 
 | Option | Why not |

@@ -15,10 +15,23 @@ Each row is one full-size run on separate machines, with a new seed. Times are p
 
 Run 3 changed three things at once for lack of time, so the gain of starting at one server is known only as a count: two calls and 6 kB fewer for each fetch. The SMTP connections affect only registration: 8 connections to a sink 100 ms away limited each server to about 23 mails a second.
 
-**What runs 1 and 2 show about qcf.** Agreement held: the longest gap between receipts was 0.6 and 1.0 s. But when the read path is saturated, hedging multiplies the calls by four or five and the waits grow for as long as the load lasts. Clients back off, yet nothing sheds reads early enough. Operators must provide the bandwidth in `docs/capacity.md`; admission control for reads is the next thing to build.
+**What runs 1 and 2 show about qcf.** Agreement held: the longest gap between receipts was 0.6 and 1.0 s. But when the read path is saturated, hedging multiplies the calls by four or five and the waits grow for as long as the load lasts. Clients back off, yet nothing sheds reads early enough. [overload.md](overload.md) has the admission control that followed.
 
 ## Repeats
 
 Two more runs at commit 9ce1470 gave inboxes of 0.56 / 2.50 s and 0.56 / 2.36 s. They reused the first run's logs, which `ramp` had meanwhile grown to about 3 million records, on restarted servers with warm page caches. The second had a 1.7 s gap in receipts after the kill, against 0.4 and 0.6 s in the others, which pushed its pages, submissions and registrations over their goals.
 
 [leader-timing.md](leader-timing.md) traces that gap.
+
+## Runs between the repeats and the published figures
+
+| Commit | Profile | Inbox | Pages p99 | Submit p99 | Longest gap |
+|---|---|---|---|---|---|
+| 5237404 | `storm` | 0.59 / 1.65 s | 1.39 s | 1.30 s | 1.11 s, two dead leaders; a second stall of about 1 s, 3 s later, was not traced |
+| 5237404 | `storm-cold` | 0.55 / 1.13 s | 0.87 s | 0.74 s | 0.59 s |
+| ae50399, with the heartbeat | `storm` | 0.54 / 1.44 s | 0.88 s | 0.71 s | 0.68 s |
+| ae50399 | `storm-byzantine` | 0.51 / 2.38 s | 1.20 s | 0.91 s | 0.66 s |
+
+`ramp` at ae50399 sustained 16,000 sends a second and recovered in 6 s. These runs had one connection from each relay to each server; the published ones have the default of two.
+
+Cold caches cost 20 to 40 ms at the median, although the servers read 24 GB from their disks in all. What remains at p99 is the phone's pairings, within a factor of 1.1 to 1.8 of the roofline.
