@@ -35,3 +35,5 @@ Two more runs at commit 9ce1470 gave inboxes of 0.56 / 2.50 s and 0.56 / 2.36 s.
 `ramp` at ae50399 sustained 16,000 sends a second and recovered in 6 s. These runs had one connection from each relay to each server; the published ones have the default of two.
 
 Cold caches cost 20 to 40 ms at the median, although the servers read 24 GB from their disks in all. What remains at p99 is the phone's pairings, within a factor of 1.1 to 1.8 of the roofline.
+
+In the last four runs of the published series (one `peak` and three `ramp`), the longest gap was each time a failed view of the same healthy server, 0.41 to 0.46 s. The earlier `peak` runs on those machines had none. It was not traced, and it probably explains that `peak` run's 703 ms at p99.
