@@ -27,7 +27,7 @@ use qcf_protocol::Digest;
 use tokio::sync::mpsc;
 
 use crate::{
-    Channel, EngineEvent, Outbox,
+    Channel, EngineEvent, PeerSender,
     engine::{BlockReply, Slot},
     p2p::to_peer_key,
     router::Router,
@@ -40,7 +40,7 @@ use crate::{
 pub(crate) struct Application {
     pub(crate) scheme: Scheme,
     pub(crate) router: Arc<Mutex<Router>>,
-    pub(crate) outbox: Arc<dyn Outbox>,
+    pub(crate) peer_sender: Arc<dyn PeerSender>,
     pub(crate) events: mpsc::Sender<EngineEvent>,
     pub(crate) clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     /// Keeps the engine's subscriptions to the list of blocked peers open.
@@ -153,8 +153,8 @@ impl Blocker for Application {
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
         let peer = to_peer_key(&peer);
-        if !self.router.lock().is_guessed_leader(&peer) {
-            self.outbox.block_peer(&peer);
+        if !self.router.lock().is_speculative_leader(&peer) {
+            self.peer_sender.block_peer(&peer);
         }
         Feedback::Ok
     }
@@ -222,7 +222,7 @@ impl CheckedSender for AddressedSender<'_> {
             application.router.lock().broadcast(*channel, content, (application.clock)());
         } else {
             let recipients: Vec<_> = self.recipients().iter().map(to_peer_key).collect();
-            application.outbox.send(
+            application.peer_sender.send(
                 *channel,
                 &recipients,
                 prefix_epoch(application.scheme.get_epoch(), &content),

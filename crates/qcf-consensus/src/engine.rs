@@ -29,7 +29,7 @@ use rand::CryptoRng;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    Channel, Outbox, PeerKey, Timeouts, VoteRouting,
+    Channel, PeerKey, PeerSender, Timeouts, VoteRouting,
     adapters::{Application, ChannelReceiver, ChannelSender},
     leaders::Penalties,
     router::Router,
@@ -65,7 +65,7 @@ pub struct EngineConfig {
     pub penalties: Penalties,
     pub routing: VoteRouting,
     pub timeouts: Timeouts,
-    pub outbox: Arc<dyn Outbox>,
+    pub peer_sender: Arc<dyn PeerSender>,
 }
 
 /// Where a block goes in the chain.
@@ -142,7 +142,7 @@ impl Engine {
             penalties,
             routing,
             timeouts,
-            outbox,
+            peer_sender,
         } = config;
         let own_index = signer.as_ref().map(|(index, _)| *index);
         let scheme = Scheme::new(network, signer, first_signable_view);
@@ -152,7 +152,7 @@ impl Engine {
             own_index,
             routing,
             timeouts,
-            outbox.clone(),
+            peer_sender.clone(),
             context.current(),
         );
         router.penalties = penalties;
@@ -163,7 +163,7 @@ impl Engine {
         let application = Application {
             scheme: scheme.clone(),
             router: router.clone(),
-            outbox,
+            peer_sender,
             events: event_sender,
             clock: Arc::new(move || clock.current()),
             subscriptions: Arc::default(),

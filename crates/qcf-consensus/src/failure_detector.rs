@@ -12,7 +12,7 @@ use crate::Timeouts;
 pub(crate) struct FailureDetector {
     timeouts: Timeouts,
     /// By roster index.
-    heard_times: Vec<SystemTime>,
+    last_received_times: Vec<SystemTime>,
     /// When this server last sent something to everyone.
     broadcast_time: SystemTime,
 }
@@ -20,11 +20,11 @@ pub(crate) struct FailureDetector {
 impl FailureDetector {
     /// Every server counts as heard at `now`.
     pub(crate) fn new(server_count: usize, timeouts: Timeouts, now: SystemTime) -> Self {
-        Self { timeouts, heard_times: vec![now; server_count], broadcast_time: now }
+        Self { timeouts, last_received_times: vec![now; server_count], broadcast_time: now }
     }
 
     pub(crate) fn record_message(&mut self, sender: ServerIndex, now: SystemTime) {
-        self.heard_times[usize::from(sender)] = now;
+        self.last_received_times[usize::from(sender)] = now;
     }
 
     pub(crate) fn record_broadcast(&mut self, now: SystemTime) {
@@ -40,8 +40,9 @@ impl FailureDetector {
     pub(crate) fn is_down(&self, peer: ServerIndex, now: SystemTime) -> bool {
         let oldest_time =
             now.checked_sub(self.timeouts.get_silence_timeout()).unwrap_or(UNIX_EPOCH);
-        let heard_count = self.heard_times.iter().filter(|&&time| time >= oldest_time).count();
-        self.heard_times[usize::from(peer)] < oldest_time
-            && heard_count + 1 >= get_quorum(self.heard_times.len())
+        let active_count =
+            self.last_received_times.iter().filter(|&&time| time >= oldest_time).count();
+        self.last_received_times[usize::from(peer)] < oldest_time
+            && active_count + 1 >= get_quorum(self.last_received_times.len())
     }
 }

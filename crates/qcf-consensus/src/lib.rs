@@ -1,7 +1,7 @@
 //! The wiring of the consensus engine and the peer network for qcf.
 //!
 //! Commonware Simplex orders block digests. This crate gives it qcf's vote format, leader schedule
-//! and message routing, and hides its types behind [`Engine`] and [`Outbox`].
+//! and message routing, and hides its types behind [`Engine`] and [`PeerSender`].
 
 mod adapters;
 mod engine;
@@ -15,5 +15,5 @@ mod tuning;
 pub mod votes;
 
 pub use engine::{BlockReply, Engine, EngineConfig, EngineEvent, Runtime, Slot};
-pub use peers::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey};
+pub use peers::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender};
 pub use tuning::{Dissemination, Timeouts, Tuning, VoteRouting};

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use qcf_crypto::{ed25519::SigningKey, hash::encode_labeled};
 use qcf_protocol::{Digest, Roster, constants::MAX_SERVER_COUNT};
 
-use crate::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey};
+use crate::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender};
 
 /// Listens on `listen_address`. Returns the sending half and the messages of all channels, fairly
 /// merged.
@@ -34,7 +34,7 @@ pub fn start_network(
     network_id: &Digest,
     identity: &SigningKey,
     listen_address: SocketAddr,
-) -> (Arc<dyn Outbox>, BoxStream<'static, Inbound>) {
+) -> (Arc<dyn PeerSender>, BoxStream<'static, Inbound>) {
     let (mut network, oracle) =
         Network::new(context.child("p2p"), create_config(network_id, identity, listen_address));
     let (senders, receivers): (Vec<_>, Vec<_>) = Channel::ALL
@@ -45,9 +45,9 @@ pub fn start_network(
         })
         .unzip();
     network.start();
-    let outbox =
-        NetworkOutbox { senders, oracle: Mutex::new(oracle), engine_keys: Mutex::default() };
-    (Arc::new(outbox), futures::stream::select_all(receivers).boxed())
+    let peer_sender =
+        NetworkSender { senders, oracle: Mutex::new(oracle), engine_keys: Mutex::default() };
+    (Arc::new(peer_sender), futures::stream::select_all(receivers).boxed())
 }
 
 pub(crate) fn to_engine_key(key: &PeerKey) -> Option<ed25519::PublicKey> {
@@ -58,14 +58,14 @@ pub(crate) fn to_peer_key(key: &ed25519::PublicKey) -> PeerKey {
     qcf_crypto::ed25519::PublicKey(key.as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
 }
 
-struct NetworkOutbox<S> {
+struct NetworkSender<S> {
     senders: Vec<Mutex<S>>,
     oracle: Mutex<Oracle<ed25519::PublicKey>>,
     /// Decoding a key costs more than sending a vote, so each tracked key is decoded once.
     engine_keys: Mutex<HashMap<PeerKey, ed25519::PublicKey>>,
 }
 
-impl<S: Sender<PublicKey = ed25519::PublicKey>> Outbox for NetworkOutbox<S> {
+impl<S: Sender<PublicKey = ed25519::PublicKey>> PeerSender for NetworkSender<S> {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
         let recipients = {
             let engine_keys = self.engine_keys.lock();

@@ -32,7 +32,7 @@ pub struct Inbound {
 }
 
 /// Sends to peers without waiting. A message to a peer that is down or slow is dropped.
-pub trait Outbox: Send + Sync + 'static {
+pub trait PeerSender: Send + Sync + 'static {
     /// `bytes` holds [`MAX_PEER_MESSAGE_SIZE`] bytes at most.
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes);
 

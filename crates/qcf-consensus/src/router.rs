@@ -13,7 +13,7 @@ use commonware_cryptography::sha256;
 use qcf_protocol::{ServerIndex, VoteSubject};
 
 use crate::{
-    Channel, Outbox, PeerKey, Timeouts, VoteRouting,
+    Channel, PeerKey, PeerSender, Timeouts, VoteRouting,
     engine::RETAINED_VIEW_COUNT,
     failure_detector::FailureDetector,
     leaders::{ACTIVATION_DELAY_VIEWS, LeaderSchedule, Penalties},
@@ -33,7 +33,7 @@ pub(crate) struct Router {
     pub(crate) committed_view: u64,
     /// For each server, the highest view that it was elected for while a penalty may have been
     /// unknown here.
-    guessed_views: Vec<Option<u64>>,
+    speculative_views: Vec<Option<u64>>,
     /// The engine replays its journal before it sends anything.
     is_replaying: bool,
     /// This server's latest votes, from its journal and since.
@@ -41,7 +41,7 @@ pub(crate) struct Router {
     own_index: Option<ServerIndex>,
     routing: VoteRouting,
     timeouts: Timeouts,
-    outbox: Arc<dyn Outbox>,
+    peer_sender: Arc<dyn PeerSender>,
     keys: Vec<PeerKey>,
     /// The highest view that each server has shown by its votes to have entered.
     entered_views: Vec<u64>,
@@ -68,7 +68,7 @@ impl Router {
         own_index: Option<ServerIndex>,
         routing: VoteRouting,
         timeouts: Timeouts,
-        outbox: Arc<dyn Outbox>,
+        peer_sender: Arc<dyn PeerSender>,
         now: SystemTime,
     ) -> Self {
         let config = scheme.get_network().get_config();
@@ -78,7 +78,7 @@ impl Router {
             schedule: LeaderSchedule { seed: config.compute_digest(), server_count: keys.len() },
             penalties: Penalties::default(),
             committed_view: 0,
-            guessed_views: vec![None; keys.len()],
+            speculative_views: vec![None; keys.len()],
             is_replaying: true,
             own_votes: VecDeque::new(),
             entered_views: vec![0; keys.len()],
@@ -90,7 +90,7 @@ impl Router {
             own_index,
             routing,
             timeouts,
-            outbox,
+            peer_sender,
             keys,
         }
     }
@@ -114,28 +114,28 @@ impl Router {
             leader = own_index;
         }
         if view > self.committed_view + ACTIVATION_DELAY_VIEWS {
-            let guessed_view = &mut self.guessed_views[usize::from(leader)];
-            *guessed_view = Some(view).max(*guessed_view);
+            let speculative_view = &mut self.speculative_views[usize::from(leader)];
+            *speculative_view = Some(view).max(*speculative_view);
         }
         leader
     }
 
     /// Returns whether the engine may wrongly take `peer` for a leader. It accuses its leader of
     /// equivocation when the block of the true leader is notarized.
-    pub(crate) fn is_guessed_leader(&self, peer: &PeerKey) -> bool {
-        let guessed_view = self
+    pub(crate) fn is_speculative_leader(&self, peer: &PeerKey) -> bool {
+        let speculative_view = self
             .keys
             .iter()
             .position(|key| key == peer)
-            .and_then(|index| self.guessed_views[index]);
-        guessed_view.is_some_and(|view| view + RETAINED_VIEW_COUNT >= self.committed_view)
+            .and_then(|index| self.speculative_views[index]);
+        speculative_view.is_some_and(|view| view + RETAINED_VIEW_COUNT >= self.committed_view)
     }
 
     pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {
         // An earlier engine may have cast this vote under a wrong guess, whoever the true leader
         // is.
         if self.is_replaying {
-            self.guessed_views.iter_mut().for_each(|view| *view = Some(vote.view).max(*view));
+            self.speculative_views.iter_mut().for_each(|view| *view = Some(vote.view).max(*view));
         }
         if self.own_votes.len() == HISTORY_LENGTH {
             self.own_votes.pop_front();
@@ -286,7 +286,7 @@ impl Router {
             .filter(|&(_, server)| Some(server) != self.own_index && is_recipient(server));
         let recipients: Vec<_> = servers.map(|(key, _)| *key).collect();
         if !recipients.is_empty() {
-            self.outbox.send(channel, &recipients, bytes);
+            self.peer_sender.send(channel, &recipients, bytes);
         }
     }
 }

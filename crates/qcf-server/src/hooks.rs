@@ -2,15 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_consensus::Outbox;
+use qcf_consensus::PeerSender;
 use qcf_protocol::Submission;
 
 use crate::{Handler, ReplicaHandle};
 
 pub trait Hooks: Send + Sync + 'static {
     /// Wraps everything that the server sends to its peers.
-    fn wrap_outbox(&self, outbox: Arc<dyn Outbox>) -> Arc<dyn Outbox> {
-        outbox
+    fn wrap_peer_sender(&self, peer_sender: Arc<dyn PeerSender>) -> Arc<dyn PeerSender> {
+        peer_sender
     }
 
     /// Wraps the answers to clients. Called inside a tokio runtime.

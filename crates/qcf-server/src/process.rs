@@ -46,7 +46,7 @@ pub fn run(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         async move {
             // The peer network would panic without naming the address.
             drop(bind_listener("peer_listen", config.peer_listen)?);
-            let (outbox, inbound) =
+            let (peer_sender, inbound) =
                 start_network(&context, network.get_id(), &identity, config.peer_listen);
             let replica_config = ReplicaConfig {
                 network,
@@ -56,7 +56,7 @@ pub fn run(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
                 timeouts: Timeouts { round_trip: config.get_round_trip() },
                 tuning: config.consensus,
                 hooks: hooks.clone(),
-                outbox,
+                peer_sender,
             };
             let replica = Replica::open(context.child("replica"), replica_config)?;
             let clients =

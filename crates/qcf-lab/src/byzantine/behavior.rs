@@ -10,7 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_consensus::{Channel, Outbox, PeerKey};
+use qcf_consensus::{Channel, PeerKey, PeerSender};
 use qcf_protocol::{Request, Response, Submission};
 use qcf_server::{
     Handler, ReplicaHandle,
@@ -27,7 +27,7 @@ pub trait Behavior: Send + Sync {
     }
 
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
-        server.outbox.send(channel, peers, bytes);
+        server.peer_sender.send(channel, peers, bytes);
     }
 
     fn get_proposal_delay(&self, _server: &Server) -> Duration {
@@ -52,7 +52,7 @@ pub trait Behavior: Send + Sync {
 /// The honest parts of the server, as one mode sees them.
 pub struct Server {
     pub mode: Mode,
-    pub outbox: Arc<dyn Outbox>,
+    pub peer_sender: Arc<dyn PeerSender>,
     pub handler: Arc<dyn Handler>,
     pub replica: ReplicaHandle,
     pub control: Arc<Control>,
@@ -89,7 +89,7 @@ impl Server {
             self.record_lie();
             bytes = encode_message(&RecoveryMessage::Answer(id, Some(answer)));
         }
-        self.outbox.send(channel, peers, bytes);
+        self.peer_sender.send(channel, peers, bytes);
     }
 
     /// Returns the other members of the roster, in its order.

@@ -46,15 +46,15 @@ impl Behavior for Equivocate {
             Channel::Certificates => Some(Vec::new()),
             _ => None,
         };
-        let Some(lies) = lies else { return server.outbox.send(channel, peers, bytes) };
+        let Some(lies) = lies else { return server.peer_sender.send(channel, peers, bytes) };
         // No peer gets both versions, which would be evidence on which it disconnects this server.
         let deceived_half: Vec<_> = server.list_peers().into_iter().step_by(2).collect();
         let (deceived, others): (Vec<_>, Vec<_>) =
             peers.iter().partition(|peer| deceived_half.contains(peer));
-        server.outbox.send(channel, &others, bytes);
+        server.peer_sender.send(channel, &others, bytes);
         for lie in lies.into_iter().filter(|_| !deceived.is_empty()) {
             server.record_lie();
-            server.outbox.send(channel, &deceived, lie);
+            server.peer_sender.send(channel, &deceived, lie);
         }
     }
 }

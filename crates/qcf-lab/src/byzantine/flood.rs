@@ -26,7 +26,7 @@ impl Behavior for Flood {
         // Only the engine builds these, so they are multiplied as they pass.
         let is_engine_only = matches!(channel, Channel::Certificates | Channel::Resolver);
         for _ in 0..if is_engine_only { REPEAT_COUNT * REPEAT_COUNT } else { 1 } {
-            server.outbox.send(channel, peers, bytes.clone());
+            server.peer_sender.send(channel, peers, bytes.clone());
         }
     }
 
@@ -36,7 +36,7 @@ impl Behavior for Flood {
         for (channel, bytes) in create_messages(&tip) {
             for _ in 0..REPEAT_COUNT {
                 server.record_lie();
-                server.outbox.send(channel, &peers, bytes.clone());
+                server.peer_sender.send(channel, &peers, bytes.clone());
             }
         }
     }

@@ -27,7 +27,7 @@ impl Behavior for Garbage {
         let mut targets = self.list_targets(server, channel);
         targets.retain(|target| peers.contains(target));
         send_garbage(server, channel, &targets, damage_message(bytes.to_vec()));
-        server.outbox.send(channel, peers, bytes);
+        server.peer_sender.send(channel, peers, bytes);
     }
 
     fn send_unsolicited(&self, server: &Server) {
@@ -56,7 +56,7 @@ impl Garbage {
 fn send_garbage(server: &Server, channel: Channel, targets: &[PeerKey], bytes: Vec<u8>) {
     if !targets.is_empty() {
         server.record_lie();
-        server.outbox.send(channel, targets, bytes.into());
+        server.peer_sender.send(channel, targets, bytes.into());
     }
 }
 

@@ -22,7 +22,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_consensus::{Channel, Outbox, PeerKey};
+use qcf_consensus::{Channel, PeerKey, PeerSender};
 use qcf_protocol::{Request, Response, Roster, Submission};
 use qcf_server::{Handler, Hooks, ReplicaHandle};
 
@@ -37,7 +37,7 @@ pub struct ByzantineHooks(Arc<State>);
 
 struct State {
     control: Arc<Control>,
-    outbox: OnceLock<Arc<dyn Outbox>>,
+    peer_sender: OnceLock<Arc<dyn PeerSender>>,
     /// Set once the server serves clients, a few milliseconds after it starts.
     modes: OnceLock<Vec<(Server, Box<dyn Behavior>)>>,
 }
@@ -50,7 +50,7 @@ struct Interceptor<T> {
 
 impl ByzantineHooks {
     pub fn new(control: Arc<Control>) -> Self {
-        Self(Arc::new(State { control, outbox: OnceLock::new(), modes: OnceLock::new() }))
+        Self(Arc::new(State { control, peer_sender: OnceLock::new(), modes: OnceLock::new() }))
     }
 
     fn get_behavior(&self) -> Option<(&Server, &dyn Behavior)> {
@@ -74,17 +74,18 @@ impl ByzantineHooks {
 }
 
 impl Hooks for ByzantineHooks {
-    fn wrap_outbox(&self, outbox: Arc<dyn Outbox>) -> Arc<dyn Outbox> {
-        let inner = self.0.outbox.get_or_init(|| outbox).clone();
+    fn wrap_peer_sender(&self, peer_sender: Arc<dyn PeerSender>) -> Arc<dyn PeerSender> {
+        let inner = self.0.peer_sender.get_or_init(|| peer_sender).clone();
         Arc::new(Interceptor { hooks: self.clone(), inner })
     }
 
     fn wrap_handler(&self, handler: Arc<dyn Handler>, replica: &ReplicaHandle) -> Arc<dyn Handler> {
-        let outbox = self.0.outbox.get().expect("the replica opens before clients are served");
+        let peer_sender =
+            self.0.peer_sender.get().expect("the replica opens before clients are served");
         let create_mode = |mode| {
             let server = Server {
                 mode,
-                outbox: outbox.clone(),
+                peer_sender: peer_sender.clone(),
                 handler: handler.clone(),
                 replica: replica.clone(),
                 control: self.0.control.clone(),
@@ -112,7 +113,7 @@ impl Hooks for ByzantineHooks {
     }
 }
 
-impl Outbox for Interceptor<Arc<dyn Outbox>> {
+impl PeerSender for Interceptor<Arc<dyn PeerSender>> {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
         match self.hooks.get_behavior() {
             Some((server, behavior)) => behavior.send_message(server, channel, recipients, bytes),

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use qcf_consensus::{Channel, Outbox, PeerKey};
+use qcf_consensus::{Channel, PeerKey, PeerSender};
 use qcf_protocol::Roster;
 
 use super::control::Control;
@@ -18,9 +18,9 @@ use super::control::Control;
 /// A full queue drops messages, like a full link.
 const MAX_DELAYED_COUNT: usize = 1 << 16;
 
-/// Wraps the real outbox. Both ends drop what they send, so isolation holds in both directions.
+/// Wraps the real sender. Both ends drop what they send, so isolation holds in both directions.
 pub struct SimulatedLinks {
-    inner: Arc<dyn Outbox>,
+    inner: Arc<dyn PeerSender>,
     control: Arc<Control>,
     /// By server index.
     peer_keys: RwLock<Vec<PeerKey>>,
@@ -35,15 +35,15 @@ struct DelayedMessage {
 }
 
 impl SimulatedLinks {
-    pub fn new(inner: Arc<dyn Outbox>, control: Arc<Control>) -> Self {
+    pub fn new(inner: Arc<dyn PeerSender>, control: Arc<Control>) -> Self {
         let (queue, messages) = sync_channel(MAX_DELAYED_COUNT);
-        let outbox = inner.clone();
-        std::thread::spawn(move || deliver_messages(messages, outbox.as_ref()));
+        let peer_sender = inner.clone();
+        std::thread::spawn(move || deliver_messages(messages, peer_sender.as_ref()));
         Self { inner, control, peer_keys: RwLock::default(), queue }
     }
 }
 
-impl Outbox for SimulatedLinks {
+impl PeerSender for SimulatedLinks {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
         let settings = self.control.get_settings();
         let mut recipients = recipients.to_vec();
@@ -76,9 +76,9 @@ impl Outbox for SimulatedLinks {
 }
 
 /// The delay is the same for every message, so the queue is in order of due time.
-fn deliver_messages(messages: Receiver<DelayedMessage>, outbox: &dyn Outbox) {
+fn deliver_messages(messages: Receiver<DelayedMessage>, peer_sender: &dyn PeerSender) {
     for DelayedMessage { due, channel, recipients, bytes } in messages {
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
-        outbox.send(channel, &recipients, bytes);
+        peer_sender.send(channel, &recipients, bytes);
     }
 }

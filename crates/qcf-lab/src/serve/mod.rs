@@ -8,7 +8,7 @@ mod link;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use qcf_consensus::Outbox;
+use qcf_consensus::PeerSender;
 use qcf_protocol::Submission;
 use qcf_server::{Handler, Hooks, ReplicaHandle};
 
@@ -38,8 +38,9 @@ impl LabHooks {
 }
 
 impl Hooks for LabHooks {
-    fn wrap_outbox(&self, outbox: Arc<dyn Outbox>) -> Arc<dyn Outbox> {
-        self.byzantine.wrap_outbox(Arc::new(SimulatedLinks::new(outbox, self.control.clone())))
+    fn wrap_peer_sender(&self, peer_sender: Arc<dyn PeerSender>) -> Arc<dyn PeerSender> {
+        self.byzantine
+            .wrap_peer_sender(Arc::new(SimulatedLinks::new(peer_sender, self.control.clone())))
     }
 
     fn wrap_handler(&self, handler: Arc<dyn Handler>, replica: &ReplicaHandle) -> Arc<dyn Handler> {

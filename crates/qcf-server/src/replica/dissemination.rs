@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qcf_consensus::{Channel, Dissemination, Outbox, Runtime};
+use qcf_consensus::{Channel, Dissemination, PeerSender, Runtime};
 use qcf_protocol::{Change, Rejection, ServerIndex, Submission, constants::MAX_CLOCK_LEAD_MS};
 
 use super::{

@@ -6,7 +6,7 @@ use std::{
 };
 
 use qcf_ceremony::RosterKeys;
-use qcf_consensus::{Engine, EngineConfig, Outbox, PeerKey, Runtime, Timeouts};
+use qcf_consensus::{Engine, EngineConfig, PeerKey, PeerSender, Runtime, Timeouts};
 use qcf_protocol::{Change, Digest, Network, Rejection, ServerIndex, Signers};
 
 use super::{
@@ -171,7 +171,7 @@ impl<E: Runtime> Replica<E> {
             penalties: committed.get_penalties().clone(),
             routing: self.tuning.vote_routing,
             timeouts: Timeouts { round_trip: self.timeouts.round_trip * self.backoff.get_factor() },
-            outbox: self.peers.clone(),
+            peer_sender: self.peers.clone(),
         };
         // The runtime refuses two metrics of one name, and the predecessor's still exist.
         self.engine_count += 1;

@@ -41,7 +41,7 @@ use futures::{
 };
 pub use handle::{ReplicaHandle, Tip};
 pub use key_source::KeySource;
-use qcf_consensus::{Channel, Engine, Inbound, Outbox, PeerKey, Runtime, Timeouts, Tuning};
+use qcf_consensus::{Channel, Engine, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
 use qcf_protocol::{Certificate, Checkpoint, Digest, Network};
 pub use status::{State, Status};
 use tokio::sync::{mpsc, watch};
@@ -81,7 +81,7 @@ pub struct ReplicaConfig {
     pub timeouts: Timeouts,
     pub tuning: Tuning,
     pub hooks: Arc<dyn Hooks>,
-    pub outbox: Arc<dyn Outbox>,
+    pub peer_sender: Arc<dyn PeerSender>,
 }
 
 /// The runtime's storage holds the vote journal.
@@ -149,7 +149,7 @@ impl<E: Runtime> Replica<E> {
             timeouts,
             tuning,
             hooks,
-            outbox,
+            peer_sender,
         } = config;
         for link in keys.load_links()? {
             network.add_link(link).context("key_directory belongs to another network")?;
@@ -164,7 +164,7 @@ impl<E: Runtime> Replica<E> {
             (watch::channel(None), watch::channel(Status::default()));
         let now_ms = to_unix_ms(context.current());
         let mut replica = Self {
-            peers: Arc::new(Peers::new(hooks.wrap_outbox(outbox), context.next_u64())),
+            peers: Arc::new(Peers::new(hooks.wrap_peer_sender(peer_sender), context.next_u64())),
             handle: ReplicaHandle {
                 commands: command_sender,
                 tip,

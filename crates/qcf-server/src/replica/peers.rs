@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
-use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey};
+use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender};
 use qcf_protocol::Roster;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -39,7 +39,7 @@ impl AsRef<[u8]> for UnsentAnswer {
 }
 
 pub struct Peers {
-    outbox: Arc<dyn Outbox>,
+    peer_sender: Arc<dyn PeerSender>,
     /// The (messages, bytes) sent on each channel.
     counters: [(AtomicU64, AtomicU64); Channel::ALL.len()],
     next_query_id: AtomicU64,
@@ -50,9 +50,9 @@ pub struct Peers {
 impl Peers {
     /// `first_query_id` is random, so that an answer to an earlier run of this server matches no
     /// query.
-    pub fn new(outbox: Arc<dyn Outbox>, first_query_id: u64) -> Self {
+    pub fn new(peer_sender: Arc<dyn PeerSender>, first_query_id: u64) -> Self {
         Self {
-            outbox,
+            peer_sender,
             counters: Default::default(),
             next_query_id: first_query_id.into(),
             queries: Mutex::default(),
@@ -120,19 +120,19 @@ impl Peers {
     }
 }
 
-impl Outbox for Peers {
+impl PeerSender for Peers {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
         let (message_count, byte_count) = &self.counters[channel as usize];
         message_count.fetch_add(recipients.len() as u64, Ordering::Relaxed);
         byte_count.fetch_add((recipients.len() * bytes.len()) as u64, Ordering::Relaxed);
-        self.outbox.send(channel, recipients, bytes);
+        self.peer_sender.send(channel, recipients, bytes);
     }
 
     fn track_roster(&self, roster: &Roster) {
-        self.outbox.track_roster(roster);
+        self.peer_sender.track_roster(roster);
     }
 
     fn block_peer(&self, peer: &PeerKey) {
-        self.outbox.block_peer(peer);
+        self.peer_sender.block_peer(peer);
     }
 }

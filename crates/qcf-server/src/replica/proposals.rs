@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use qcf_consensus::{Channel, Dissemination, Outbox, Runtime};
+use qcf_consensus::{Channel, Dissemination, PeerSender, Runtime};
 use qcf_protocol::{
     Block, Body, Digest, Header, ServerIndex, Submission, constants::MAX_BLOCK_RECORD_COUNT,
 };

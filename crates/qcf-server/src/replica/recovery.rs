@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use qcf_consensus::{Channel, Outbox, PeerKey, Runtime};
+use qcf_consensus::{Channel, PeerKey, PeerSender, Runtime};
 use qcf_protocol::{Checkpoint, Link, Network};
 use rand::seq::IndexedRandom;
 

@@ -10,7 +10,9 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, stream::BoxStream};
 use parking_lot::Mutex;
-use qcf_consensus::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, Outbox, PeerKey, votes::decode_vote};
+use qcf_consensus::{
+    Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender, votes::decode_vote,
+};
 use qcf_protocol::{Roster, VoteSubject};
 use rand::{RngExt, rngs::StdRng};
 
@@ -85,7 +87,7 @@ impl PeerNetwork {
     pub fn connect(
         network: &Arc<Mutex<Self>>,
         server: usize,
-    ) -> (Arc<dyn Outbox>, BoxStream<'static, Inbound>) {
+    ) -> (Arc<dyn PeerSender>, BoxStream<'static, Inbound>) {
         let (inbox, inbound) = mpsc::unbounded();
         let endpoint = Endpoint { network: network.clone(), server, inbox: inbox.clone() };
         network
@@ -163,7 +165,7 @@ impl PeerNetwork {
     }
 }
 
-impl Outbox for Endpoint {
+impl PeerSender for Endpoint {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
         assert!(
             bytes.len() <= MAX_PEER_MESSAGE_SIZE,
