@@ -11,7 +11,10 @@ use std::{
 };
 
 use futures::future::OptionFuture;
-use qcf_protocol::{LogId, MailboxSelector, VerifiedPage, constants::CURSOR_ALIGNMENT};
+use qcf_protocol::{
+    LogId, MailboxSelector, VerifiedPage,
+    constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT},
+};
 use tokio::time::{Instant, sleep_until};
 
 use super::{
@@ -30,6 +33,8 @@ pub struct FetchPlan {
     pub cursors: BTreeMap<u32, u64>,
     /// Ends the fetch early, with the pages that have arrived.
     pub time_budget: Option<Duration>,
+    /// If there are more records, the fetch ends stale at the last page boundary within this count.
+    pub max_record_count: u64,
 }
 
 /// What a fetch reports while it runs.
@@ -79,7 +84,13 @@ struct LogProgress {
 impl FetchPlan {
     /// Reads every retained period from position 0.
     pub fn new(selector: MailboxSelector) -> Self {
-        Self { selector, periods: 0..=u32::MAX, cursors: BTreeMap::new(), time_budget: None }
+        Self {
+            selector,
+            periods: 0..=u32::MAX,
+            cursors: BTreeMap::new(),
+            time_budget: None,
+            max_record_count: u64::MAX,
+        }
     }
 }
 
@@ -133,7 +144,9 @@ impl Operation {
             if let Some(latency) = first_latency {
                 download.expect_latency(latency);
             }
-            let added_count = enqueue_new_records(plan, &snapshot, &mut logs, &mut download);
+            let max_count = plan.max_record_count - total_count;
+            let added_count =
+                enqueue_new_records(plan, &snapshot, max_count, &mut logs, &mut download);
             if added_count > 0 {
                 total_count += added_count;
                 on_event(FetchEvent::Total(total_count));
@@ -146,7 +159,10 @@ impl Operation {
 
         let snapshot =
             best.ok_or_else(|| Unanswered { timeout, ..self.describe_timeout("a checkpoint") })?;
-        let is_fresh = snapshot.nonce.is_some() && download.is_idle();
+        let is_truncated = snapshot.heads.iter().any(|head| {
+            logs.get(&head.get_log()).is_some_and(|log| log.enqueued_end < head.get_length())
+        });
+        let is_fresh = snapshot.nonce.is_some() && download.is_idle() && !is_truncated;
         Ok(Fetched {
             freshness: if is_fresh { Freshness::Fresh } else { Freshness::Stale },
             snapshot,
@@ -158,10 +174,12 @@ impl Operation {
     }
 }
 
-/// Enqueues the records that `snapshot` adds to those already enqueued, and returns their number.
+/// Enqueues at most `max_count` of the records that `snapshot` adds to those already enqueued, and
+/// returns their number.
 fn enqueue_new_records(
     plan: &FetchPlan,
     snapshot: &Snapshot,
+    max_count: u64,
     logs: &mut BTreeMap<LogId, LogProgress>,
     download: &mut Download,
 ) -> u64 {
@@ -173,10 +191,14 @@ fn enqueue_new_records(
         let log = logs
             .entry(head.get_log())
             .or_insert(LogProgress { read: cursor..cursor, enqueued_end });
-        if head.get_length() > log.enqueued_end {
-            download.enqueue(head, log.enqueued_end..head.get_length());
-            added_count += head.get_length() - log.enqueued_end;
-            log.enqueued_end = head.get_length();
+        let end = match log.enqueued_end.saturating_add(max_count - added_count) {
+            limit if limit < head.get_length() => limit - limit % PAGE_RECORD_COUNT,
+            _ => head.get_length(),
+        };
+        if end > log.enqueued_end {
+            download.enqueue(head, log.enqueued_end..end);
+            added_count += end - log.enqueued_end;
+            log.enqueued_end = end;
         }
     }
     added_count
