@@ -1,11 +1,15 @@
-//! The points at which a test program changes a server's behavior. `qcf` changes none.
+//! The points at which a test program changes a server's behavior.
+//!
+//! Only the `fault-injection` feature exports [`Hooks`] and the functions that install them.
+//! Without it no other crate can name the trait, and [`NoHooks`] is its only implementation.
 
 use std::{sync::Arc, time::Duration};
 
+use qcf_consensus::Inbound;
 use qcf_consensus::PeerSender;
 use qcf_protocol::Submission;
 
-use crate::{Handler, ReplicaHandle};
+use crate::{Handler, ReplicaHandle, ledger::Ledger};
 
 pub trait Hooks: Send + Sync + 'static {
     /// Wraps everything that the server sends to its peers.
@@ -21,6 +25,12 @@ pub trait Hooks: Send + Sync + 'static {
     ) -> Arc<dyn Handler> {
         handler
     }
+
+    /// Called with every message from a peer, before admission.
+    fn observe_message(&self, _message: &Inbound) {}
+
+    /// Called just before the server, as leader, builds a block on the state `parent`.
+    fn observe_proposal_parent(&self, _parent: &Arc<Ledger>) {}
 
     /// Returns the least time between entering a view as its leader and proposing.
     fn get_proposal_delay(&self) -> Duration {

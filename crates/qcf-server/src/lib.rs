@@ -12,7 +12,12 @@ pub mod replica;
 mod service;
 
 pub use gateway::Handler;
+#[cfg(feature = "fault-injection")]
 pub use hooks::{Hooks, NoHooks};
+#[cfg(feature = "fault-injection")]
+pub use ledger::{Executed, Executor, Ledger, execute_block};
 pub use process::run;
+#[cfg(feature = "fault-injection")]
+pub use process::run_with_hooks;
 pub use replica::{ReplicaHandle, State, Status, Tip};
 pub use service::Service;

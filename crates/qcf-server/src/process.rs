@@ -1,7 +1,12 @@
 //! Assembles the server process: the replica on one runtime and the clients' services on another,
 //! so that a storm of reads never queues ahead of a vote.
 
-use std::{net::SocketAddr, sync::Arc, thread::available_parallelism, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    thread::available_parallelism,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Context;
 use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
@@ -14,9 +19,10 @@ use tokio::{
 };
 
 use crate::{
-    Hooks, ReplicaHandle, Service, admin,
+    ReplicaHandle, Service, admin,
     config::ServerConfig,
     cover, gateway,
+    hooks::{Hooks, NoHooks},
     registration::Registrar,
     replica::{Replica, ReplicaConfig},
 };
@@ -28,7 +34,12 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
 /// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at
 /// all times, so stopping needs no further step.
-pub fn run(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
+pub fn run(config: ServerConfig) -> anyhow::Result<()> {
+    run_with_hooks(config, Arc::new(NoHooks))
+}
+
+/// Like [`run`], for a test program that changes the server's behavior.
+pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     let network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)?;
     let identity = keys.load_identity()?;
@@ -55,10 +66,11 @@ pub fn run(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
                 data_directory: config.data_directory.clone(),
                 timeouts: Timeouts { round_trip: config.get_round_trip() },
                 tuning: config.consensus,
-                hooks: hooks.clone(),
+                wall_clock: Arc::new(SystemTime::now),
                 peer_sender,
             };
-            let replica = Replica::open(context.child("replica"), replica_config)?;
+            let replica =
+                Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
             let clients =
                 client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), hooks));
             // On a worker thread, the replica exchanges messages with the engine without waking

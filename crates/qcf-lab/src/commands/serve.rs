@@ -21,6 +21,6 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let hooks = LabHooks::new(arguments.config.parent().unwrap_or(Path::new(".")));
-    qcf_server::run(prepare_server(&arguments.config)?, Arc::new(hooks))?;
+    qcf_server::run_with_hooks(prepare_server(&arguments.config)?, Arc::new(hooks))?;
     Ok(Report::new(serde_json::json!({ "state": "stopped" }), "The server stopped."))
 }

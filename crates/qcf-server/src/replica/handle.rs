@@ -54,6 +54,11 @@ impl Tip {
         Summary::new(&self.checkpoint, &self.ledger)
     }
 
+    #[cfg(feature = "fault-injection")]
+    pub fn get_ledger(&self) -> &Arc<Ledger> {
+        &self.ledger
+    }
+
     /// Returns the leader penalties after this checkpoint.
     pub fn get_penalties(&self) -> &Penalties {
         self.ledger.get_penalties()

@@ -65,13 +65,16 @@ use self::{
     recovery::Recovery,
     transfer::Transferred,
 };
-use crate::Hooks;
+use crate::hooks::{Hooks, NoHooks};
 
 const COMMAND_QUEUE_CAPACITY: usize = 4096;
 /// The checkpoints that may wait for the disk. Beyond them the replica falls behind instead.
 const COMMIT_QUEUE_CAPACITY: usize = 64;
 /// The interval of the periodic checks, in round trips.
 const TICK_INTERVAL: f64 = 0.5;
+
+/// Reads the time of day, which may step. The runtime's own clock is monotonic.
+pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
 pub struct ReplicaConfig {
     pub network: Network,
@@ -80,7 +83,7 @@ pub struct ReplicaConfig {
     pub data_directory: PathBuf,
     pub timeouts: Timeouts,
     pub tuning: Tuning,
-    pub hooks: Arc<dyn Hooks>,
+    pub wall_clock: WallClock,
     pub peer_sender: Arc<dyn PeerSender>,
 }
 
@@ -92,6 +95,7 @@ pub struct Replica<E: Runtime> {
     timeouts: Timeouts,
     tuning: Tuning,
     hooks: Arc<dyn Hooks>,
+    wall_clock: WallClock,
     peers: Arc<Peers>,
     disk: Disk,
     handle: ReplicaHandle,
@@ -140,7 +144,24 @@ enum Input {
 
 impl<E: Runtime> Replica<E> {
     /// Reads the data directory, which blocks.
-    pub fn open(mut context: E, config: ReplicaConfig) -> anyhow::Result<Self> {
+    pub fn open(context: E, config: ReplicaConfig) -> anyhow::Result<Self> {
+        Self::open_hooked(context, config, Arc::new(NoHooks))
+    }
+
+    #[cfg(feature = "fault-injection")]
+    pub fn open_with_hooks(
+        context: E,
+        config: ReplicaConfig,
+        hooks: Arc<dyn Hooks>,
+    ) -> anyhow::Result<Self> {
+        Self::open_hooked(context, config, hooks)
+    }
+
+    pub(crate) fn open_hooked(
+        mut context: E,
+        config: ReplicaConfig,
+        hooks: Arc<dyn Hooks>,
+    ) -> anyhow::Result<Self> {
         let ReplicaConfig {
             mut network,
             identity_key,
@@ -148,7 +169,7 @@ impl<E: Runtime> Replica<E> {
             data_directory,
             timeouts,
             tuning,
-            hooks,
+            wall_clock,
             peer_sender,
         } = config;
         for link in keys.load_links()? {
@@ -162,7 +183,7 @@ impl<E: Runtime> Replica<E> {
         let (commits, commit_receiver) = mpsc::channel(COMMIT_QUEUE_CAPACITY);
         let ((tip_sender, tip), (status_sender, status)) =
             (watch::channel(None), watch::channel(Status::default()));
-        let now_ms = to_unix_ms(context.current());
+        let now_ms = to_unix_ms(wall_clock());
         let mut replica = Self {
             peers: Arc::new(Peers::new(hooks.wrap_peer_sender(peer_sender), context.next_u64())),
             handle: ReplicaHandle {
@@ -199,6 +220,7 @@ impl<E: Runtime> Replica<E> {
             timeouts,
             tuning,
             hooks,
+            wall_clock,
             disk,
             commits,
             status_sender,
@@ -297,6 +319,7 @@ impl<E: Runtime> Replica<E> {
     }
 
     fn handle_peer_message(&mut self, message: Inbound) {
+        self.hooks.observe_message(&message);
         if !self.quotas.admit_message(&message, self.epoch.peers.len(), self.now_ms) {
             return;
         }
@@ -383,7 +406,7 @@ impl<E: Runtime> Replica<E> {
     }
 
     fn read_clock(&mut self) {
-        self.now_ms = to_unix_ms(self.context.current());
+        self.now_ms = to_unix_ms((self.wall_clock)());
     }
 
     /// Returns the time that lies `count` round trips ahead.

@@ -1,10 +1,10 @@
 //! `qcf server run`.
 
-use std::{path::Path, sync::Arc};
+use std::path::Path;
 
 use anyhow::anyhow;
 use qcf_ceremony::found_network;
-use qcf_server::{NoHooks, config::ServerConfig};
+use qcf_server::config::ServerConfig;
 use serde_json::json;
 
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub fn run(config_file: &Path) -> CommandResult {
-    qcf_server::run(prepare_server(config_file)?, Arc::new(NoHooks))?;
+    qcf_server::run(prepare_server(config_file)?)?;
     Ok(Report::new(json!({ "state": "stopped" }), "The server stopped."))
 }
 
