@@ -1,6 +1,6 @@
 //! Errors, by whose fault they are.
 
-use qcf_protocol::{constants::MAX_NOTE_SIZE, registration::NoteTooLong};
+use qcf_protocol::{AddressError, Digest, constants::MAX_NOTE_SIZE, registration::NoteTooLong};
 
 use crate::{core::Unanswered, profile::ProfileError, register::RegisterError};
 
@@ -35,6 +35,10 @@ pub enum InputError {
     NoteTooLong { size: usize },
     #[error(transparent)]
     NamedNoteTooLong(#[from] NoteTooLong),
+    #[error("the address is not valid: {0}")]
+    Address(#[from] AddressError),
+    #[error("this draft was sent already, as the record {record_id}")]
+    DraftAlreadySent { record_id: Digest },
     #[error("the profile has no registered address; register one first")]
     NotRegistered,
     #[error("the profile's registration has run out; register the address again")]

@@ -45,7 +45,7 @@ pub use self::{
     decrypt::{Content, Decryptor, Keyring},
     error::{Error, InputError},
     profile::{
-        Credential, Mailbox, Message, MessageKind, OutboxEntry, Profile, ProfileError,
-        ProfileErrorKind, SendStatus,
+        Credential, Draft, DraftStatus, Mailbox, Message, MessageKind, OutboxEntry, Profile,
+        ProfileError, ProfileErrorKind, Recipient, SendStatus,
     },
 };

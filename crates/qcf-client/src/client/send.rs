@@ -10,7 +10,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Client;
 use crate::{
-    Error, InputError, Mailbox, MessageKind, Note, OutboxEntry, SendStatus,
+    Draft, DraftStatus, Error, InputError, Mailbox, MessageKind, Note, OutboxEntry, Recipient,
+    SendStatus,
     core::{FreshCheckpoint, Operation, Outcome, Refusal, Traffic, Unanswered},
     profile::{Identity, InboxEntry, OpenRequest},
 };
@@ -35,7 +36,7 @@ pub struct SendReport {
 }
 
 /// A record, with what the profile keeps about it.
-enum Draft {
+enum SealedDraft {
     Request { submission: Submission, key: ReplyKey, is_named: bool },
     Reply { submission: Submission, session_key: SessionKey },
 }
@@ -44,52 +45,39 @@ impl Client {
     /// Sends an anonymous request. It needs no registration, and replies arrive in
     /// [`Mailbox::Reply`].
     pub async fn send(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
-        self.send_draft(Some(recipient.clone()), |checkpoint| {
-            let (submission, key) = checkpoint.create_request(recipient, note);
-            Ok(Draft::Request { submission, key, is_named: false })
-        })
-        .await
+        self.send_draft(&create_request_draft(recipient, note, false)).await
     }
 
     /// Sends a request that proves the profile's address. The proof leaves room for about 95 bytes
     /// of address and note together. Replies arrive in [`Mailbox::Own`].
     pub async fn send_named(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
-        let identity = self
-            .profile
-            .run_blocking(|profile| profile.read(|transaction| transaction.get::<Identity>(&())));
-        let identity = identity.await?.ok_or(InputError::NotRegistered)?;
-        let device_key = identity.get_device_key();
-        let sender = NamedSender {
-            address: &identity.address,
-            certificate: &identity.certificate,
-            device_key: &device_key,
-        };
-        sender.check_note_size(note.as_str().len()).map_err(InputError::from)?;
-        self.send_draft(Some(recipient.clone()), |checkpoint| {
-            let (submission, key) = checkpoint.create_named_request(sender, recipient, note)?;
-            Ok(Draft::Request { submission, key, is_named: true })
-        })
-        .await
+        self.send_draft(&create_request_draft(recipient, note, true)).await
     }
 
     /// Answers the fetched request `id`. This tells its sender that the address is registered, so
     /// call it only at the user's command.
     pub async fn reply(&self, id: &Digest, note: &Note) -> Result<SendReport, Error> {
-        let id = *id;
-        let entry = self.profile.run_blocking(move |profile| {
-            profile.read(|transaction| transaction.get::<InboxEntry>(&id))
-        });
-        let entry = entry.await?.ok_or(InputError::UnknownId)?;
-        let (MessageKind::Request { sender }, Some(ticket)) = (entry.message.kind, entry.ticket)
-        else {
-            return Err(InputError::NotARequest.into());
-        };
-        self.send_draft(sender.clone(), |checkpoint| {
-            let (submission, session_key) =
-                checkpoint.create_reply(&ticket, sender.as_ref(), note)?;
-            Ok(Draft::Reply { submission, session_key })
-        })
-        .await
+        self.send_draft(&Draft::new(Recipient::SenderOf { request_id: *id }, note.as_str())).await
+    }
+
+    /// Sends a request or a reply, and keeps `draft` with its outbox entry. Fails with
+    /// [`InputError::DraftAlreadySent`] if `draft.id` has a record that was not refused.
+    pub async fn send_draft(&self, draft: &Draft) -> Result<SendReport, Error> {
+        let note = Note::new(draft.note.as_str())?;
+        match &draft.recipient {
+            Recipient::Address { address, is_named } => {
+                let recipient = Address::parse(address).map_err(InputError::from)?;
+                if *is_named {
+                    return self.send_named_request(draft, &recipient, &note).await;
+                }
+                self.send_record(draft, Some(recipient.clone()), |checkpoint| {
+                    let (submission, key) = checkpoint.create_request(&recipient, &note);
+                    Ok(SealedDraft::Request { submission, key, is_named: false })
+                })
+                .await
+            }
+            Recipient::SenderOf { request_id } => self.send_reply(draft, *request_id, &note).await,
+        }
     }
 
     /// Tries to resolve every unknown outcome, and returns the whole outbox, oldest first.
@@ -120,10 +108,57 @@ impl Client {
         Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
     }
 
-    async fn send_draft(
+    async fn send_named_request(
         &self,
+        draft: &Draft,
+        recipient: &Address,
+        note: &Note,
+    ) -> Result<SendReport, Error> {
+        let identity = self
+            .profile
+            .run_blocking(|profile| profile.read(|transaction| transaction.get::<Identity>(&())));
+        let identity = identity.await?.ok_or(InputError::NotRegistered)?;
+        let device_key = identity.get_device_key();
+        let sender = NamedSender {
+            address: &identity.address,
+            certificate: &identity.certificate,
+            device_key: &device_key,
+        };
+        sender.check_note_size(note.as_str().len()).map_err(InputError::from)?;
+        self.send_record(draft, Some(recipient.clone()), |checkpoint| {
+            let (submission, key) = checkpoint.create_named_request(sender, recipient, note)?;
+            Ok(SealedDraft::Request { submission, key, is_named: true })
+        })
+        .await
+    }
+
+    async fn send_reply(
+        &self,
+        draft: &Draft,
+        request_id: Digest,
+        note: &Note,
+    ) -> Result<SendReport, Error> {
+        let entry = self.profile.run_blocking(move |profile| {
+            profile.read(|transaction| transaction.get::<InboxEntry>(&request_id))
+        });
+        let entry = entry.await?.ok_or(InputError::UnknownId)?;
+        let (MessageKind::Request { sender }, Some(ticket)) = (entry.message.kind, entry.ticket)
+        else {
+            return Err(InputError::NotARequest.into());
+        };
+        self.send_record(draft, sender.clone(), |checkpoint| {
+            let (submission, session_key) =
+                checkpoint.create_reply(&ticket, sender.as_ref(), note)?;
+            Ok(SealedDraft::Reply { submission, session_key })
+        })
+        .await
+    }
+
+    async fn send_record(
+        &self,
+        draft: &Draft,
         address: Option<Address>,
-        create_draft: impl FnOnce(&FreshCheckpoint) -> Result<Draft, InputError>,
+        seal_draft: impl FnOnce(&FreshCheckpoint) -> Result<SealedDraft, InputError>,
     ) -> Result<SendReport, Error> {
         let deadline = self.get_send_deadline();
         let operation = self.core.start_operation();
@@ -142,7 +177,7 @@ impl Client {
                 });
             }
         };
-        let entry = self.store_draft(create_draft(&checkpoint)?, address).await?;
+        let entry = self.store_record(draft.clone(), seal_draft(&checkpoint)?, address).await?;
         checkpoint.wait_for_submit_time().await;
         let outcome = submit_until(&operation, &entry.submission, deadline).await;
         // If the profile fails now, the entry stays unknown and resolves later. An error would hide
@@ -165,13 +200,14 @@ impl Client {
     }
 
     /// Returns once the record is on disk.
-    async fn store_draft(
+    async fn store_record(
         &self,
         draft: Draft,
+        sealed: SealedDraft,
         address: Option<Address>,
     ) -> Result<OutboxEntry, Error> {
-        let (entry, request) = match draft {
-            Draft::Request { submission, key, is_named } => {
+        let (entry, request) = match sealed {
+            SealedDraft::Request { submission, key, is_named } => {
                 let id = submission.compute_id();
                 let mailbox = if is_named { Mailbox::Own } else { Mailbox::Reply(id) };
                 (
@@ -179,21 +215,27 @@ impl Client {
                     Some(OpenRequest { id, mailbox, key }),
                 )
             }
-            Draft::Reply { submission, session_key } => {
+            SealedDraft::Reply { submission, session_key } => {
                 (OutboxEntry::new(submission, address, Some(session_key)), None)
             }
         };
         let network = self.core.get_network();
         let stored = self.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
+                if let Some(DraftStatus::Sent { record_id }) =
+                    transaction.get_draft_status(&draft.id)?
+                {
+                    return Ok(Err(InputError::DraftAlreadySent { record_id }));
+                }
+                transaction.attach_draft(draft, entry.get_id())?;
                 transaction.store_network(&network)?;
                 if let Some(request) = &request {
                     transaction.open_request(request, entry.get_log().period)?;
                 }
-                transaction.put(&entry).map(|()| entry)
+                transaction.put(&entry).map(|()| Ok(entry))
             })
         });
-        Ok(stored.await?)
+        Ok(stored.await??)
     }
 
     async fn record_outcome(&self, id: Digest, outcome: Outcome) -> Result<bool, Error> {
@@ -211,6 +253,13 @@ impl Client {
     fn get_send_deadline(&self) -> Instant {
         Instant::now() + self.core.get_timing().timeout * 9 / 4
     }
+}
+
+fn create_request_draft(recipient: &Address, note: &Note, is_named: bool) -> Draft {
+    Draft::new(
+        Recipient::Address { address: recipient.as_str().to_owned(), is_named },
+        note.as_str(),
+    )
 }
 
 async fn submit_until(

@@ -52,6 +52,7 @@ impl Profile {
                 transaction.delete::<NoticeId>(id)?;
                 transaction.delete::<InboxEntry>(id)?;
                 transaction.delete::<OutboxEntry>(id)?;
+                transaction.delete_sent_draft(id)?;
             }
             Ok(true)
         })?;

@@ -7,6 +7,7 @@
 mod cipher;
 mod credential;
 mod database;
+mod drafts;
 mod error;
 mod ids;
 mod inbox;
@@ -27,6 +28,7 @@ use rusqlite::TransactionBehavior;
 use self::database::Database;
 pub use self::{
     credential::Credential,
+    drafts::{Draft, DraftStatus, Recipient},
     error::{ProfileError, ProfileErrorKind},
     inbox::{Message, MessageKind},
     outbox::{OutboxEntry, SendStatus},

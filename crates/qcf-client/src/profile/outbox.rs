@@ -9,7 +9,7 @@ use qcf_protocol::{
 use super::{Entry, Mailbox, Profile, ProfileError, StorageResult, Subscription, Transaction};
 use crate::core::{Outcome, Refusal};
 
-/// A record that this profile has sent. The note is not kept.
+/// A record that this profile has sent. [`Profile::get_sent_draft`] returns its note.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct OutboxEntry {
     pub(crate) submission: Submission,

@@ -9,7 +9,7 @@ use super::{
     simulation::{Behavior, COMMIT_TIME, ROUND_TRIP, Simulation},
     user::{DAY_MS, User, create_note, get_ada},
 };
-use crate::{Outcome, SendReport, SendStatus};
+use crate::{Draft, DraftStatus, Error, InputError, Outcome, Recipient, SendReport, SendStatus};
 
 /// Sends a request, and gives every server `behavior` just before the fresh checkpoint arrives.
 async fn send_into(simulation: &Simulation, user: &User, behavior: Behavior) -> SendReport {
@@ -99,4 +99,48 @@ async fn send_is_not_refused_once_a_concurrent_command_may_have_sent_its_record(
     let (report, _) =
         tokio::join!(send_into(&simulation, &user, Behavior::Offline), resolve_concurrently);
     assert!(matches!(report.outcome, Outcome::Unknown(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn draft_of_a_record_that_is_refused_later_can_be_sent_again_once() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let refused_id = send_into(&simulation, &user, Behavior::NoQuorum).await.id.unwrap();
+    let profile = user.get_profile();
+    let draft = profile.get_sent_draft(&refused_id).unwrap().unwrap();
+    assert_eq!(draft.note, "in flight");
+    assert_eq!(profile.save_draft(&draft).unwrap(), DraftStatus::Sent { record_id: refused_id });
+
+    simulation.set_all(Behavior::Honest);
+    simulation.advance_time(DAY_MS);
+    assert_eq!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Refused);
+    let status = profile.get_draft_status(&draft.id).unwrap();
+    assert_eq!(status, Some(DraftStatus::Unsent(draft.clone())));
+    let record_id = user.send_draft(&draft).await.unwrap().id.unwrap();
+
+    profile.delete(&refused_id).unwrap();
+    assert_eq!(profile.get_draft_status(&draft.id).unwrap(), Some(DraftStatus::Sent { record_id }));
+    profile.delete(&record_id).unwrap();
+    assert_eq!(profile.get_sent_draft(&record_id).unwrap(), None);
+    assert_eq!(profile.get_draft_status(&draft.id).unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_processes_that_send_one_draft_deliver_it_once() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let recipient = Recipient::Address { address: get_ada().as_str().to_owned(), is_named: false };
+    let draft = Draft::new(recipient, "once");
+    user.get_profile().save_draft(&draft).unwrap();
+    let other_process = user.reopen();
+    let results = tokio::join!(user.send_draft(&draft), other_process.send_draft(&draft));
+    let ((Ok(report), Err(error)) | (Err(error), Ok(report))) = results else {
+        panic!("expected one send and one error");
+    };
+    assert!(matches!(
+        error,
+        Error::Input(InputError::DraftAlreadySent { record_id }) if Some(record_id) == report.id
+    ));
+    assert_eq!(simulation.get_records(simulation.get_log(&get_ada())).len(), 1);
+    assert_eq!(user.get_profile().list_drafts().unwrap(), []);
 }
