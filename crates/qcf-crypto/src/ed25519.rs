@@ -5,7 +5,11 @@ use ed25519_dalek::{Signer, VerifyingKey};
 use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
-use crate::{CryptoError, hash::encode_labeled};
+use crate::{
+    CryptoError,
+    hash::encode_labeled,
+    meter::{self, Operation},
+};
 
 define_byte_array!(
     /// An encoded Ed25519 public key.
@@ -40,6 +44,7 @@ impl SigningKey {
     }
 
     pub fn sign(&self, label: &str, value: &impl BorshSerialize) -> Signature {
+        meter::record(Operation::Ed25519Signature, 1);
         Signature(self.0.sign(&encode_labeled(label, value)).to_bytes())
     }
 }
@@ -56,6 +61,7 @@ impl PublicKey {
         value: &impl BorshSerialize,
         signature: &Signature,
     ) -> Result<(), CryptoError> {
+        meter::record(Operation::Ed25519Verification, 1);
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         self.decode()?
             .verify_strict(&encode_labeled(label, value), &signature)
@@ -63,6 +69,7 @@ impl PublicKey {
     }
 
     fn decode(&self) -> Result<VerifyingKey, CryptoError> {
+        meter::record(Operation::Ed25519Decoding, 1);
         VerifyingKey::from_bytes(&self.0)
             .ok()
             .filter(|key| !key.is_weak())

@@ -5,6 +5,8 @@ use hkdf::Hkdf;
 use sha2::{Digest as _, Sha256};
 use zeroize::Zeroizing;
 
+use crate::meter::{self, Operation};
+
 define_byte_array!(
     /// A SHA-256 output.
     Digest,
@@ -23,6 +25,9 @@ pub fn hash_labeled(label: &str, value: &impl BorshSerialize) -> Digest {
 
 /// Returns the SHA-256 of the concatenation of `parts`.
 pub fn hash_parts(parts: &[&[u8]]) -> Digest {
+    // The padding takes at least 9 bytes.
+    let size: usize = parts.iter().map(|part| part.len()).sum();
+    meter::record(Operation::HashBlock, (size + 9).div_ceil(64));
     let mut hasher = Sha256::new();
     for part in parts {
         hasher.update(part);

@@ -7,7 +7,12 @@ use group::{CurveAffine, Group, ff::Field};
 use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
-use crate::{CryptoError, hash::derive_key, pairing::Lines};
+use crate::{
+    CryptoError,
+    hash::derive_key,
+    meter::{self, Operation},
+    pairing::Lines,
+};
 
 /// The RFC 9380 domain separation tag of identities.
 pub const IDENTITY_TAG: &[u8] = b"QCF-V1-IBE_BLS12381G2_XMD:SHA-256_SSWU_RO_";
@@ -42,6 +47,8 @@ pub struct Ephemeral(Zeroizing<[u8; 32]>);
 impl G1Bytes {
     /// Refuses the identity and every point outside the prime-order subgroup.
     pub fn decode(&self) -> Result<G1Affine, CryptoError> {
+        meter::record(Operation::G1Decompression, 1);
+        meter::record(Operation::G1SubgroupCheck, 1);
         let point = self.decode_on_curve().filter(|point| point.is_torsion_free().into());
         point.ok_or(CryptoError::InvalidPoint)
     }

@@ -6,7 +6,10 @@ use blst::{BLST_ERROR, min_sig};
 use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
-use crate::CryptoError;
+use crate::{
+    CryptoError,
+    meter::{self, Operation},
+};
 
 const MESSAGE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -50,6 +53,7 @@ impl SigningKey {
 
     /// Signs `message`, which must come from [`crate::hash::encode_labeled`].
     pub fn sign(&self, message: &[u8]) -> Signature {
+        meter::record(Operation::BlsSignature, 1);
         Signature(self.0.sign(message, MESSAGE_TAG, &[]).compress())
     }
 
@@ -60,6 +64,7 @@ impl SigningKey {
 
 impl PublicKeyBytes {
     pub fn decode(&self) -> Result<PublicKey, CryptoError> {
+        meter::record(Operation::G2Decoding, 1);
         min_sig::PublicKey::key_validate(&self.0)
             .map(PublicKey)
             .map_err(|_| CryptoError::InvalidPoint)
@@ -77,6 +82,7 @@ pub fn aggregate<'a>(
 ) -> Result<Signature, CryptoError> {
     let points = signatures
         .into_iter()
+        .inspect(|_| meter::record(Operation::G1Decompression, 1))
         .map(|signature| min_sig::Signature::uncompress(&signature.0))
         .collect::<Result<Vec<_>, _>>()
         .map_err(|_| CryptoError::InvalidPoint)?;
@@ -102,8 +108,12 @@ fn verify_tagged(
     tag: &[u8],
     signature: &Signature,
 ) -> Result<(), CryptoError> {
+    meter::record(Operation::G1Decompression, 1);
+    meter::record(Operation::G1SubgroupCheck, 1);
     let point = min_sig::Signature::sig_validate(&signature.0, true)
         .map_err(|_| CryptoError::InvalidPoint)?;
+    meter::record(Operation::G2Addition, keys.len());
+    meter::record(Operation::BlsVerification, 1);
     match point.fast_aggregate_verify(false, message, tag, keys) {
         BLST_ERROR::BLST_SUCCESS => Ok(()),
         _ => Err(CryptoError::InvalidSignature),

@@ -5,7 +5,10 @@ use std::ops::ControlFlow;
 use argon2::{Algorithm, Argon2, Block, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Digest;
+use crate::{
+    Digest,
+    meter::{self, Operation},
+};
 
 /// Several easier solutions vary less in total cost than one hard solution.
 const SOLUTION_COUNT: usize = 4;
@@ -60,6 +63,7 @@ impl<'a> Puzzle<'a> {
     }
 
     fn is_solution(&mut self, counter: u32) -> bool {
+        meter::record(Operation::Argon2Evaluation, 1);
         let mut output = [0; 8];
         self.argon2
             .hash_password_into_with_memory(

@@ -15,6 +15,7 @@ use icu_properties::{
 };
 use idna::uts46::{AsciiDenyList, DnsLength, Hyphens, Uts46};
 use percent_encoding::percent_decode_str;
+use qcf_crypto::meter::{self, Operation};
 
 /// Longest canonical address: the SMTP path limit without its angle brackets (RFC 5321, 4.5.3.1.3).
 pub const MAX_ADDRESS_BYTES: usize = 254;
@@ -185,6 +186,7 @@ fn parse_link_or_bare(text: &str) -> Result<Address, AddressError> {
 }
 
 fn parse_bare(text: &str) -> Result<Address, AddressError> {
+    meter::record(Operation::AddressByte, text.len());
     if text.is_empty() {
         return Err(AddressError::Empty);
     }

@@ -1,17 +1,21 @@
 //! Borsh and TOML with size limits and versions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::meter::{self, Operation};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{FormatError, constants::MAX_FILE_SIZE};
 
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("encoding into a vector cannot fail")
+    let bytes = borsh::to_vec(value).expect("encoding into a vector cannot fail");
+    meter::record(Operation::CodecByte, bytes.len());
+    bytes
 }
 
 /// Decodes all of `bytes`, which may hold `limit` bytes at most.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8], limit: usize) -> Result<T, FormatError> {
     check_size(bytes.len(), limit)?;
+    meter::record(Operation::CodecByte, bytes.len());
     borsh::from_slice(bytes).map_err(to_malformed)
 }
 
