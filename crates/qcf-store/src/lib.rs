@@ -6,9 +6,12 @@
 mod block_log;
 mod checksum;
 mod error;
+#[cfg(feature = "fault-injection")]
+pub mod fault_injection;
 mod file;
 mod index;
 mod layout;
+mod os;
 mod period;
 mod store;
 
