@@ -6,7 +6,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::{ed25519, multisig};
+use qcf_crypto::{Digest, ed25519, multisig};
 use qcf_protocol::{Handover, Roster};
 use rand::RngExt;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -21,9 +21,23 @@ const SEED_FILE: &str = "seed.key";
 /// The roster, the signing key and the share, written before the endorsement is sent.
 const KEY_FILE: &str = "roster.key";
 const ENDORSEMENT_FILE: &str = "endorsements";
+/// The [`Terms`] of a reshare, written before any secret.
+const TERMS_FILE: &str = "terms";
+/// Exists while the operator consents to the handover to this ceremony's roster.
+const CONSENT_FILE: &str = "consent";
 
+#[derive(PartialEq, Eq)]
 pub(crate) struct Attempt {
     path: PathBuf,
+}
+
+/// The fields of a proposal that determine whether its reshare can still be handed over to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    pub proposal_digest: Digest,
+    /// The epoch that the proposal starts.
+    pub epoch: u64,
+    pub expiry_ms: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -76,11 +90,46 @@ impl Attempt {
         write_private(&self.path.join(ENDORSEMENT_FILE), &endorsements)
     }
 
+    /// Completes the ceremony with a verified result that another member obtained.
+    pub fn adopt_result(&self, handover: &Handover) -> Result<(), Error> {
+        let _lock = self.acquire_lock()?;
+        if self.load_keys()?.is_none_or(|(roster, _)| roster != handover.roster) {
+            let path = self.path.display();
+            return Err(Error::Invalid(format!(
+                "{path} holds no keys for the ceremony's result; propose the reshare again"
+            )));
+        }
+        self.store_endorsements(&handover.endorsements)?;
+        self.erase_seed()
+    }
+
     /// Returns the result if the ceremony has completed.
     pub fn load_result(&self) -> Result<Option<Handover>, Error> {
         let endorsements = read_private(&self.path.join(ENDORSEMENT_FILE))?;
         let stored = self.load_keys()?.zip(endorsements);
         Ok(stored.map(|((roster, _), endorsements)| Handover { roster, endorsements }))
+    }
+
+    pub fn store_terms(&self, terms: &Terms) -> Result<(), Error> {
+        write_private(&self.path.join(TERMS_FILE), terms)
+    }
+
+    /// Returns `None` for a founding, and for a reshare of a version 1 proposal.
+    pub fn load_terms(&self) -> Result<Option<Terms>, Error> {
+        read_private(&self.path.join(TERMS_FILE))
+    }
+
+    pub fn store_consent(&self) -> Result<(), Error> {
+        write_private(&self.path.join(CONSENT_FILE), &())
+    }
+
+    pub fn has_consent(&self) -> Result<bool, Error> {
+        let path = self.path.join(CONSENT_FILE);
+        path.try_exists().map_err(Error::wrap_io(&path))
+    }
+
+    pub fn erase_consent(&self) -> Result<(), Error> {
+        erase_path(&self.path.join(CONSENT_FILE))
     }
 
     pub fn erase_seed(&self) -> Result<(), Error> {

@@ -1,18 +1,26 @@
 //! The file that carries a change from its proposal to its submission.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use qcf_crypto::{Digest, ed25519};
 use qcf_protocol::{
-    Change, Descriptor, Handover, Link, Network, Parameters, Proposal, Roster, ServerIndex,
-    change::APPROVAL_LABEL,
+    Change, ChangeError, Descriptor, Handover, Link, Network, Parameters, Proposal, Roster,
+    ServerIndex, change::APPROVAL_LABEL,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Document, Error, JoinOptions, KeyDirectory, Linger, OperatorKey, ShortDigest, SignedDescriptor,
-    descriptor::validate_members, driver::run_ceremony, plan::Plan,
+    Terms, descriptor::validate_members, driver::run_ceremony, plan::Plan,
 };
+
+/// Leaves 27 operators in different organizations time to approve and to join the reshare.
+pub const DEFAULT_PROPOSAL_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The proposer chooses the expiry and is not trusted, so no operator approves a later one.
+pub const MAX_PROPOSAL_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// A proposal with the evidence gathered for it so far. All of it is checked against the reader's
 /// own network file, so anyone may pass it on.
@@ -47,8 +55,10 @@ struct CeremonyResult {
 impl ChangeFile {
     /// Proposes the epoch after the latest one of `network`. With `descriptors`, it needs a
     /// reshare, and `new_servers` must hold those of them that the current roster lacks.
+    /// `expiry_ms` is an agreed time.
     pub fn propose(
         network: &Network,
+        expiry_ms: u64,
         parameters: Parameters,
         descriptors: Option<Vec<Descriptor>>,
         new_servers: Vec<SignedDescriptor>,
@@ -57,6 +67,7 @@ impl ChangeFile {
             network_id: *network.get_id(),
             epoch: network.get_config().epoch + 1,
             attempt: Digest(rand::random()),
+            expiry_ms: Some(expiry_ms),
             parameters,
             descriptors,
         };
@@ -86,23 +97,24 @@ impl ChangeFile {
         }
         let mut network = trusted.clone();
         self.links.iter().try_for_each(|link| network.add_link(link.clone()))?;
-        let (current, epoch) = (network.get_config(), self.proposal.epoch);
-        if epoch != current.epoch + 1 {
-            return Err(Error::Invalid(format!(
-                "the proposal starts epoch {epoch}, but the network is at epoch {}",
-                current.epoch
-            )));
-        }
+        self.proposal.check_epoch(&network)?;
         self.proposal.parameters.validate(network.get_genesis().max_mailbox_bits)?;
         if let Some(plan) = self.build_plan(&network) {
-            self.verify_members(&plan, &current.roster)?;
+            self.verify_members(&plan, &network.get_config().roster)?;
         }
         Ok(network)
     }
 
     /// Signs the proposal as one of the current roster's operators.
     pub fn approve(&self, trusted: &Network, operator: &OperatorKey) -> Result<Approval, Error> {
-        let proposal_digest = self.proposal.compute_digest();
+        let (Terms { proposal_digest, .. }, lifetime) = self.check_expiry()?;
+        if lifetime > MAX_PROPOSAL_LIFETIME {
+            return Err(Error::Invalid(format!(
+                "the proposal expires in {} s by this machine's clock, and the limit is {} s",
+                lifetime.as_secs(),
+                MAX_PROPOSAL_LIFETIME.as_secs()
+            )));
+        }
         let signature = operator.0.sign(APPROVAL_LABEL, &proposal_digest);
         let approval =
             Approval { proposal_digest, operator_key: operator.get_public_key(), signature };
@@ -130,20 +142,49 @@ impl ChangeFile {
     }
 
     /// Runs the reshare as a member of the new roster, and adds its result to this file. No share
-    /// is dealt unless a quorum of operators has approved the recipients.
+    /// is dealt unless a quorum of operators has approved the recipients. It ends at the proposal's
+    /// expiry at the latest. If the file holds the result already, that result is stored instead.
+    ///
+    /// Joining withdraws this server's consent to every other reshare, and completing gives it to
+    /// this one.
     pub fn join(
         &mut self,
         trusted: &Network,
         keys: &KeyDirectory,
         options: JoinOptions,
     ) -> Result<Linger, Error> {
-        let network = self.verify_proposal(trusted)?;
+        let mut trusted = trusted.clone();
+        keys.load_links()?.into_iter().try_for_each(|link| trusted.add_link(link))?;
+        let network = self.verify_proposal(&trusted)?;
         self.require_quorum(&network)?;
         let plan = self.build_plan(&network).ok_or_else(|| {
             Error::Invalid("the proposal keeps the roster, so it needs no ceremony".into())
         })?;
-        let (Handover { roster, endorsements }, linger) = run_ceremony(plan, keys, options)?;
-        self.result = Some(CeremonyResult { endorsements, roster });
+        let (terms, lifetime) = self.check_expiry()?;
+        let identity_key = keys.load_identity()?.get_public_key();
+        plan.find_member(&identity_key)?;
+        let known_result = self.get_handover();
+        if let Some(handover) = &known_result {
+            handover.verify(&plan.id, &plan.members, &network)?;
+        }
+        if network.get_config().roster.find_index(&identity_key).is_none() {
+            // A new server must know the current roster to copy the logs from it.
+            keys.save_links(&network)?;
+        }
+        let attempt = keys.create_attempt(&plan)?;
+        attempt.store_terms(&terms)?;
+        keys.withdraw_other_consents(&attempt)?;
+        let linger = match known_result {
+            Some(handover) => attempt.adopt_result(&handover).map(|()| Linger::default())?,
+            None => {
+                let timeout = Some(options.timeout.unwrap_or(lifetime).min(lifetime));
+                let (Handover { roster, endorsements }, linger) =
+                    run_ceremony(plan, keys, JoinOptions { timeout, ..options })?;
+                self.result = Some(CeremonyResult { endorsements, roster });
+                linger
+            }
+        };
+        attempt.store_consent()?;
         Ok(linger)
     }
 
@@ -154,11 +195,32 @@ impl ChangeFile {
         if self.needs_ceremony() {
             return Err(Error::Invalid("the file holds no result of the reshare ceremony".into()));
         }
-        let handover = (self.result.clone())
-            .map(|CeremonyResult { roster, endorsements }| Handover { roster, endorsements });
-        let change = Change { proposal: self.proposal.clone(), approvals, handover };
+        let change =
+            Change { proposal: self.proposal.clone(), approvals, handover: self.get_handover() };
         change.verify(&network)?;
         Ok(change)
+    }
+
+    fn get_handover(&self) -> Option<Handover> {
+        let CeremonyResult { roster, endorsements } = self.result.clone()?;
+        Some(Handover { roster, endorsements })
+    }
+
+    /// Returns the proposal's terms and the time until its expiry. Offline commands have no agreed
+    /// time, so this uses the local clock.
+    fn check_expiry(&self) -> Result<(Terms, Duration), Error> {
+        let expiry_ms = self.proposal.expiry_ms;
+        let expiry_ms = expiry_ms.ok_or(Error::Invalid(ChangeError::Legacy.to_string()))?;
+        let (expiry, now) =
+            (Duration::from_millis(expiry_ms), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let lifetime = expiry.checked_sub(now).ok_or_else(|| {
+            let age_s = (now - expiry).as_secs();
+            Error::Invalid(format!(
+                "the proposal expired {age_s} s ago by this machine's clock; propose it again"
+            ))
+        })?;
+        let proposal_digest = self.proposal.compute_digest();
+        Ok((Terms { proposal_digest, epoch: self.proposal.epoch, expiry_ms }, lifetime))
     }
 
     fn build_plan(&self, network: &Network) -> Option<Plan> {
@@ -223,7 +285,12 @@ impl ChangeFile {
 }
 
 impl Document for ChangeFile {
-    const FORMAT: &'static str = "qcf-change-1";
+    const FORMAT: &'static str = "qcf-change-2";
+    const EARLIER_FORMATS: &'static [&'static str] = &["qcf-change-1"];
+
+    fn get_format(&self) -> &'static str {
+        if self.proposal.get_version() == 1 { Self::EARLIER_FORMATS[0] } else { Self::FORMAT }
+    }
 
     fn validate(&self) -> Result<(), Error> {
         self.new_servers.iter().try_for_each(Document::validate)

@@ -43,7 +43,8 @@ pub struct JoinOptions {
 }
 
 /// The thread that offers a finished ceremony's result to slower peers. Dropping it detaches it.
-pub struct Linger(JoinHandle<()>);
+#[derive(Default)]
+pub struct Linger(Option<JoinHandle<()>>);
 
 struct Driver<'a> {
     plan: &'a Plan,
@@ -69,7 +70,7 @@ impl JoinOptions {
 impl Linger {
     /// Blocks until every peer has confirmed the result, or for a minute at most.
     pub fn wait_for_peers(self) {
-        if let Err(panic) = self.0.join() {
+        if let Some(Err(panic)) = self.0.map(JoinHandle::join) {
             std::panic::resume_unwind(panic);
         }
     }
@@ -97,7 +98,7 @@ pub(crate) fn run_ceremony(
     let thread = (thread::Builder::new().name("ceremony".into()))
         .spawn(move || runtime.block_on(run))
         .map_err(Error::wrap_internal)?;
-    let linger = Linger(thread);
+    let linger = Linger(Some(thread));
     match result_receiver.recv().map_err(Error::wrap_internal).flatten() {
         Ok(result) => Ok((result, linger)),
         Err(error) => {

@@ -24,6 +24,13 @@ const MAX_FILE_BYTES: u64 = qcf_protocol::constants::MAX_FILE_SIZE as u64;
 pub trait Document: Serialize + DeserializeOwned {
     /// The value of the file's `format` field.
     const FORMAT: &'static str;
+    /// The earlier formats that this release reads.
+    const EARLIER_FORMATS: &'static [&'static str] = &[];
+
+    /// Returns the format that this document's content has.
+    fn get_format(&self) -> &'static str {
+        Self::FORMAT
+    }
 
     /// Checks everything that needs no other input.
     fn validate(&self) -> Result<(), Error>;
@@ -33,18 +40,25 @@ pub trait Document: Serialize + DeserializeOwned {
         let mut table: toml::Table =
             toml::from_str(&read_text(path)?).map_err(|error| invalid(error.to_string()))?;
         let format = table.remove("format");
-        if format.as_ref().and_then(toml::Value::as_str) != Some(Self::FORMAT) {
-            let found = format.map_or("no format field".into(), |format| format.to_string());
-            return Err(invalid(format!("expected format \"{}\", found {found}", Self::FORMAT)));
+        let require_format = |expected: &str| {
+            if format.as_ref().and_then(toml::Value::as_str) == Some(expected) {
+                return Ok(());
+            }
+            let found = format.as_ref().map_or("no format field".into(), ToString::to_string);
+            Err(invalid(format!("expected format \"{expected}\", found {found}")))
+        };
+        if Self::EARLIER_FORMATS.iter().all(|earlier| require_format(earlier).is_err()) {
+            require_format(Self::FORMAT)?;
         }
         let document = Self::deserialize(table).map_err(|error| invalid(error.to_string()))?;
+        require_format(document.get_format())?;
         document.validate().map_err(|error| invalid(error.to_string()))?;
         Ok(document)
     }
 
     fn save(&self, path: &Path) -> Result<(), Error> {
         let body = toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))?;
-        let text = format!("format = \"{}\"\n{body}", Self::FORMAT);
+        let text = format!("format = \"{}\"\n{body}", self.get_format());
         write_atomically(path, text.as_bytes(), 0o644).map_err(Error::wrap_io(path))
     }
 }

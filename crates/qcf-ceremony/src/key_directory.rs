@@ -12,13 +12,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use qcf_crypto::{ed25519, multisig};
-use qcf_protocol::{Link, Network, Roster};
+use qcf_crypto::{Digest, ed25519, multisig};
+use qcf_protocol::{Config, Link, Network, Roster};
 use zeroize::Zeroizing;
 
 use crate::{
     Error,
-    attempt::Attempt,
+    attempt::{Attempt, Terms},
     files::{
         create_private_directory, create_signing_key, load_network, load_signing_key,
         write_atomically,
@@ -42,6 +42,14 @@ pub struct RosterKeys {
     pub signing_key: multisig::SigningKey,
     /// The share of the master key, as a big-endian scalar.
     pub share: Zeroizing<[u8; 32]>,
+}
+
+/// A completed reshare to whose handover this server's operator consents. The server holds the keys
+/// of `roster`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingHandover {
+    pub terms: Terms,
+    pub roster: Roster,
 }
 
 impl KeyDirectory {
@@ -91,6 +99,46 @@ impl KeyDirectory {
         Ok(())
     }
 
+    /// Erases the secrets of each reshare that no block can apply any more: another change has
+    /// started its epoch, or it has expired. `config` is verified, and `time_ms` is the time of a
+    /// finalized block that leads to `config` or precedes it.
+    pub fn erase_abandoned_keys(&self, config: &Config, time_ms: u64) -> Result<(), Error> {
+        let is_abandoned = |terms: Terms| terms.epoch <= config.epoch || terms.expiry_ms < time_ms;
+        for (_, attempt) in self.list_attempts(|version| version > config.roster.version)? {
+            if attempt.load_terms()?.is_some_and(is_abandoned) {
+                attempt.erase()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the reshare that would end the epoch of `config`, if the operator consents to one.
+    pub fn load_pending_handover(&self, config: &Config) -> Result<Option<PendingHandover>, Error> {
+        for (_, attempt) in self.list_attempts(|version| version > config.roster.version)? {
+            if attempt.has_consent()?
+                && let Some(terms) = attempt.load_terms()?
+                && terms.epoch == config.epoch + 1
+                && let Some((roster, _)) = attempt.load_keys()?
+            {
+                return Ok(Some(PendingHandover { terms, roster }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Withdraws the consent to the reshare of `proposal_digest`, and returns whether there was one.
+    /// Its keys stay until it expires, because the other members may be enough to hand over.
+    pub fn withdraw_consent(&self, proposal_digest: &Digest) -> Result<bool, Error> {
+        for (_, attempt) in self.list_attempts(|_| true)? {
+            if attempt.has_consent()?
+                && attempt.load_terms()?.is_some_and(|own| own.proposal_digest == *proposal_digest)
+            {
+                return attempt.erase_consent().map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the links of the network that was last saved here.
     pub fn load_links(&self) -> Result<Vec<Link>, Error> {
         let path = self.path.join(NETWORK_FILE);
@@ -108,6 +156,12 @@ impl KeyDirectory {
     /// The directory may not exist yet.
     pub fn get_vote_directory(&self) -> PathBuf {
         self.path.join(VOTE_DIRECTORY)
+    }
+
+    pub(crate) fn withdraw_other_consents(&self, kept: &Attempt) -> Result<(), Error> {
+        let attempts = self.list_attempts(|_| true)?;
+        let mut others = attempts.iter().filter(|(_, attempt)| attempt != kept);
+        others.try_for_each(|(_, attempt)| attempt.erase_consent())
     }
 
     pub(crate) fn create_attempt(&self, plan: &Plan) -> Result<Attempt, Error> {

@@ -21,13 +21,14 @@ mod message;
 mod plan;
 mod progress;
 
-pub use change::{Approval, ChangeFile};
+pub use attempt::Terms;
+pub use change::{Approval, ChangeFile, DEFAULT_PROPOSAL_LIFETIME, MAX_PROPOSAL_LIFETIME};
 pub use descriptor::{Addresses, OperatorKey, SignedDescriptor};
 pub use digest::ShortDigest;
 pub use driver::{JoinOptions, Linger};
 pub use error::Error;
 pub use files::{Document, load_network, save_network};
 pub use founding::{Founding, found_network};
-pub use key_directory::{KeyDirectory, RosterKeys};
+pub use key_directory::{KeyDirectory, PendingHandover, RosterKeys};
 pub use message::Step;
 pub use progress::{Fault, Progress};

@@ -5,6 +5,7 @@ use qcf_crypto::{Digest, define_byte_array, hash::hash_labeled};
 
 use crate::{
     Change, Header, Submission, VerifiedCheckpoint, VerifyError,
+    change::encoding::{read_block_field, write_block_field},
     merkle::{LeafProof, Tree, hash_leaf},
 };
 
@@ -26,6 +27,7 @@ pub struct Body {
     /// The roots of the servers' trees of pending nonces; one for each server at most.
     pub nonce_roots: Vec<Digest>,
     /// Makes this block the last of its epoch.
+    #[borsh(serialize_with = "write_block_field", deserialize_with = "read_block_field")]
     pub change: Option<Box<Change>>,
 }
 

@@ -2,6 +2,8 @@
 
 use qcf_crypto::CryptoError;
 
+use crate::ChangeError;
+
 /// Bytes or text that do not follow a format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
@@ -23,6 +25,8 @@ pub enum VerifyError {
     TooFewSigners { count: usize, required: usize },
     #[error("{0}")]
     Crypto(#[from] CryptoError),
+    #[error("{0}")]
+    Change(#[from] ChangeError),
     #[error("Merkle proof does not lead to the expected root")]
     InvalidProof,
     #[error("{0}")]

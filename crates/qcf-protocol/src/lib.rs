@@ -25,7 +25,7 @@ pub mod testing;
 
 pub use address::{Address, AddressError};
 pub use block::{Block, Body, Nonce, NonceProof};
-pub use change::{Change, Handover, Proposal};
+pub use change::{Change, ChangeError, Handover, Proposal};
 pub use checkpoint::{Certificate, Checkpoint, Header, VerifiedCheckpoint, VoteSubject};
 pub use error::{FormatError, VerifyError};
 pub use mailbox::{

@@ -1,6 +1,9 @@
 //! What a party knows of a network: its genesis, every configuration since, and its relays.
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
@@ -74,8 +77,9 @@ struct Epoch {
     /// The checkpoint of the link; epoch 0 has none.
     checkpoint: Option<Checkpoint>,
     signing_keys: OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>,
-    /// The digest of the change that was last verified to end this epoch.
-    verified_change: Mutex<Option<Digest>>,
+    /// The digests of the valid rosters that changes of this epoch have named. Each took a quorum of
+    /// approvals and a whole ceremony, so no sender can grow the set.
+    valid_next_rosters: Mutex<HashSet<Digest>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -256,17 +260,14 @@ impl Network {
         config.parameters.validate(self.genesis.max_mailbox_bits)
     }
 
-    /// Calls `verify` unless the change with `digest` was the last to pass it in the latest epoch.
-    pub(crate) fn verify_change_once(
-        &self,
-        digest: Digest,
-        verify: impl FnOnce() -> Result<(), VerifyError>,
-    ) -> Result<(), VerifyError> {
-        let verified_change = &self.epochs[self.epochs.len() - 1].verified_change;
-        if !verified_change.lock().is_ok_and(|verified| *verified == Some(digest)) {
-            verify()?;
-            if let Ok(mut verified) = verified_change.lock() {
-                *verified = Some(digest);
+    /// Calls [`Roster::validate`] unless `roster` has passed it in the latest epoch.
+    pub(crate) fn validate_next_roster(&self, roster: &Roster) -> Result<(), VerifyError> {
+        let digests = &self.epochs[self.epochs.len() - 1].valid_next_rosters;
+        let digest = roster.compute_digest();
+        if !digests.lock().is_ok_and(|digests| digests.contains(&digest)) {
+            roster.validate()?;
+            if let Ok(mut digests) = digests.lock() {
+                digests.insert(digest);
             }
         }
         Ok(())
@@ -282,7 +283,7 @@ impl Network {
             config,
             checkpoint,
             signing_keys: OnceLock::new(),
-            verified_change: Mutex::default(),
+            valid_next_rosters: Mutex::default(),
         }));
         Ok(())
     }

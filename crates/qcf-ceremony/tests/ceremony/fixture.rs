@@ -5,7 +5,7 @@ use std::{
     process,
     sync::atomic::{AtomicU8, Ordering},
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use qcf_ceremony::*;
@@ -99,11 +99,25 @@ pub fn run_founding(servers: &[Server]) -> Network {
     networks.remove(0)
 }
 
+/// Returns the Unix time that lies `lifetime` ahead.
+pub fn compute_expiry_ms(lifetime: Duration) -> u64 {
+    (UNIX_EPOCH.elapsed().unwrap() + lifetime).as_millis() as u64
+}
+
 /// Proposes `servers` as the next roster.
 pub fn propose_roster(network: &Network, servers: &[Server]) -> Result<ChangeFile, Error> {
+    propose_roster_until(network, servers, compute_expiry_ms(DEFAULT_PROPOSAL_LIFETIME))
+}
+
+pub fn propose_roster_until(
+    network: &Network,
+    servers: &[Server],
+    expiry_ms: u64,
+) -> Result<ChangeFile, Error> {
     let signed: Vec<_> = servers.iter().map(|server| server.descriptor.clone()).collect();
     let descriptors = signed.iter().map(|signed| signed.descriptor.clone()).collect();
-    ChangeFile::propose(network, network.get_config().parameters.clone(), Some(descriptors), signed)
+    let parameters = network.get_config().parameters.clone();
+    ChangeFile::propose(network, expiry_ms, parameters, Some(descriptors), signed)
 }
 
 pub fn add_approvals(file: &mut ChangeFile, network: &Network, approvers: &[Server]) {

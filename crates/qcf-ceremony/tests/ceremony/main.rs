@@ -1,5 +1,6 @@
 //! Ceremonies over loopback sockets, with one thread and one key directory for each member.
 
+mod consent;
 mod documents;
 mod fixture;
 mod founding;

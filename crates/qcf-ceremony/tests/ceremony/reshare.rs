@@ -10,7 +10,7 @@ use crate::fixture::*;
 /// An evaluation point and the share at it.
 type Share = (Scalar, Scalar);
 
-fn run_reshare(network: &Network, file: &ChangeFile, servers: &[Server]) -> Roster {
+pub fn run_reshare(network: &Network, file: &ChangeFile, servers: &[Server]) -> Roster {
     let mut changes = run_concurrently(servers, |server| {
         let mut file = file.clone();
         file.join(network, &server.keys, server.get_options()).unwrap().wait_for_peers();
@@ -177,6 +177,6 @@ fn nothing_is_dealt_without_a_quorum_of_current_operators() {
     assert_error(file.build_change(&network), "no result");
     let proposal = file.get_proposal().clone();
     let unproven =
-        ChangeFile::propose(&network, proposal.parameters, proposal.descriptors, Vec::new());
+        ChangeFile::propose(&network, 0, proposal.parameters, proposal.descriptors, Vec::new());
     assert_error(unproven, "server-4 has no proofs of possession");
 }

@@ -1,5 +1,6 @@
 //! Tests of the formats and verification rules that every party shares.
 
+mod changes;
 mod merkle;
 mod messages;
 mod network;

@@ -1,26 +1,5 @@
-use std::collections::BTreeSet;
-
 use proptest::prelude::*;
-use qcf_protocol::{
-    Change, Digest, Layout, Link, Network, Parameters, Proposal, Schedule, VerifyError,
-    change::APPROVAL_LABEL, parameters::get_default_mailbox_bits, testing::TestNetwork,
-};
-
-use crate::{create_receipt, get_address};
-
-fn create_change(test: &TestNetwork, parameters: Parameters, approval_count: usize) -> Change {
-    let proposal = Proposal {
-        network_id: *test.network.get_id(),
-        epoch: 1,
-        attempt: Digest([0; 32]),
-        parameters,
-        descriptors: None,
-    };
-    let approvals = test.servers[..approval_count]
-        .iter()
-        .map(|server| server.operator_key.sign(APPROVAL_LABEL, &proposal.compute_digest()));
-    Change { approvals: (0..).zip(approvals).collect(), proposal, handover: None }
-}
+use qcf_protocol::{Network, Schedule, parameters::get_default_mailbox_bits, testing::TestNetwork};
 
 #[test]
 fn a_network_file_survives_an_editor_but_not_a_changed_key() {
@@ -44,53 +23,6 @@ fn a_network_file_survives_an_editor_but_not_a_changed_key() {
             .to_string()
             .contains("version 2")
     );
-}
-
-#[test]
-fn a_change_needs_a_quorum_of_operators_and_a_link_needs_its_checkpoint() {
-    let (test, receipt) = create_receipt();
-    let parameters = Parameters { record_difficulty: 1, ..Parameters::new(3) };
-    assert_eq!(
-        create_change(&test, parameters.clone(), 4).verify(&test.network),
-        Err(VerifyError::TooFewSigners { count: 4, required: 5 })
-    );
-    let mut change = create_change(&test, parameters, 5);
-    let config = change.verify(&test.network).unwrap();
-    change.proposal.parameters.record_difficulty = 2;
-    assert!(change.verify(&test.network).is_err());
-
-    let mut network = test.network.clone();
-    assert!(
-        network
-            .add_link(Link { checkpoint: receipt.checkpoint.clone(), config: config.clone() })
-            .is_err()
-    );
-    let mut header = receipt.checkpoint.header.clone();
-    header.config_digest = config.compute_digest();
-    network.add_link(Link { checkpoint: test.certify(header), config: config.clone() }).unwrap();
-    let network = Network::parse(&network.to_toml()).unwrap();
-    assert_eq!(network.get_config(), &config);
-    receipt.verify(&network).unwrap();
-}
-
-#[test]
-fn a_layout_changes_only_for_a_later_period() {
-    let test = TestNetwork::new(4, 3, 1);
-    let mut parameters = Parameters::new(3);
-    parameters.layouts.push(Layout {
-        first_period: 1,
-        mailbox_bits: 4,
-        desks: BTreeSet::from([get_address()]),
-    });
-    let selector = test.network.select_mailbox(&get_address());
-    assert!(parameters.get_layout(0).get_mailbox(&selector) < 8);
-    assert_eq!(parameters.get_layout(1).get_mailbox(&selector), 16);
-    let (proposal, start_ms) = (
-        create_change(&test, parameters, 3).proposal,
-        test.network.get_schedule().get_period_start_ms(1),
-    );
-    assert_eq!(proposal.check_layouts(&test.network, start_ms - 1), Ok(()));
-    assert!(proposal.check_layouts(&test.network, start_ms).is_err());
 }
 
 #[test]

@@ -172,7 +172,7 @@ impl<'a> Executor<'a> {
         )?;
         let mut next_config = None;
         if let Some(change) = &body.change {
-            change.proposal.check_layouts(self.network, self.ledger.time_ms)?;
+            change.check_time(self.network, self.ledger.time_ms)?;
             self.ledger.config_digest =
                 next_config.insert(change.verify(self.network)?).compute_digest();
             self.ledger.control.penalties = Penalties::default();

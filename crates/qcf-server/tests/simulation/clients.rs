@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use qcf_protocol::{
-    Change, Digest, Handover, LogId, Nonce, NonceProof, Proposal, ReceiptProof, Record, Submission,
-    change::{APPROVAL_LABEL, ENDORSEMENT_LABEL},
+    Change, Digest, LogId, Nonce, NonceProof, Proposal, ReceiptProof, Record, Submission,
 };
 use qcf_server::{ReplicaHandle, Tip};
 use rand::{RngExt, seq::IndexedRandom};
@@ -102,26 +101,19 @@ impl Cluster {
             network_id: *self.network.get_id(),
             epoch: config.epoch + 1,
             attempt: Digest(self.rng.random()),
+            expiry_ms: Some(u64::MAX),
             parameters: config.parameters.clone(),
             descriptors: members
                 .is_some()
                 .then(|| roster.members.iter().map(|member| member.descriptor.clone()).collect()),
         };
         proposal.parameters.overall_allowance_per_s += 1;
-        let digest = proposal.compute_digest();
-        let approvals = self
-            .list_members()
-            .into_iter()
-            .map(|server| keys[server].operator_key.sign(APPROVAL_LABEL, &digest));
-        let endorse = |server: usize| {
-            keys[server].identity_key.sign(ENDORSEMENT_LABEL, &(digest, roster.compute_digest()))
-        };
-        let handover = members.map(|members| Handover {
-            endorsements: members.into_iter().map(endorse).collect(),
-            roster: roster.clone(),
-        });
-        self.clients.change =
-            Some(Change { proposal, approvals: (0..).zip(approvals).collect(), handover });
+        let approvers = self.list_members().into_iter().map(|server| &keys[server]);
+        let mut change = Change::create_approved(proposal, approvers);
+        if let Some(members) = members {
+            change.add_handover(roster, members.into_iter().map(|server| &keys[server]));
+        }
+        self.clients.change = Some(change);
     }
 
     pub fn create_submission(&mut self) -> Submission {

@@ -8,7 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use qcf_ceremony::{ChangeFile, Document, KeyDirectory, OperatorKey, load_network, save_network};
+use qcf_ceremony::{
+    ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, KeyDirectory, OperatorKey, load_network,
+    save_network,
+};
 use qcf_protocol::{Config, Network, Parameters};
 
 use super::{
@@ -17,7 +20,10 @@ use super::{
     layout::{KEY_DIRECTORY, NETWORK_FILE, OPERATOR_KEY_FILE},
     poll_until,
 };
-use crate::operator::{connect_to_network, submit_change};
+use crate::{
+    operator::{connect_to_network, submit_change},
+    runtime::get_unix_time_ms,
+};
 
 /// Allows for 128 servers on 2 cores.
 const CEREMONY_TIMEOUT_S: u64 = 120;
@@ -39,7 +45,8 @@ impl Cluster {
         let network = self.finish_pending_change()?;
         let mut parameters = network.get_config().parameters.clone();
         edit(&mut parameters);
-        let mut file = ChangeFile::propose(&network, parameters, None, Vec::new())?;
+        let mut file =
+            ChangeFile::propose(&network, choose_expiry_ms(), parameters, None, Vec::new())?;
         self.add_approvals(&mut file, &network)?;
         Ok(self.submit_file(&file, network)?.get_config().clone())
     }
@@ -72,7 +79,13 @@ impl Cluster {
             descriptors[index] = signed.descriptor.clone();
             new_servers.push(signed);
         }
-        let mut file = ChangeFile::propose(&network, parameters, Some(descriptors), new_servers)?;
+        let mut file = ChangeFile::propose(
+            &network,
+            choose_expiry_ms(),
+            parameters,
+            Some(descriptors),
+            new_servers,
+        )?;
         self.add_approvals(&mut file, &network)?;
         file.save(&self.get_change_file())?;
         self.run_reshare(&config_files, &mut observe)?;
@@ -240,6 +253,11 @@ impl Drop for CeremonyProcess {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// The servers share this machine's clock.
+fn choose_expiry_ms() -> u64 {
+    get_unix_time_ms() + DEFAULT_PROPOSAL_LIFETIME.as_millis() as u64
 }
 
 fn run_to_completion<T>(future: impl Future<Output = T>) -> Result<T> {

@@ -268,3 +268,25 @@ fn bad_and_superseded_changes_are_refused() {
     run_in_cluster(&cluster, "change submit proposal.toml")
         .expect_error(1, "another change started epoch 1");
 }
+
+#[test]
+fn late_changes_are_refused_with_the_cause() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 5000);
+    let source = cluster.create_client("source");
+    let get_period = || source.send(ADDRESS, "note")["period"].as_u64().unwrap();
+    let first_period = get_period() + 2;
+    let propose_approved = |options: &str, file_name: &str| {
+        let propose = format!("change propose --output proposal.toml {options}");
+        approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
+        fs::rename(cluster.get_path("proposal.toml"), cluster.get_path(file_name)).unwrap();
+    };
+    propose_approved(&format!("--mailbox-bits 2 --from-period {first_period}"), "layout.toml");
+    propose_approved("--record-difficulty 5 --lifetime-s 5", "expired.toml");
+    let last_period = first_period.max(get_period() + 2);
+    wait_until("both changes are late", || get_period() >= last_period);
+
+    run_in_cluster(&cluster, "change submit layout.toml")
+        .expect_error(3, &format!("period {first_period}, which started at"));
+    run_in_cluster(&cluster, "change submit expired.toml").expect_error(3, "expired at");
+    assert_eq!(run_in_cluster(&cluster, "status").expect_json(0)["epoch"], 0);
+}

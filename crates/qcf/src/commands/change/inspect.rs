@@ -6,6 +6,7 @@ use serde_json::json;
 
 use crate::{
     commands::ceremony::{describe_server, parameters::describe_parameters},
+    describe::format_time,
     outcome::{CommandResult, OrBadInput, Report},
 };
 
@@ -38,6 +39,7 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
             "submit"
         }
     };
+    let next_step = if proposal.expiry_ms.is_some() { next_step } else { "propose" };
     let mut lines =
         vec![format!("Proposal for epoch {} of network {}", proposal.epoch, network.get_id())];
     lines.extend(removed.iter().map(|line| format!("- {line}")));
@@ -45,6 +47,10 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
     if let Some(servers) = &proposal.descriptors {
         lines.push(format!("A ceremony reshares the master key to {} servers.", servers.len()));
     }
+    lines.push(match proposal.expiry_ms {
+        Some(expiry_ms) => format!("Expires: {}", format_time(expiry_ms)),
+        None => "Expires: never, because release 0.1 wrote it. Servers refuse it.".into(),
+    });
     lines.push(format!("Approvals: {} of the {quorum} needed", approvals.len()));
     if approvals.len() < quorum {
         let pending =
@@ -57,7 +63,7 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
     let json = json!({
         "digest": digest, "epoch": proposal.epoch, "removed": removed, "added": added,
         "reshare": proposal.descriptors.is_some(), "approvers": Vec::from_iter(approvals.keys()),
-        "quorum": quorum, "next_step": next_step,
+        "quorum": quorum, "next_step": next_step, "expiry_ms": proposal.expiry_ms,
     });
     Ok(Report::new(json, lines.join("\n")))
 }

@@ -18,8 +18,8 @@ use super::{
     proxy::ProxyArguments,
 };
 use crate::{
-    operator::{connect_to_network, submit_change},
-    outcome::{CommandError, CommandResult, OrBadInput, Report},
+    operator::{SubmitError, connect_to_network, submit_change},
+    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report},
     progress::Progress,
     runtime::block_on,
 };
@@ -172,7 +172,11 @@ fn submit_file(path: &Path, connection: &ConnectionArguments) -> CommandResult {
     let change = file.build_change(&network).or_bad_input()?;
     network.list_links().into_iter().try_for_each(|link| core.add_link(link))?;
     let _progress = Progress::start("Submitting the change");
-    let config = block_on(async { Ok(submit_change(&core, &change).await?) })?;
+    let classify_error = |error| match error {
+        SubmitError::Refused(_) => CommandError::new(Exit::Refused, error),
+        _ => error.into(),
+    };
+    let config = block_on(async { submit_change(&core, &change).await.map_err(classify_error) })?;
     let (epoch, version) = (config.epoch, config.roster.version);
     let text = format!("Epoch {epoch} has started, with roster version {version}.");
     Ok(Report::new(json!({ "epoch": epoch, "roster_version": version }), text))

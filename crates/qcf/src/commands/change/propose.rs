@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use qcf_ceremony::{ChangeFile, Document, SignedDescriptor};
+use qcf_ceremony::{
+    ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, MAX_PROPOSAL_LIFETIME, SignedDescriptor,
+};
 use qcf_protocol::{Descriptor, Network, Parameters};
 
 use super::{ConnectionArguments, describe_change};
@@ -37,6 +39,14 @@ pub struct Arguments {
     /// The first period with the new mailbox bits and desks [default: the next one]
     #[arg(long, value_name = "PERIOD")]
     from_period: Option<u32>,
+    /// The time from now in which the change must be approved and submitted, 30 days at most
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        default_value_t = DEFAULT_PROPOSAL_LIFETIME.as_secs(),
+        value_parser = clap::value_parser!(u64).range(1..=MAX_PROPOSAL_LIFETIME.as_secs())
+    )]
+    lifetime_s: u64,
     #[command(flatten)]
     parameters: ParameterArguments,
 }
@@ -70,8 +80,9 @@ impl Arguments {
         let descriptors = self.edit_roster(network, &new_servers)?;
         ensure!(descriptors.is_some() || parameters != *current, "the options change nothing");
         remove_expired_layouts(&mut parameters, *retained_periods.start());
-        let file = ChangeFile::propose(network, parameters, descriptors, new_servers)?;
-        file.get_proposal().check_layouts(network, time_ms)?;
+        let expiry_ms = time_ms + 1000 * self.lifetime_s;
+        let file = ChangeFile::propose(network, expiry_ms, parameters, descriptors, new_servers)?;
+        file.get_proposal().check_time(network, time_ms)?;
         Ok(file)
     }
 

@@ -1,12 +1,13 @@
 //! Changes of the roster and the parameters, and the signatures that carry them.
 
+pub(crate) mod encoding;
+#[cfg(feature = "testing")]
+mod testing;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::{
-    Digest, ed25519,
-    hash::{hash_labeled, hash_parts},
-};
+use qcf_crypto::{Digest, ed25519, hash::hash_labeled};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,8 +21,26 @@ pub const APPROVAL_LABEL: &str = "qcf-v1-approval";
 /// this label.
 pub const ENDORSEMENT_LABEL: &str = "qcf-v1-endorsement";
 
+/// Why a change cannot end the latest epoch. Times are agreed times in Unix milliseconds.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    #[error("the proposal starts epoch {proposed}, but the network is at epoch {current}")]
+    WrongEpoch { proposed: u64, current: u64 },
+    #[error("the change has {size} bytes, and the limit is {MAX_CHANGE_SIZE}")]
+    TooLarge { size: usize },
+    #[error("the proposal expired at {expiry_ms} ms, and the agreed time is {time_ms} ms")]
+    Expired { expiry_ms: u64, time_ms: u64 },
+    #[error(
+        "mailbox_bits and desks may change only for a period that has not started, \
+        and period {period} has"
+    )]
+    PeriodStarted { period: u32 },
+    #[error("the proposal has version 1, which has no expiry, so it is refused; propose it again")]
+    Legacy,
+}
+
 /// What the operators approve.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
     pub network_id: Digest,
@@ -29,6 +48,8 @@ pub struct Proposal {
     pub epoch: u64,
     /// Random, so that a retry is another proposal with a ceremony of its own.
     pub attempt: Digest,
+    /// The latest agreed time of a block that applies it. `None` marks version 1.
+    pub expiry_ms: Option<u64>,
     pub parameters: Parameters,
     /// The servers of the next roster, which a ceremony reshares to. `None` keeps the roster and
     /// its keys.
@@ -44,7 +65,7 @@ pub struct Handover {
 }
 
 /// A proposal with everything that a block needs to apply it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub proposal: Proposal,
     /// By index in the current roster.
@@ -53,8 +74,22 @@ pub struct Change {
 }
 
 impl Proposal {
+    pub fn get_version(&self) -> u8 {
+        if self.expiry_ms.is_some() { 2 } else { 1 }
+    }
+
     pub fn compute_digest(&self) -> Digest {
-        hash_labeled("qcf-v1-proposal", self)
+        hash_labeled(&format!("qcf-v{}-proposal", self.get_version()), self)
+    }
+
+    /// Checks that this proposal starts the epoch after the latest one of `network`.
+    pub fn check_epoch(&self, network: &Network) -> Result<(), VerifyError> {
+        require(self.network_id == *network.get_id(), "the proposal is for another network")?;
+        let (proposed, current) = (self.epoch, network.get_config().epoch);
+        if proposed != current + 1 {
+            return Err(ChangeError::WrongEpoch { proposed, current }.into());
+        }
+        Ok(())
     }
 
     /// Verifies that this proposal follows the latest epoch and that a quorum of its operators
@@ -64,9 +99,8 @@ impl Proposal {
         network: &Network,
         approvals: &BTreeMap<ServerIndex, ed25519::Signature>,
     ) -> Result<(), VerifyError> {
+        self.check_epoch(network)?;
         let current = network.get_config();
-        require(self.network_id == *network.get_id(), "the proposal is for another network")?;
-        require(self.epoch == current.epoch + 1, "the proposal does not follow the current epoch")?;
         let (count, required) = (approvals.len(), current.roster.get_quorum());
         if count < required {
             return Err(VerifyError::TooFewSigners { count, required });
@@ -80,33 +114,59 @@ impl Proposal {
         Ok(())
     }
 
-    /// Checks that no layout changes for a period that exists at agreed time `time_ms`.
-    pub fn check_layouts(&self, network: &Network, time_ms: u64) -> Result<(), VerifyError> {
+    /// Checks that this proposal has not expired at agreed time `time_ms`, and changes the layout of
+    /// no period that exists then.
+    pub fn check_time(&self, network: &Network, time_ms: u64) -> Result<(), VerifyError> {
+        if let Some(expiry_ms) = self.expiry_ms.filter(|&expiry_ms| time_ms > expiry_ms) {
+            return Err(ChangeError::Expired { expiry_ms, time_ms }.into());
+        }
         self.parameters.validate(network.get_genesis().max_mailbox_bits)?;
-        let is_unchanged = network.get_schedule().get_retained_periods(time_ms).all(|period| {
+        let is_changed = |&period: &u32| {
             let (old, new) = (
                 network.get_config().parameters.get_layout(period),
                 self.parameters.get_layout(period),
             );
-            (old.mailbox_bits, &old.desks) == (new.mailbox_bits, &new.desks)
-        });
-        require(
-            is_unchanged,
-            "mailbox_bits and desks may change only for a period that has not started",
-        )
+            (old.mailbox_bits, &old.desks) != (new.mailbox_bits, &new.desks)
+        };
+        match network.get_schedule().get_retained_periods(time_ms).find(is_changed) {
+            Some(period) => Err(ChangeError::PeriodStarted { period }.into()),
+            None => Ok(()),
+        }
+    }
+
+    /// The same as [`Self::check_time`].
+    pub fn check_layouts(&self, network: &Network, time_ms: u64) -> Result<(), VerifyError> {
+        self.check_time(network, time_ms)
     }
 }
 
 impl Change {
-    /// Returns the next configuration. A block must also pass [`Proposal::check_layouts`] at its
-    /// time.
+    /// Returns whether this change has version 1. A stored or finalized block may hold one, and a
+    /// server votes for no new block that does.
+    pub fn is_legacy(&self) -> bool {
+        self.proposal.get_version() == 1
+    }
+
+    /// Returns the latest agreed time of a block that holds this change. It is 0 for version 1.
+    pub fn get_deadline_ms(&self) -> u64 {
+        self.proposal.expiry_ms.unwrap_or(0)
+    }
+
+    /// Checks the rules that depend on the time of the block. It verifies no signature.
+    pub fn check_time(&self, network: &Network, time_ms: u64) -> Result<(), VerifyError> {
+        self.proposal.check_time(network, time_ms)
+    }
+
+    /// Returns the next configuration. A block must also pass [`Self::check_time`].
     ///
-    /// A handover costs one pairing check for each member, which is too slow to repeat within the
-    /// timeout of every view that proposes it, so `network` remembers a success.
+    /// It verifies one Ed25519 signature for each approval and endorsement. The pairing checks of
+    /// a new roster come last, and `network` remembers their success.
     pub fn verify(&self, network: &Network) -> Result<Config, VerifyError> {
-        let encoded = encode(self);
-        require(encoded.len() <= MAX_CHANGE_SIZE, "the change exceeds 192 KiB")?;
-        network.verify_change_once(hash_parts(&[&encoded]), || self.verify_signatures(network))?;
+        let size = encode(self).len();
+        if size > MAX_CHANGE_SIZE {
+            return Err(ChangeError::TooLarge { size }.into());
+        }
+        self.verify_signatures(network)?;
         let current_roster = &network.get_config().roster;
         let roster = self.handover.as_ref().map_or(current_roster, |handover| &handover.roster);
         let config = Config {
@@ -123,8 +183,7 @@ impl Change {
         match (&self.proposal.descriptors, &self.handover) {
             (None, None) => Ok(()),
             (Some(descriptors), Some(handover)) => {
-                let current_roster = &network.get_config().roster;
-                handover.verify(&self.proposal.compute_digest(), descriptors, current_roster)
+                handover.verify(&self.proposal.compute_digest(), descriptors, network)
             }
             _ => Err(VerifyError::Invalid("a change has a handover exactly if it lists servers")),
         }
@@ -132,11 +191,13 @@ impl Change {
 }
 
 impl Handover {
-    fn verify(
+    /// Verifies that this is a valid roster of `descriptors`, that it follows the latest one of
+    /// `network`, and that every member has endorsed it.
+    pub fn verify(
         &self,
         proposal_digest: &Digest,
         descriptors: &[Descriptor],
-        current: &Roster,
+        network: &Network,
     ) -> Result<(), VerifyError> {
         let members = &self.roster.members;
         require(
@@ -144,7 +205,7 @@ impl Handover {
             "the roster differs from the proposal",
         )?;
         require(
-            self.roster.version == current.version + 1,
+            self.roster.version == network.get_config().roster.version + 1,
             "the roster version does not follow the current one",
         )?;
         require(
@@ -155,6 +216,6 @@ impl Handover {
         for (descriptor, endorsement) in descriptors.iter().zip(&self.endorsements) {
             descriptor.identity_key.verify(ENDORSEMENT_LABEL, &message, endorsement)?;
         }
-        self.roster.validate()
+        network.validate_next_roster(&self.roster)
     }
 }

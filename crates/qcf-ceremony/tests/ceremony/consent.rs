@@ -1,0 +1,103 @@
+//! Which reshare a server would hand over to, and when it erases the others.
+
+use std::{fs, time::Duration};
+
+use qcf_ceremony::*;
+use qcf_protocol::{Config, Network, Roster};
+
+use crate::{fixture::*, reshare::run_reshare};
+
+fn propose_approved_reshare(network: &Network, servers: &[Server]) -> ChangeFile {
+    let mut file = propose_roster(network, servers).unwrap();
+    add_approvals(&mut file, network, &servers[..3]);
+    file
+}
+
+fn load_pending_roster(server: &Server, config: &Config) -> Option<Roster> {
+    server.keys.load_pending_handover(config).unwrap().map(|pending| pending.roster)
+}
+
+#[test]
+fn joining_a_retry_withdraws_the_consent_to_the_earlier_reshare() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let (server, config) = (&servers[0], network.get_config());
+    assert_eq!(load_pending_roster(server, config), None);
+    let first = run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
+    assert_eq!(load_pending_roster(server, config).as_ref(), Some(&first));
+
+    let mut retry = propose_approved_reshare(&network, &servers);
+    let options = JoinOptions { timeout: Some(Duration::ZERO), ..server.get_options() };
+    assert_error(retry.join(&network, &server.keys, options), "timed out");
+    assert_eq!(load_pending_roster(server, config), None);
+    assert!(server.keys.load_roster_keys(&first).unwrap().is_some());
+
+    let second = run_reshare(&network, &retry, &servers);
+    assert_eq!(load_pending_roster(server, config).as_ref(), Some(&second));
+    assert_eq!(load_pending_roster(server, &Config { epoch: 1, ..config.clone() }), None);
+    let digest = retry.get_proposal().compute_digest();
+    assert!(server.keys.withdraw_consent(&digest).unwrap());
+    assert!(!server.keys.withdraw_consent(&digest).unwrap());
+    assert_eq!(load_pending_roster(server, config), None);
+}
+
+#[test]
+fn member_that_missed_the_result_consents_only_by_joining_with_it() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let (server, config) = (&servers[0], network.get_config());
+    let roster = run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
+    let mut result = ChangeFile::load(&servers[1].get_path("change.toml")).unwrap();
+    let remove_key_files = |name: &str| {
+        let paths = server.list_key_files().into_iter().filter(|path| path.ends_with(name));
+        paths.for_each(|path| fs::remove_file(path).unwrap());
+    };
+    // This is the state of a member from which the last endorsement was withheld.
+    ["consent", "endorsements"].into_iter().for_each(remove_key_files);
+    assert_eq!(load_pending_roster(server, config), None);
+    result.join(&network, &server.keys, server.get_options()).unwrap().wait_for_peers();
+    assert_eq!(load_pending_roster(server, config), Some(roster));
+
+    remove_key_files("roster.key");
+    assert_eq!(load_pending_roster(server, config), None);
+    assert_error(result.join(&network, &server.keys, server.get_options()), "holds no keys");
+}
+
+#[test]
+fn keys_of_a_reshare_are_erased_once_no_block_can_apply_it() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let (file, config) = (propose_approved_reshare(&network, &servers), network.get_config());
+    let roster = run_reshare(&network, &file, &servers);
+    let expiry_ms = file.get_proposal().expiry_ms.unwrap();
+    let superseding = Config { epoch: 1, ..config.clone() };
+    let applied = Config { roster: roster.clone(), ..superseding.clone() };
+    let cases = [
+        (config, expiry_ms, true),
+        (config, expiry_ms + 1, false),
+        (&superseding, 0, false),
+        (&applied, expiry_ms + 1, true),
+    ];
+    for (server, (config, time_ms, is_kept)) in servers.iter().zip(cases) {
+        let share = server.keys.load_roster_keys(&roster).unwrap().unwrap().share;
+        server.keys.erase_abandoned_keys(config, time_ms).unwrap();
+        assert_eq!(server.has_on_disk(&share), is_kept);
+        assert!(server.keys.load_roster_keys(&config.roster).unwrap().is_some());
+    }
+}
+
+#[test]
+fn operators_refuse_a_past_or_distant_expiry_and_a_stalled_ceremony_ends_at_it() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let propose_until = |expiry_ms| propose_roster_until(&network, &servers, expiry_ms).unwrap();
+    let distant = propose_until(compute_expiry_ms(MAX_PROPOSAL_LIFETIME) + 3_600_000);
+    assert_error(distant.approve(&network, &servers[0].operator), "the limit is 2592000 s");
+
+    let mut file = propose_until(compute_expiry_ms(Duration::from_secs(3)));
+    add_approvals(&mut file, &network, &servers[..3]);
+    let mut join = || file.join(&network, &servers[0].keys, JoinOptions::new(servers[0].listen));
+    assert_error(join(), "timed out");
+    assert_error(join(), "the proposal expired");
+    assert_error(file.approve(&network, &servers[3].operator), "the proposal expired");
+}

@@ -1,0 +1,119 @@
+use std::collections::BTreeSet;
+
+use qcf_protocol::{
+    Body, Change, ChangeError, Digest, Layout, Link, Network, Parameters, Proposal, VerifyError,
+    codec::{decode, encode},
+    testing::{START_MS, TestNetwork},
+};
+
+use crate::{create_receipt, get_address};
+
+const EXPIRY_MS: u64 = START_MS + 1_000_000;
+
+fn create_proposal(test: &TestNetwork) -> Proposal {
+    Proposal {
+        network_id: *test.network.get_id(),
+        epoch: 1,
+        attempt: Digest([0; 32]),
+        expiry_ms: Some(EXPIRY_MS),
+        parameters: Parameters { record_difficulty: 1, ..Parameters::new(3) },
+        descriptors: None,
+    }
+}
+
+fn approve_proposal(test: &TestNetwork, proposal: Proposal, approval_count: usize) -> Change {
+    Change::create_approved(proposal, &test.servers[..approval_count])
+}
+
+#[test]
+fn change_needs_a_quorum_of_operators_and_a_link_needs_its_checkpoint() {
+    let (test, receipt) = create_receipt();
+    assert_eq!(
+        approve_proposal(&test, create_proposal(&test), 4).verify(&test.network),
+        Err(VerifyError::TooFewSigners { count: 4, required: 5 })
+    );
+    let config = approve_proposal(&test, create_proposal(&test), 5).verify(&test.network).unwrap();
+
+    let mut network = test.network.clone();
+    let link = Link { checkpoint: receipt.checkpoint.clone(), config: config.clone() };
+    assert!(network.add_link(link).is_err());
+    let mut header = receipt.checkpoint.header.clone();
+    header.config_digest = config.compute_digest();
+    network.add_link(Link { checkpoint: test.certify(header), config: config.clone() }).unwrap();
+    let network = Network::parse(&network.to_toml()).unwrap();
+    assert_eq!(network.get_config(), &config);
+    receipt.verify(&network).unwrap();
+
+    let replayed = approve_proposal(&test, create_proposal(&test), 5).verify(&network);
+    assert_eq!(replayed, Err(ChangeError::WrongEpoch { proposed: 1, current: 1 }.into()));
+}
+
+#[test]
+fn approvals_cover_every_field_of_the_proposal() {
+    let test = TestNetwork::new(4, 3, 1);
+    let change = approve_proposal(&test, create_proposal(&test), 3);
+    let edits: [fn(&mut Proposal); 4] = [
+        |proposal| proposal.parameters.record_difficulty = 2,
+        |proposal| proposal.attempt = Digest([1; 32]),
+        |proposal| proposal.expiry_ms = Some(EXPIRY_MS + 1),
+        |proposal| proposal.expiry_ms = None,
+    ];
+    for edit in edits {
+        let mut edited = change.clone();
+        edit(&mut edited.proposal);
+        assert!(matches!(edited.verify(&test.network), Err(VerifyError::Crypto(_))));
+    }
+
+    // The same seed gives the same operator keys.
+    let other = TestNetwork::new(4, 4, 1).network;
+    assert!(change.verify(&other).is_err());
+    let mut moved = change;
+    moved.proposal.network_id = *other.get_id();
+    assert!(matches!(moved.verify(&other), Err(VerifyError::Crypto(_))));
+}
+
+#[test]
+fn change_expires_in_agreed_time() {
+    let test = TestNetwork::new(4, 3, 1);
+    let change = approve_proposal(&test, create_proposal(&test), 3);
+    assert_eq!(change.check_time(&test.network, EXPIRY_MS), Ok(()));
+    assert_eq!(
+        change.check_time(&test.network, EXPIRY_MS + 1),
+        Err(ChangeError::Expired { expiry_ms: EXPIRY_MS, time_ms: EXPIRY_MS + 1 }.into())
+    );
+}
+
+#[test]
+fn layout_changes_only_for_a_later_period() {
+    let test = TestNetwork::new(4, 3, 1);
+    let mut proposal = Proposal { expiry_ms: Some(u64::MAX), ..create_proposal(&test) };
+    let desks = BTreeSet::from([get_address()]);
+    proposal.parameters.layouts.push(Layout { first_period: 1, mailbox_bits: 4, desks });
+    let selector = test.network.select_mailbox(&get_address());
+    assert!(proposal.parameters.get_layout(0).get_mailbox(&selector) < 8);
+    assert_eq!(proposal.parameters.get_layout(1).get_mailbox(&selector), 16);
+    let start_ms = test.network.get_schedule().get_period_start_ms(1);
+    assert_eq!(proposal.check_time(&test.network, start_ms - 1), Ok(()));
+    assert_eq!(
+        proposal.check_time(&test.network, start_ms),
+        Err(ChangeError::PeriodStarted { period: 1 }.into())
+    );
+}
+
+#[test]
+fn block_names_the_version_of_its_change() {
+    let test = TestNetwork::new(4, 3, 1);
+    // Two empty lists precede the change.
+    let version_offset = 8;
+    for (expiry_ms, version) in [(None, 1), (Some(EXPIRY_MS), 2)] {
+        let change = approve_proposal(&test, Proposal { expiry_ms, ..create_proposal(&test) }, 3);
+        assert_eq!(change.is_legacy(), version == 1);
+        let body = Body { change: Some(Box::new(change)), ..Body::default() };
+        let mut bytes = encode(&body);
+        assert_eq!(bytes[version_offset], version);
+        assert_eq!(decode::<Body>(&bytes, bytes.len()), Ok(body));
+        bytes[version_offset] = 3;
+        let error = decode::<Body>(&bytes, bytes.len()).unwrap_err();
+        assert!(error.to_string().contains("change version 3"), "{error}");
+    }
+}
