@@ -6,13 +6,17 @@
 use std::sync::Arc;
 
 use axum::{
-    extract::{Request, State},
+    extract::{FromRequest, Request, State},
     http::{HeaderValue, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use subtle::ConstantTimeEq;
 
+use super::{form::PostedForm, layout::render_typed_text};
+
+/// The files that hold nothing of the profile. The response to an outdated form needs them.
+const ASSET_NAMES: [&str; 2] = ["style.css", "icon.svg"];
 const RESPONSE_HEADERS: [(&str, &str); 7] = [
     (
         "content-security-policy",
@@ -32,6 +36,12 @@ pub struct Guard {
     token: String,
 }
 
+enum Violation {
+    Host,
+    Origin,
+    Token,
+}
+
 impl Guard {
     pub fn new(port: u16) -> Self {
         Self { port, token: generate_token() }
@@ -42,13 +52,13 @@ impl Guard {
     }
 
     /// Returns why `request` is refused.
-    fn find_violation(&self, request: &Request) -> Option<&'static str> {
+    fn find_violation(&self, request: &Request) -> Option<Violation> {
         let get_header =
             |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
         // Any other name that resolves to loopback belongs to a site that rebinds its DNS.
         let Some(host) = get_header(header::HOST.as_str()).filter(|host| self.is_own_host(host))
         else {
-            return Some("the Host header is not this page's address");
+            return Some(Violation::Host);
         };
         let is_own_origin = match get_header(header::ORIGIN.as_str()) {
             Some(origin) => origin.strip_prefix("http://") == Some(host),
@@ -57,11 +67,13 @@ impl Guard {
         if !is_own_origin
             || !matches!(get_header("sec-fetch-site"), None | Some("none" | "same-origin"))
         {
-            return Some("the request comes from another origin");
+            return Some(Violation::Origin);
         }
-        let token = request.uri().path().split('/').nth(1).unwrap_or_default();
+        let mut segments = request.uri().path().splitn(3, '/').skip(1);
+        let (token, name) = (segments.next().unwrap_or_default(), segments.next());
         let has_token: bool = token.as_bytes().ct_eq(self.token.as_bytes()).into();
-        (!has_token).then_some("the token is missing or wrong")
+        let is_asset = name.is_some_and(|name| ASSET_NAMES.contains(&name));
+        (!has_token && !is_asset).then_some(Violation::Token)
     }
 
     fn is_own_host(&self, host: &str) -> bool {
@@ -77,7 +89,17 @@ pub async fn check_request(
 ) -> Response {
     let mut response = match guard.find_violation(&request) {
         None => next.run(request).await,
-        Some(cause) => {
+        Some(Violation::Token) if request.method() == Method::POST => {
+            let Ok(form) = PostedForm::from_request(request, &()).await;
+            let cause = "This form is from before `qcf ui` was last started, so nothing was done. Copy your text, open the URL that `qcf ui` printed, and look under Sent before you send it.";
+            render_typed_text(StatusCode::FORBIDDEN, cause, &form)
+        }
+        Some(violation) => {
+            let cause = match violation {
+                Violation::Host => "the Host header is not this page's address",
+                Violation::Origin => "the request comes from another origin",
+                Violation::Token => "the token is missing or wrong",
+            };
             let text = format!(
                 "Refused: {cause}. Paste the URL that `qcf ui` printed into the address bar.\n"
             );
@@ -91,6 +113,6 @@ pub async fn check_request(
 }
 
 /// Returns 128 random bits in hexadecimal.
-pub fn generate_token() -> String {
+fn generate_token() -> String {
     hex::encode(rand::random::<[u8; 16]>())
 }

@@ -1,5 +1,7 @@
 //! The frame of every page, and the elements that pages share.
 
+use std::fmt;
+
 use axum::{
     http::StatusCode,
     response::{Html, IntoResponse, Response},
@@ -7,7 +9,7 @@ use axum::{
 use maud::{DOCTYPE, Markup, html};
 use qcf_client::{Address, Error, InputError};
 
-use super::{App, format::render_address};
+use super::{App, form::PostedForm, format::render_address};
 use crate::{describe::describe_foreign_registration, terminal::escape_text};
 
 /// The inbox lists every notice; a banner on each page needs only the latest.
@@ -19,6 +21,10 @@ const SECTIONS: [(Section, &str); 5] = [
     (Section::Servers, "servers"),
     (Section::Address, "register"),
 ];
+
+/// The name and label of each field in which a user types.
+const TYPED_FIELDS: [(&str, &str); 3] =
+    [("address", "Address"), ("note", "Your note"), ("text", "Pasted mails")];
 
 pub type PageResult = Result<Response, PageError>;
 
@@ -111,6 +117,12 @@ impl<E: Into<anyhow::Error>> From<E> for PageError {
     }
 }
 
+impl fmt::Display for PageError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.text)
+    }
+}
+
 impl IntoResponse for PageError {
     fn into_response(self) -> Response {
         (self.status, render_frame(None, None, render_banner(Tone::Caution, &self.text)))
@@ -140,6 +152,24 @@ pub fn render_delete_form(action: &str, consequence: &str) -> Markup {
             form method="post" action=(action) { button.destructive { "Delete permanently" } }
         }
     }
+}
+
+/// Returns the typed fields of `form` to their writer, below `cause`. It needs no profile.
+pub fn render_typed_text(status: StatusCode, cause: &str, form: &PostedForm) -> Response {
+    let content = html! {
+        (render_banner(Tone::Caution, cause))
+        @for (name, label) in TYPED_FIELDS {
+            @let text = form.get_text(name);
+            @if !text.is_empty() {
+                .card {
+                    label for=(name) { (label) }
+                    textarea id=(name) rows=(text.lines().count().clamp(3, 8)) dir="auto" readonly
+                        autocomplete="off" spellcheck="false" { "\n" (text) }
+                }
+            }
+        }
+    };
+    (status, render_frame(None, None, content)).into_response()
 }
 
 fn render_frame(current: Option<Section>, address: Option<&Address>, content: Markup) -> Response {

@@ -3,24 +3,28 @@
 //! Every path is `/TOKEN/NAME`, so links are relative and only the guard and the launch URL know
 //! the token.
 
+mod drafts;
+mod form;
 mod format;
 mod guard;
 mod layout;
 mod pages;
 mod polling;
 mod registration;
-mod submissions;
 
-use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{io, net::Ipv4Addr, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use axum::{Router, middleware};
 use qcf_client::{Client, Error, Profile};
+use qcf_crypto::hash::hash_parts;
 use tokio::net::TcpListener;
 
 use self::{
-    guard::Guard, layout::PageError, polling::Polling, registration::Registration,
-    submissions::Submissions,
+    drafts::Drafts, guard::Guard, layout::PageError, polling::Polling, registration::Registration,
 };
+
+/// The ports that a profile gets by default. Linux gives none of them to outgoing connections.
+const PROFILE_PORTS: Range<u16> = 61_000..65_000;
 
 /// A bound listener whose URL is known, and which does not serve yet.
 pub struct Ui {
@@ -33,7 +37,7 @@ struct App {
     client: Client,
     polling: Polling,
     registration: Registration,
-    submissions: Submissions,
+    drafts: Drafts,
 }
 
 impl Ui {
@@ -42,6 +46,18 @@ impl Ui {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let guard = Guard::new(listener.local_addr()?.port());
         Ok(Self { listener, guard })
+    }
+
+    /// Binds to the same port at each launch for `profile_directory`, so that a form that was left
+    /// open still gets a response. Binds to a free port if that one is in use.
+    pub async fn bind_for_profile(profile_directory: &Path) -> io::Result<Self> {
+        let digest =
+            hash_parts(&[profile_directory.canonicalize()?.as_os_str().as_encoded_bytes()]);
+        let offset = u16::from_le_bytes([digest.0[0], digest.0[1]]) % PROFILE_PORTS.len() as u16;
+        match Self::bind(PROFILE_PORTS.start + offset).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => Self::bind(0).await,
+            result => result,
+        }
     }
 
     /// Returns the URL with the token, which gives full access to the profile.
@@ -56,7 +72,7 @@ impl Ui {
             client,
             polling: Polling::new(mean_interval),
             registration: Registration::default(),
-            submissions: Submissions::default(),
+            drafts: Drafts::default(),
         });
         let router = Router::new()
             .nest("/{token}/", pages::create_router())

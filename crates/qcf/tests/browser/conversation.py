@@ -76,8 +76,12 @@ def register(page: Page) -> None:
 def send_request(page: Page) -> None:
     click(page, "Write")
     page.get_by_label("To").fill("Ada@News.Example")
+    page.get_by_label("To").press("Enter")
     page.get_by_label("Note").fill(NOTE)
     click(page, "Send")
+    click(page, "Sent")
+    expect(page.get_by_text("Nothing has been sent")).to_be_visible()
+    page.go_back()
     expect(page.get_by_label("To")).to_have_value(ADDRESS)
     expect(page.get_by_label("Note")).to_have_value(NOTE)
     click(page, "Send")
@@ -85,12 +89,17 @@ def send_request(page: Page) -> None:
     with page.expect_download() as download:
         page.get_by_text("Download the receipt").click()
     run_qcf("receipt", "verify", download.value.path())
+    page.go_back()
+    page.reload()
+    expect(page.get_by_text("This form has been sent")).to_be_visible()
 
 
 def read_and_reply(reporter: Page, source: Page) -> None:
     open_message(reporter, "Anonymous source")
     assert reporter.locator(".note").inner_text() == NOTE.replace("\u202e", r"\u{202e}")
     expect(reporter.locator(".note *")).to_have_count(0)
+    click(reporter, "Send reply")
+    expect(reporter.get_by_role("alert")).to_contain_text("the note is empty")
     reporter.get_by_label("Your reply").fill("Go on.")
     click(reporter, "Send reply")
     open_message(source, "Reply to your request")
@@ -103,7 +112,11 @@ def send_named_and_delete(page: Page) -> None:
     click(page, "Write")
     page.get_by_label("To", exact=True).fill(ADDRESS)
     page.get_by_label("Prove that this is from").check()
+    page.get_by_label("Note", exact=True).fill("Not yet.")
+    page.get_by_label("To", exact=True).press("Enter")
+    page.get_by_label("Note", exact=True).fill("")
     click(page, "Send")
+    click(page, "Send without a note")
     open_message(page, "Verified sender")
     page.get_by_text("Delete", exact=True).click()
     click(page, "Delete permanently")

@@ -6,6 +6,8 @@ use std::{
     process::{Child, Stdio},
 };
 
+use qcf::cluster::ServerState;
+
 use crate::harness::{TestClient, TestCluster, wait_until};
 
 const REPORTER: &str = "ada@news.example";
@@ -62,6 +64,14 @@ impl TestUi {
         let headers = format!("Host: {0}\r\nOrigin: http://{0}", self.host);
         self.send_raw("POST", &format!("/{}/{page}", self.token), &headers, form)
     }
+
+    /// Posts `form` to the Write page, and returns the page to which that redirects.
+    #[track_caller]
+    fn submit_draft(&self, form: &str) -> Response {
+        let response = self.post("write", form);
+        response.expect(303, "location: ");
+        self.get(response.find_between("location: ", "\r"))
+    }
 }
 
 impl Drop for TestUi {
@@ -72,6 +82,12 @@ impl Drop for TestUi {
 }
 
 impl Response {
+    #[track_caller]
+    fn find_between(&self, prefix: &str, suffix: &str) -> &str {
+        let (_, rest) = self.text.split_once(prefix).expect(&self.text);
+        rest.split_once(suffix).unwrap().0
+    }
+
     #[track_caller]
     fn expect(&self, status: u16, part: &str) {
         assert!(
@@ -86,7 +102,7 @@ impl Response {
 fn requests_without_the_token_or_from_elsewhere_are_refused() {
     let cluster = TestCluster::launch(4);
     let ui = TestUi::launch(&cluster.create_client("reporter"));
-    let (path, host) = (format!("/{}/write", ui.token), format!("Host: {}", ui.host));
+    let (path, host) = (format!("/{}/sent", ui.token), format!("Host: {}", ui.host));
     let port = ui.host.strip_prefix("127.0.0.1:").unwrap();
     ui.get("").expect(200, "content-security-policy: default-src 'none';");
     ui.send_raw("GET", &path, &format!("Host: localhost:{port}"), "").expect(200, "no-store");
@@ -115,12 +131,21 @@ fn requests_without_the_token_or_from_elsewhere_are_refused() {
 fn bad_input_is_named_and_keeps_the_draft() {
     let cluster = TestCluster::launch(4);
     let ui = TestUi::launch(&cluster.create_client("source"));
-    let post_note = |note: &str| ui.post("write", &format!("address={REPORTER}&note={note}"));
-    post_note(&"x".repeat(257)).expect(422, "257 bytes");
-    post_note(&"x".repeat(66_000)).expect(413, "limit");
-    ui.post("write", "address=nobody&note=</textarea>").expect(422, "&lt;/textarea&gt;</textarea>");
-    ui.post("write", "address=Ada@News.Example").expect(422, &format!("value=\"{REPORTER}\""));
-    ui.post("write", &format!("address={REPORTER}&is_named=true")).expect(422, "no registered");
+    let submit_note = |note: &str| ui.submit_draft(&format!("address={REPORTER}&note={note}"));
+    submit_note(&"x".repeat(257)).expect(200, "257 bytes");
+    let long_note = "y".repeat(66_000);
+    submit_note(&long_note).expect(200, &format!(">\n{long_note}</textarea>"));
+    let truncated = submit_note(&format!("start{}", "z".repeat(6_000_000)));
+    truncated.expect(200, "its end was cut off");
+    truncated.expect(200, ">\nstartzzz");
+    ui.submit_draft("address=nobody&note=</textarea>").expect(200, "&lt;/textarea&gt;</textarea>");
+    ui.submit_draft("address=Ada@News.Example").expect(200, &format!("value=\"{REPORTER}\""));
+    submit_note("+%0D%0A").expect(200, "the note is empty");
+    submit_note("named&is_named=true").expect(200, "no registered");
+    let orphan = ui.submit_draft(&format!("request_id={}&note=my+answer", "0".repeat(64)));
+    orphan.expect(200, "has been deleted");
+    orphan.expect(200, "my answer</textarea>");
+    orphan.expect(200, "Drafts that were not sent");
     ui.post("codes", &format!("text={}", "x".repeat(100_000))).expect(422, "holds no code");
     ui.get(&format!("message?id={}", "0".repeat(64))).expect(404, "no such message");
     ui.get("message?id=1").expect(400, "id");
@@ -135,7 +160,7 @@ fn form_is_sent_once_and_the_label_follows_the_network() {
     let reporter = cluster.create_client("reporter");
     reporter.register(REPORTER);
     let ui = TestUi::launch(&reporter);
-    let form = format!("form_id=1&address={REPORTER}&note=first%0D%0Asecond");
+    let form = format!("draft_id={}&address={REPORTER}&note=first%0D%0Asecond", "1".repeat(64));
     std::thread::scope(|scope| {
         for _ in 0..3 {
             scope.spawn(|| ui.post("write", &form).expect(303, "location: record?id="));
@@ -151,6 +176,62 @@ fn form_is_sent_once_and_the_label_follows_the_network() {
     cluster.kill_servers(&[0, 1, 2, 3]);
     wait_until("the label is stale", || ui.get("").text.contains(">Stale<"));
     ui.get("servers").expect(200, "0 of 4 servers are active");
+}
+
+#[test]
+fn refused_form_is_delivered_once_however_often_it_is_posted_again() {
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let ui = TestUi::launch(&cluster.create_client("source"));
+    let create_form = |page: &Response, note: &str| {
+        let draft_id = page.find_between("name=\"draft_id\" value=\"", "\"");
+        format!("draft_id={draft_id}&address={REPORTER}&note={note}")
+    };
+    let first_page = ui.get(ui.get("write").find_between("location: ", "\r"));
+    let first_form = create_form(&first_page, "first");
+    cluster.kill_servers(&[0, 1]);
+    let refused_page = ui.submit_draft(&first_form);
+    refused_page.expect(200, "safe to send again");
+
+    cluster.start_all();
+    (0..4).for_each(|index| cluster.wait_for_server(index, ServerState::Active));
+    let second_form = create_form(&refused_page, "edited");
+    let saved_page = ui.submit_draft(&second_form);
+    saved_page.expect(200, ">Saved<");
+    saved_page.expect(200, ">edited<");
+    ui.submit_draft(&second_form).expect(200, ">Saved<");
+    let repeated_page = ui.submit_draft(&first_form);
+    repeated_page.expect(200, "had been sent before");
+    repeated_page.expect(200, "first</textarea>");
+
+    let delete_action = format!("delete-record{}", saved_page.find_between("delete-record", "\""));
+    ui.post(&delete_action, "").expect(303, "location: sent");
+    ui.submit_draft(&second_form).expect(200, "had been sent before");
+    assert_eq!(reporter.fetch_notes(), ["edited"]);
+}
+
+#[test]
+fn form_from_before_a_restart_returns_its_text_and_changes_nothing() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let old_ui = TestUi::launch(&source);
+    let (old_host, old_token) = (old_ui.host.clone(), old_ui.token.clone());
+    old_ui.submit_draft("address=nobody&note=saved+draft");
+    drop(old_ui);
+
+    let mut ui = TestUi::launch(&source);
+    assert_eq!(ui.host, old_host);
+    let token = std::mem::replace(&mut ui.token, old_token);
+    let response = ui.post("write", &format!("address={REPORTER}&note=<b>typed"));
+    response.expect(403, "&lt;b&gt;typed</textarea>");
+    assert!(!response.text.contains(&token) && !response.text.contains("saved draft"));
+    ui.get("style.css").expect(200, "text/css");
+
+    ui.token = token;
+    ui.get("sent").expect(200, "Nothing has been sent");
+    let page = ui.get(ui.get("write").find_between("location: ", "\r"));
+    assert!(page.text.contains("saved draft") && !page.text.contains("typed"));
 }
 
 #[test]

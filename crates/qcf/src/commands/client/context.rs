@@ -86,7 +86,7 @@ impl ProfileArguments {
         }
     }
 
-    fn get_directory(&self) -> Result<&Path, CommandError> {
+    pub fn get_directory(&self) -> Result<&Path, CommandError> {
         let directory =
             self.profile.as_deref().context("no profile: pass --profile DIR or set QCF_PROFILE");
         let directory = directory.or_bad_input()?;

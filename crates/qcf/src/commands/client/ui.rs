@@ -15,7 +15,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct Arguments {
-    /// The port on 127.0.0.1 [default: a free one]
+    /// The port on 127.0.0.1 [default: one that is the same at each launch for this profile]
     #[arg(long)]
     port: Option<u16>,
     /// The mean time between two background fetches of one mailbox
@@ -28,11 +28,17 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let client = arguments.client.open_client()?;
     client.get_profile().check_integrity().map_err(convert_error)?;
+    let profile_directory = arguments.client.profile.get_directory()?.to_owned();
     block_on(async move {
         let termination = listen_for_termination()?;
-        let port = arguments.port.unwrap_or_default();
-        let ui =
-            Ui::bind(port).await.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
+        let ui = match arguments.port {
+            Some(port) => Ui::bind(port)
+                .await
+                .with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?,
+            None => Ui::bind_for_profile(&profile_directory)
+                .await
+                .context("cannot listen on 127.0.0.1")?,
+        };
         let url = ui.get_launch_url();
         print_line(
             format,

@@ -1,18 +1,13 @@
 //! One message: reading, answering and deleting it.
 
 use axum::{
-    Form,
     extract::Query,
     response::{IntoResponse, Redirect},
 };
 use maud::{Markup, html};
-use qcf_client::{Digest, Message, MessageKind};
+use qcf_client::{Draft, Message, MessageKind, Recipient};
 
-use super::{
-    AppState, IdQuery,
-    sent::{redirect_to_entry, render_session_key},
-    write::{Draft, render_note_field},
-};
+use super::{AppState, IdQuery, sent::render_session_key, write::render_form};
 use crate::{
     describe::describe_notice,
     ui::{
@@ -22,24 +17,14 @@ use crate::{
 };
 
 pub async fn show_message(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
-    let content = render_message(&load_message(&app, id).await?, &Draft::default());
-    app.render_page(Section::Inbox, content).await
-}
-
-pub async fn send_reply(
-    app: AppState,
-    Query(IdQuery { id }): Query<IdQuery>,
-    Form(draft): Form<Draft>,
-) -> PageResult {
-    let (client, note) = (app.client.clone(), draft.parse_note());
-    let send = async move { client.reply(&id, &note?).await };
-    match app.submissions.send_once(&[&draft.form_id, &id.to_string(), &draft.note], send).await {
-        Ok(record_id) => Ok(redirect_to_entry(&record_id)),
-        Err(cause) => {
-            let content = render_message(&load_message(&app, id).await?, &draft);
-            app.render_rejected_form(Section::Inbox, &cause, content).await
-        }
-    }
+    let (message, drafts) = app
+        .use_profile(move |profile| Ok((profile.get_message(&id)?, profile.list_drafts()?)))
+        .await?;
+    let message = message.ok_or_else(|| PageError::not_found("The inbox has no such message."))?;
+    let recipient = Recipient::SenderOf { request_id: id };
+    let draft = drafts.into_iter().rfind(|draft| draft.recipient == recipient);
+    let reply_form = render_form(&app, &draft.unwrap_or_else(|| Draft::new(recipient, "")), None);
+    app.render_page(Section::Inbox, render_message(&message, reply_form)).await
 }
 
 pub async fn delete_message(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
@@ -70,12 +55,7 @@ pub fn render_body(message: &Message) -> Markup {
     }
 }
 
-async fn load_message(app: &AppState, id: Digest) -> Result<Message, PageError> {
-    let message = app.use_profile(move |profile| Ok(profile.get_message(&id)?)).await?;
-    message.ok_or_else(|| PageError::not_found("The inbox has no such message."))
-}
-
-fn render_message(message: &Message, draft: &Draft) -> Markup {
+fn render_message(message: &Message, reply_form: Markup) -> Markup {
     let consequence = match message.kind {
         MessageKind::Request { .. } => {
             "The message is overwritten on this device, and you can no longer answer it."
@@ -101,13 +81,7 @@ fn render_message(message: &Message, draft: &Draft) -> Markup {
                 dt { "Id" } dd { code { (message.id) } }
             }
         }
-        @if matches!(message.kind, MessageKind::Request { .. }) {
-            form.card method="post" autocomplete="off" {
-                (render_note_field("Your reply", draft))
-                p.hint { "A reply tells the sender that you read this address, and gives you both the same session key." }
-                button { "Send reply" }
-            }
-        }
+        @if matches!(message.kind, MessageKind::Request { .. }) { (reply_form) }
         (render_delete_form(&format!("delete-message?id={}", message.id), consequence))
     }
 }

@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use axum::{
     Router,
-    extract::DefaultBodyLimit,
     http::header::CONTENT_TYPE,
     routing::{get, post},
 };
@@ -20,11 +19,6 @@ use qcf_client::Digest;
 use serde::Deserialize;
 
 use super::App;
-
-/// Far above a valid note, so that a long draft comes back to its writer for editing.
-const MAX_FORM_SIZE: usize = 64 * 1024;
-/// Enough for the mails of 100 servers with their headers, percent-encoded.
-const MAX_PASTE_SIZE: usize = 2 * 1024 * 1024;
 
 type AppState = axum::extract::State<Arc<App>>;
 
@@ -41,18 +35,18 @@ pub fn create_router() -> Router<Arc<App>> {
     Router::new()
         .route("/", get(inbox::show_inbox))
         .route("/fetch", post(inbox::fetch_now))
-        .route("/message", get(message::show_message).post(message::send_reply))
+        .route("/message", get(message::show_message))
         .route("/delete-message", post(message::delete_message))
-        .route("/write", get(write::show_form).post(write::send_request))
+        .route("/write", get(write::show_form).post(write::send_form))
+        .route("/delete-draft", post(write::delete_draft))
         .route("/sent", get(sent::show_outbox).post(sent::resolve_outbox))
         .route("/record", get(sent::show_entry))
         .route("/receipt", get(sent::download_receipt))
         .route("/delete-record", post(sent::delete_entry))
         .route("/servers", get(servers::show_health))
         .route("/register", get(register::show_status).post(register::start_registration))
-        .route("/codes", post(register::add_codes).layer(DefaultBodyLimit::max(MAX_PASTE_SIZE)))
+        .route("/codes", post(register::add_codes))
         .route("/cancel-registration", post(register::cancel_registration))
         .route("/style.css", serve_asset("text/css; charset=utf-8", include_str!("../style.css")))
         .route("/icon.svg", serve_asset("image/svg+xml", include_str!("../icon.svg")))
-        .layer(DefaultBodyLimit::max(MAX_FORM_SIZE))
 }

@@ -1,7 +1,6 @@
 //! Registering an address, by one email or by pasted codes.
 
 use axum::{
-    Form,
     http::{HeaderValue, header::REFRESH},
     response::{IntoResponse, Redirect},
 };
@@ -10,12 +9,12 @@ use qcf_client::{
     Address,
     register::{FixedCodes, ProofEmail, RegisterOptions, is_email_proof_available},
 };
-use serde::Deserialize;
 
 use super::AppState;
 use crate::{
     describe::format_time,
     ui::{
+        form::{PostedForm, TRUNCATION_WARNING},
         format::render_address,
         layout::{
             PageError, PageResult, Section, Tone, render_action, render_badge, render_banner,
@@ -25,19 +24,6 @@ use crate::{
 };
 
 const REFRESH_INTERVAL_S: u16 = 5;
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub struct StartForm {
-    address: String,
-    uses_codes: bool,
-    resend: bool,
-}
-
-#[derive(Deserialize)]
-pub struct CodesForm {
-    text: String,
-}
 
 pub async fn show_status(app: AppState) -> PageResult {
     let status = app.registration.get_status();
@@ -50,27 +36,31 @@ pub async fn show_status(app: AppState) -> PageResult {
     Ok(response)
 }
 
-pub async fn start_registration(app: AppState, Form(form): Form<StartForm>) -> PageResult {
-    let address = match Address::parse(&form.address) {
+pub async fn start_registration(app: AppState, form: PostedForm) -> PageResult {
+    let typed_address = form.get_text("address");
+    let address = match Address::parse(&typed_address) {
         Ok(address) => address,
         Err(error) => {
             let (cause, content) = (
                 format!("The address is not valid: {error}."),
-                render_start(&app, &form.address).await?,
+                render_start(&app, &typed_address).await?,
             );
             return app.render_rejected_form(Section::Address, &cause, content).await;
         }
     };
-    let uses_email = !form.uses_codes
+    let uses_email = !form.has_field("uses_codes")
         && is_email_proof_available(&app.client.get_core().get_network(), &address);
-    let options = RegisterOptions { resend: form.resend, ..RegisterOptions::default() };
+    let options =
+        RegisterOptions { resend: form.has_field("resend"), ..RegisterOptions::default() };
     app.registration.start(app.client.clone(), address, uses_email, options);
     redirect_when_settled(&app).await
 }
 
-pub async fn add_codes(app: AppState, Form(form): Form<CodesForm>) -> PageResult {
-    let FixedCodes(codes) = FixedCodes::from_text(&form.text);
-    let cause = if codes.is_empty() {
+pub async fn add_codes(app: AppState, form: PostedForm) -> PageResult {
+    let FixedCodes(codes) = FixedCodes::from_text(&form.get_text("text"));
+    let cause = if form.is_truncated {
+        &format!("{TRUNCATION_WARNING} Paste the mails in parts.")
+    } else if codes.is_empty() {
         "The pasted text holds no code. Copy the whole mails."
     } else if app.registration.add_codes(codes) {
         return redirect_when_settled(&app).await;

@@ -6,16 +6,17 @@ use axum::{
     response::{IntoResponse, Redirect, Response},
 };
 use maud::{Markup, html};
-use qcf_client::{Digest, OutboxEntry, Receipt, SendStatus, SessionKey};
+use qcf_client::{Digest, DraftStatus, OutboxEntry, Receipt, SendStatus, SessionKey};
 
 use super::{
     AppState, IdQuery,
     pagination::{PAGE_SIZE, PageQuery, Pagination},
+    write::format_draft_link,
 };
 use crate::{
     describe::{encode_session_key, format_time},
     ui::{
-        format::{format_short_id, render_address},
+        format::{format_short_id, render_address, render_note},
         layout::{
             PageError, PageResult, Section, Tone, render_action, render_badge, render_delete_form,
         },
@@ -33,7 +34,7 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             h1 { "Sent" }
             @if entries.iter().any(|entry| entry.status == SendStatus::Unknown) { (render_resolve_action()) }
         }
-        p.status { "This device keeps the receipts, but not the notes." }
+        p.status { "This device keeps each note with its receipt, until you delete it." }
         @if entries.is_empty() {
             .card.empty { p.muted { "Nothing has been sent." } }
         } @else {
@@ -60,12 +61,19 @@ pub async fn resolve_outbox(app: AppState) -> PageResult {
 pub async fn show_entry(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
     let (entry, receipt) = load_entry(&app, id).await?;
     let (tone, name, explanation) = describe_status(&entry.status);
+    let draft = app.load_sent_draft(id).await?;
+    let draft_status = match draft.as_ref().map(|draft| draft.id) {
+        Some(draft_id) if entry.status == SendStatus::Refused => {
+            app.use_profile(move |profile| Ok(profile.get_draft_status(&draft_id)?)).await?
+        }
+        _ => None,
+    };
     let consequence = match entry.session_key {
         Some(_) => {
-            "The receipt and the session key are overwritten on this device. The reply is not withdrawn."
+            "The note, the receipt and the session key are overwritten on this device. The reply is not withdrawn."
         }
         None => {
-            "The receipt is overwritten on this device, and no reply can be read. The request is not withdrawn."
+            "The note and the receipt are overwritten on this device, and no reply can be read. The request is not withdrawn."
         }
     };
     let content = html! {
@@ -75,6 +83,14 @@ pub async fn show_entry(app: AppState, Query(IdQuery { id }): Query<IdQuery>) ->
         }
         p.status role="status" { (render_badge(tone, name)) " " (explanation) }
         article.card {
+            @if let Some(draft) = &draft { (render_note(&draft.note)) }
+            @match &draft_status {
+                Some(DraftStatus::Unsent(draft)) => { a.button href=(format_draft_link(&draft.id)) { "Edit and send again" } }
+                Some(DraftStatus::Sent { record_id }) => {
+                    p { "You have sent it again already. " a href={ "record?id=" (record_id) } { "See that outcome" } }
+                }
+                None => {}
+            }
             dl {
                 @if let Some(receipt) = &receipt { (render_receipt(receipt)) }
                 @if let Some(session_key) = &entry.session_key { (render_session_key(session_key)) }

@@ -1,99 +1,219 @@
-//! The form for a new request.
+//! The form of a request or a reply. Its URL names its draft, so Back and reload show what became
+//! of the text, and never post it again.
 
-use axum::Form;
+use axum::{
+    extract::Query,
+    http::StatusCode,
+    response::{IntoResponse, Redirect, Response},
+};
 use maud::{Markup, html};
-use qcf_client::{Address, InputError, Note};
+use qcf_client::{Address, Digest, Draft, DraftStatus, Recipient};
 use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde::Deserialize;
 
-use super::{AppState, sent::redirect_to_entry};
+use super::{
+    AppState, IdQuery,
+    message::{render_body, render_title},
+    sent::redirect_to_entry,
+};
 use crate::ui::{
-    format::render_address,
-    guard::generate_token,
-    layout::{PageError, PageResult, Section},
+    drafts::{Post, Problem},
+    form::PostedForm,
+    format::{render_address, render_line, render_note},
+    layout::{
+        PageError, PageResult, Section, Tone, render_banner, render_delete_form, render_typed_text,
+    },
 };
 
-/// The fields of a request or a reply, as typed.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub struct Draft {
-    /// Differs each time that a form is shown.
-    pub form_id: String,
-    pub note: String,
-    address: String,
-    is_named: bool,
+/// The characters of a draft that its entry in the list shows.
+const PREVIEW_LENGTH: usize = MAX_NOTE_SIZE;
+
+#[derive(Deserialize)]
+pub struct DraftQuery {
+    draft: Option<Digest>,
 }
 
-impl Draft {
-    /// A browser posts each line break as CRLF.
-    pub fn parse_note(&self) -> Result<Note, InputError> {
-        Note::new(self.note.replace("\r\n", "\n"))
-    }
+pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageResult {
+    let Some(id) = query.draft else { return Ok(redirect_to_draft(&Draft::generate_id())) };
+    let (status, saved_drafts) = app
+        .use_profile(move |profile| Ok((profile.get_draft_status(&id)?, profile.list_drafts()?)))
+        .await?;
+    let draft = match status {
+        Some(DraftStatus::Sent { record_id }) => {
+            return app.render_page(Section::Write, render_sent_draft(&record_id)).await;
+        }
+        Some(DraftStatus::Unsent(draft)) => draft,
+        None => {
+            let recipient = Recipient::Address { address: String::new(), is_named: false };
+            Draft { id, recipient, note: String::new() }
+        }
+    };
+    let (same_drafts, other_drafts): (Vec<_>, Vec<_>) =
+        saved_drafts.into_iter().partition(|saved| saved.id == id);
+    let content = html! {
+        (render_problem(app.drafts.get_problem(&id).as_ref()))
+        (render_editor(&app, &draft).await?)
+        @if !same_drafts.is_empty() {
+            (render_delete_form(&format!("delete-draft?id={id}"), "The draft is overwritten on this device."))
+        }
+        (render_draft_list(&other_drafts))
+    };
+    app.render_page(Section::Write, content).await
 }
 
-pub async fn show_form(app: AppState) -> PageResult {
-    app.render_page(Section::Write, render_form(&app, &Draft::default()).await?).await
-}
-
-pub async fn send_request(app: AppState, Form(mut draft): Form<Draft>) -> PageResult {
-    match submit_draft(&app, &mut draft).await {
-        Ok(id) => Ok(redirect_to_entry(&id)),
-        Err(cause) => {
-            app.render_rejected_form(Section::Write, &cause, render_form(&app, &draft).await?).await
+pub async fn send_form(app: AppState, form: PostedForm) -> Response {
+    let recipient = match form.get_text("request_id").parse() {
+        Ok(request_id) => Recipient::SenderOf { request_id },
+        Err(_) => Recipient::Address {
+            address: form.get_text("address"),
+            is_named: form.has_field("is_named"),
+        },
+    };
+    let id = form.get_text("draft_id").parse().unwrap_or_else(|_| Draft::generate_id());
+    let post = Post {
+        draft: Draft { id, recipient, note: form.get_text("note") },
+        is_truncated: form.is_truncated,
+        allows_empty_note: form.has_field("allows_empty_note"),
+    };
+    // On a task of its own, so that closing the tab does not cancel the send.
+    let result = tokio::spawn(async move { app.submit_draft(post).await }).await;
+    match result.map_err(PageError::from).flatten() {
+        Ok(DraftStatus::Sent { record_id }) => redirect_to_entry(&record_id),
+        Ok(DraftStatus::Unsent(draft)) => redirect_to_draft(&draft.id),
+        Err(error) => {
+            let cause = format!("{error} Copy your text, and look under Sent before you send it.");
+            render_typed_text(StatusCode::INTERNAL_SERVER_ERROR, &cause, &form)
         }
     }
 }
 
-pub fn render_note_field(label: &str, draft: &Draft) -> Markup {
+pub async fn delete_draft(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
+    app.use_profile(move |profile| Ok(profile.delete_draft(&id)?)).await?;
+    Ok(Redirect::to("write").into_response())
+}
+
+pub fn format_draft_link(draft_id: &Digest) -> String {
+    format!("write?draft={draft_id}")
+}
+
+/// Renders the form of `draft`. A request can prove `own_address`.
+pub fn render_form(app: &AppState, draft: &Draft, own_address: Option<&Address>) -> Markup {
+    let is_note_missing = app.drafts.get_problem(&draft.id) == Some(Problem::EmptyNote);
     html! {
-        input type="hidden" name="form_id" value=(generate_token());
+        form.card method="post" action="write" autocomplete="off" {
+            input type="hidden" name="draft_id" value=(draft.id);
+            @match &draft.recipient {
+                Recipient::Address { address, is_named } => {
+                    // Enter in a text field presses the first button of its form, unless that is
+                    // disabled.
+                    button disabled hidden {}
+                    label for="address" { "To" }
+                    input #address type="text" inputmode="email" name="address" value=(address) required
+                        spellcheck="false" autocapitalize="none" placeholder="name@example.org";
+                    (render_note_field("Note", &draft.note))
+                    @if let Some(own_address) = own_address { (render_name_choice(own_address, *is_named)) }
+                    button { "Send" }
+                }
+                Recipient::SenderOf { request_id } => {
+                    input type="hidden" name="request_id" value=(request_id);
+                    (render_note_field("Your reply", &draft.note))
+                    p.hint { "A reply tells the sender that you read this address, and gives you both the same session key." }
+                    button { "Send reply" }
+                }
+            }
+            @if is_note_missing {
+                " " button.secondary name="allows_empty_note" value="true" { "Send without a note" }
+            }
+        }
+    }
+}
+
+fn redirect_to_draft(draft_id: &Digest) -> Response {
+    Redirect::to(&format_draft_link(draft_id)).into_response()
+}
+
+async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageError> {
+    let Recipient::SenderOf { request_id } = draft.recipient else {
+        let own_address = app.use_profile(|profile| Ok(profile.get_address()?)).await?;
+        return Ok(html! {
+            .heading { h1 { "Write" } }
+            p.status { "The servers cannot read the note, and see only a mailbox that the recipient shares with others. You learn that the recipient uses qcf only if they reply." }
+            (render_form(app, draft, own_address.as_ref()))
+        });
+    };
+    let request = app.use_profile(move |profile| Ok(profile.get_message(&request_id)?)).await?;
+    Ok(html! {
+        .heading { h1 { "Reply" } }
+        @if let Some(request) = &request {
+            article.card { p { (render_title(request)) } (render_body(request)) }
+        } @else {
+            p.status { "The request has been deleted, so it can no longer be answered. Your text is below." }
+        }
+        (render_form(app, draft, None))
+    })
+}
+
+fn render_problem(problem: Option<&Problem>) -> Markup {
+    match problem {
+        None => html! {},
+        Some(Problem::EmptyNote) => render_banner(
+            Tone::Caution,
+            "Nothing was sent yet, because the note is empty. Write one, or press Send without a note.",
+        ),
+        Some(Problem::Other(text)) => render_banner(Tone::Caution, text),
+    }
+}
+
+fn render_note_field(label: &str, note: &str) -> Markup {
+    html! {
         label for="note" { (label) }
         // A browser drops the first line break of a text area. Some spell checkers upload the text.
-        textarea #note name="note" rows="5" dir="auto" spellcheck="false" { "\n" (draft.note) }
+        textarea #note name="note" rows="5" dir="auto" spellcheck="false" { "\n" (note) }
         p.hint { "At most " (MAX_NOTE_SIZE) " bytes: about 40 words of English." }
     }
 }
 
-async fn submit_draft(app: &AppState, draft: &mut Draft) -> Result<qcf_client::Digest, String> {
-    let address = Address::parse(&draft.address)
-        .map_err(|error| format!("The address is not valid: {error}."))?;
-    if address.as_str() != draft.address.trim() {
-        draft.address = address.as_str().to_owned();
-        return Err("Nothing was sent yet. The address below is now in the form that the network uses; check it and send again.".to_owned());
-    }
-    let (client, note, is_named) = (app.client.clone(), draft.parse_note(), draft.is_named);
-    let send = async move {
-        if is_named {
-            client.send_named(&address, &note?).await
-        } else {
-            client.send(&address, &note?).await
+fn render_name_choice(own_address: &Address, is_named: bool) -> Markup {
+    html! {
+        label.choice {
+            input type="checkbox" name="is_named" value="true" checked[is_named];
+            span {
+                "Prove that this is from " (render_address(own_address))
+                small { "Your address and the note then share about 95 bytes. Without this, the request is anonymous." }
+            }
         }
-    };
-    app.submissions
-        .send_once(&[&draft.form_id, &draft.address, &draft.note, &is_named.to_string()], send)
-        .await
+    }
 }
 
-async fn render_form(app: &AppState, draft: &Draft) -> Result<Markup, PageError> {
-    let own_address = app.use_profile(|profile| Ok(profile.get_address()?)).await?;
-    Ok(html! {
+fn render_sent_draft(record_id: &Digest) -> Markup {
+    html! {
         .heading { h1 { "Write" } }
-        p.status { "The servers cannot read the note, and see only a mailbox that the recipient shares with others. You learn that the recipient uses qcf only if they reply." }
-        form.card method="post" autocomplete="off" {
-            label for="address" { "To" }
-            input #address type="text" inputmode="email" name="address" value=(draft.address) required
-                spellcheck="false" autocapitalize="none" placeholder="name@example.org";
-            (render_note_field("Note", draft))
-            @if let Some(address) = &own_address {
-                label.choice {
-                    input type="checkbox" name="is_named" value="true" checked[draft.is_named];
-                    span {
-                        "Prove that this is from " (render_address(address))
-                        small { "Your address and the note then share about 95 bytes. Without this, the request is anonymous." }
-                    }
+        .card.empty {
+            h2 { "This form has been sent" }
+            p { a href={ "record?id=" (record_id) } { "See its outcome" } ", or " a href="write" { "write another request" } "." }
+        }
+    }
+}
+
+fn render_draft_list(drafts: &[Draft]) -> Markup {
+    html! {
+        @if !drafts.is_empty() {
+            h2 { "Drafts that were not sent" }
+            ol.list {
+                @for draft in drafts.iter().rev() {
+                    li { a href=(format_draft_link(&draft.id)) {
+                        strong { @match &draft.recipient {
+                            Recipient::Address { address, .. } => { "To " (render_line(&shorten_text(address))) }
+                            Recipient::SenderOf { .. } => "Reply",
+                        } }
+                        (render_note(&shorten_text(&draft.note)))
+                    } }
                 }
             }
-            button { "Send" }
         }
-    })
+    }
+}
+
+fn shorten_text(text: &str) -> String {
+    text.chars().take(PREVIEW_LENGTH).collect()
 }
