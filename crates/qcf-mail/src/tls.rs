@@ -42,8 +42,12 @@ impl TlsClient {
 
 fn load_roots(ca_file: Option<&Path>) -> io::Result<RootCertStore> {
     let certificates = match ca_file {
-        Some(path) => CertificateDer::pem_file_iter(path)
-            .and_then(Iterator::collect)
+        Some(path) => qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+            .and_then(|text| {
+                CertificateDer::pem_slice_iter(text.as_bytes())
+                    .collect::<Result<_, _>>()
+                    .map_err(io::Error::other)
+            })
             .map_err(|error| io::Error::other(format!("{}: {error}", path.display())))?,
         None => rustls_native_certs::load_native_certs().certs,
     };

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
@@ -52,7 +51,8 @@ impl SinkConfig {
 
     pub fn load(path: &Path) -> Result<Self, SinkError> {
         let describe = |cause: String| SinkError::Config { path: path.to_owned(), cause };
-        let text = fs::read_to_string(path).map_err(|error| describe(error.to_string()))?;
+        let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+            .map_err(|error| describe(error.to_string()))?;
         let mut config: Self =
             toml::from_str(&text).map_err(|error| describe(error.to_string()))?;
         config.maildir_root = path.parent().unwrap_or(path).join(&config.maildir_root);

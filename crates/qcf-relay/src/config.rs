@@ -2,7 +2,6 @@
 
 use std::{
     fmt::Display,
-    fs,
     net::SocketAddr,
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -50,7 +49,7 @@ impl RelayConfig {
 
     /// Reads and validates `path`. Relative paths in it are relative to its directory.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = fs::read_to_string(path)
+        let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
             .with_context(|| format!("cannot read the configuration file {}", path.display()))?;
         Self::parse(&text, path.parent().unwrap_or(Path::new("")))
             .with_context(|| format!("invalid configuration file {}", path.display()))

@@ -23,11 +23,10 @@ pub fn create_key_file(path: &Path) -> anyhow::Result<PublicKey> {
 }
 
 pub fn load_key_file(path: &Path) -> anyhow::Result<SigningKey> {
-    let text = fs::read_to_string(path)
+    let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
         .with_context(|| format!("cannot read the relay key file {}", path.display()))?;
     let mut seed = Zeroizing::new([0; 32]);
-    Zeroizing::new(text)
-        .strip_prefix(VERSION_LINE)
+    text.strip_prefix(VERSION_LINE)
         .and_then(|digits| hex::decode_to_slice(digits.trim(), seed.as_mut_slice()).ok())
         .with_context(|| {
             format!(

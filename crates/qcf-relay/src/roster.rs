@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    fs,
     io::Write,
     path::{Path, PathBuf},
     sync::Arc,
@@ -153,7 +152,7 @@ impl RosterFollower {
 }
 
 fn read_network(path: &Path) -> anyhow::Result<Network> {
-    let text = fs::read_to_string(path)
+    let text = qcf_files::read_text_file(path, qcf_protocol::constants::MAX_FILE_SIZE)
         .with_context(|| format!("cannot read the network file {}", path.display()))?;
     Network::parse(&text).with_context(|| format!("invalid network file {}", path.display()))
 }

@@ -75,7 +75,8 @@ impl ServerConfig {
     /// Reads and validates `path`. Relative paths in it are relative to its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let read_error = |source| ConfigError::Read { path: path.into(), source };
-        let text = std::fs::read_to_string(path).map_err(read_error)?;
+        let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+            .map_err(read_error)?;
         let absolute_path = std::path::absolute(path).map_err(read_error)?;
         Self::parse(&text, absolute_path.parent().unwrap_or(Path::new("/")))
             .map_err(|reason| ConfigError::Invalid { path: path.into(), reason })

@@ -3,7 +3,7 @@
 //! A transaction takes one round trip with PIPELINING (RFC 2920) and CHUNKING (RFC 3030), two with
 //! PIPELINING alone, and four with neither.
 
-use std::{fs, io, time::Duration};
+use std::{io, time::Duration};
 
 use mail_send::{Credentials, smtp::AssertReply};
 use qcf_protocol::address::Address;
@@ -197,10 +197,10 @@ fn load_login(config: &SmtpConfig) -> Result<Option<(String, Zeroizing<String>)>
             Err(SmtpConfigError::Invalid("username requires tls, or the password would be exposed"))
         }
         (Some(username), Some(path)) => {
-            let text = fs::read_to_string(path).map(Zeroizing::new).map_err(|cause| {
-                SmtpConfigError::File { path: path.display().to_string(), cause }
-            })?;
-            let password = text.trim_start_matches('\u{feff}').lines().next().unwrap_or_default();
+            let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE).map_err(
+                |cause| SmtpConfigError::File { path: path.display().to_string(), cause },
+            )?;
+            let password = text.lines().next().unwrap_or_default();
             Ok(Some((username.clone(), Zeroizing::new(password.to_owned()))))
         }
         _ => Err(SmtpConfigError::Invalid("username and password_file must be set together")),

@@ -38,3 +38,43 @@ fn plan_trades_anonymity_for_download() {
     assert_eq!(get_column("/users_per_mailbox"), [7813, 977, 122]);
     assert!(get_column("/download_bytes/p99").is_sorted_by(|left, right| left > right));
 }
+
+#[test]
+fn utf16_note_and_new_passphrase_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (profile, file) = (directory.path().join("profile"), directory.path().join("passphrase"));
+    let utf16: Vec<u8> = "open sesame".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    std::fs::write(&file, &utf16).unwrap();
+    let build_command = |arguments| QcfCommand::new(arguments).with_option("--profile", &profile);
+    let send = build_command(&["send", "ada@news.example"]).with_option(
+        "--network",
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/network.toml"),
+    );
+    send.with_stdin(&utf16).run_json().expect_error(2, "UTF-16");
+    let _ = std::fs::remove_dir_all(&profile);
+    for (arguments, option) in
+        [(&["inbox"], "--passphrase-file"), (&["passphrase"], "--new-passphrase-file")]
+    {
+        build_command(arguments).with_option(option, &file).run_json().expect_error(2, "UTF-16");
+    }
+}
+
+#[test]
+fn profile_that_release_0_1_locked_with_a_utf16_file_opens() {
+    let directory = tempfile::tempdir().unwrap();
+    let (profile, file) = (directory.path().join("profile"), directory.path().join("passphrase"));
+    qcf_client::Profile::open(&profile, Some("a\0b\0")).unwrap();
+    std::fs::write(&file, "a\0b\0").unwrap();
+    let inbox = QcfCommand::new(&["inbox"]).with_option("--profile", &profile);
+    inbox.with_option("--passphrase-file", &file).run_json().expect_json(0);
+}
+
+#[test]
+fn huge_configuration_file_is_refused_unread() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(3 << 30).unwrap();
+    for arguments in [&["relay"][..], &["server", "run"], &["mailsink"]] {
+        let command = QcfCommand::new(arguments).with_option("--config", file.path());
+        command.run_json().expect_error(2, "more than 1048576 bytes");
+    }
+}

@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind};
 
-use super::input::{prompt_passphrase, read_passphrase};
+use super::input::{check_new_passphrase, prompt_passphrase, read_passphrase};
 use crate::{
     commands::proxy::ProxyArguments,
     outcome::{CommandError, Exit, OrBadInput, print_warning},
@@ -61,6 +61,9 @@ impl ProfileArguments {
     pub fn open_profile(&self) -> Result<Profile, CommandError> {
         let directory = self.get_directory()?;
         let passphrase = read_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_VARIABLE)?;
+        if let Some(passphrase) = passphrase.as_ref().filter(|_| !Profile::exists(directory)) {
+            check_new_passphrase(passphrase)?;
+        }
         let profile = match Profile::open(directory, passphrase.as_deref().map(String::as_str)) {
             Err(error @ ProfileError { kind: ProfileErrorKind::PassphraseRequired, .. }) => {
                 let hint =

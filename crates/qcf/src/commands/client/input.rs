@@ -1,4 +1,4 @@
-//! Reading notes, passphrases and receipts from files, standard input and the terminal.
+//! Reading notes and passphrases from files, standard input and the terminal.
 
 use std::{
     fs::File,
@@ -33,6 +33,11 @@ pub fn read_passphrase(
         .or_bad_input()
 }
 
+/// Refuses a passphrase that nobody could type again.
+pub fn check_new_passphrase(passphrase: &str) -> Result<(), CommandError> {
+    qcf_files::check_text(passphrase).context("invalid new passphrase").or_bad_input()
+}
+
 /// Asks on the terminal without echo. Fails with `hint` if there is no terminal.
 pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, CommandError> {
     if !io::stderr().is_terminal() {
@@ -41,29 +46,17 @@ pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, 
     rpassword::prompt_password(prompt).map(Zeroizing::new).context(hint.to_owned()).or_bad_input()
 }
 
-/// Reads at most `limit` bytes.
-pub fn read_bytes(
-    source: io::Result<impl Read>,
-    limit: usize,
-) -> anyhow::Result<Zeroizing<Vec<u8>>> {
-    let mut bytes = Zeroizing::new(Vec::with_capacity(limit.min(64 * 1024)));
-    source?.take(limit as u64 + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() <= limit, "it is too long, at more than {limit} bytes");
-    Ok(bytes)
-}
-
-/// Reads UTF-8, without the byte order mark and the final line break that an editor or `echo` adds.
-pub fn read_text(source: io::Result<impl Read>, limit: usize) -> anyhow::Result<Zeroizing<String>> {
-    let bytes = read_bytes(source, limit)?;
-    let text = str::from_utf8(&bytes).ok().context("it is not UTF-8 text")?;
-    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-    let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(text);
+/// Reads text without the final line break that an editor or `echo` adds.
+pub fn read_note_text(source: impl Read, max_size: usize) -> io::Result<Zeroizing<String>> {
+    let text = qcf_files::read_text(source, max_size)?;
+    let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(&text);
     Ok(Zeroizing::new(text.to_owned()))
 }
 
-/// Spaces in the last line that is not blank belong to the passphrase.
+/// Spaces in the last line that is not blank belong to the passphrase. Control characters are
+/// refused only in a new passphrase, since a profile of release 0.1 may be locked with some.
 fn read_passphrase_file(path: &Path) -> anyhow::Result<Zeroizing<String>> {
-    let mut text = read_text(File::open(path), MAX_PASSPHRASE_FILE_SIZE)?;
+    let mut text = qcf_files::read_utf8(File::open(path)?, MAX_PASSPHRASE_FILE_SIZE)?;
     let visible_length = text.trim_end().len();
     ensure!(visible_length > 0, "it is empty");
     if let Some(offset) = text[visible_length..].find(['\r', '\n']) {

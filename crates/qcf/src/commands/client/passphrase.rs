@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 
 use super::{
     context::{ProfileArguments, convert_error},
-    input::{prompt_passphrase, read_passphrase},
+    input::{check_new_passphrase, prompt_passphrase, read_passphrase},
 };
 use crate::outcome::{CommandError, CommandResult, Report};
 
@@ -42,6 +42,7 @@ fn read_new_passphrase(arguments: &Arguments) -> Result<Zeroizing<String>, Comma
     if let Some(passphrase) =
         read_passphrase(arguments.new_passphrase_file.as_deref(), NEW_PASSPHRASE_VARIABLE)?
     {
+        check_new_passphrase(&passphrase)?;
         return Ok(passphrase);
     }
     let hint = format!(

@@ -13,10 +13,7 @@ use qcf_protocol::{ReceiptFile, constants::MAX_FILE_SIZE};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::{
-    context::{ClientArguments, ProfileArguments, convert_error},
-    input::read_bytes,
-};
+use super::context::{ClientArguments, ProfileArguments, convert_error};
 use crate::{
     describe::format_time,
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
@@ -85,7 +82,8 @@ fn verify_file(path: &Path, network: &Network) -> CommandResult {
         })
         .with_context(|| format!("cannot read the receipt {}", path.display()))
         .or_bad_input()?;
-    let receipt = read_bytes(Ok(file), MAX_FILE_SIZE)
+    let receipt = qcf_files::read_bytes(file, MAX_FILE_SIZE)
+        .map_err(anyhow::Error::from)
         .and_then(|bytes| Ok(ReceiptFile::decode(&bytes)?.verify(network)?));
     match receipt {
         Ok(receipt) => Ok(create_report(&receipt, "Valid")),

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::{
     context::{ClientArguments, convert_error, parse_address},
-    input::read_text,
+    input::read_note_text,
     receipt::{check_receipt_path, describe_receipt, write_receipt},
 };
 use crate::{
@@ -103,7 +103,7 @@ fn read_note() -> Result<Note, CommandError> {
             "Type the note ({MAX_NOTE_SIZE} bytes at most), then Ctrl-D on an empty line."
         ));
     }
-    let text = read_text(Ok(io::stdin().lock()), MAX_INPUT_SIZE);
+    let text = read_note_text(io::stdin().lock(), MAX_INPUT_SIZE);
     let text = text
         .with_context(|| format!("invalid note (the limit is {MAX_NOTE_SIZE} bytes of UTF-8)"))
         .or_bad_input()?;
