@@ -11,6 +11,8 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::cluster::{Cluster, USED_MAILBOX_COUNT};
 
+/// No f faulty servers may keep new records from being saved for longer.
+pub const MAX_STALL_MS: u64 = 3000;
 const SEND_INTERVAL_MS: u64 = 200;
 const REQUEST_TIMEOUT_MS: u64 = 1500;
 
@@ -23,6 +25,8 @@ pub struct Clients {
     /// Each with its deadline.
     requests: Vec<(u64, BoxFuture<'static, Option<Reply>>)>,
     next_send_ms: u64,
+    /// When each record got its first receipt.
+    save_times_ms: Vec<u64>,
 }
 
 enum Reply {
@@ -67,6 +71,13 @@ impl Cluster {
                 replica.submit_change(Box::new(change)).await.ok().and(None)
             });
         }
+    }
+
+    /// Returns the longest time since `start_ms` in which no new record got a receipt.
+    pub fn get_longest_stall_ms(&self, start_ms: u64) -> u64 {
+        let save_times_ms = self.clients.save_times_ms.iter().filter(|&&time| time > start_ms);
+        let times_ms = [vec![start_ms], save_times_ms.copied().collect(), vec![self.get_time_ms()]];
+        times_ms.concat().windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
     }
 
     /// Sends a new record, and returns its id.
@@ -155,6 +166,9 @@ impl Cluster {
         match reply {
             Reply::Receipt(proof) => {
                 let receipt = proof.verify(&self.network).unwrap();
+                if !self.history.is_saved(&receipt.compute_record_id()) {
+                    self.clients.save_times_ms.push(self.get_time_ms());
+                }
                 self.history.record_receipt(&receipt);
             }
             Reply::Fresh { nonce, min_height, tip, proof } => {

@@ -1,7 +1,6 @@
-//! The runtime as one simulated server sees it: its own vote storage and its own clock skew.
+//! The runtime as one simulated server sees it: its own vote storage, and tasks that cost time.
 
 use std::{
-    collections::BTreeSet,
     convert::Infallible,
     fmt::Display,
     ops::RangeInclusive,
@@ -11,50 +10,37 @@ use std::{
 
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor, deterministic,
-    mocks,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
-use parking_lot::Mutex;
 use rand::{TryCryptoRng, TryRng};
 
+use crate::{
+    machine::Machine,
+    task::charge_task,
+    vote_storage::{VoteBlob, VoteStorage},
+};
+
 pub struct ServerContext {
-    pub inner: deterministic::Context,
-    pub votes: VoteStorage,
-    /// How far this server's clock is ahead of simulated time.
-    pub skew: Duration,
-}
-
-/// The storage in a server's key directory. Clones share their content.
-#[derive(Clone, Default)]
-pub struct VoteStorage {
-    storage: mocks::Storage,
-    partitions: Arc<Mutex<BTreeSet<String>>>,
-}
-
-impl VoteStorage {
-    /// Returns independent storage with what was synced to this one, as after a power loss.
-    pub async fn copy_synced(&self) -> Self {
-        let partitions = self.partitions.lock().clone();
-        let storage = mocks::Storage::new();
-        for partition in &partitions {
-            for name in self.storage.scan(partition).await.unwrap_or_default() {
-                let content = self.storage.raw_blob(partition, &name).unwrap();
-                storage.set_raw_blob(partition, &name, content);
-            }
-        }
-        Self { storage, partitions: Arc::new(partitions.into()) }
-    }
+    inner: deterministic::Context,
+    votes: VoteStorage,
+    machine: Arc<Machine>,
+    /// Whether the next task runs on a blocking thread.
+    is_blocking: bool,
 }
 
 impl ServerContext {
+    pub fn new(inner: deterministic::Context, votes: VoteStorage, machine: Arc<Machine>) -> Self {
+        Self { inner, votes, machine, is_blocking: false }
+    }
+
     fn map(self, change: impl FnOnce(deterministic::Context) -> deterministic::Context) -> Self {
         Self { inner: change(self.inner), ..self }
     }
 }
 
 impl Storage for ServerContext {
-    type Blob = <mocks::Storage as Storage>::Blob;
+    type Blob = VoteBlob;
 
     async fn open_versioned(
         &self,
@@ -62,8 +48,7 @@ impl Storage for ServerContext {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.votes.partitions.lock().insert(partition.to_owned());
-        self.votes.storage.open_versioned(partition, name, versions).await
+        self.votes.open_blob(self.machine.clone(), partition, name, versions).await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -77,7 +62,7 @@ impl Storage for ServerContext {
 
 impl Clock for ServerContext {
     fn current(&self) -> SystemTime {
-        self.inner.current() + self.skew
+        self.inner.current()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -88,7 +73,7 @@ impl Clock for ServerContext {
         &self,
         deadline: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.inner.sleep_until(deadline - self.skew)
+        self.inner.sleep_until(deadline)
     }
 }
 
@@ -108,7 +93,7 @@ impl Supervisor for ServerContext {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), votes: self.votes.clone(), skew: self.skew }
+        Self::new(self.inner.child(label), self.votes.clone(), self.machine.clone())
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -118,11 +103,11 @@ impl Supervisor for ServerContext {
 
 impl Spawner for ServerContext {
     fn shared(self, is_blocking: bool) -> Self {
-        self.map(|inner| inner.shared(is_blocking))
+        Self { is_blocking, ..self }
     }
 
     fn dedicated(self) -> Self {
-        self.map(Spawner::dedicated)
+        self.shared(false)
     }
 
     fn spawn<F, Fut, T>(self, create_task: F) -> Handle<T>
@@ -131,8 +116,11 @@ impl Spawner for ServerContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, votes, skew } = self;
-        inner.spawn(move |inner| create_task(Self { inner, votes, skew }))
+        let Self { inner, votes, machine, is_blocking } = self;
+        inner.spawn(move |inner| {
+            let task = create_task(Self::new(inner, votes, machine.clone()));
+            charge_task(machine, is_blocking, task)
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

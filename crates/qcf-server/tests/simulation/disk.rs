@@ -7,40 +7,53 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_protocol::Link;
+use qcf_store::fault_injection::{FaultyDisk, PowerLoss};
 use tempfile::TempDir;
 
-use crate::context::VoteStorage;
+use crate::{keys::KeyFiles, vote_storage::VoteStorage};
 
 pub struct DiskImage {
-    pub data: TempDir,
+    pub data: DataDirectory,
     pub votes: VoteStorage,
-    pub links: Arc<Mutex<Vec<Link>>>,
+    pub keys: Arc<Mutex<KeyFiles>>,
+}
+
+/// Real files, of which `device` knows what has been synced.
+pub struct DataDirectory {
+    pub device: Arc<FaultyDisk>,
+    directory: TempDir,
+}
+
+impl DataDirectory {
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// `write_files` fills the directory with files that count as synced.
+    fn create(write_files: impl FnOnce(&Path)) -> Self {
+        // The disk's latency is simulated, so a file system in memory only saves real time.
+        let directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        write_files(directory.path());
+        Self { device: Arc::new(FaultyDisk::attach(directory.path())), directory }
+    }
 }
 
 impl DiskImage {
     pub fn create_empty() -> Self {
-        // Simulated time stands still during an fsync, so a file system in memory only saves real
-        // time.
-        let data = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-        Self { data, votes: VoteStorage::default(), links: Arc::default() }
+        let data = DataDirectory::create(|_| ());
+        Self { data, votes: VoteStorage::default(), keys: Arc::default() }
     }
 
-    /// Returns a copy that holds only what was synced, as after a power loss.
+    /// Returns a copy that holds only what was synced.
     pub async fn copy_synced(&self) -> Self {
-        let links = Arc::new(self.links.lock().clone().into());
-        let copy = Self { votes: self.votes.copy_synced().await, links, ..Self::create_empty() };
-        for path in self.list_files() {
-            let mut content = fs::read(self.data.path().join(&path)).unwrap();
-            // The mailbox store drops unsynced records itself. A segment names its synced size.
-            if path.starts_with("blocks") {
-                content.truncate(u64::from_le_bytes(content[8..16].try_into().unwrap()) as usize);
-            }
-            let target = copy.data.path().join(path);
-            fs::create_dir_all(target.parent().unwrap()).unwrap();
-            fs::write(target, content).unwrap();
-        }
-        copy
+        self.copy_after(PowerLoss::DropAll).await
+    }
+
+    /// Returns what `power_loss` would leave. The vote journal always loses its unsynced writes.
+    pub async fn copy_after(&self, power_loss: PowerLoss) -> Self {
+        let keys = Arc::new(self.keys.lock().clone().into());
+        let data = DataDirectory::create(|path| self.data.device.write_image(path, power_loss));
+        Self { data, votes: self.votes.copy_synced().await, keys }
     }
 
     /// Returns the sorted paths of the files in use, relative to the data directory.

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, mpsc},
-    time::Duration,
 };
 
 use qcf_consensus::{
@@ -77,6 +76,7 @@ fn a_voter_keeps_no_forged_ancestor_of_a_proposal() {
         cluster.wait_until("the forged answer", 20_000, |_| supplies.try_recv().is_ok()).await;
         cluster.run_for(200).await;
 
+        cluster.peers.lock().end_blocks();
         send_block_query(cluster, ancestor_digest);
         cluster.run_for(200).await;
         assert!(answers.try_recv().unwrap().is_none(), "the voter holds the forged ancestor");
@@ -88,7 +88,7 @@ fn a_block_time_at_the_limit_of_the_fastest_clocks_fails_no_later_view() {
     Setup::new(4).run(async |cluster| {
         for (server, skew_ms) in [(FAULTY_SERVER, MAX_CLOCK_LEAD_MS + 1900), (1, 2000), (2, 2000)] {
             cluster.crash_server(server).await;
-            cluster.servers[server].skew = Duration::from_millis(skew_ms);
+            cluster.set_clock_offset(server, skew_ms as i64);
             cluster.start_server(server).await;
         }
         cluster.check_convergence().await;

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use futures::FutureExt;
@@ -12,6 +13,7 @@ use qcf_protocol::{Rejection, VoteSubject, testing::START_MS};
 use qcf_server::replica::messages::{ProposalMessage, decode_message};
 
 use crate::{
+    clients::MAX_STALL_MS,
     cluster::{Cluster, Setup},
     network::Filter,
 };
@@ -36,6 +38,31 @@ fn a_server_that_missed_many_views_keeps_its_timeouts() {
             cluster.check_convergence().await;
             assert_eq!(cluster.get_status(0).timeout_factor, 1, "after {down_ms} ms");
         }
+    });
+}
+
+#[test]
+fn resumed_servers_with_slow_disks_vote_without_working_through_the_missed_views() {
+    Setup::new(7).run(async |cluster| {
+        for server in [0, 1] {
+            cluster.crash_server(server).await;
+            cluster.servers[server].disk_latency.sync = Duration::from_millis(25);
+            cluster.start_server(server).await;
+        }
+        cluster.check_convergence().await;
+        for (is_paused, duration_ms) in [(true, 12_000), (false, 100)] {
+            [0, 1].into_iter().for_each(|server| cluster.set_paused(server, is_paused));
+            cluster.run_for(duration_ms).await;
+        }
+
+        // From here every quorum needs both resumed servers.
+        let start_ms = cluster.get_time_ms();
+        for server in [2, 3] {
+            cluster.crash_server(server).await;
+        }
+        cluster.run_for(8000).await;
+        let stall_ms = cluster.get_longest_stall_ms(start_ms);
+        assert!(stall_ms <= MAX_STALL_MS, "no receipt for {stall_ms} ms");
     });
 }
 

@@ -1,20 +1,39 @@
-//! The peer network in memory: ordered links with delay, loss and partitions. It records every
-//! vote.
+//! The peer network in memory: ordered connections with delay, loss and partitions. It records
+//! every vote.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     sync::Arc,
+    task::Poll,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, channel::mpsc, stream::BoxStream};
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
 use qcf_consensus::{
     Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender, votes::decode_vote,
 };
-use qcf_protocol::{Roster, VoteSubject};
+use qcf_protocol::{Roster, VoteSubject, constants::MAX_SERVER_COUNT};
 use rand::{RngExt, rngs::StdRng};
+use tokio::sync::mpsc;
+
+use crate::{
+    connection::{Connection, get_transport_cost},
+    machine::Machine,
+    task::{defer_effect, get_poll_cost},
+};
+
+/// Each channel's queue at the receiver holds one burst of every possible peer, and drops the rest.
+const INBOX_CAPACITY: usize = (MAX_SERVER_COUNT + 1) * 64;
+const BLOCK_DURATION: Duration = Duration::from_secs(30);
+/// The clock stands still within a poll, so a task that has worked this long gets no further
+/// message until it has been charged.
+const MAX_POLL_COST: Duration = Duration::from_micros(500);
 
 /// Servers are numbered by their order in the test network, whatever their roster index.
 #[derive(Clone)]
@@ -43,24 +62,30 @@ pub struct PeerNetwork {
     /// The servers that some peer has blocked for breaking the protocol.
     pub blocked: BTreeSet<usize>,
     keys: Vec<PeerKey>,
-    connections: BTreeMap<usize, Connection>,
-    /// The messages in flight on each link, with their earliest arrival time.
-    links: BTreeMap<(usize, usize), VecDeque<(u64, Message)>>,
-    now_ms: u64,
+    hosts: BTreeMap<usize, Host>,
+    /// By sender and recipient.
+    connections: BTreeMap<(usize, usize), Connection>,
+    now: SystemTime,
     rng: StdRng,
 }
 
-struct Connection {
-    inbox: mpsc::UnboundedSender<Inbound>,
+/// A running server.
+struct Host {
+    machine: Arc<Machine>,
+    /// By channel.
+    inboxes: Vec<mpsc::Sender<Inbound>>,
     /// The members of the last two rosters that the server tracked.
     rosters: [Vec<PeerKey>; 2],
+    /// Each peer that the server has blocked, with the end of the block.
+    blocked_until: BTreeMap<usize, SystemTime>,
 }
 
+#[derive(Clone)]
 struct Endpoint {
     network: Arc<Mutex<PeerNetwork>>,
     server: usize,
     /// Tells this run of the server from later ones.
-    inbox: mpsc::UnboundedSender<Inbound>,
+    machine: Arc<Machine>,
 }
 
 impl Default for Conditions {
@@ -71,15 +96,14 @@ impl Default for Conditions {
 
 impl PeerNetwork {
     pub fn new(keys: Vec<PeerKey>, rng: StdRng) -> Self {
-        let (votes, blocked, connections, links) = Default::default();
         Self {
             conditions: Conditions::default(),
-            votes,
-            blocked,
+            votes: BTreeMap::new(),
+            blocked: BTreeSet::new(),
             keys,
-            connections,
-            links,
-            now_ms: 0,
+            hosts: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            now: SystemTime::UNIX_EPOCH,
             rng,
         }
     }
@@ -87,40 +111,73 @@ impl PeerNetwork {
     pub fn connect(
         network: &Arc<Mutex<Self>>,
         server: usize,
+        machine: Arc<Machine>,
     ) -> (Arc<dyn PeerSender>, BoxStream<'static, Inbound>) {
-        let (inbox, inbound) = mpsc::unbounded();
-        let endpoint = Endpoint { network: network.clone(), server, inbox: inbox.clone() };
-        network
-            .lock()
-            .connections
-            .insert(server, Connection { inbox, rosters: Default::default() });
-        (Arc::new(endpoint), inbound.boxed())
+        let create_inbox = |_| {
+            let (inbox, mut receiver) = mpsc::channel(INBOX_CAPACITY);
+            (inbox, stream::poll_fn(move |context| receiver.poll_recv(context)))
+        };
+        let (inboxes, receivers): (_, Vec<_>) = Channel::ALL.into_iter().map(create_inbox).unzip();
+        let mut messages = stream::select_all(receivers);
+        let inbound = stream::poll_fn(move |context| {
+            if get_poll_cost() > MAX_POLL_COST {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            messages.poll_next_unpin(context)
+        });
+        let (rosters, blocked_until) = Default::default();
+        let host = Host { machine: machine.clone(), inboxes, rosters, blocked_until };
+        network.lock().hosts.insert(server, host);
+        (Arc::new(Endpoint { network: network.clone(), server, machine }), inbound.boxed())
     }
 
-    /// What `server` has sent still arrives.
+    /// What has left `server` still arrives.
     pub fn disconnect(&mut self, server: usize) {
-        self.connections.remove(&server);
-        self.links.retain(|&(_, recipient), _| recipient != server);
+        self.hosts.remove(&server);
+        self.connections.retain(|&(sender, recipient), connection| {
+            if sender == server {
+                connection.clear_send_queues();
+            }
+            recipient != server
+        });
     }
 
-    pub fn deliver_due_messages(&mut self, now_ms: u64) {
-        self.now_ms = now_ms;
-        let mut due = Vec::new();
-        for link in self.links.values_mut() {
-            due.extend(std::iter::from_fn(|| link.pop_front_if(|(time_ms, _)| *time_ms <= now_ms)));
+    pub fn deliver_due_messages(&mut self, now: SystemTime) {
+        self.now = now;
+        for (&(sender, recipient), connection) in &mut self.connections {
+            let Some(host) = self.hosts.get(&recipient) else { continue };
+            while let Some(message) = connection.read_message(&host.machine, now) {
+                host.enqueue_message(self.keys[sender], &message);
+            }
         }
-        due.into_iter().for_each(|(_, message)| self.deliver_message(message));
     }
 
-    /// Delivers `message` at once, whatever the conditions.
-    pub fn deliver_message(&self, Message { sender, recipient, channel, bytes }: Message) {
-        if let Some(connection) = self.connections.get(&recipient) {
-            let _ = connection.inbox.unbounded_send(Inbound {
-                channel,
-                sender: self.keys[sender],
-                bytes,
-            });
+    /// Delivers `message` at once, whatever the conditions and the rate limits.
+    pub fn deliver_message(&self, message: Message) {
+        if let Some(host) = self.hosts.get(&message.recipient) {
+            host.enqueue_message(self.keys[message.sender], &message);
         }
+    }
+
+    /// Sends `message` under the conditions and the recipient's rate limits, but not the sender's.
+    pub fn send_message(&mut self, message: Message) {
+        let link = (message.sender, message.recipient);
+        let is_connected = self.accepts_peer(link.0, link.1) && self.accepts_peer(link.1, link.0);
+        let Conditions { delay_ms, loss_probability, cut_links, filter } = &mut self.conditions;
+        if !is_connected || cut_links.contains(&link) || self.rng.random_bool(*loss_probability) {
+            return;
+        }
+        let message = if let Some(filter) = filter { filter(message) } else { Some(message) };
+        let delay = Duration::from_millis(self.rng.random_range(delay_ms.clone()));
+        if let Some(message) = message {
+            self.connections.entry(link).or_default().send_message(message, delay, self.now);
+        }
+    }
+
+    /// Lets every blocked peer reconnect, as it may after `BLOCK_DURATION`.
+    pub fn end_blocks(&mut self) {
+        self.hosts.values_mut().for_each(|host| host.blocked_until.clear());
     }
 
     /// Returns a server, epoch and view with two votes that an honest server never both signs.
@@ -142,26 +199,61 @@ impl PeerNetwork {
         self.votes.iter().find(|(_, votes)| has_conflict(votes)).map(|(key, _)| *key)
     }
 
-    fn send_message(&mut self, message: Message) {
-        let link = (message.sender, message.recipient);
-        let is_connected = self.is_tracking(link.0, link.1) && self.is_tracking(link.1, link.0);
-        let Conditions { delay_ms, loss_probability, cut_links, filter } = &mut self.conditions;
-        if !is_connected || cut_links.contains(&link) || self.rng.random_bool(*loss_probability) {
-            return;
+    fn send_to_peers(&mut self, sender: usize, channel: Channel, keys: &[PeerKey], bytes: Bytes) {
+        if channel == Channel::Votes {
+            let vote = decode_vote(&bytes).expect("an honest server's vote is well-formed");
+            let votes = self.votes.entry((sender, vote.epoch, vote.view)).or_default();
+            if !votes.contains(&vote.subject) {
+                votes.push(vote.subject);
+            }
         }
-        let message = if let Some(filter) = filter { filter(message) } else { Some(message) };
-        let time_ms = self.now_ms + self.rng.random_range(delay_ms.clone());
-        self.links.entry(link).or_default().extend(message.map(|message| (time_ms, message)));
+        for key in keys {
+            let recipient = self.find_server(key);
+            let connection = self.connections.entry((sender, recipient)).or_default();
+            if connection.take_send_token(channel, self.now) {
+                self.hosts[&sender].machine.reserve_core(get_transport_cost(&bytes));
+                self.send_message(Message { sender, recipient, channel, bytes: bytes.clone() });
+            }
+        }
+    }
+
+    fn block_peer(&mut self, server: usize, key: &PeerKey) {
+        let peer = self.find_server(key);
+        self.blocked.insert(peer);
+        self.connections.retain(|&link, _| link != (server, peer) && link != (peer, server));
+        self.hosts.get_mut(&server).unwrap().blocked_until.insert(peer, self.now + BLOCK_DURATION);
     }
 
     fn find_server(&self, key: &PeerKey) -> usize {
         self.keys.iter().position(|known| known == key).unwrap()
     }
 
-    fn is_tracking(&self, server: usize, peer: usize) -> bool {
-        self.connections.get(&server).is_some_and(|connection| {
-            connection.rosters.iter().any(|keys| keys.contains(&self.keys[peer]))
+    fn accepts_peer(&self, server: usize, peer: usize) -> bool {
+        self.hosts.get(&server).is_some_and(|host| {
+            host.rosters.iter().any(|keys| keys.contains(&self.keys[peer]))
+                && host.blocked_until.get(&peer).is_none_or(|&end| end <= self.now)
         })
+    }
+}
+
+impl Host {
+    fn enqueue_message(&self, sender: PeerKey, Message { channel, bytes, .. }: &Message) {
+        let bytes = self.machine.heap.track(|| Bytes::copy_from_slice(bytes));
+        let _ =
+            self.inboxes[*channel as usize].try_send(Inbound { channel: *channel, sender, bytes });
+    }
+}
+
+impl Endpoint {
+    /// Calls `change` once the calling task has paid for its work, unless this run has ended.
+    fn change_network(&self, change: impl FnOnce(&mut PeerNetwork, usize) + Send + 'static) {
+        let Self { network, server, machine } = self.clone();
+        defer_effect(move || {
+            let mut network = network.lock();
+            if network.hosts.get(&server).is_some_and(|host| Arc::ptr_eq(&host.machine, &machine)) {
+                change(&mut network, server);
+            }
+        });
     }
 }
 
@@ -172,41 +264,22 @@ impl PeerSender for Endpoint {
             "a message of {} bytes on {channel:?}",
             bytes.len()
         );
-        let mut network = self.network.lock();
-        // An aborted task may still be polled once after the power was cut.
-        let connection = network.connections.get(&self.server);
-        if connection.is_none_or(|connection| !connection.inbox.same_receiver(&self.inbox)) {
-            return;
-        }
-        if channel == Channel::Votes {
-            let vote = decode_vote(&bytes).expect("an honest server's vote is well-formed");
-            let votes = network.votes.entry((self.server, vote.epoch, vote.view)).or_default();
-            if !votes.contains(&vote.subject) {
-                votes.push(vote.subject);
-            }
-        }
-        for key in recipients {
-            let recipient = network.find_server(key);
-            network.send_message(Message {
-                sender: self.server,
-                recipient,
-                channel,
-                bytes: bytes.clone(),
-            });
-        }
+        let keys = recipients.to_vec();
+        self.change_network(move |network, server| {
+            network.send_to_peers(server, channel, &keys, bytes)
+        });
     }
 
     fn track_roster(&self, roster: &Roster) {
-        if let Some(connection) = self.network.lock().connections.get_mut(&self.server) {
-            connection.rosters.swap(0, 1);
-            connection.rosters[1] =
-                roster.members.iter().map(|member| member.descriptor.identity_key).collect();
-        }
+        let keys = roster.members.iter().map(|member| member.descriptor.identity_key).collect();
+        self.change_network(move |network, server| {
+            let rosters = &mut network.hosts.get_mut(&server).unwrap().rosters;
+            rosters.swap(0, 1);
+            rosters[1] = keys;
+        });
     }
 
-    fn block_peer(&self, peer: &PeerKey) {
-        let mut network = self.network.lock();
-        let server = network.find_server(peer);
-        network.blocked.insert(server);
+    fn block_peer(&self, &peer: &PeerKey) {
+        self.change_network(move |network, server| network.block_peer(server, &peer));
     }
 }

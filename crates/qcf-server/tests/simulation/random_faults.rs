@@ -2,9 +2,10 @@
 //!
 //! `QCF_SIMULATION_SEEDS=100..200` selects other seeds, and `--nocapture` shows each fault.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range};
 
 use qcf_consensus::{Dissemination, Tuning, VoteRouting};
+use qcf_store::fault_injection::PowerLoss;
 use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
@@ -27,6 +28,7 @@ const RECOVERY_TIMEOUT_MS: u64 = 15_000;
 enum Fault {
     Crash,
     Restart,
+    Pause,
     CrashEverywhere,
     StartEverywhere,
     Partition,
@@ -97,6 +99,7 @@ async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
     let weights = [
         (Crash, 3),
         (Restart, 3),
+        (Pause, 2),
         (CrashEverywhere, 1),
         (StartEverywhere, 4),
         (Partition, 2),
@@ -160,8 +163,9 @@ async fn heal_quorum(cluster: &mut Cluster) -> u64 {
         server != spare
             && cluster.servers[server]
                 .disk
-                .links
+                .keys
                 .lock()
+                .links
                 .iter()
                 .any(|link| link.config.roster.version > 0)
     };
@@ -199,21 +203,31 @@ async fn start_everywhere(cluster: &mut Cluster) {
     }
 }
 
+/// Loses all, some or none of the writes that `server` has not synced.
+async fn stop_randomly(cluster: &mut Cluster, server: usize) {
+    let tear = PowerLoss::Tear { seed: cluster.rng.random() };
+    let power_losses = [PowerLoss::DropAll, tear, PowerLoss::KeepAll];
+    let power_loss = *power_losses.choose(&mut cluster.rng).unwrap();
+    cluster.stop_server(server, power_loss).await;
+}
+
 impl Injector {
     async fn inject_fault(&mut self, cluster: &mut Cluster, fault: Fault, server: usize) {
         let (server_count, rng) = (cluster.servers.len(), &mut cluster.rng);
         let links = (0..server_count)
             .flat_map(|sender| (0..server_count).map(move |recipient| (sender, recipient)));
         match fault {
-            Fault::Crash => cluster.crash_server(server).await,
+            Fault::Crash => stop_randomly(cluster, server).await,
+            Fault::Pause => cluster.set_paused(server, true),
             Fault::Restart => {
-                cluster.servers[server].skew = Duration::from_millis(rng.random_range(0..300));
-                cluster.crash_server(server).await;
+                let offset_ms = rng.random_range(0..300);
+                cluster.set_clock_offset(server, offset_ms);
+                stop_randomly(cluster, server).await;
                 cluster.start_server(server).await;
             }
             Fault::CrashEverywhere => {
                 for server in 0..server_count {
-                    cluster.crash_server(server).await;
+                    stop_randomly(cluster, server).await;
                 }
             }
             Fault::StartEverywhere => start_everywhere(cluster).await,

@@ -76,6 +76,7 @@ impl FileExt for File {
         if let Some((device, path)) = &self.location {
             let mut device = device.lock();
             device.admit_read(path, &(offset..offset + buffer.len() as u64))?;
+            device.counters.read_count += 1;
             device.counters.read_size += buffer.len() as u64;
         }
         self.inner.read_at(buffer, offset)
@@ -87,6 +88,7 @@ impl FileExt for File {
         };
         let (mut device, offsets) = (device.lock(), offset..offset + bytes.len() as u64);
         device.admit_write(path, &offsets, self.metadata()?.len())?;
+        device.counters.write_count += 1;
         device.counters.written_size += bytes.len() as u64;
         device.unsynced.save_content(&self.inner, offsets)?;
         self.inner.write_at(bytes, offset)

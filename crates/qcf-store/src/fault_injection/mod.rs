@@ -49,6 +49,8 @@ pub enum PowerLoss {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     pub sync_count: u64,
+    pub read_count: u64,
+    pub write_count: u64,
     pub read_size: u64,
     pub written_size: u64,
 }

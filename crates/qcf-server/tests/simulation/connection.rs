@@ -1,0 +1,129 @@
+//! One direction of a peer connection, with the queues and rate limits of `qcf_consensus::p2p`.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use qcf_consensus::Channel;
+
+use crate::{machine::Machine, network::Message};
+
+/// Each of the sender's two queues drops messages beyond this count.
+const SEND_QUEUE_CAPACITY: usize = 1024;
+const MESSAGE_BURST_COUNT: u32 = 64;
+/// The bytes that TCP takes from the sender before the receiver has read them.
+const WINDOW_SIZE: usize = 4 << 20;
+/// 1 Gbit/s.
+const BYTE_TRANSMISSION_TIME: Duration = Duration::from_nanos(8);
+/// The system calls and the encryption at each end.
+const MESSAGE_COST: Duration = Duration::from_micros(10);
+const BYTE_COST: Duration = Duration::from_nanos(1);
+/// The network advances in steps, so work that ends within one step counts as done.
+pub const STEP: Duration = Duration::from_millis(2);
+
+pub struct Connection {
+    /// The messages with priority and those without, each with its propagation delay.
+    send_queues: [VecDeque<(Duration, Message)>; 2],
+    /// Each with its arrival time.
+    in_flight: VecDeque<(SystemTime, Message)>,
+    in_flight_size: usize,
+    wire_idle_time: SystemTime,
+    reader_idle_time: SystemTime,
+    send_limiter: RateLimiter,
+    read_limiter: RateLimiter,
+}
+
+/// For each channel, the time at which its token bucket is full.
+struct RateLimiter([SystemTime; Channel::ALL.len()]);
+
+impl Default for Connection {
+    fn default() -> Self {
+        let create_limiter = || RateLimiter([SystemTime::UNIX_EPOCH; Channel::ALL.len()]);
+        Self {
+            send_queues: Default::default(),
+            in_flight: VecDeque::new(),
+            in_flight_size: 0,
+            wire_idle_time: SystemTime::UNIX_EPOCH,
+            reader_idle_time: SystemTime::UNIX_EPOCH,
+            send_limiter: create_limiter(),
+            read_limiter: create_limiter(),
+        }
+    }
+}
+
+impl Connection {
+    /// Returns whether an honest sender's rate limit admits one more message on `channel`.
+    pub fn take_send_token(&mut self, channel: Channel, now: SystemTime) -> bool {
+        self.send_limiter.take_token(channel, now)
+    }
+
+    pub fn send_message(&mut self, message: Message, delay: Duration, now: SystemTime) {
+        let is_bulk = matches!(message.channel, Channel::Pending | Channel::Recovery);
+        let queue = &mut self.send_queues[usize::from(is_bulk)];
+        if queue.len() < SEND_QUEUE_CAPACITY {
+            queue.push_back((delay, message));
+        }
+        self.transmit_messages(now);
+    }
+
+    /// Drops the messages that have not left the sender.
+    pub fn clear_send_queues(&mut self) {
+        self.send_queues = Default::default();
+    }
+
+    /// Returns the next message that `reader` has decrypted by `now`. A message over its channel's
+    /// rate holds up the whole connection.
+    pub fn read_message(&mut self, reader: &Machine, now: SystemTime) -> Option<Message> {
+        self.transmit_messages(now);
+        let is_reading = reader.is_running() && self.reader_idle_time <= now + STEP;
+        let (_, message) = self.in_flight.pop_front_if(|(arrival_time, message)| {
+            is_reading && *arrival_time <= now && self.read_limiter.take_token(message.channel, now)
+        })?;
+        self.in_flight_size -= message.bytes.len();
+        self.reader_idle_time = reader.reserve_core(get_transport_cost(&message.bytes));
+        Some(message)
+    }
+
+    fn transmit_messages(&mut self, now: SystemTime) {
+        while self.in_flight_size < WINDOW_SIZE
+            && self.wire_idle_time <= now + STEP
+            && let Some((delay, message)) =
+                self.send_queues.iter_mut().find_map(VecDeque::pop_front)
+        {
+            let size = message.bytes.len();
+            self.wire_idle_time =
+                self.wire_idle_time.max(now) + BYTE_TRANSMISSION_TIME * size as u32;
+            self.in_flight_size += size;
+            // The sender's buffer is released here.
+            let message = Message { bytes: Bytes::copy_from_slice(&message.bytes), ..message };
+            self.in_flight.push_back((self.wire_idle_time + delay, message));
+        }
+    }
+}
+
+impl RateLimiter {
+    fn take_token(&mut self, channel: Channel, now: SystemTime) -> bool {
+        let interval = Duration::from_secs(1) / get_message_rate_per_s(channel);
+        let full_time = self.0[channel as usize].max(now) + interval;
+        let has_token = full_time <= now + interval * MESSAGE_BURST_COUNT;
+        if has_token {
+            self.0[channel as usize] = full_time;
+        }
+        has_token
+    }
+}
+
+/// Returns the CPU time that sending or receiving `bytes` takes.
+pub fn get_transport_cost(bytes: &[u8]) -> Duration {
+    MESSAGE_COST + BYTE_COST * bytes.len() as u32
+}
+
+pub fn get_message_rate_per_s(channel: Channel) -> u32 {
+    match channel {
+        Channel::Votes | Channel::Certificates | Channel::Pending => 256,
+        Channel::Resolver | Channel::Proposals => 64,
+        Channel::Recovery => 512,
+    }
+}

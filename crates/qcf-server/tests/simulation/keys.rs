@@ -1,0 +1,52 @@
+//! The key directory of a simulated server, in memory. Every change is durable at once.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qcf_ceremony::RosterKeys;
+use qcf_protocol::{Link, Network, Roster, testing::TestServer};
+use qcf_server::replica::KeySource;
+
+#[derive(Clone, Default)]
+pub struct KeyFiles {
+    pub links: Vec<Link>,
+    /// The keys of the roster versions below this one have been erased.
+    pub first_version: u32,
+}
+
+/// A server has equal keys in every roster, but each version's copy is erased by itself.
+pub struct SimulatedKeys {
+    keys: RosterKeys,
+    files: Arc<Mutex<KeyFiles>>,
+}
+
+impl SimulatedKeys {
+    pub fn new(server: &TestServer, files: Arc<Mutex<KeyFiles>>) -> Self {
+        let signing_key = server.signing_key.clone();
+        Self { keys: RosterKeys { signing_key, share: server.share.into() }, files }
+    }
+}
+
+impl KeySource for SimulatedKeys {
+    fn load_roster_keys(&self, roster: &Roster) -> anyhow::Result<Option<RosterKeys>> {
+        let public_key = self.keys.signing_key.get_public_key();
+        let has_keys = roster.version >= self.files.lock().first_version
+            && roster.members.iter().any(|member| member.signing_key == public_key);
+        Ok(has_keys.then(|| self.keys.clone()))
+    }
+
+    fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()> {
+        let first_version = &mut self.files.lock().first_version;
+        *first_version = current.version.max(*first_version);
+        Ok(())
+    }
+
+    fn load_links(&self) -> anyhow::Result<Vec<Link>> {
+        Ok(self.files.lock().links.clone())
+    }
+
+    fn save_links(&self, network: &Network) -> anyhow::Result<()> {
+        self.files.lock().links = network.list_links();
+        Ok(())
+    }
+}
