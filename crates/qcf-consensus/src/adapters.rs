@@ -13,9 +13,7 @@ use commonware_consensus::{
     types::Round,
 };
 use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey, sha256};
-use commonware_p2p::{
-    BlockedSubscription, Blocker, CheckedSender, LimitedSender, Message, Receiver, Recipients,
-};
+use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::IoBufs;
 use commonware_utils::{
     Participant,
@@ -28,12 +26,15 @@ use tokio::sync::mpsc;
 
 use crate::{
     Channel, EngineEvent, PeerSender,
+    blocklist::{Blocklist, Misbehavior},
     engine::{BlockReply, Slot},
     p2p::to_peer_key,
     router::Router,
     scheme::{Scheme, unpack_certificate},
-    votes::{get_signer, prefix_epoch, summarize_vote, to_certificate},
+    votes::{get_attestation, prefix_epoch, summarize_vote, to_certificate},
 };
+
+pub(crate) type GetTime = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
 /// Everything that the engine calls, except its network channels.
 #[derive(Clone)]
@@ -42,7 +43,8 @@ pub(crate) struct Application {
     pub(crate) router: Arc<Mutex<Router>>,
     pub(crate) peer_sender: Arc<dyn PeerSender>,
     pub(crate) events: mpsc::Sender<EngineEvent>,
-    pub(crate) clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    pub(crate) blocklist: Arc<Blocklist>,
+    pub(crate) clock: GetTime,
     /// Keeps the engine's subscriptions to the list of blocked peers open.
     pub(crate) subscriptions: Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>,
 }
@@ -57,9 +59,6 @@ pub(crate) struct AddressedSender<'a> {
     sender: &'a ChannelSender,
     recipients: Recipients<PublicKey>,
 }
-
-#[derive(Debug)]
-pub(crate) struct ChannelReceiver(pub(crate) mpsc::Receiver<Message<PublicKey>>);
 
 impl Application {
     /// An event that finds the queue full is lost, which costs a view or delays a commit until the
@@ -122,6 +121,7 @@ impl Reporter for Application {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let vote = match activity {
             Activity::Finalization(finalization) => {
+                self.scheme.lock_certificates().record_finalization(finalization.view().get());
                 let block = Digest(finalization.proposal.payload.0);
                 return self.emit(EngineEvent::Finalized {
                     block,
@@ -141,7 +141,7 @@ impl Reporter for Application {
             Activity::Finalize(vote) => Vote::Finalize(vote),
             _ => return Feedback::Ok,
         };
-        if self.scheme.me().is_some_and(|me| me.index() == get_signer(&vote)) {
+        if self.scheme.me().is_some_and(|me| me.index() == get_attestation(&vote).signer) {
             self.router.lock().record_own_vote(summarize_vote(self.scheme.get_epoch(), &vote));
         }
         Feedback::Ok
@@ -151,10 +151,10 @@ impl Reporter for Application {
 impl Blocker for Application {
     type PublicKey = PublicKey;
 
-    fn block(&mut self, peer: PublicKey) -> Feedback {
-        let peer = to_peer_key(&peer);
-        if !self.router.lock().is_speculative_leader(&peer) {
-            self.peer_sender.block_peer(&peer);
+    /// The accusation is no evidence, but the engine makes one whenever a vote fails verification.
+    fn block(&mut self, _accused: PublicKey) -> Feedback {
+        for forger in self.scheme.take_forgers() {
+            self.blocklist.block_peer(forger, Misbehavior::ForgedVote);
         }
         Feedback::Ok
     }
@@ -229,18 +229,5 @@ impl CheckedSender for AddressedSender<'_> {
             );
         }
         Unreliable::new(Feedback::Ok)
-    }
-}
-
-impl Receiver for ChannelReceiver {
-    type Error = std::io::Error;
-    type PublicKey = PublicKey;
-
-    async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
-        self.0.recv().await.ok_or(std::io::ErrorKind::BrokenPipe.into())
-    }
-
-    fn capacity(&self) -> NonZeroUsize {
-        NonZeroUsize::new(self.0.max_capacity()).unwrap_or(NonZeroUsize::MIN)
     }
 }

@@ -1,7 +1,6 @@
 //! One Simplex instance: the consensus of one epoch.
 
 use std::{
-    collections::BTreeMap,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -9,14 +8,13 @@ use std::{
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{
+    Epochable,
     simplex::{
-        self, Floor, ForwardPolicy, SkipBudget, SkipPolicy,
-        types::{Certificate as EngineCertificate, Vote},
+        self, Floor, ForwardPolicy, SkipBudget, SkipPolicy, types::Certificate as EngineCertificate,
     },
     types::{Epoch, ViewDelta},
 };
-use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey, sha256};
-use commonware_p2p::Message;
+use commonware_cryptography::{certificate::Scheme as _, sha256};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
     Clock, Error, Handle, Metrics, Spawner, Storage, buffer::paged::CacheRef,
@@ -24,27 +22,30 @@ use commonware_runtime::{
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use parking_lot::Mutex;
 use qcf_crypto::multisig::SigningKey;
-use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers, VoteSubject};
+use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers};
 use rand::CryptoRng;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    Channel, PeerKey, PeerSender, Timeouts, VoteRouting,
-    adapters::{Application, ChannelReceiver, ChannelSender},
+    Channel, MAX_ENGINE_MESSAGE_SIZE, PeerKey, PeerSender, Timeouts, VoteRouting,
+    adapters::{Application, ChannelSender, GetTime},
+    blocklist::{Blocklist, Misbehavior},
+    held_votes::{HELD_VOTE_COUNT, HeldVotes},
+    inbox::{InboxSender, create_inbox},
     leaders::Penalties,
     router::Router,
     scheme::Scheme,
-    votes::{EngineVote, VoteSummary, get_signer, split_epoch, summarize_vote, to_finalization},
+    votes::{
+        EngineVote, VoteSummary, get_attestation, split_epoch, summarize_vote, to_finalization,
+    },
 };
 
-/// Holds the votes of ten views at the largest roster.
-const QUEUE_CAPACITY: usize = 4096;
-/// The views below its last finalization in which the engine still takes certificates.
-pub(crate) const RETAINED_VIEW_COUNT: u64 = 16;
-/// No message of the engine is larger.
-const MAX_MESSAGE_SIZE: usize = 1024;
-/// The three votes of a view, and one of the view before.
-const HELD_VOTE_COUNT: usize = 4;
+const EVENT_QUEUE_CAPACITY: usize = 4096;
+/// The views below its last finalization for which the engine keeps its state.
+const RETAINED_VIEW_COUNT: u64 = 16;
+/// Older votes are dropped. After a jump, the engine would allocate state for any view that it
+/// skipped and that a vote names.
+const MAX_VOTE_AGE_VIEWS: u64 = 64;
 
 /// The tokio runtime of a server, or the deterministic one of a simulation.
 pub trait Runtime: Clock + CryptoRng + Spawner + Storage + Metrics {}
@@ -112,10 +113,11 @@ pub struct Engine {
     scheme: Scheme,
     router: Arc<Mutex<Router>>,
     /// By channel.
-    inboxes: Vec<mpsc::Sender<Message<PublicKey>>>,
+    inboxes: Vec<InboxSender>,
+    blocklist: Arc<Blocklist>,
     events: mpsc::Receiver<EngineEvent>,
-    /// The latest votes of each server by (view, kind), to return to it when it restarts.
-    held_votes: Vec<BTreeMap<(u64, u8), Bytes>>,
+    /// By roster index.
+    held_votes: Vec<HeldVotes>,
     task: Handle<()>,
 }
 
@@ -156,16 +158,23 @@ impl Engine {
             context.current(),
         );
         router.penalties = penalties;
-        router.committed_view = floor.1.as_ref().map_or(0, |certificate| certificate.view);
         let router = Arc::new(Mutex::new(router));
-        let (event_sender, events) = mpsc::channel(QUEUE_CAPACITY);
+        let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let clock = context.child("clock");
+        let clock: GetTime = Arc::new(move || clock.current());
+        let blocklist = Arc::new(Blocklist::new(
+            scheme.list_identity_keys(),
+            peer_sender.clone(),
+            clock.clone(),
+            predecessor.as_ref().map(|engine| &*engine.blocklist),
+        ));
         let application = Application {
             scheme: scheme.clone(),
             router: router.clone(),
             peer_sender,
             events: event_sender,
-            clock: Arc::new(move || clock.current()),
+            blocklist: blocklist.clone(),
+            clock,
             subscriptions: Arc::default(),
         };
         let floor = match floor {
@@ -205,16 +214,13 @@ impl Engine {
         let mut inboxes = Vec::new();
         let [votes, certificates, resolver] =
             [Channel::Votes, Channel::Certificates, Channel::Resolver].map(|channel| {
-                let (inbox, receiver) = mpsc::channel(QUEUE_CAPACITY);
+                let (inbox, receiver) = create_inbox(channel, scheme.clone(), blocklist.clone());
                 inboxes.push(inbox);
-                (
-                    ChannelSender { application: application.clone(), channel },
-                    ChannelReceiver(receiver),
-                )
+                (ChannelSender { application: application.clone(), channel }, receiver)
             });
         let held_votes = match &predecessor {
             Some(engine) if engine.scheme.get_epoch() == epoch => engine.held_votes.clone(),
-            _ => vec![BTreeMap::new(); scheme.participants().len()],
+            _ => vec![HeldVotes::default(); scheme.participants().len()],
         };
         let task = context.spawn(move |context| async move {
             if let Some(predecessor) = predecessor {
@@ -230,7 +236,7 @@ impl Engine {
                 .start(votes, certificates, resolver)
                 .await;
         });
-        Self { scheme, router, inboxes, events, held_votes, task }
+        Self { scheme, router, inboxes, blocklist, events, held_votes, task }
     }
 
     /// Returns `None` if the engine has stopped, as after an error of its journal.
@@ -243,7 +249,7 @@ impl Engine {
     }
 
     /// Passes on a message of the vote, certificate or resolver channel from a member of the
-    /// roster. One without content is a heartbeat.
+    /// roster. One without content is a heartbeat. It verifies no signature.
     pub fn deliver(
         &mut self,
         channel: Channel,
@@ -252,19 +258,23 @@ impl Engine {
         now: SystemTime,
     ) {
         let Some((epoch, content)) = split_epoch(bytes) else { return };
-        if epoch != self.scheme.get_epoch() || content.len() > MAX_MESSAGE_SIZE {
+        if epoch != self.scheme.get_epoch() || self.blocklist.is_blocked(sender) {
             return;
         }
         self.router.lock().record_peer_message(sender, now);
-        if content.is_empty() {
-            return;
+        let is_needed = match channel {
+            _ if bytes.len() > MAX_ENGINE_MESSAGE_SIZE => {
+                Err(Misbehavior::Malformed { size: content.len() })
+            }
+            _ if content.is_empty() => Ok(false),
+            Channel::Votes => self.record_vote(sender, &content),
+            _ => Ok(true),
+        };
+        match is_needed {
+            Ok(true) => self.enqueue(channel, sender, content),
+            Ok(false) => {}
+            Err(misbehavior) => self.blocklist.block_peer(sender, misbehavior),
         }
-        if channel == Channel::Votes
-            && let Ok(vote) = EngineVote::decode(content.clone())
-        {
-            self.hold_vote(sender, &summarize_vote(epoch, &vote), &content);
-        }
-        self.enqueue(channel, sender, content);
     }
 
     /// Moves the engine past a checkpoint of its epoch that `sender` supplied outside the engine.
@@ -288,11 +298,9 @@ impl Engine {
         self.router.lock().flush_deferred(now)
     }
 
-    /// `penalties` are those after the checkpoint of `committed_view`.
-    pub fn set_penalties(&self, penalties: &Penalties, committed_view: u64) {
-        let mut router = self.router.lock();
-        router.penalties.clone_from(penalties);
-        router.committed_view = committed_view;
+    /// `penalties` are those of the committed state.
+    pub fn set_penalties(&self, penalties: &Penalties) {
+        self.router.lock().penalties.clone_from(penalties);
     }
 
     pub fn get_leader(&self, view: u64) -> ServerIndex {
@@ -301,17 +309,19 @@ impl Engine {
 
     /// Returns the latest votes that `server` sent here.
     pub fn list_held_votes(&self, server: ServerIndex) -> Vec<Vec<u8>> {
-        self.held_votes[usize::from(server)].values().map(|vote| vote.to_vec()).collect()
+        self.held_votes[usize::from(server)].list_votes()
     }
 
     /// Returns the votes among `held_votes` that are above `view`, carry this server's valid
     /// signature and are not in its journal. Any one proves that the journal was rolled back or
     /// is still replaying.
+    ///
+    /// `peer` holds only what this server sent to it, so an invalid signature blocks it.
     pub fn find_forgotten_votes(
         &self,
+        peer: ServerIndex,
         held_votes: &[Vec<u8>],
         view: u64,
-        rng: &mut impl CryptoRng,
     ) -> Vec<VoteSummary> {
         let own_participant = self.scheme.me().map(|me| me.index());
         let votes = held_votes
@@ -320,18 +330,20 @@ impl Engine {
             .filter_map(|bytes| EngineVote::decode(Bytes::copy_from_slice(bytes)).ok());
         let check_vote = |vote: EngineVote| {
             let summary = summarize_vote(self.scheme.get_epoch(), &vote);
-            let is_own = Some(get_signer(&vote)) == own_participant;
-            let is_forgotten = is_own
+            let attestation = get_attestation(&vote);
+            let is_unknown = Some(attestation.signer) == own_participant
+                && vote.epoch().get() == summary.epoch
                 && summary.view > view
-                && !self.has_cast(&summary)
-                && match &vote {
-                    Vote::Notarize(vote) => vote.verify(rng, &self.scheme, &Sequential),
-                    Vote::Nullify(vote) => {
-                        vote.verify::<_, sha256::Digest>(rng, &self.scheme, &Sequential)
-                    }
-                    Vote::Finalize(vote) => vote.verify(rng, &self.scheme, &Sequential),
-                };
-            is_forgotten.then_some(summary)
+                && !self.has_cast(&summary);
+            // Ignoring a blocked peer is safe: it could have withheld the votes.
+            if !is_unknown || self.blocklist.is_blocked(peer) {
+                return None;
+            }
+            if !self.scheme.verify_vote(summary.view, summary.subject, attestation) {
+                self.blocklist.block_peer(peer, Misbehavior::ForgedVote);
+                return None;
+            }
+            Some(summary)
         };
         votes.filter_map(check_vote).collect()
     }
@@ -353,25 +365,26 @@ impl Engine {
         }
     }
 
-    fn hold_vote(&mut self, sender: ServerIndex, vote: &VoteSummary, content: &[u8]) {
-        self.router.lock().record_peer_vote(sender, vote);
-        let kind = match vote.subject {
-            VoteSubject::Notarize { .. } => 0,
-            VoteSubject::Nullify => 1,
-            VoteSubject::Finalize { .. } => 2,
-        };
-        let votes = &mut self.held_votes[usize::from(sender)];
-        votes.insert((vote.view, kind), Bytes::copy_from_slice(content));
-        if votes.len() > HELD_VOTE_COUNT {
-            votes.pop_first();
+    /// Returns whether the engine needs the vote in `content`.
+    fn record_vote(&mut self, sender: ServerIndex, content: &Bytes) -> Result<bool, Misbehavior> {
+        let epoch = self.scheme.get_epoch();
+        let vote = EngineVote::decode(content.clone())
+            .ok()
+            .filter(|vote| vote.epoch().get() == epoch)
+            .ok_or(Misbehavior::Malformed { size: content.len() })?;
+        let summary = summarize_vote(epoch, &vote);
+        if self.scheme.get_index(get_attestation(&vote).signer) != Some(sender) {
+            return Err(Misbehavior::WrongSigner { view: summary.view });
         }
+        self.held_votes[usize::from(sender)].insert(&summary, content)?;
+        let mut router = self.router.lock();
+        router.record_peer_vote(sender, &summary);
+        Ok(summary.view >= router.entered_view.saturating_sub(MAX_VOTE_AGE_VIEWS))
     }
 
     fn enqueue(&self, channel: Channel, sender: ServerIndex, content: Bytes) {
-        let key =
-            self.scheme.participants()[usize::from(self.scheme.get_participant(sender))].clone();
         if let Some(inbox) = self.inboxes.get(channel as usize) {
-            let _ = inbox.try_send((key, content.into()));
+            inbox.enqueue(sender, content);
         }
     }
 }

@@ -14,7 +14,7 @@ use qcf_protocol::{Digest, ServerIndex, roster::get_fault_limit};
 
 /// A penalty starts this many views after the block that records it, when every server has
 /// finalized that block.
-pub(crate) const ACTIVATION_DELAY_VIEWS: u64 = 4;
+const ACTIVATION_DELAY_VIEWS: u64 = 4;
 /// The first penalty lasts about 50 s at 40 servers; each further one lasts four times as long.
 const FIRST_PENALTY_ROTATIONS: u64 = 8;
 const MAX_STRIKE_COUNT: u8 = 5;

@@ -4,8 +4,13 @@
 //! and message routing, and hides its types behind [`Engine`] and [`PeerSender`].
 
 mod adapters;
+mod blocklist;
+mod certificates;
+mod context;
 mod engine;
 mod failure_detector;
+mod held_votes;
+mod inbox;
 pub mod leaders;
 pub mod p2p;
 mod peers;
@@ -14,6 +19,10 @@ mod scheme;
 mod tuning;
 pub mod votes;
 
+pub use context::MonotonicContext;
 pub use engine::{BlockReply, Engine, EngineConfig, EngineEvent, Runtime, Slot};
-pub use peers::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender};
+pub use peers::{
+    BLOCK_DURATION, Channel, Inbound, MAX_ENGINE_MESSAGE_SIZE, MAX_PEER_MESSAGE_SIZE,
+    MESSAGE_BURST_COUNT, PeerKey, PeerSender,
+};
 pub use tuning::{Dissemination, Timeouts, Tuning, VoteRouting};

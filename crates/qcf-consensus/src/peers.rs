@@ -1,13 +1,21 @@
 //! The peer network as the replica and the engine see it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use qcf_protocol::Roster;
+use qcf_protocol::{Descriptor, Roster};
 
 /// A server's identity key.
 pub type PeerKey = qcf_crypto::ed25519::PublicKey;
 
 /// Holds the largest block, or the heads of three periods of the most mailboxes.
 pub const MAX_PEER_MESSAGE_SIZE: usize = 5 * 1024 * 1024;
+/// No vote, certificate or resolver message is larger.
+pub const MAX_ENGINE_MESSAGE_SIZE: usize = 256;
+/// How many messages a peer may send on one channel at once, ahead of the channel's rate.
+pub const MESSAGE_BURST_COUNT: u32 = 64;
+/// How long [`PeerSender::block_peer`] disconnects a peer.
+pub const BLOCK_DURATION: Duration = Duration::from_secs(30);
 
 /// Each channel has its own queue and its own rate limit for each peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +47,11 @@ pub trait PeerSender: Send + Sync + 'static {
     /// Connects to the members of `roster`, and stays connected to those of the roster before it.
     fn track_roster(&self, roster: &Roster);
 
-    /// Disconnects, for a while, a peer that provably broke the protocol.
+    /// Also connects to `descriptors`, the servers that a change is about to add. Each call
+    /// replaces the last.
+    fn track_pending_members(&self, _descriptors: &[Descriptor]) {}
+
+    /// Disconnects, for [`BLOCK_DURATION`], a peer that provably broke the protocol.
     fn block_peer(&self, peer: &PeerKey);
 }
 
@@ -52,4 +64,14 @@ impl Channel {
         Self::Pending,
         Self::Recovery,
     ];
+
+    /// Returns the messages a second that are read from one peer: several times what an honest one
+    /// sends. Beyond that rate, the sender drops messages and the receiver stops reading.
+    pub fn get_message_rate_per_s(self) -> u32 {
+        match self {
+            Self::Votes | Self::Certificates | Self::Pending => 256,
+            Self::Resolver | Self::Proposals => 64,
+            Self::Recovery => 512,
+        }
+    }
 }

@@ -14,9 +14,8 @@ use qcf_protocol::{ServerIndex, VoteSubject};
 
 use crate::{
     Channel, PeerKey, PeerSender, Timeouts, VoteRouting,
-    engine::RETAINED_VIEW_COUNT,
     failure_detector::FailureDetector,
-    leaders::{ACTIVATION_DELAY_VIEWS, LeaderSchedule, Penalties},
+    leaders::{LeaderSchedule, Penalties},
     scheme::Scheme,
     votes::{EngineVote, VoteSummary, prefix_epoch, summarize_vote},
 };
@@ -29,13 +28,8 @@ pub(crate) struct Router {
     pub(crate) scheme: Scheme,
     pub(crate) schedule: LeaderSchedule,
     pub(crate) penalties: Penalties,
-    /// The view of the committed checkpoint, which `penalties` are from.
-    pub(crate) committed_view: u64,
-    /// For each server, the highest view that it was elected for while a penalty may have been
-    /// unknown here.
-    speculative_views: Vec<Option<u64>>,
-    /// The engine replays its journal before it sends anything.
-    is_replaying: bool,
+    /// The highest view that the engine has entered.
+    pub(crate) entered_view: u64,
     /// This server's latest votes, from its journal and since.
     own_votes: VecDeque<VoteSummary>,
     own_index: Option<ServerIndex>,
@@ -72,14 +66,11 @@ impl Router {
         now: SystemTime,
     ) -> Self {
         let config = scheme.get_network().get_config();
-        let keys: Vec<_> =
-            config.roster.members.iter().map(|member| member.descriptor.identity_key).collect();
+        let keys = scheme.list_identity_keys();
         Self {
             schedule: LeaderSchedule { seed: config.compute_digest(), server_count: keys.len() },
             penalties: Penalties::default(),
-            committed_view: 0,
-            speculative_views: vec![None; keys.len()],
-            is_replaying: true,
+            entered_view: 0,
             own_votes: VecDeque::new(),
             entered_views: vec![0; keys.len()],
             certificates: BTreeSet::new(),
@@ -107,36 +98,14 @@ impl Router {
     /// server, which proposes nothing and so votes to nullify the view at once. A nullify vote
     /// names no leader, and is safe at any time before a finalize vote.
     pub(crate) fn elect_leader(&mut self, view: u64, now: SystemTime) -> ServerIndex {
-        let mut leader = self.get_leader(view);
-        if let (Some(detector), Some(own_index)) = (&self.failure_detector, self.own_index)
-            && detector.is_down(leader, now)
-        {
-            leader = own_index;
-        }
-        if view > self.committed_view + ACTIVATION_DELAY_VIEWS {
-            let speculative_view = &mut self.speculative_views[usize::from(leader)];
-            *speculative_view = Some(view).max(*speculative_view);
-        }
-        leader
-    }
-
-    /// Returns whether the engine may wrongly take `peer` for a leader. It accuses its leader of
-    /// equivocation when the block of the true leader is notarized.
-    pub(crate) fn is_speculative_leader(&self, peer: &PeerKey) -> bool {
-        let speculative_view = self
-            .keys
-            .iter()
-            .position(|key| key == peer)
-            .and_then(|index| self.speculative_views[index]);
-        speculative_view.is_some_and(|view| view + RETAINED_VIEW_COUNT >= self.committed_view)
+        self.entered_view = view.max(self.entered_view);
+        let leader = self.get_leader(view);
+        let is_down =
+            self.failure_detector.as_ref().is_some_and(|detector| detector.is_down(leader, now));
+        self.own_index.filter(|_| is_down).unwrap_or(leader)
     }
 
     pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {
-        // An earlier engine may have cast this vote under a wrong guess, whoever the true leader
-        // is.
-        if self.is_replaying {
-            self.speculative_views.iter_mut().for_each(|view| *view = Some(vote.view).max(*view));
-        }
         if self.own_votes.len() == HISTORY_LENGTH {
             self.own_votes.pop_front();
         }
@@ -162,7 +131,6 @@ impl Router {
 
     /// Routes a message that the engine addressed to every server.
     pub(crate) fn broadcast(&mut self, channel: Channel, content: Bytes, now: SystemTime) {
-        self.is_replaying = false;
         let bytes = prefix_epoch(self.scheme.get_epoch(), &content);
         let deferral = match (self.routing, channel) {
             (VoteRouting::Collectors, Channel::Votes) => {

@@ -3,7 +3,7 @@
 //! The engine numbers servers by the order of their keys. That number stays inside this crate:
 //! certificates name signers by roster index.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use commonware_consensus::simplex::types::Subject;
 use commonware_cryptography::{
@@ -13,11 +13,16 @@ use commonware_cryptography::{
 };
 use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set, sequence::FixedBytes};
+use parking_lot::{Mutex, MutexGuard};
 use qcf_crypto::multisig::{self, Signature, SigningKey};
 use qcf_protocol::{Digest, Network, ServerIndex, Signers, VoteSubject, codec::encode};
 use rand::CryptoRng;
 
-use crate::p2p::{to_engine_key, to_peer_key};
+use crate::{
+    PeerKey,
+    certificates::CertificateCache,
+    p2p::{to_engine_key, to_peer_key},
+};
 
 /// The borsh encoding of ([`Signers`], [`Signature`]).
 pub(crate) type EngineCertificate = FixedBytes<64>;
@@ -34,6 +39,9 @@ struct Inner {
     signer: Option<(ServerIndex, SigningKey)>,
     /// The fence: no vote is signed for an earlier view, or at all if this is `None`.
     first_signable_view: Option<u64>,
+    certificates: Mutex<CertificateCache>,
+    /// The signers of votes that failed verification, until they are blocked.
+    forgers: Mutex<BTreeSet<ServerIndex>>,
 }
 
 impl Scheme {
@@ -50,7 +58,15 @@ impl Scheme {
         let participants = Set::from_iter_dedup(keys);
         let indexes =
             participants.iter().filter_map(|key| roster.find_index(&to_peer_key(key))).collect();
-        Self(Arc::new(Inner { network, participants, indexes, signer, first_signable_view }))
+        Self(Arc::new(Inner {
+            network,
+            participants,
+            indexes,
+            signer,
+            first_signable_view,
+            certificates: Mutex::default(),
+            forgers: Mutex::default(),
+        }))
     }
 
     pub(crate) fn is_fenced(&self) -> bool {
@@ -84,8 +100,75 @@ impl Scheme {
         )
     }
 
-    /// Returns the view of `subject` and the bytes to sign, unless it belongs to another epoch.
-    fn encode_subject<D: EngineDigest>(&self, subject: Subject<'_, D>) -> Option<(u64, Vec<u8>)> {
+    /// `index` is in the roster.
+    pub(crate) fn get_key(&self, index: ServerIndex) -> ed25519::PublicKey {
+        self.0.participants[usize::from(self.get_participant(index))].clone()
+    }
+
+    /// Returns the keys by roster index.
+    pub(crate) fn list_identity_keys(&self) -> Vec<PeerKey> {
+        let members = &self.0.network.get_config().roster.members;
+        members.iter().map(|member| member.descriptor.identity_key).collect()
+    }
+
+    pub(crate) fn lock_certificates(&self) -> MutexGuard<'_, CertificateCache> {
+        self.0.certificates.lock()
+    }
+
+    /// Returns the signers whose votes have failed the engine's verification since the last call.
+    pub(crate) fn take_forgers(&self) -> BTreeSet<ServerIndex> {
+        std::mem::take(&mut self.0.forgers.lock())
+    }
+
+    /// Returns whether `certificate` is a quorum's signature of `subject` in `view`.
+    pub(crate) fn verify_quorum(
+        &self,
+        view: u64,
+        subject: VoteSubject,
+        certificate: &EngineCertificate,
+    ) -> bool {
+        if self.lock_certificates().get_certificate(view, &subject) == Some(certificate) {
+            return true;
+        }
+        let (signers, signature) = unpack_certificate(certificate);
+        let message = self.encode_message(view, subject);
+        let is_valid =
+            self.0.network.verify_quorum(self.get_epoch(), signers, &message, &signature).is_ok();
+        if is_valid {
+            self.lock_certificates().insert(view, subject, certificate);
+        }
+        is_valid
+    }
+
+    /// Returns whether `attestation` is its signer's signature of `subject` in `view`.
+    pub(crate) fn verify_vote(
+        &self,
+        view: u64,
+        subject: VoteSubject,
+        attestation: &Attestation<Self>,
+    ) -> bool {
+        let verify = || {
+            let keys = self.0.network.get_signing_keys(self.get_epoch()).ok()?;
+            let key = &keys[usize::from(self.get_index(attestation.signer)?)];
+            multisig::verify(
+                [key],
+                &self.encode_message(view, subject),
+                &get_signature(attestation)?,
+            )
+            .ok()
+        };
+        verify().is_some()
+    }
+
+    fn encode_message(&self, view: u64, subject: VoteSubject) -> Vec<u8> {
+        subject.encode_message(self.0.network.get_id(), self.get_epoch(), view)
+    }
+
+    /// Returns the view of `subject` and what it says, unless it belongs to another epoch.
+    fn convert_subject<D: EngineDigest>(
+        &self,
+        subject: Subject<'_, D>,
+    ) -> Option<(u64, VoteSubject)> {
         let to_digest = |payload: &D| payload.as_ref().try_into().ok().map(Digest);
         let (round, subject) = match subject {
             Subject::Notarize { proposal } => (
@@ -104,9 +187,7 @@ impl Scheme {
                 },
             ),
         };
-        let (epoch, view) = (round.epoch().get(), round.view().get());
-        (epoch == self.get_epoch())
-            .then(|| (view, subject.encode_message(self.0.network.get_id(), epoch, view)))
+        (round.epoch().get() == self.get_epoch()).then_some((round.view().get(), subject))
     }
 }
 
@@ -141,10 +222,8 @@ impl Verifier for Scheme {
         certificate: &EngineCertificate,
         _strategy: &impl Strategy,
     ) -> bool {
-        let (signers, signature) = unpack_certificate(certificate);
-        self.encode_subject(subject).is_some_and(|(_, message)| {
-            self.0.network.verify_quorum(self.get_epoch(), signers, &message, &signature).is_ok()
-        })
+        self.convert_subject(subject)
+            .is_some_and(|(view, subject)| self.verify_quorum(view, subject, certificate))
     }
 
     fn is_batchable() -> bool {
@@ -173,10 +252,11 @@ impl certificate::Scheme for Scheme {
 
     fn sign<D: EngineDigest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
         let (index, key) = self.0.signer.as_ref()?;
-        let (_, message) = self.encode_subject(subject).filter(|(view, _)| self.can_sign(*view))?;
+        let (view, subject) =
+            self.convert_subject(subject).filter(|(view, _)| self.can_sign(*view))?;
         Some(Attestation {
             signer: self.get_participant(*index),
-            signature: FixedBytes::new(key.sign(&message).0).into(),
+            signature: FixedBytes::new(key.sign(&self.encode_message(view, subject)).0).into(),
         })
     }
 
@@ -187,13 +267,14 @@ impl certificate::Scheme for Scheme {
         attestation: &Attestation<Self>,
         _strategy: &impl Strategy,
     ) -> bool {
-        let verify = || {
-            let keys = self.0.network.get_signing_keys(self.get_epoch()).ok()?;
-            let key = &keys[usize::from(self.get_index(attestation.signer)?)];
-            multisig::verify([key], &self.encode_subject(subject)?.1, &get_signature(attestation)?)
-                .ok()
-        };
-        verify().is_some()
+        let is_valid = self
+            .convert_subject(subject)
+            .is_some_and(|(view, subject)| self.verify_vote(view, subject, attestation));
+        // The engine receives a vote only from its signer.
+        if !is_valid {
+            self.0.forgers.lock().extend(self.get_index(attestation.signer));
+        }
+        is_valid
     }
 
     fn optimistic_assemble<'a, R, D, I, J>(

@@ -6,13 +6,15 @@ use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{
     Viewable,
-    simplex::types::{Finalization, Finalize, Notarize, Nullify, Proposal, Vote},
+    simplex::types::{
+        Certificate as EngineCertificate, Finalization, Finalize, Notarization, Notarize,
+        Nullification, Nullify, Proposal, Vote,
+    },
     types::{Epoch, Round, View},
 };
-use commonware_cryptography::sha256;
-use commonware_utils::Participant;
-use qcf_crypto::multisig::SigningKey;
-use qcf_protocol::{Certificate, Digest, Network, ServerIndex, VoteSubject};
+use commonware_cryptography::{certificate::Attestation, sha256};
+use qcf_crypto::multisig::{Signature, SigningKey};
+use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers, VoteSubject};
 
 use crate::scheme::{Scheme, pack_certificate, unpack_certificate};
 
@@ -31,6 +33,37 @@ pub struct VoteSummary {
 pub fn decode_vote(bytes: &Bytes) -> Option<VoteSummary> {
     let (epoch, content) = split_epoch(bytes)?;
     Some(summarize_vote(epoch, &EngineVote::decode(content).ok()?))
+}
+
+/// Returns the signature of a message that [`decode_vote`] reads. A vote ends with it.
+pub fn get_vote_signature(bytes: &[u8]) -> Option<Signature> {
+    bytes.last_chunk().copied().map(Signature)
+}
+
+/// Encodes a message of the certificate channel without checking it, for tests of faulty servers.
+pub fn encode_certificate(
+    epoch: u64,
+    view: u64,
+    subject: VoteSubject,
+    signers: Signers,
+    signature: Signature,
+) -> Bytes {
+    let certificate = pack_certificate(signers, signature);
+    let message: EngineCertificate<Scheme, sha256::Digest> = match subject {
+        VoteSubject::Notarize { parent_view, block } => {
+            let proposal = create_proposal(epoch, view, parent_view, &block);
+            EngineCertificate::Notarization(Notarization { proposal, certificate })
+        }
+        VoteSubject::Nullify => {
+            let round = create_round(epoch, view);
+            EngineCertificate::Nullification(Nullification { round, certificate })
+        }
+        VoteSubject::Finalize { parent_view, block } => {
+            let proposal = create_proposal(epoch, view, parent_view, &block);
+            EngineCertificate::Finalization(Finalization { proposal, certificate })
+        }
+    };
+    prefix_epoch(epoch, &message.encode())
 }
 
 /// Signs a vote in the latest epoch of `network` outside any engine, for tests of faulty servers.
@@ -74,11 +107,11 @@ pub(crate) fn summarize_vote(epoch: u64, vote: &EngineVote) -> VoteSummary {
     VoteSummary { epoch, view: vote.view().get(), subject }
 }
 
-pub(crate) fn get_signer(vote: &EngineVote) -> Participant {
+pub(crate) fn get_attestation(vote: &EngineVote) -> &Attestation<Scheme> {
     match vote {
-        Vote::Notarize(vote) => vote.attestation.signer,
-        Vote::Nullify(vote) => vote.attestation.signer,
-        Vote::Finalize(vote) => vote.attestation.signer,
+        Vote::Notarize(vote) => &vote.attestation,
+        Vote::Nullify(vote) => &vote.attestation,
+        Vote::Finalize(vote) => &vote.attestation,
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context;
 use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
 use qcf_ceremony::{KeyDirectory, load_network};
-use qcf_consensus::{Timeouts, p2p::start_network};
+use qcf_consensus::{MonotonicContext, Timeouts, p2p::start_network};
 use qcf_crypto::ed25519::SigningKey;
 use tokio::{
     net::TcpListener,
@@ -53,6 +53,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .with_tcp_nodelay(Some(true));
     let result = Runner::new(runtime_config).start(|context| {
+        let context = MonotonicContext::new(context);
         let client_runtime = client_runtime.handle().clone();
         async move {
             // The peer network would panic without naming the address.

@@ -49,8 +49,7 @@ impl<E: Runtime> Replica<E> {
     pub(super) fn record_held_votes(&mut self, peer: ServerIndex, held_votes: &[Vec<u8>]) {
         let committed_view = self.get_committed_view();
         if let Some(engine) = self.engine.as_ref().filter(|_| !self.fence.is_lifted()) {
-            let forgotten_votes =
-                engine.find_forgotten_votes(held_votes, committed_view, &mut self.context);
+            let forgotten_votes = engine.find_forgotten_votes(peer, held_votes, committed_view);
             let votes = self.fence.answers.entry(peer).or_default();
             votes.retain(|vote| vote.view > committed_view && !forgotten_votes.contains(vote));
             votes.extend(forgotten_votes);

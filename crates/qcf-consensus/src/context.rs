@@ -1,0 +1,173 @@
+//! The tokio runtime of a server, on a clock that never steps.
+
+use std::{
+    convert::Infallible,
+    fmt::Display,
+    net::{IpAddr, SocketAddr},
+    ops::RangeInclusive,
+    time::{Duration, Instant, SystemTime},
+};
+
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
+    StreamOf, Supervisor,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+    tokio::Context,
+};
+use rand::{TryCryptoRng, TryRng};
+
+/// Its time is the system time at its creation plus the time that has elapsed since. The engine and
+/// the peer network keep their deadlines as `SystemTime`, so on the system clock they would freeze
+/// for as long as that is set back.
+pub struct MonotonicContext {
+    inner: Context,
+    origin: (SystemTime, Instant),
+}
+
+impl MonotonicContext {
+    pub fn new(inner: Context) -> Self {
+        Self { inner, origin: (SystemTime::now(), Instant::now()) }
+    }
+}
+
+impl Clock for MonotonicContext {
+    fn current(&self) -> SystemTime {
+        self.origin.0 + self.origin.1.elapsed()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep(duration)
+    }
+
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+impl governor::clock::Clock for MonotonicContext {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for MonotonicContext {}
+
+impl Supervisor for MonotonicContext {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { inner: self.inner.child(label), origin: self.origin }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
+        Self { inner: self.inner.with_attribute(key, value), ..self }
+    }
+}
+
+impl Spawner for MonotonicContext {
+    fn shared(self, is_blocking: bool) -> Self {
+        Self { inner: self.inner.shared(is_blocking), ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { inner: self.inner.dedicated(), ..self }
+    }
+
+    fn spawn<F, Fut, T>(self, create_task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let origin = self.origin;
+        self.inner.spawn(move |inner| create_task(Self { inner, origin }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.inner.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl Storage for MonotonicContext {
+    type Blob = <Context as Storage>::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl Network for MonotonicContext {
+    type Listener = <Context as Network>::Listener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
+        self.inner.bind(address).await
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        self.inner.dial(address).await
+    }
+}
+
+impl Resolver for MonotonicContext {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}
+
+impl Metrics for MonotonicContext {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl TryRng for MonotonicContext {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
+        self.inner.try_fill_bytes(output)
+    }
+}
+
+impl TryCryptoRng for MonotonicContext {}

@@ -1,0 +1,47 @@
+//! The latest votes that each server sent here, to return to it when it restarts.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use qcf_protocol::VoteSubject;
+
+use crate::{blocklist::Misbehavior, votes::VoteSummary};
+
+/// The three votes of a view, and one of the view before.
+pub(crate) const HELD_VOTE_COUNT: usize = 4;
+
+/// The votes of one server. Their signatures are not checked.
+#[derive(Clone, Default)]
+pub(crate) struct HeldVotes(BTreeMap<(u64, VoteKind), Bytes>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum VoteKind {
+    Notarize,
+    Nullify,
+    Finalize,
+}
+
+impl HeldVotes {
+    /// Holds `content`, the encoding of `vote`. Fails if an honest server would not have cast both
+    /// it and a held vote.
+    pub(crate) fn insert(&mut self, vote: &VoteSummary, content: &[u8]) -> Result<(), Misbehavior> {
+        let (kind, excluded_kind) = match vote.subject {
+            VoteSubject::Notarize { .. } => (VoteKind::Notarize, None),
+            VoteSubject::Nullify => (VoteKind::Nullify, Some(VoteKind::Finalize)),
+            VoteSubject::Finalize { .. } => (VoteKind::Finalize, Some(VoteKind::Nullify)),
+        };
+        let view = vote.view;
+        // A BLS signature is unique, so a repeated vote has the same bytes.
+        let replaced = self.0.insert((view, kind), Bytes::copy_from_slice(content));
+        let has_conflict = replaced.is_some_and(|replaced| replaced != content)
+            || excluded_kind.is_some_and(|kind| self.0.contains_key(&(view, kind)));
+        if self.0.len() > HELD_VOTE_COUNT {
+            self.0.pop_first();
+        }
+        if has_conflict { Err(Misbehavior::ConflictingVotes { view }) } else { Ok(()) }
+    }
+
+    pub(crate) fn list_votes(&self) -> Vec<Vec<u8>> {
+        self.0.values().map(|vote| vote.to_vec()).collect()
+    }
+}
