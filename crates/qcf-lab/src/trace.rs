@@ -11,6 +11,9 @@ use qcf_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+/// At this difficulty every counter solves a record's puzzle. Verifying costs as much as at any other.
+pub const FREE_RECORD_DIFFICULTY: u32 = 4;
+
 /// A parsed and validated trace.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trace {
@@ -32,6 +35,10 @@ pub struct Header {
     /// Whether every server restarts before time 0, with its data evicted from the page cache.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cold_start: bool,
+    /// Whether records need [`FREE_RECORD_DIFFICULTY`], which gives Byzantine servers the work of
+    /// many cores. Honest senders wait as long as the default difficulty would take.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub free_work: bool,
     /// Seeds the backlog.
     #[serde(default)]
     pub seed: u64,
@@ -123,12 +130,19 @@ pub enum Mode {
     FalseRefusal,
     Flood,
     Garbage,
+    Exhaust,
+    ForgeCertificate,
+    FloodRecords,
+    InvalidBlock,
 }
 
 impl Mode {
     /// The modes that attack the peer network itself. No profile uses them.
     pub const PEER_ABUSE: [Mode; 2] = [Mode::Flood, Mode::Garbage];
-    /// The modes that the profiles cycle through.
+    /// The modes of the profile `hostile`, which try to stall the honest servers.
+    pub const HOSTILE: [Mode; 4] =
+        [Mode::ForgeCertificate, Mode::Exhaust, Mode::FloodRecords, Mode::InvalidBlock];
+    /// The modes that the other profiles cycle through.
     pub const IN_PROFILES: [Mode; 10] = [
         Mode::Equivocate,
         Mode::Withhold,

@@ -1,11 +1,16 @@
 //! The transport of the lab's clients, which share their connections to the relays.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use qcf_client::transport::{LinkId, Pooling, RelayTransport, Reply, Transport, TransportError};
 use qcf_protocol::{Descriptor, Digest, Network, Request};
+use tokio::time::Instant;
 
 /// One connection is served by one task at each end, so a busy process needs several.
 const CONNECTIONS_PER_RELAY: usize = 8;
@@ -13,7 +18,10 @@ const CONNECTIONS_PER_RELAY: usize = 8;
 /// Notes the records that are submitted with proof of work.
 pub struct WorkTap {
     inner: Arc<dyn Transport>,
-    paid_ids: Mutex<HashSet<Digest>>,
+    /// Delays each paid record, in place of the time that a higher difficulty would take.
+    solve_time: Duration,
+    /// The time from which each paid record is sent.
+    paid_records: Mutex<HashMap<Digest, Instant>>,
 }
 
 pub fn create_relay_transport(network: &Network) -> RelayTransport {
@@ -23,11 +31,15 @@ pub fn create_relay_transport(network: &Network) -> RelayTransport {
 
 impl WorkTap {
     pub fn new(inner: Arc<dyn Transport>) -> Self {
-        Self { inner, paid_ids: Mutex::default() }
+        Self::with_solve_time(inner, Duration::ZERO)
+    }
+
+    pub fn with_solve_time(inner: Arc<dyn Transport>, solve_time: Duration) -> Self {
+        Self { inner, solve_time, paid_records: Mutex::default() }
     }
 
     pub fn list_paid_ids(&self) -> HashSet<Digest> {
-        self.paid_ids.lock().clone()
+        self.paid_records.lock().keys().copied().collect()
     }
 }
 
@@ -42,7 +54,9 @@ impl Transport for WorkTap {
         if let Request::Submit(submission) = request
             && submission.work.is_some()
         {
-            self.paid_ids.lock().insert(submission.compute_id());
+            let solved = Instant::now() + self.solve_time;
+            let solved = *self.paid_records.lock().entry(submission.compute_id()).or_insert(solved);
+            tokio::time::sleep_until(solved).await;
         }
         self.inner.call(server, request, link).await
     }

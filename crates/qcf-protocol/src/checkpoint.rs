@@ -39,7 +39,7 @@ pub struct Header {
 }
 
 /// What a vote in one view says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum VoteSubject {
     Notarize { parent_view: u64, block: Digest },
     Nullify,

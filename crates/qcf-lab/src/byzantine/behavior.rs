@@ -10,14 +10,16 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_consensus::{Channel, PeerKey, PeerSender};
-use qcf_protocol::{Request, Response, Submission};
+use qcf_consensus::{Channel, PeerKey, PeerSender, votes::encode_vote};
+use qcf_protocol::{Request, Response, Submission, VoteSubject};
 use qcf_server::{
-    Handler, ReplicaHandle,
+    Handler, Ledger, ReplicaHandle,
     replica::messages::{Answer, RecoveryMessage, decode_message, encode_message},
 };
 
 use crate::{serve::control::Control, trace::Mode};
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Each default is the honest behavior.
 #[async_trait]
@@ -42,6 +44,9 @@ pub trait Behavior: Send + Sync {
         true
     }
 
+    /// Called before the server, as leader, builds a block on `parent`.
+    fn observe_proposal_parent(&self, _parent: &Arc<Ledger>) {}
+
     /// Called 40 times a second, also while the server is honest or has another mode.
     fn observe_state(&self, _server: &Server) {}
 
@@ -65,6 +70,21 @@ pub struct RoundRobin(AtomicUsize);
 impl Server {
     pub fn record_lie(&self) {
         self.control.record_lie(self.mode);
+    }
+
+    /// Counts a lie and sends it.
+    pub fn send_lie(&self, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
+        self.record_lie();
+        self.peer_sender.send(channel, peers, bytes);
+    }
+
+    /// Signs a vote of the latest epoch outside the engine, and records it for the history.
+    pub fn sign_vote(&self, view: u64, subject: VoteSubject) -> Option<Bytes> {
+        let tip = self.replica.get_tip()?;
+        let (index, keys) = tip.membership.as_ref()?;
+        let vote = encode_vote(tip.network.clone(), *index, &keys.signing_key, view, subject);
+        self.control.record_vote(&vote);
+        Some(vote)
     }
 
     /// Counts a lie, and leaves the client waiting until it cancels the request.

@@ -1,5 +1,6 @@
 //! Shows two histories. Half of the peers get the honest messages. The other half get a valid twin
-//! of each proposal, signed votes that conflict with the honest ones, and no certificate.
+//! of each proposal, signed votes that conflict with the honest ones, and no certificate. In its
+//! own views, one peer of the first half gets both versions.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{
     Channel, PeerKey,
-    votes::{VoteSummary, decode_vote, encode_vote},
+    votes::{VoteSummary, decode_vote},
 };
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{Block, Body, Digest, Submission, VoteSubject};
@@ -47,14 +48,16 @@ impl Behavior for Equivocate {
             _ => None,
         };
         let Some(lies) = lies else { return server.peer_sender.send(channel, peers, bytes) };
-        // No peer gets both versions, which would be evidence on which it disconnects this server.
         let deceived_half: Vec<_> = server.list_peers().into_iter().step_by(2).collect();
-        let (deceived, others): (Vec<_>, Vec<_>) =
+        let (mut deceived, others): (Vec<_>, Vec<_>) =
             peers.iter().partition(|peer| deceived_half.contains(peer));
+        // Two versions are evidence on which a peer disconnects this server, so only one gets both.
+        let is_own_view = channel == Channel::Proposals
+            || decode_vote(&bytes).is_some_and(|vote| server.is_own_view(vote.view));
+        deceived.extend(others.first().filter(|_| is_own_view));
         server.peer_sender.send(channel, &others, bytes);
         for lie in lies.into_iter().filter(|_| !deceived.is_empty()) {
-            server.record_lie();
-            server.peer_sender.send(channel, &deceived, lie);
+            server.send_lie(channel, &deceived, lie);
         }
     }
 }
@@ -90,8 +93,6 @@ impl Equivocate {
 
     /// Returns the votes that the deceived peers get instead of `vote`.
     fn sign_conflicts(&self, server: &Server, vote: VoteSummary) -> Option<Vec<Bytes>> {
-        let tip = server.replica.get_tip()?;
-        let (index, keys) = tip.membership.as_ref()?;
         let twin = self.twins.lock().get(&(vote.epoch, vote.view)).copied();
         let subjects = match (vote.subject, twin) {
             // As leader, it pushes the twin to finalization before anyone has notarized it.
@@ -107,10 +108,7 @@ impl Equivocate {
             (VoteSubject::Finalize { .. }, None) => vec![VoteSubject::Nullify],
             (VoteSubject::Nullify, None) => return None,
         };
-        let sign = |subject| {
-            encode_vote(tip.network.clone(), *index, &keys.signing_key, vote.view, subject)
-        };
-        Some(subjects.into_iter().map(sign).collect())
+        subjects.into_iter().map(|subject| server.sign_vote(vote.view, subject)).collect()
     }
 }
 

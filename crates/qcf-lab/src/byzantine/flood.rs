@@ -3,15 +3,17 @@
 
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey, votes::encode_vote};
-use qcf_crypto::ibe::Ephemeral;
-use qcf_protocol::{Block, Body, Digest, Header, LogId, Record, Submission, VoteSubject};
+use qcf_protocol::{Block, Body, Digest, Header, VoteSubject};
 use qcf_server::{
     Tip,
     replica::messages::{PendingMessage, ProposalMessage, Query, RecoveryMessage, encode_message},
 };
 use rand::RngExt;
 
-use super::behavior::{Behavior, Server};
+use super::{
+    behavior::{Behavior, Server},
+    records::RecordFactory,
+};
 
 /// 20 a tick are 800 messages a second, which is above the quota of every channel.
 const REPEAT_COUNT: usize = 20;
@@ -44,7 +46,7 @@ impl Behavior for Flood {
 
 fn create_messages(tip: &Tip) -> Vec<(Channel, Bytes)> {
     let (header, mut rng) = (&tip.checkpoint.header, rand::rng());
-    let submissions = create_submissions(tip);
+    let submissions = RecordFactory::new(tip).create_unpaid_batch(RECORD_COUNT);
     let view = header.view + rng.random_range(1..8);
     let block = Block {
         header: Header { view, parent: Digest(rng.random()), ..header.clone() },
@@ -70,19 +72,4 @@ fn create_messages(tip: &Tip) -> Vec<(Channel, Bytes)> {
         )
     }));
     messages
-}
-
-/// Returns valid records without work, for random mailboxes.
-fn create_submissions(tip: &Tip) -> Vec<Submission> {
-    let (schedule, time_ms) = (tip.network.get_schedule(), tip.checkpoint.header.time_ms);
-    let (period, expiry_s) = (schedule.get_period(time_ms), schedule.choose_expiry_s(time_ms));
-    let mailbox_count = tip.network.get_config().parameters.get_layout(period).get_mailbox_count();
-    let mut rng = rand::rng();
-    let point = Ephemeral::generate(&mut rng).get_point();
-    let create_submission = |_| Submission {
-        log: LogId { period, mailbox: rng.random_range(0..mailbox_count) },
-        record: Record::create_cover(&point, expiry_s, &mut rng),
-        work: None,
-    };
-    (0..RECORD_COUNT).map(create_submission).collect()
 }

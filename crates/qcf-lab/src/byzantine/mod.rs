@@ -3,12 +3,19 @@
 
 mod behavior;
 mod censor;
+mod collusion;
 mod equivocate;
+mod exhaust;
 mod false_refusal;
 mod flood;
+mod flood_records;
+mod forge_certificate;
 mod forge_receipt;
 mod forge_share;
 mod garbage;
+mod invalid_block;
+mod pacer;
+mod records;
 mod slow_share;
 mod stale_read;
 mod stall;
@@ -24,12 +31,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey, PeerSender};
 use qcf_protocol::{Request, Response, Roster, Submission};
-use qcf_server::{Handler, Hooks, ReplicaHandle};
+use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
 
-use self::behavior::{Behavior, Server};
+use self::behavior::{Behavior, Server, TICK_INTERVAL};
 use crate::{serve::control::Control, trace::Mode};
-
-const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Hooks that follow the mode in the server's settings, and change nothing while it has none.
 #[derive(Clone)]
@@ -60,7 +65,7 @@ impl ByzantineHooks {
         Some((server, behavior.as_ref()))
     }
 
-    async fn run_ticks(self) {
+    fn run_ticks(self) {
         loop {
             for (server, behavior) in self.0.modes.get().into_iter().flatten() {
                 behavior.observe_state(server);
@@ -68,7 +73,7 @@ impl ByzantineHooks {
             if let Some((server, behavior)) = self.get_behavior() {
                 behavior.send_unsolicited(server);
             }
-            tokio::time::sleep(TICK_INTERVAL).await;
+            std::thread::sleep(TICK_INTERVAL);
         }
     }
 }
@@ -92,9 +97,10 @@ impl Hooks for ByzantineHooks {
             };
             (server, create_behavior(mode))
         };
-        let modes = Mode::IN_PROFILES.into_iter().chain(Mode::PEER_ABUSE);
+        let modes = Mode::IN_PROFILES.into_iter().chain(Mode::PEER_ABUSE).chain(Mode::HOSTILE);
         self.0.modes.get_or_init(|| modes.map(create_mode).collect());
-        tokio::spawn(self.clone().run_ticks());
+        let hooks = self.clone();
+        std::thread::spawn(move || hooks.run_ticks());
         Arc::new(Interceptor { hooks: self.clone(), inner: handler })
     }
 
@@ -108,6 +114,12 @@ impl Hooks for ByzantineHooks {
             .is_none_or(|(server, behavior)| behavior.admits_submission(server, submission))
     }
 
+    fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
+        if let Some((_, behavior)) = self.get_behavior() {
+            behavior.observe_proposal_parent(parent);
+        }
+    }
+
     fn admits_nonces(&self) -> bool {
         self.get_behavior().is_none_or(|(server, behavior)| behavior.admits_nonces(server))
     }
@@ -115,6 +127,9 @@ impl Hooks for ByzantineHooks {
 
 impl PeerSender for Interceptor<Arc<dyn PeerSender>> {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
+        if channel == Channel::Votes {
+            self.hooks.0.control.record_vote(&bytes);
+        }
         match self.hooks.get_behavior() {
             Some((server, behavior)) => behavior.send_message(server, channel, recipients, bytes),
             None => self.inner.send(channel, recipients, bytes),
@@ -154,5 +169,9 @@ fn create_behavior(mode: Mode) -> Box<dyn Behavior> {
         Mode::FalseRefusal => Box::<false_refusal::FalseRefusal>::default(),
         Mode::Flood => Box::new(flood::Flood),
         Mode::Garbage => Box::<garbage::Garbage>::default(),
+        Mode::Exhaust => Box::<exhaust::Exhaust>::default(),
+        Mode::ForgeCertificate => Box::<forge_certificate::ForgeCertificate>::default(),
+        Mode::FloodRecords => Box::<flood_records::FloodRecords>::default(),
+        Mode::InvalidBlock => Box::<invalid_block::InvalidBlock>::default(),
     }
 }

@@ -1,27 +1,12 @@
-//! P5 and P6: outcomes agree with the faults in force, and a failed leader costs little time.
+//! P5: outcomes agree with the faults in force.
 
 use anyhow::{Result, bail, ensure};
 
 use super::{
-    evidence::{Evidence, Line, get_final_outcome},
+    evidence::{Evidence, get_final_outcome},
     verdict::Findings,
 };
-use crate::{
-    history::{Call, FaultEntry, FetchEntry, FetchOutcome, SendEntry, SendOutcome},
-    report::latency::{Span, find_longest_gap_us},
-    trace::Action,
-};
-
-/// The promise is about a second. Three leave room for a loaded machine and a second failed leader.
-const MAX_STALL_ROUND_TRIPS: u64 = 30;
-const MIN_ROUND_TRIP_MS: u64 = 100;
-/// The stall is measured over the operations that overlap this window around the fault.
-const WINDOW_BEFORE_US: i64 = 1_000_000;
-/// The window outlasts the limit by this much, so that clipping hides no stall that exceeds the
-/// limit.
-const WINDOW_MARGIN_US: i64 = 2_000_000;
-/// With fewer operations in the window, a gap shows one client's retries and not a stall.
-const MIN_OPERATION_COUNT: usize = 100;
+use crate::history::{Call, FetchEntry, FetchOutcome, SendEntry, SendOutcome};
 
 pub fn check_outcomes(evidence: &Evidence) -> Findings {
     let mut findings = Findings::default();
@@ -33,37 +18,6 @@ pub fn check_outcomes(evidence: &Evidence) -> Findings {
     }
     if evidence.run.trace.ramp.is_some() {
         findings.notes.push("the trace overloads the servers, so any operation may fail".into());
-    }
-    findings
-}
-
-pub fn check_leader_stalls(evidence: &Evidence) -> Findings {
-    let sends = (evidence.sends.iter())
-        .map(|Line { entry, .. }| (&entry.call, entry.outcome == SendOutcome::Saved));
-    let registrations = (evidence.registrations.iter())
-        .map(|Line { entry, .. }| (&entry.call, entry.credential.is_some()));
-    let kinds = [("sends", list_spans(sends)), ("registrations", list_spans(registrations))];
-    let limit_ms = evidence.run.added_round_trip_ms.max(MIN_ROUND_TRIP_MS) * MAX_STALL_ROUND_TRIPS;
-
-    let mut findings = Findings::default();
-    for line in &evidence.faults {
-        let FaultEntry { server, applied_us, .. } = line.entry;
-        let end_us = applied_us.saturating_add(limit_ms as i64 * 1000 + WINDOW_MARGIN_US);
-        if !is_leader_failure(evidence, &line.entry, end_us) {
-            continue;
-        }
-        for (kind, spans) in &kinds {
-            let Some(stall_ms) = measure_stall_ms(spans, applied_us, end_us) else { continue };
-            let at_ms = applied_us / 1000;
-            let text = format!("leader {server} at {at_ms} ms stalled {kind} for {stall_ms} ms");
-            if stall_ms > limit_ms {
-                let error = anyhow::anyhow!("{text}, and the limit is {limit_ms} ms");
-                findings.add_result(line.add_context(Err(error)));
-            } else {
-                findings.add_result(Ok(()));
-                findings.notes.push(text);
-            }
-        }
     }
     findings
 }
@@ -95,6 +49,9 @@ fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
         SendOutcome::Refused if is_service_expected(evidence, call) => {
             bail!("the send was refused although at most f servers were faulty")
         }
+        SendOutcome::Unknown if is_service_expected(evidence, call) => {
+            bail!("the outcome was unknown although at most f servers were faulty")
+        }
         _ => Ok(()),
     }
 }
@@ -112,34 +69,4 @@ fn check_fetch(evidence: &Evidence, fetch: &FetchEntry) -> Result<()> {
         }
         _ => Ok(()),
     }
-}
-
-fn is_leader_failure(evidence: &Evidence, fault: &FaultEntry, end_us: i64) -> bool {
-    fault.is_leader
-        && matches!(fault.action, Action::Kill | Action::Pause | Action::Isolate)
-        && evidence.run.trace.ramp.is_none()
-        && evidence.timeline.has_quorum(fault.applied_us..end_us)
-}
-
-fn list_spans<'a>(calls: impl Iterator<Item = (&'a Call, bool)>) -> Vec<Span> {
-    let spans = calls.filter(|(call, _)| !call.is_setup).map(|(call, is_success)| Span {
-        start_us: call.start_us,
-        end_us: call.end_us,
-        is_success,
-    });
-    spans.collect()
-}
-
-/// Returns the longest time around `fault_us` in which operations were pending and none succeeded.
-fn measure_stall_ms(spans: &[Span], fault_us: i64, end_us: i64) -> Option<u64> {
-    let window = fault_us.saturating_sub(WINDOW_BEFORE_US)..end_us;
-    let overlaps = |span: &Span| span.start_us < window.end && window.start <= span.end_us;
-    // A later fault may cause a stall of its own.
-    let clip = |span: Span| Span {
-        end_us: span.end_us.min(window.end),
-        is_success: span.is_success && span.end_us <= window.end,
-        ..span
-    };
-    let spans: Vec<_> = spans.iter().copied().filter(overlaps).map(clip).collect();
-    (spans.len() >= MIN_OPERATION_COUNT).then(|| find_longest_gap_us(&spans).0 as u64 / 1000)
 }

@@ -10,8 +10,9 @@ use rayon::prelude::*;
 
 use super::{logs::AgreedLogs, timeline::Timeline};
 use crate::history::{
-    Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, LogEntry, ProcessKind,
-    ReceiptEvidence, RegisterEntry, Run, SendEntry, SendOutcome, ServerEntry,
+    Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, InvalidBlockEntry, LogEntry,
+    ProcessKind, ReceiptEvidence, RegisterEntry, Run, SampleEntry, SendEntry, SendOutcome,
+    ServerEntry, VotesEntry,
 };
 
 /// An entry with its line number in the history file.
@@ -30,6 +31,12 @@ pub struct Evidence {
     pub faults: Vec<Line<FaultEntry>>,
     pub crashes: Vec<Line<CrashEntry>>,
     pub servers: BTreeMap<usize, ServerEntry>,
+    /// By server.
+    pub samples: BTreeMap<usize, Vec<Line<SampleEntry>>>,
+    pub votes: Vec<Line<VotesEntry>>,
+    pub invalid_blocks: Vec<InvalidBlockEntry>,
+    /// When each height was first committed by a server, in order.
+    pub commits_us: Vec<i64>,
     /// Every server's logs, without their leaves.
     pub dumps: HashMap<(usize, LogId), Line<LogEntry>>,
     /// Records below these lengths may have no line of their own.
@@ -69,12 +76,16 @@ impl Evidence {
             faults: Vec::new(),
             crashes: Vec::new(),
             servers: BTreeMap::new(),
+            samples: BTreeMap::new(),
+            votes: Vec::new(),
+            invalid_blocks: Vec::new(),
+            commits_us: Vec::new(),
             dumps: HashMap::new(),
             initial_lengths: HashMap::new(),
             logs: AgreedLogs::default(),
             timeline: Timeline::default(),
         };
-        let (mut checkpoints, mut leaves, mut activity) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut checkpoints, mut leaves, mut commits) = (Vec::new(), Vec::new(), Vec::new());
         for entry in entries {
             let (number, entry) = entry?;
             let is_in_roster = get_server(&entry).is_none_or(|server| server < server_count);
@@ -89,13 +100,13 @@ impl Evidence {
                 Entry::Crash(entry) => evidence.crashes.push(Line { number, entry }),
                 Entry::Shard(entry) => evidence.initial_lengths.extend(entry.initial_lengths),
                 Entry::Server(entry) => drop(evidence.servers.insert(entry.server, entry)),
-                Entry::Commit(_) => {}
-                Entry::Sample(sample) => {
-                    let status = sample.status.filter(|_| sample.process == ProcessKind::Server);
-                    activity.extend(
-                        status.map(|status| (sample.index, sample.at_us, status.is_active)),
-                    );
+                Entry::Commit(commit) => commits.push((commit.height, commit.unix_ms)),
+                Entry::Votes(entry) => evidence.votes.push(Line { number, entry }),
+                Entry::InvalidBlock(entry) => evidence.invalid_blocks.push(entry),
+                Entry::Sample(entry) if entry.process == ProcessKind::Server => {
+                    evidence.samples.entry(entry.index).or_default().push(Line { number, entry });
                 }
+                Entry::Sample(_) => {}
                 Entry::Log(mut entry) => {
                     leaves.extend(entry.leaves.take().map(|leaves| (entry.log, leaves.0)));
                     evidence.dumps.insert((entry.server, entry.log), Line { number, entry });
@@ -104,8 +115,13 @@ impl Evidence {
         }
         evidence.verify_checkpoints(checkpoints);
         evidence.logs = AgreedLogs::new(leaves, &evidence.network, &evidence.run);
-        let (faults, crashes) = (&evidence.faults, &evidence.crashes);
-        evidence.timeline = Timeline::new(server_count, faults, crashes, &activity);
+        evidence.commits_us = list_first_commits_us(commits, evidence.run.start_unix_ms);
+        let activity = evidence.samples.values().flatten().filter_map(|Line { entry, .. }| {
+            Some((entry.index, entry.at_us, entry.status.as_ref()?.is_active))
+        });
+        let faults = evidence.faults.iter().map(|line| &line.entry);
+        let crashes = evidence.crashes.iter().map(|line| &line.entry);
+        evidence.timeline = Timeline::new(server_count, faults, crashes, &Vec::from_iter(activity));
         Ok(evidence)
     }
 
@@ -201,11 +217,23 @@ pub fn parse_address(call: &Call) -> Result<Address> {
     Address::from_canonical(&call.address).context("the address is not canonical")
 }
 
+/// `commits` holds pairs of a height and a Unix time in milliseconds.
+fn list_first_commits_us(mut commits: Vec<(u64, u64)>, start_unix_ms: u64) -> Vec<i64> {
+    commits.sort_unstable();
+    commits.dedup_by_key(|(height, _)| *height);
+    let convert =
+        |(_, unix_ms): (_, u64)| (unix_ms.wrapping_sub(start_unix_ms) as i64).saturating_mul(1000);
+    let mut times_us = Vec::from_iter(commits.into_iter().map(convert));
+    times_us.sort_unstable();
+    times_us
+}
+
 fn get_server(entry: &Entry) -> Option<usize> {
     match entry {
         Entry::Fault(FaultEntry { server, .. })
         | Entry::Crash(CrashEntry { server, .. })
         | Entry::Server(ServerEntry { server, .. })
+        | Entry::Votes(VotesEntry { server, .. })
         | Entry::Log(LogEntry { server, .. }) => Some(*server),
         _ => None,
     }

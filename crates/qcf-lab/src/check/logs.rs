@@ -102,6 +102,10 @@ impl AgreedLog {
         Self { levels, sorted_positions }
     }
 
+    pub fn get_length(&self) -> u64 {
+        self.levels[0].len() as u64
+    }
+
     /// Returns two positions that hold the same record.
     pub fn find_duplicate(&self) -> Option<&[usize]> {
         let leaves = &self.levels[0];

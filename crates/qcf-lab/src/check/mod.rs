@@ -6,25 +6,31 @@
 mod availability;
 mod durability;
 mod evidence;
+mod growth;
 mod inbox;
 mod logs;
 mod reads;
 mod registration;
 mod servers;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod timeline;
 mod verdict;
+mod votes;
 
 use std::path::Path;
 
 use anyhow::Result;
 use rayon::prelude::*;
 
-pub use self::verdict::Verdicts;
 use self::{
     evidence::Evidence,
-    verdict::{Findings, Promise, Verdict},
+    verdict::{Findings, Promise},
+};
+pub use self::{
+    timeline::Timeline,
+    verdict::{Verdict, Verdicts},
 };
 use crate::history::{Entry, Run, read_history};
 
@@ -53,10 +59,16 @@ fn run_validator(promise: Promise, evidence: &Evidence) -> Option<Findings> {
         Promise::P2 => reads::check_reads(evidence),
         Promise::P4 => registration::check_keys(evidence),
         Promise::P5 => availability::check_outcomes(evidence),
-        Promise::P6 => availability::check_leader_stalls(evidence),
+        Promise::P6 => {
+            let mut findings = Findings::default();
+            stalls::check_stalls(evidence, &mut findings);
+            growth::check_growth(evidence, &mut findings);
+            findings
+        }
         Promise::P8 => registration::check_notices(evidence),
         Promise::Time => servers::check_agreed_time(evidence),
         Promise::Servers => servers::check_honest_servers(evidence),
+        Promise::Votes => votes::check_votes(evidence),
         Promise::P3 | Promise::P7 => return None,
     })
 }

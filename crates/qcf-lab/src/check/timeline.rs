@@ -7,7 +7,6 @@ use std::{collections::BTreeMap, ops::Range};
 
 use qcf_protocol::roster::{get_fault_limit, get_quorum};
 
-use super::evidence::Line;
 use crate::{
     history::{Call, CrashEntry, FaultEntry},
     trace::Action,
@@ -49,18 +48,17 @@ enum Event {
 impl Timeline {
     /// `activity` lists each sample that a server answered: the server, the time and whether it was
     /// active.
-    pub fn new(
+    pub fn new<'a>(
         server_count: usize,
-        faults: &[Line<FaultEntry>],
-        crashes: &[Line<CrashEntry>],
+        faults: impl Iterator<Item = &'a FaultEntry>,
+        crashes: impl Iterator<Item = &'a CrashEntry>,
         activity: &[(usize, i64, bool)],
     ) -> Self {
-        let faults = faults.iter().map(|Line { entry, .. }| {
+        let faults = faults.map(|entry| {
             (entry.applied_us, entry.server, Event::Fault(entry.action, entry.scheduled_us))
         });
-        let crashes = crashes.iter().map(|Line { entry, .. }| {
-            (entry.at_us, entry.server, Event::Fault(Action::Kill, entry.at_us))
-        });
+        let crashes = crashes
+            .map(|entry| (entry.at_us, entry.server, Event::Fault(Action::Kill, entry.at_us)));
         let activity = activity
             .iter()
             .map(|&(server, at_us, is_active)| (at_us, server, Event::Status { is_active }));
@@ -83,10 +81,22 @@ impl Timeline {
 
     /// Returns whether f servers at most were faulty during `times`, and long enough before them.
     pub fn has_quorum(&self, times: Range<i64>) -> bool {
-        self.excess_faults.iter().all(|faults| {
-            times.end < faults.start.saturating_sub(SKEW_MARGIN_US)
-                || faults.end.saturating_add(RESUME_TIMEOUT_US) <= times.start
-        })
+        let contains = |window: &Range<i64>| window.start <= times.start && times.end < window.end;
+        self.list_service_windows().any(|window| contains(&window))
+    }
+
+    /// Returns each time in which f servers at most were faulty, and had been for long enough.
+    pub fn list_service_windows(&self) -> impl Iterator<Item = Range<i64>> {
+        let excess = self.excess_faults.iter();
+        let starts_us = excess.clone().map(|faults| faults.end.saturating_add(RESUME_TIMEOUT_US));
+        let ends_us = excess.map(|faults| faults.start.saturating_sub(SKEW_MARGIN_US));
+        let bounds = [i64::MIN].into_iter().chain(starts_us).zip(ends_us.chain([i64::MAX]));
+        bounds.map(|(start_us, end_us)| start_us..end_us).filter(|window| !window.is_empty())
+    }
+
+    /// An outage that never ended has the end `i64::MAX`.
+    pub fn list_outages(&self) -> &[Range<i64>] {
+        &self.outages
     }
 
     /// Returns whether no block can have been finalized at any time during `call`.

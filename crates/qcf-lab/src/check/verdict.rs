@@ -10,7 +10,7 @@ use super::evidence::Line;
 
 const MAX_EXAMPLE_COUNT: usize = 10;
 
-/// The eight promises, and two rules that they all rest on.
+/// The eight promises, and three rules that they all rest on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Promise {
     P1,
@@ -23,6 +23,7 @@ pub enum Promise {
     P8,
     Time,
     Servers,
+    Votes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -63,7 +64,7 @@ pub struct Findings {
 }
 
 impl Promise {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::P1,
         Self::P2,
         Self::P3,
@@ -74,6 +75,7 @@ impl Promise {
         Self::P8,
         Self::Time,
         Self::Servers,
+        Self::Votes,
     ];
 
     fn get_statement(self) -> &'static str {
@@ -83,11 +85,12 @@ impl Promise {
             Self::P3 => "a lookup reveals only the mailbox index",
             Self::P4 => "faulty shares neither stop nor fool a registration",
             Self::P5 => "writes are refused and reads are stale only without a quorum",
-            Self::P6 => "a leader's failure stalls writes only briefly",
+            Self::P6 => "f faulty servers neither stall writes nor exhaust an honest server",
             Self::P7 => "a seized server holds no address",
             Self::P8 => "no key is issued without a notice in the address's mailbox",
             Self::Time => "agreed time increases and never runs ahead of the clocks",
             Self::Servers => "an honest server neither crashes nor gives an invalid answer",
+            Self::Votes => "an honest server signs once in a view, and only for a valid block",
         }
     }
 }

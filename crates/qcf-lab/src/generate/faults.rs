@@ -12,6 +12,19 @@ use rand::{
 use crate::trace::{Action, Event, Fault, Mode, Operation, Role, Target};
 
 const STORM_FAULT_MS: u64 = 10_000;
+/// When all Byzantine servers of `hostile` switch to these modes, which they take in turn. Invalid
+/// blocks come first, while no penalty excludes their leaders. Forged certificates get a server
+/// disconnected, so they come with the restart, which forgets that, and at the end.
+const HOSTILE_STAGES: [(u64, &[Mode]); 6] = [
+    (5_000, &[Mode::InvalidBlock]),
+    (20_000, &[Mode::FloodRecords]),
+    (40_000, &[Mode::Exhaust]),
+    (HOSTILE_KILL_MS, &[Mode::ForgeCertificate, Mode::ForgeCertificate, Mode::Exhaust]),
+    (95_000, &[Mode::FloodRecords, Mode::InvalidBlock, Mode::Exhaust]),
+    (112_000, &[Mode::ForgeCertificate]),
+];
+const HOSTILE_KILL_MS: u64 = 80_000;
+const HOSTILE_RESTART_MS: u64 = 81_000;
 /// The time before each chaos episode.
 const CHAOS_GAP_MS: u64 = 4_000;
 const CHAOS_FAULT_MS: Range<u64> = 3_000..7_000;
@@ -80,6 +93,26 @@ impl FaultSchedule {
         self.push(2_000, Action::Kill, target.clone(), None);
         self.push(2_000, Action::Wipe, target.clone(), None);
         self.push(5_000, Action::Restart, target, None);
+        self.events
+    }
+
+    /// Takes 13 servers through [`HOSTILE_STAGES`], and restarts every server once.
+    pub fn build_hostile(mut self) -> Vec<Event> {
+        let everyone = Target::Indexes((0..self.server_count).collect());
+        self.push(HOSTILE_KILL_MS, Action::Kill, everyone.clone(), None);
+        self.push(HOSTILE_RESTART_MS, Action::Restart, everyone, None);
+        let byzantine_servers = self.draw_servers(self.fault_limit);
+        for (at_ms, modes) in HOSTILE_STAGES {
+            for (offset, mode) in modes.iter().enumerate() {
+                let servers = byzantine_servers.iter().copied().skip(offset).step_by(modes.len());
+                self.push(
+                    at_ms,
+                    Action::Byzantine,
+                    Target::Indexes(servers.collect()),
+                    Some(*mode),
+                );
+            }
+        }
         self.events
     }
 

@@ -54,6 +54,8 @@ pub enum Profile {
     Onboarding,
     /// The peak for 60 s on the storm's backlog; one server is killed, wiped and restarted
     Recovery,
+    /// The peak while 13 servers try to stall the others, also just after a restart of all
+    Hostile,
 }
 
 /// Builds the trace of `profile`. `scale` multiplies users, rates and backlog.
@@ -61,7 +63,9 @@ pub fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usi
     let mut generator = Generator::new(scale, seed, server_count);
     match profile {
         Profile::Storm | Profile::StormByzantine | Profile::StormCold => generator.add_storm(),
-        Profile::Peak | Profile::LeaderCrash | Profile::Chaos => generator.add_peak(PEAK_S),
+        Profile::Peak | Profile::LeaderCrash | Profile::Chaos | Profile::Hostile => {
+            generator.add_peak(PEAK_S)
+        }
         Profile::Ramp => generator.add_ramp(),
         Profile::Onboarding => {
             generator.add_sends(0..ONBOARDING_S, SEND_RATE);
@@ -75,7 +79,9 @@ pub fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usi
     let schedule = FaultSchedule::new(server_count, generator.rng.random());
     let mut trace = generator.trace;
     trace.header.cold_start = profile == Profile::StormCold;
+    trace.header.free_work = profile == Profile::Hostile;
     trace.events.extend(match profile {
+        Profile::Hostile => schedule.build_hostile(),
         Profile::Onboarding => schedule.build_onboarding(),
         Profile::Recovery => schedule.build_recovery(),
         Profile::Storm | Profile::StormCold => schedule.build_storm(),
@@ -182,7 +188,7 @@ impl Generator {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use clap::ValueEnum;
 
@@ -259,6 +265,30 @@ mod tests {
         assert_eq!(actions, [Action::Kill, Action::Wipe, Action::Restart]);
         assert!(matches!(&faults[0].1.nodes, Some(Target::Indexes(list)) if list.len() == 1));
         assert!(faults.iter().all(|(_, fault)| fault.nodes == faults[0].1.nodes));
+    }
+
+    #[test]
+    fn hostile_is_the_peak_with_the_same_13_servers_in_each_mode_and_a_restart_of_all() {
+        let mut trace = generate_trace(Profile::Hostile, 0.01, 1, 40);
+        let (mut servers_by_mode, mut other_faults) = (BTreeMap::new(), Vec::new());
+        for (_, fault) in trace.list_faults() {
+            let Some(Target::Indexes(indexes)) = fault.nodes else { panic!("{fault:?}") };
+            match fault.mode {
+                Some(mode) => {
+                    servers_by_mode.entry(mode).or_insert(BTreeSet::new()).extend(indexes)
+                }
+                None => other_faults.push((fault.action, indexes.len())),
+            }
+        }
+        assert_eq!(other_faults, [(Action::Kill, 40), (Action::Restart, 40)]);
+        let byzantine_servers = &servers_by_mode[&Mode::Exhaust];
+        assert_eq!(byzantine_servers.len(), 13);
+        assert_eq!(
+            servers_by_mode,
+            Mode::HOSTILE.map(|mode| (mode, byzantine_servers.clone())).into()
+        );
+        trace.events.retain(|event| !matches!(event.operation, Operation::Fault(_)));
+        assert_eq!(trace.events, generate_trace(Profile::Peak, 0.01, 1, 40).events);
     }
 
     #[test]

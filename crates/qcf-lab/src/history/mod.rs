@@ -6,6 +6,7 @@
 mod encoded;
 mod operations;
 mod servers;
+mod votes;
 mod writer;
 
 use std::{
@@ -20,10 +21,11 @@ use qcf_protocol::Checkpoint;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub use self::{encoded::Encoded, operations::*, servers::*, writer::HistoryWriter};
+pub use self::{encoded::Encoded, operations::*, servers::*, votes::*, writer::HistoryWriter};
 use crate::trace;
 
-pub const HISTORY_VERSION: u32 = 1;
+/// Version 2 adds the `votes` and `invalid_block` lines, and the samples' `disk_bytes`.
+pub const HISTORY_VERSION: u32 = 2;
 /// In lines.
 const PARSE_BATCH_SIZE: usize = 8192;
 
@@ -46,6 +48,8 @@ pub enum Entry {
     Crash(CrashEntry),
     Sample(SampleEntry),
     Commit(CommitEntry),
+    Votes(VotesEntry),
+    InvalidBlock(InvalidBlockEntry),
     Server(ServerEntry),
     Log(LogEntry),
 }
@@ -102,7 +106,11 @@ pub fn read_history(
     let Some((_, Entry::Run(run))) = first.transpose()? else {
         bail!("{} does not start with a line of type \"run\"", path.display());
     };
-    ensure!(run.version == HISTORY_VERSION, "history version {} is not supported", run.version);
+    ensure!(
+        (1..=HISTORY_VERSION).contains(&run.version),
+        "history version {} is not supported",
+        run.version
+    );
     Ok((run, entries))
 }
 

@@ -16,7 +16,10 @@ use super::{
     run_blocking,
     supervisor::DUMP_TIMEOUT,
 };
-use crate::history::{Entry, HISTORY_VERSION, Run, ServerEntry};
+use crate::{
+    history::{Entry, HISTORY_VERSION, Run, ServerEntry},
+    trace::FREE_RECORD_DIFFICULTY,
+};
 
 /// Covers the ceremony and the start of 128 servers on a small machine.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
@@ -126,13 +129,16 @@ impl Collector<'_> {
         self.start_epoch(header.ramp.is_some()).await
     }
 
-    /// Sets the free allowance with a real change of the parameters. Even a change that alters
+    /// Sets the free allowance and the difficulty with a real change of the parameters. Even a change that alters
     /// nothing clears the leader penalties, so that no trace inherits those of another.
     async fn start_epoch(&self, is_allowance_raised: bool) -> Result<()> {
         let mut expected = self.core.get_network().get_genesis().config.parameters.clone();
         if is_allowance_raised {
             expected.overall_allowance_per_s = RAISED_ALLOWANCE_PER_S;
             expected.mailbox_allowance_per_s = RAISED_ALLOWANCE_PER_S;
+        }
+        if self.job.trace.header.free_work {
+            expected.record_difficulty = FREE_RECORD_DIFFICULTY;
         }
         let cluster = self.host.cluster.clone();
         let change = run_blocking(move || cluster.change_parameters(|current| *current = expected));

@@ -1,13 +1,13 @@
-//! Samples the CPU time, memory and status of a process.
+//! Samples the CPU time, memory, disk space and status of a process.
 
 use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Result;
 use qcf::cluster::Process;
-use qcf_server::{State, Status};
+use qcf_server::{State, Status, config::ServerConfig};
 use tokio::time::MissedTickBehavior;
 
-use super::clock::Clock;
+use super::{clock::Clock, files::measure_disk_bytes, run_blocking};
 use crate::history::{Entry, HistoryWriter, ProcessKind, SampleEntry, StatusSample};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,6 +19,21 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
 pub struct StatusClient {
     http: reqwest::Client,
     url: String,
+}
+
+/// What a sample reads from a server and not from a relay.
+#[derive(Clone, Copy)]
+pub struct ServerProbe<'a> {
+    pub status_client: &'a StatusClient,
+    pub config: &'a ServerConfig,
+}
+
+impl ServerProbe<'_> {
+    async fn measure_disk_bytes(self) -> Option<u64> {
+        let directories = [self.config.data_directory.clone(), self.config.key_directory.clone()];
+        let measure = move || Ok(directories.iter().map(|path| measure_disk_bytes(path)).sum());
+        run_blocking(measure).await.ok()
+    }
 }
 
 impl StatusClient {
@@ -38,7 +53,7 @@ impl StatusClient {
 pub async fn sample_process(
     process: &Process,
     (kind, index): (ProcessKind, usize),
-    status_client: Option<&StatusClient>,
+    server: Option<ServerProbe<'_>>,
     clock: Clock,
     writer: &HistoryWriter,
 ) -> std::convert::Infallible {
@@ -51,9 +66,11 @@ pub async fn sample_process(
             interval.reset_after(RECOVERY_SAMPLE_INTERVAL);
             continue;
         };
-        let status = match status_client {
-            Some(client) => client.fetch_status().await,
-            None => None,
+        let (disk_bytes, status) = match server {
+            Some(probe) => {
+                (probe.measure_disk_bytes().await, probe.status_client.fetch_status().await)
+            }
+            None => (None, None),
         };
         let status = status.map(|status| StatusSample {
             is_active: status.state == State::Active,
@@ -64,7 +81,7 @@ pub async fn sample_process(
             agreement_messages_sent: status.agreement_messages_total,
             agreement_bytes_sent: status.agreement_bytes_total,
         });
-        if status_client.is_some() && !status.as_ref().is_some_and(|status| status.is_active) {
+        if server.is_some() && !status.as_ref().is_some_and(|status| status.is_active) {
             interval.reset_after(RECOVERY_SAMPLE_INTERVAL);
         }
         let Some((cpu_ms, memory_bytes)) = read_usage(pid) else { continue };
@@ -78,6 +95,7 @@ pub async fn sample_process(
             cpu_ms,
             memory_bytes,
             disk_read_bytes,
+            disk_bytes,
             status,
         };
         writer.write_entry(&Entry::Sample(sample));

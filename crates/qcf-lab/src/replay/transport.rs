@@ -12,6 +12,9 @@ use qcf_protocol::{Descriptor, Network, Request};
 use super::Host;
 use crate::transport::{WorkTap, create_relay_transport};
 
+/// What one core needs for a record at the default difficulty.
+const DEFAULT_SOLVE_TIME: Duration = Duration::from_millis(250);
+
 /// Adds half of a round trip before each call and half after it.
 struct DelayedTransport {
     inner: RelayTransport,
@@ -35,7 +38,11 @@ impl Transport for DelayedTransport {
 
 impl Host {
     /// Returns the core that the simulated phones of a shard share, and its transport.
-    pub(super) fn create_phone_core(&self, network: &Network) -> (Core, Arc<WorkTap>) {
+    pub(super) fn create_phone_core(
+        &self,
+        network: &Network,
+        is_work_free: bool,
+    ) -> (Core, Arc<WorkTap>) {
         let inner = create_relay_transport(network);
         let transport: Arc<dyn Transport> = match self.options.delays.added_round_trip_ms {
             0 => Arc::new(inner),
@@ -43,7 +50,8 @@ impl Host {
                 Arc::new(DelayedTransport { inner, one_way_delay: Duration::from_millis(ms) / 2 })
             }
         };
-        let tap = Arc::new(WorkTap::new(transport));
+        let solve_time = if is_work_free { DEFAULT_SOLVE_TIME } else { Duration::ZERO };
+        let tap = Arc::new(WorkTap::with_solve_time(transport, solve_time));
         (Core::new(network.clone(), tap.clone(), self.get_timing()), tap)
     }
 

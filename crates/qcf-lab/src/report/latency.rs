@@ -1,5 +1,7 @@
 //! Latency statistics in which a failed operation is infinitely slow.
 
+use std::ops::Range;
+
 use serde::Serialize;
 
 use crate::statistics::get_percentile;
@@ -20,6 +22,12 @@ pub struct Summary {
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
+}
+
+impl Span {
+    pub fn overlaps(&self, times_us: &Range<i64>) -> bool {
+        self.start_us < times_us.end && times_us.start < self.end_us
+    }
 }
 
 pub fn summarize_spans(spans: &[Span]) -> Summary {
@@ -53,22 +61,29 @@ pub fn summarize_windows(spans: &[Span], window_s: u64) -> Vec<Summary> {
 /// Returns the longest time in which a send was pending and no receipt arrived, and its start.
 /// The wait for the very first receipt is that send's latency, and not a gap.
 pub fn find_longest_gap_us(sends: &[Span]) -> (i64, i64) {
-    let mut events: Vec<(i64, i32, bool)> = (sends.iter())
+    let first_receipt_us =
+        sends.iter().filter(|span| span.is_success).map(|span| span.end_us).min();
+    let gaps = list_gaps_us(sends).into_iter().filter(|gap| Some(gap.end) > first_receipt_us);
+    gaps.map(|gap| (gap.end - gap.start, gap.start)).max().unwrap_or_default()
+}
+
+/// Returns each time in which an operation was pending and none succeeded.
+pub fn list_gaps_us(spans: &[Span]) -> Vec<Range<i64>> {
+    let mut events: Vec<(i64, i32, bool)> = (spans.iter())
         .flat_map(|span| [(span.start_us, 1, false), (span.end_us, -1, span.is_success)])
         .collect();
     events.sort_unstable_by_key(|&(time_us, change, _)| (time_us, -change));
-    let first_receipt_us = events.iter().find(|event| event.2).map_or(i64::MIN, |event| event.0);
-    let (mut pending_count, mut gap_start_us, mut longest) = (0, 0, (0, 0));
-    for (time_us, change, is_receipt) in events {
-        if pending_count > 0 && time_us > first_receipt_us {
-            longest = longest.max((time_us - gap_start_us, gap_start_us));
-        }
-        if pending_count == 0 || is_receipt {
+    let (mut pending_count, mut gap_start_us, mut gaps) = (0, 0, Vec::new());
+    for (time_us, change, is_success) in events {
+        if pending_count == 0 {
             gap_start_us = time_us;
         }
         pending_count += change;
+        if pending_count == 0 || is_success {
+            gaps.push(std::mem::replace(&mut gap_start_us, time_us)..time_us);
+        }
     }
-    longest
+    gaps
 }
 
 #[cfg(test)]

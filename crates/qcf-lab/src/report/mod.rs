@@ -1,6 +1,7 @@
 //! The report of a replay, computed from its history alone.
 
 pub(crate) mod latency;
+mod outages;
 mod ramp;
 mod resources;
 mod text;
@@ -14,12 +15,13 @@ use serde::Serialize;
 
 use self::{
     latency::{Span, Summary, find_longest_gap_us, summarize_spans, summarize_windows},
+    outages::{InService, Outage, summarize_outages},
     ramp::{RampResult, summarize_ramp},
     resources::{Resources, Restart, get_timeout_factor, measure_restart, summarize_samples},
     views::{View, list_initial_exclusions, list_views},
 };
 use crate::{
-    check::{Verdicts, check_entries},
+    check::{Timeline, Verdict, Verdicts, check_entries},
     history::{
         Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind,
         Run, SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
@@ -39,6 +41,8 @@ pub struct Report {
     pub users_per_mailbox: u64,
     pub longest_write_gap_ms: i64,
     pub longest_write_gap_start_ms: i64,
+    pub outages: Vec<Outage>,
+    pub in_service: InService,
     #[serde(flatten)]
     pub latency: ByOperation<Summary>,
     /// The records after a fetch's cursor.
@@ -54,6 +58,7 @@ pub struct Report {
     pub generator: Generator,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ramp: Option<RampResult>,
+    pub verdicts: Vec<Verdict>,
     pub longest_write_gap_views: Vec<View>,
     pub restarts: Vec<Restart>,
     pub crashes: Vec<CrashEntry>,
@@ -149,7 +154,7 @@ pub fn write_report(history_file: &Path, report_file: &Path) -> Result<Report> {
     let mut accumulator = Accumulator::default();
     let entries = entries.map(|line| line.inspect(|(_, entry)| accumulator.add_entry(entry)));
     let verdicts = check_entries(run.clone(), entries)?;
-    let report = accumulator.finish(run, &verdicts)?;
+    let report = accumulator.finish(run, verdicts)?;
     std::fs::write(report_file, serde_json::to_string_pretty(&report)? + "\n")
         .with_context(|| format!("cannot write {}", report_file.display()))?;
     Ok(report)
@@ -236,7 +241,7 @@ impl Accumulator {
         }
     }
 
-    fn finish(mut self, run: Run, verdicts: &Verdicts) -> Result<Report> {
+    fn finish(mut self, run: Run, verdicts: Verdicts) -> Result<Report> {
         let network = Network::parse(&run.network).context("the history's network file")?;
         let parameters = &network.get_config().parameters;
         let period = network.get_schedule().get_period(run.start_unix_ms);
@@ -246,9 +251,16 @@ impl Accumulator {
         let gap_ms = gap_start_us / 1000..(gap_start_us + gap_us) / 1000;
         let initial_lengths = self.shards.iter().flat_map(|shard| &shard.initial_lengths);
         let first_samples = self.samples.values().filter_map(|samples| samples.first());
+        let server_count = network.get_config().roster.members.len();
+        let timeline = Timeline::new(server_count, self.faults.iter(), self.crashes.iter(), &[]);
+        let (outages, in_service) =
+            summarize_outages(timeline.list_outages(), &self.spans.send, &self.spans.submit);
         Ok(Report {
             violations: verdicts.violations,
             violation_examples: verdicts.list_examples(),
+            verdicts: verdicts.verdicts,
+            outages,
+            in_service,
             users_per_mailbox: (run.trace.users + mailbox_count / 2) / mailbox_count,
             longest_write_gap_ms: gap_us / 1000,
             longest_write_gap_start_ms: gap_start_us / 1000,

@@ -139,6 +139,7 @@ mod tests {
                 cpu_ms,
                 memory_bytes: cpu_ms,
                 disk_read_bytes: cpu_ms,
+                disk_bytes: None,
                 status: Some(StatusSample {
                     is_active,
                     height,

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Report, latency::Summary};
+use super::{Report, latency::Summary, outages::InService};
 
 impl Report {
     /// Returns the headline figures on one line. Latencies are p50/p99 in milliseconds.
@@ -41,6 +41,21 @@ impl Report {
             let rate = ramp.sustained_sends_per_s;
             let recovery = ramp.recovery_s.map_or("none".into(), |seconds| format!("{seconds} s"));
             results.push(format!("sustained sends: {rate:.0}/s; recovery: {recovery}"));
+        }
+        for outage in self.outages.iter().filter(|outage| outage.end_ms.is_some()) {
+            let recovery = outage.recovery_ms.map_or("none".into(), |ms| format!("after {ms} ms"));
+            results.push(format!(
+                "first receipt since the outage from {} ms ended: {recovery}",
+                outage.start_ms
+            ));
+        }
+        if !self.outages.is_empty() {
+            let InService { longest_write_gap_ms, longest_write_gap_start_ms, submit } =
+                &self.in_service;
+            let [p50, p99] = [submit.p50_ms, submit.p99_ms].map(format_ms);
+            results.push(format!(
+                "outside outages: gap {longest_write_gap_ms} ms at {longest_write_gap_start_ms}, submit {p50}/{p99}"
+            ));
         }
         if let Some(longest_ms) =
             self.restarts.iter().filter_map(|restart| restart.recovery_ms).max()

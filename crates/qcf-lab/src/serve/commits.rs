@@ -1,13 +1,14 @@
 //! Logs each checkpoint that this server reaches, with the leaders of the views before it.
 
-use std::{fs::File, io::Write, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use qcf::runtime::get_unix_time_ms;
 use qcf_consensus::leaders::LeaderSchedule;
-use qcf_protocol::{Header, ServerIndex};
+use qcf_protocol::{Config, Header, ServerIndex};
 use qcf_server::Tip;
 
+use super::control::append_json_line;
 use crate::history::CommitEntry;
 
 /// Bounds the line that follows a long outage.
@@ -33,16 +34,15 @@ impl CommitLog {
         else {
             return Ok(());
         };
-        let config = tip.network.get_config_at(header.epoch)?;
-        let server_count = config.roster.members.len();
-        let schedule = LeaderSchedule { seed: config.compute_digest(), server_count };
+        let schedule = get_leader_schedule(tip.network.get_config_at(header.epoch)?);
+        let server_count = schedule.server_count;
         // A penalty names the views that it covers, so the latest penalties also explain recent
         // views.
         let penalties = tip.get_penalties();
         let views =
             previous.view.max(header.view.saturating_sub(MAX_LEADER_COUNT)) + 1..=header.view;
         let is_excluded = |server: &ServerIndex| penalties.excludes(*server, header.view + 1);
-        let mut line = serde_json::to_vec(&CommitEntry {
+        let entry = CommitEntry {
             server: (*server).into(),
             unix_ms: get_unix_time_ms(),
             epoch: header.epoch,
@@ -51,10 +51,11 @@ impl CommitLog {
             time_ms: header.time_ms,
             leaders: views.map(|view| schedule.get_leader(penalties, view)).collect(),
             excluded_leaders: (0..server_count as ServerIndex).filter(is_excluded).collect(),
-        })?;
-        line.push(b'\n');
-        let append =
-            || File::options().append(true).create(true).open(&self.path)?.write_all(&line);
-        append().with_context(|| format!("cannot write {}", self.path.display()))
+        };
+        append_json_line(&self.path, &entry)
     }
+}
+
+pub fn get_leader_schedule(config: &Config) -> LeaderSchedule {
+    LeaderSchedule { seed: config.compute_digest(), server_count: config.roster.members.len() }
 }

@@ -3,16 +3,23 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs::File,
     io::Write,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::trace::Mode;
+use super::recorder::Recorder;
+use crate::{
+    history::{Encoded, InvalidBlockEntry, SignedVote},
+    trace::Mode,
+};
 
 pub type LieCounts = BTreeMap<Mode, u64>;
 
@@ -20,6 +27,8 @@ pub type LieCounts = BTreeMap<Mode, u64>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     pub mode: Option<Mode>,
+    /// The servers that have a mode, and collude.
+    pub byzantine_servers: BTreeSet<usize>,
     /// The servers whose messages are dropped.
     pub unreachable: BTreeSet<usize>,
     /// Added to every message to another server.
@@ -45,6 +54,10 @@ pub struct ControlFiles {
     pub lie_counts: PathBuf,
     /// One `CommitEntry` a line.
     pub commits: PathBuf,
+    /// One encoded `SignedVote` a line.
+    pub votes: PathBuf,
+    /// One `InvalidBlockEntry` a line.
+    pub invalid_blocks: PathBuf,
     pub dump_request: PathBuf,
     pub dump_result: PathBuf,
     /// The `log` lines of the last dump.
@@ -55,7 +68,11 @@ pub struct ControlFiles {
 pub struct Control {
     files: ControlFiles,
     settings: RwLock<Arc<Settings>>,
+    /// When the mode last changed, or the process started.
+    mode_start: Mutex<Instant>,
     unsaved_lies: Mutex<LieCounts>,
+    votes: Recorder<Encoded<SignedVote>>,
+    invalid_blocks: Recorder<InvalidBlockEntry>,
 }
 
 impl ControlFiles {
@@ -65,6 +82,8 @@ impl ControlFiles {
             settings: get_path("settings.json"),
             lie_counts: get_path("lies.json"),
             commits: get_path("commits.jsonl"),
+            votes: get_path("votes.jsonl"),
+            invalid_blocks: get_path("invalid-blocks.jsonl"),
             dump_request: get_path("dump-request.json"),
             dump_result: get_path("dump-result.json"),
             dump: get_path("dump.jsonl"),
@@ -75,7 +94,14 @@ impl ControlFiles {
 impl Control {
     pub fn new(files: ControlFiles) -> Self {
         let settings = RwLock::new(Arc::new(read_json(&files.settings).unwrap_or_default()));
-        Self { files, settings, unsaved_lies: Mutex::default() }
+        Self {
+            settings,
+            mode_start: Mutex::new(Instant::now()),
+            unsaved_lies: Mutex::default(),
+            votes: Recorder::start(files.votes.clone()),
+            invalid_blocks: Recorder::start(files.invalid_blocks.clone()),
+            files,
+        }
     }
 
     pub fn get_settings(&self) -> Arc<Settings> {
@@ -87,6 +113,21 @@ impl Control {
         self.settings.read().mode
     }
 
+    pub fn get_mode_age(&self) -> Duration {
+        self.mode_start.lock().elapsed()
+    }
+
+    /// Keeps a message of the vote channel that this server signed, for the history.
+    pub fn record_vote(&self, message: &Bytes) {
+        if let Some(vote) = SignedVote::decode(message) {
+            self.votes.record_value(Encoded(vote));
+        }
+    }
+
+    pub fn record_invalid_block(&self, entry: InvalidBlockEntry) {
+        self.invalid_blocks.record_value(entry);
+    }
+
     /// Counts one lie for the history.
     pub fn record_lie(&self, mode: Mode) {
         *self.unsaved_lies.lock().entry(mode).or_default() += 1;
@@ -94,7 +135,10 @@ impl Control {
 
     /// Reloads the settings, and adds the new lies to their file.
     pub(super) fn synchronize(&self) -> Result<()> {
-        if let Some(settings) = read_json(&self.files.settings) {
+        if let Some(settings) = read_json::<Settings>(&self.files.settings) {
+            if settings.mode != self.get_mode() {
+                *self.mode_start.lock() = Instant::now();
+            }
             *self.settings.write() = Arc::new(settings);
         }
         let new_lies = std::mem::take(&mut *self.unsaved_lies.lock());
@@ -122,4 +166,18 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
         Ok(file.persist(path).map(drop)?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Skips the lines that a power loss damaged, and a missing file.
+pub fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Vec<T> {
+    let text = std::fs::read(path).unwrap_or_default();
+    text.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect()
+}
+
+/// It does not sync.
+pub(super) fn append_json_line(path: &Path, value: &impl Serialize) -> Result<()> {
+    let mut line = serde_json::to_vec(value)?;
+    line.push(b'\n');
+    let append = || File::options().append(true).create(true).open(path)?.write_all(&line);
+    append().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -4,14 +4,16 @@ mod commits;
 pub mod control;
 mod dump;
 mod link;
+mod recorder;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use qcf_consensus::PeerSender;
 use qcf_protocol::Submission;
-use qcf_server::{Handler, Hooks, ReplicaHandle};
+use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
 
+pub use self::commits::get_leader_schedule;
 use self::{
     commits::CommitLog,
     control::{Control, ControlFiles, DumpRequest, DumpResult, read_json, write_json},
@@ -69,6 +71,10 @@ impl Hooks for LabHooks {
 
     fn admits_submission(&self, submission: &Submission) -> bool {
         self.byzantine.admits_submission(submission)
+    }
+
+    fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
+        self.byzantine.observe_proposal_parent(parent);
     }
 
     fn admits_nonces(&self) -> bool {

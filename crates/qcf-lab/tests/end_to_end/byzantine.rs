@@ -34,14 +34,23 @@ fn create_registrations(count: u64) -> Vec<Value> {
     (0..count).map(|index| create_register(FIRST_OPERATION_MS + index * 200, 10 + index)).collect()
 }
 
-/// Expects that the server lied in `mode`, that every operation succeeded, and no violation.
-fn replay_with_header(mode: Mode, liar: Value, header: Value, mut events: Vec<Value>) -> Replayed {
+/// Expects that the server lied in `mode`, that every operation succeeded, no violation, and that
+/// each promise about the kinds of operation in `events` was exercised.
+fn replay_with_header(mode: Mode, nodes: Value, header: Value, mut events: Vec<Value>) -> Replayed {
     let lab = Lab::create();
-    events.push(create_mode_fault(mode, liar));
+    let mut promises = vec!["P1", "P6", "Time", "Servers", "Votes"];
+    promises.extend(events.iter().flat_map(|event| match event["op"].as_str() {
+        Some("send") => &["P5"][..],
+        Some("fetch") => &["P2", "P5"],
+        Some("register") => &["P4", "P8"],
+        _ => &[],
+    }));
+    events.push(create_mode_fault(mode, nodes));
     lab.write_trace("lie", header, events);
     let replayed = lab.replay("lie", "--relay-delay-ms 0");
 
     assert_eq!(replayed.report["violations"], 0);
+    expect_holds(&replayed, &promises);
     assert_eq!(replayed.report["crashes"], json!([]));
     for operation in ["send", "fetch", "inbox", "register"] {
         assert_eq!(replayed.report[operation]["failed"], 0, "{operation}");
@@ -49,7 +58,7 @@ fn replay_with_header(mode: Mode, liar: Value, header: Value, mut events: Vec<Va
     for entry in &replayed.entries {
         if let Entry::Server(server) = entry {
             let expected_modes = Vec::from_iter(
-                (server.server == usize::from(get_liar(&replayed))).then_some(&mode),
+                (server.server == usize::from(get_byzantine_server(&replayed))).then_some(&mode),
             );
             assert!(
                 server.height.is_none_or(|height| height >= replayed.run.final_height),
@@ -61,10 +70,10 @@ fn replay_with_header(mode: Mode, liar: Value, header: Value, mut events: Vec<Va
     replayed
 }
 
-fn replay_with_liar(mode: Mode, server_count: usize, events: Vec<Value>) -> Replayed {
+fn replay_with_mode(mode: Mode, server_count: usize, events: Vec<Value>) -> Replayed {
     // 2,000 users have two mailboxes.
     let header = json!({"nodes": server_count, "users": 2000, "history_s": 10, "history_rate": 4});
-    // The liar is about to lead, so that it has a turn within the trace.
+    // The Byzantine server is about to lead, so that it has a turn within the trace.
     replay_with_header(mode, json!("leader"), header, events)
 }
 
@@ -75,7 +84,7 @@ fn replay_recovery(mode: Mode) {
         let actions = ["kill", "wipe", "restart"].into_iter().zip(at_ms..);
         events.extend(actions.map(|(action, at_ms)| create_fault(at_ms, action, json!([0]))));
     }
-    // A transfer may end before every peer has connected. For the second one, the liar is at first
+    // A transfer may end before every peer has connected. For the second one, the Byzantine server is at first
     // the only peer, so that it is certainly asked.
     events.push(create_fault(15_900, "isolate", json!([0, 1])));
     events.push(create_fault(20_000, "heal", json!([0, 1])));
@@ -83,7 +92,7 @@ fn replay_recovery(mode: Mode) {
     replay_with_header(mode, json!([1]), header, events);
 }
 
-fn get_liar(replayed: &Replayed) -> u16 {
+fn get_byzantine_server(replayed: &Replayed) -> u16 {
     let faults = replayed.report["faults"].as_array().unwrap();
     let fault = faults.iter().find(|fault| fault["action"] == "byzantine").unwrap();
     fault["server"].as_u64().unwrap() as u16
@@ -97,24 +106,24 @@ fn list_calls(replayed: &Replayed) -> impl Iterator<Item = &Call> {
     })
 }
 
-/// Expects that clients discarded answers of the liar for each of `expected_reasons`.
+/// Expects that clients discarded answers of the Byzantine server for each of `expected_reasons`.
 fn expect_caught(replayed: &Replayed, expected_reasons: &[&str]) {
     let answers: Vec<_> = list_calls(replayed).flat_map(|call| &call.invalid_answers).collect();
     for reason in expected_reasons {
-        let is_caught = answers
-            .iter()
-            .any(|answer| answer.server == get_liar(replayed) && answer.reason.contains(reason));
+        let is_caught = answers.iter().any(|answer| {
+            answer.server == get_byzantine_server(replayed) && answer.reason.contains(reason)
+        });
         assert!(is_caught, "no answer was discarded for {reason:?}: {answers:?}");
     }
 }
 
-/// Expects a view of the liar that ended without a block, so that the next leader took over.
+/// Expects a view of the Byzantine server that ended without a block, so that the next leader took over.
 fn expect_skipped_view(replayed: &Replayed) {
     let commits = replayed.list_commits();
     let has_skip = |[earlier, later]: &[&CommitEntry; 2]| {
         (earlier.server, earlier.epoch) == (later.server, later.epoch)
             && later.view - earlier.view > later.height - earlier.height
-            && later.leaders[..later.leaders.len() - 1].contains(&get_liar(replayed))
+            && later.leaders[..later.leaders.len() - 1].contains(&get_byzantine_server(replayed))
     };
     assert!(commits.array_windows().any(has_skip), "{commits:?}");
 }
@@ -122,65 +131,70 @@ fn expect_skipped_view(replayed: &Replayed) {
 #[test]
 fn equivocation_forks_no_log() {
     // With four servers the twin gets a quorum; with seven, neither block does.
-    replay_with_liar(Mode::Equivocate, 4, create_traffic());
-    expect_skipped_view(&replay_with_liar(Mode::Equivocate, 7, create_traffic()));
+    let replayed = replay_with_mode(Mode::Equivocate, 4, create_traffic());
+    expect_note(
+        &replayed,
+        "Votes",
+        &format!("server {} signed twice", get_byzantine_server(&replayed)),
+    );
+    expect_skipped_view(&replay_with_mode(Mode::Equivocate, 7, create_traffic()));
 }
 
 #[test]
 fn withholding_server_is_passed_over() {
     let events = [create_traffic(), create_registrations(2)].concat();
-    expect_skipped_view(&replay_with_liar(Mode::Withhold, 4, events));
+    expect_skipped_view(&replay_with_mode(Mode::Withhold, 4, events));
 }
 
 #[test]
 fn stalling_leader_loses_its_view() {
-    expect_skipped_view(&replay_with_liar(Mode::Stall, 4, create_traffic()));
+    expect_skipped_view(&replay_with_mode(Mode::Stall, 4, create_traffic()));
 }
 
 #[test]
 fn later_leader_commits_censored_records_and_nonces() {
-    replay_with_liar(Mode::Censor, 4, [create_traffic(), create_registrations(2)].concat());
+    replay_with_mode(Mode::Censor, 4, [create_traffic(), create_registrations(2)].concat());
 }
 
 #[test]
 fn forged_share_is_rejected_and_its_server_named() {
-    let replayed = replay_with_liar(Mode::ForgeShare, 4, create_registrations(12));
+    let replayed = replay_with_mode(Mode::ForgeShare, 4, create_registrations(12));
     let is_named = |entry: &Entry| {
         matches!(entry, Entry::Register(registration)
-            if registration.credential.as_ref().unwrap().rejected_servers == [get_liar(&replayed)])
+            if registration.credential.as_ref().unwrap().rejected_servers == [get_byzantine_server(&replayed)])
     };
     assert!(replayed.entries.iter().any(is_named));
 }
 
 #[test]
 fn registration_does_not_wait_for_a_slow_share() {
-    let replayed = replay_with_liar(Mode::SlowShare, 4, create_registrations(6));
+    let replayed = replay_with_mode(Mode::SlowShare, 4, create_registrations(6));
     assert!(replayed.report["register"]["max_ms"].as_f64().unwrap() < 60_000.0);
 }
 
 #[test]
 fn stale_state_is_not_accepted_as_fresh() {
-    expect_caught(&replay_with_liar(Mode::StaleRead, 4, create_traffic()), &["proof"]);
+    expect_caught(&replay_with_mode(Mode::StaleRead, 4, create_traffic()), &["proof"]);
 }
 
 #[test]
 fn truncated_page_is_discarded() {
-    let replayed = replay_with_liar(Mode::TruncateRead, 4, create_traffic());
+    let replayed = replay_with_mode(Mode::TruncateRead, 4, create_traffic());
     expect_caught(&replayed, &["another number of records", "proof"]);
 }
 
 #[test]
 fn forged_receipt_is_discarded() {
-    let replayed = replay_with_liar(Mode::ForgeReceipt, 4, create_traffic());
+    let replayed = replay_with_mode(Mode::ForgeReceipt, 4, create_traffic());
     expect_caught(&replayed, &["signature", "signers", "proof"]);
 }
 
 #[test]
 fn falsely_refused_record_is_saved_once() {
-    replay_with_liar(Mode::FalseRefusal, 4, create_traffic());
+    replay_with_mode(Mode::FalseRefusal, 4, create_traffic());
 }
 
-/// The trace has no fetch, so the liar can only have truncated what it sent to the wiped server.
+/// The trace has no fetch, so the Byzantine server can only have truncated what it sent to the wiped server.
 #[test]
 fn wiped_server_recovers_while_a_peer_truncates_pages() {
     replay_recovery(Mode::TruncateRead);
@@ -200,5 +214,5 @@ fn service_continues_while_a_peer_floods_every_channel() {
 
 #[test]
 fn service_continues_while_a_peer_sends_garbage_on_every_channel() {
-    replay_with_liar(Mode::Garbage, 4, create_traffic());
+    replay_with_mode(Mode::Garbage, 4, create_traffic());
 }

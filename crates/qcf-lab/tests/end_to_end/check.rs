@@ -23,3 +23,17 @@ fn exit_code_tells_a_valid_history_from_a_violation_and_a_damaged_file() {
     expect_exit(&lab.run("report edited.jsonl --report edited.json"), 1);
     assert!(check(&history[..history.len() - 20], 2).to_string().contains("history line"));
 }
+
+/// Release 0.1 wrote this history of four servers, in which one was killed.
+#[test]
+fn history_of_version_1_is_checked_and_reported() {
+    let lab = Lab::create();
+    std::fs::write(lab.get_path("old.history.jsonl"), include_str!("version_1.history.jsonl"))
+        .unwrap();
+    expect_exit(&lab.run("report old.history.jsonl --report old.report.json"), 0);
+    let replayed = lab.read_results("old");
+    assert_eq!(replayed.run.version, 1);
+    expect_no_failure(&replayed, &[("send", 1), ("fetch", 1)]);
+    expect_holds(&replayed, &["P1", "P2", "P4", "P5", "P6", "P8", "Time", "Servers"]);
+    assert_eq!(replayed.get_verdict("Votes")["status"], "not_exercised");
+}

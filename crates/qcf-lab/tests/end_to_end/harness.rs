@@ -73,6 +73,11 @@ impl Lab {
 }
 
 impl Replayed {
+    pub fn get_verdict(&self, promise: &str) -> &Value {
+        let mut verdicts = self.report["verdicts"].as_array().unwrap().iter();
+        verdicts.find(|verdict| verdict["promise"] == promise).unwrap()
+    }
+
     /// Returns the commits of each server in turn, in order of height.
     pub fn list_commits(&self) -> Vec<&CommitEntry> {
         let commits = self.entries.iter().filter_map(|entry| match entry {
@@ -89,6 +94,25 @@ pub fn expect_exit(output: &Output, code: i32) -> String {
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert_eq!(output.status.code(), Some(code), "{stdout}\n{stderr}");
     stderr.into_owned()
+}
+
+/// Expects that each of `promises` holds, which one that the trace did not exercise does not.
+#[track_caller]
+pub fn expect_holds(replayed: &Replayed, promises: &[&str]) {
+    for promise in promises {
+        let verdict = replayed.get_verdict(promise);
+        assert_eq!(verdict["status"], "holds", "{verdict}");
+    }
+    // The bounds on memory and disk alone would exercise P6.
+    if promises.contains(&"P6") {
+        expect_note(replayed, "P6", " stalled for ");
+    }
+}
+
+#[track_caller]
+pub fn expect_note(replayed: &Replayed, promise: &str, text: &str) {
+    let notes = replayed.get_verdict(promise)["notes"].to_string();
+    assert!(notes.contains(text), "no note of {promise} holds {text:?}: {notes}");
 }
 
 pub fn expect_no_failure(replayed: &Replayed, expected_counts: &[(&str, usize)]) {

@@ -55,6 +55,10 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
     {
         let replayed = lab.read_results(name);
         expect_no_failure(&replayed, &[("send", 8), ("inbox", 4)]);
+        expect_holds(&replayed, &["P1", "P2", "P5", "Votes"]);
+        if fault_count > 0 {
+            expect_holds(&replayed, &["P6"]);
+        }
         let report = &replayed.report;
         assert_eq!(report["generator"]["preloaded_record_count"], preloaded_count);
         assert_eq!(report["faults"].as_array().unwrap().len(), fault_count);

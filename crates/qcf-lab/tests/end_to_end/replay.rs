@@ -30,6 +30,7 @@ fn sampled_phones_decrypt_the_backlog_while_every_action_is_applied() {
     let replayed = lab.replay("faults", "--rtt-ms 40 --relay-delay-ms 0");
 
     expect_no_failure(&replayed, &[("send", 30), ("fetch", 3), ("inbox", 3), ("register", 1)]);
+    expect_holds(&replayed, &["P1", "P2", "P4", "P5", "P6", "P8", "Time", "Servers", "Votes"]);
     assert!(replayed.report["submit"]["p50_ms"].as_f64().unwrap() > 2.0 * 40.0);
     let faults = replayed.report["faults"].as_array().unwrap().iter();
     let actions: Vec<_> = (faults.filter(|fault| fault["scheduled_us"] != 0))
@@ -67,6 +68,7 @@ fn partition_without_a_quorum_refuses_sends_and_labels_fetches_stale() {
 
     assert_eq!(replayed.report["send"]["p50_ms"], json!(null));
     expect_no_failure(&replayed, &[("fetch", 1)]);
+    expect_holds(&replayed, &["P2", "P5"]);
     for entry in &replayed.entries {
         match entry {
             Entry::Send(send) => assert_eq!(send.outcome, SendOutcome::Refused),

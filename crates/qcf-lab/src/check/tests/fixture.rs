@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use qcf_crypto::{ed25519, ibe::Ephemeral, multisig};
 use qcf_protocol::{
-    Address, Checkpoint, HeadProof, LogId, MailboxQuery, Nonce, NonceProof, Record,
+    Address, Checkpoint, HeadProof, LogId, MailboxQuery, Nonce, NonceProof, Record, VoteSubject,
     merkle::compute_root,
     registration::{Claim, Notice, OwnershipCertificate, to_seconds},
     testing::{START_MS, TestNetwork},
@@ -200,6 +200,17 @@ impl History {
         }));
     }
 
+    /// `votes` holds pairs of a view of epoch 0 and a subject.
+    pub fn add_votes(&mut self, server: usize, votes: &[(u64, VoteSubject)]) {
+        let sign = |&(view, subject): &(u64, VoteSubject)| {
+            let message = subject.encode_message(self.network.network.get_id(), 0, view);
+            let signature = self.network.servers[server].signing_key.sign(&message);
+            SignedVote { epoch: 0, view, subject, signature }
+        };
+        let votes = Encoded(votes.iter().map(sign).collect());
+        self.others.push(Entry::Votes(VotesEntry { server, votes }));
+    }
+
     pub fn add_sample(&mut self, at_ms: i64, server: usize, is_active: bool) {
         self.others.push(Entry::Sample(SampleEntry {
             process: ProcessKind::Server,
@@ -209,6 +220,7 @@ impl History {
             cpu_ms: 0,
             memory_bytes: 0,
             disk_read_bytes: 0,
+            disk_bytes: None,
             status: Some(StatusSample { is_active, ..StatusSample::default() }),
         }));
     }

@@ -1,6 +1,9 @@
 //! Feeds the checker valid histories, and histories with each kind of violation.
 
 mod fixture;
+mod growth;
+mod stalls;
+mod votes;
 
 use qcf_protocol::{Digest, Header, Signers};
 
@@ -62,6 +65,7 @@ fn valid_history_gets_one_verdict_for_each_promise() {
         Holds,
         Holds,
         Holds,
+        NotExercised,
     ];
     assert_eq!((statuses, verdicts.violations), (expected, 0), "{verdicts}");
 }
@@ -218,6 +222,21 @@ fn failure_with_f_faulty_servers_violates_p5() {
 }
 
 #[test]
+fn unknown_outcome_violates_p5_only_while_service_is_expected() {
+    let resolve_later = |faulty_servers: &'static [usize]| {
+        move |history: &mut History| {
+            history.add_fault(0, Action::Byzantine, faulty_servers, false);
+            let send = &mut history.sends[2];
+            let (end_us, receipt) = (send.call.end_us, send.receipt.take());
+            send.resolution = Some(Resolution { end_us, outcome: SendOutcome::Saved, receipt });
+            send.outcome = SendOutcome::Unknown;
+        }
+    };
+    expect_violation(Promise::P5, "unknown although", resolve_later(&[3]));
+    expect_no_violation(resolve_later(&[2, 3]));
+}
+
+#[test]
 fn failures_are_allowed_until_5_s_after_a_quorum_returns() {
     let pairs = [
         (Action::Kill, Action::Restart),
@@ -276,23 +295,6 @@ fn progress_without_a_quorum_violates_p5() {
         });
     }
     expect_no_violation(|history| history.add_fault(0, Action::Isolate, &[1, 2, 3], false));
-}
-
-#[test]
-fn long_stall_after_a_leader_crash_violates_p6() {
-    let stall_for = |stall_ms| {
-        move |history: &mut History| {
-            let fault_ms = history.get_time_ms();
-            history.add_fault(fault_ms, Action::Kill, &[3], true);
-            history.advance_time(stall_ms);
-            history.add_send();
-            history.sends[3].call.start_us = fault_ms * 1000;
-            history.sends.extend(vec![history.sends[3].clone(); 100]);
-            history.dump_logs();
-        }
-    };
-    expect_no_violation(stall_for(1000));
-    expect_violation(Promise::P6, "stalled sends for 40", stall_for(4000));
 }
 
 #[test]

@@ -111,7 +111,7 @@ async fn run_job(
     let sends = workload.tasks.iter().filter(|task| matches!(task.kind, TaskKind::Send { .. }));
     let create_governor =
         |ramp| RampGovernor::new(ramp, sends.map(|task| task.at_us), workload.share);
-    let (core, work_tap) = host.create_phone_core(&current_network);
+    let (core, work_tap) = host.create_phone_core(&current_network, header.free_work);
     let shard = Arc::new(Shard {
         index,
         ramp: header.ramp.map(create_governor).map(|governor| (governor, cover)),

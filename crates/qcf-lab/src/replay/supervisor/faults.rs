@@ -72,6 +72,10 @@ impl ClusterFaults {
         (0..self.servers.len()).filter(is_unreachable).collect()
     }
 
+    pub fn list_byzantine(&self) -> BTreeSet<usize> {
+        (0..self.servers.len()).filter(|index| self.servers[*index].mode.is_some()).collect()
+    }
+
     /// Returns the server whose view of the leader counts: the one least likely to lag.
     pub fn select_witness(&self) -> usize {
         let rank = |index: &usize| {

@@ -3,7 +3,7 @@
 mod faults;
 mod schedule;
 
-use std::{fs::File, sync::Arc, time::Duration};
+use std::{collections::HashSet, fs::File, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
@@ -17,12 +17,14 @@ use super::{
     exchange::{Exchange, Reference, Topic},
     files::{evict_from_page_cache, measure_disk_bytes},
     run_blocking,
-    sampler::{StatusClient, sample_process},
+    sampler::{ServerProbe, StatusClient, sample_process},
     wait_for_exit,
 };
 use crate::{
-    history::{Entry, HistoryWriter, ProcessKind, ServerEntry},
-    serve::control::{ControlFiles, DumpRequest, DumpResult, Settings, read_json, write_json},
+    history::{Encoded, Entry, HistoryWriter, ProcessKind, ServerEntry, SignedVote, VotesEntry},
+    serve::control::{
+        ControlFiles, DumpRequest, DumpResult, Settings, read_json, read_json_lines, write_json,
+    },
 };
 
 /// How long a server gets to catch up and dump its logs after the faults have ended.
@@ -69,18 +71,22 @@ impl Supervisor {
 
     async fn run_job(&self, job: &Job, exchange: &Exchange) -> Result<()> {
         write_json(&self.files.lie_counts, &serde_json::json!({}))?;
-        File::create(&self.files.commits)?;
+        for path in [&self.files.commits, &self.files.votes, &self.files.invalid_blocks] {
+            File::create(path)?;
+        }
         self.start_server().await?;
         let clock = self.wait_for_start(job, exchange).await?;
         let path = self.host.get_part_path(Topic::ServerHistory(self.index));
         let writer = HistoryWriter::create(&path)?;
         let mut schedule = Schedule::new(self, &job.trace, exchange, clock, &writer);
         let identity = (ProcessKind::Server, self.index);
+        let probe = ServerProbe { status_client: &self.status_client, config: &self.config };
         tokio::select! {
             result = schedule.run_until_restore() => result?,
-            never = sample_process(&self.process, identity, Some(&self.status_client), clock, &writer) => match never {},
+            never = sample_process(&self.process, identity, Some(probe), clock, &writer) => match never {},
         }
-        self.copy_commits(&writer);
+        let commits = read_json_lines(&self.files.commits).into_iter();
+        commits.for_each(|commit| writer.write_entry(&Entry::Commit(commit)));
         let is_honest = schedule.restore().await?;
 
         let result = self.dump_logs(exchange.wait_for(Topic::FinalHeight).await?, false).await;
@@ -95,6 +101,7 @@ impl Supervisor {
             height: result.as_ref().ok().copied(),
             error: result.err().map(|error| format!("{error:#}")),
         };
+        self.copy_votes(&writer);
         writer.flush()?;
         exchange.upload_file(Topic::ServerHistory(self.index), &path).await?;
         exchange.publish(Topic::ServerState(self.index), &entry).await?;
@@ -143,14 +150,16 @@ impl Supervisor {
         result.with_context(|| format!("cannot evict the data of server {}", self.index))
     }
 
-    /// Copies the commits that the server logged into the history.
-    fn copy_commits(&self, writer: &HistoryWriter) {
-        let text = std::fs::read(&self.files.commits).unwrap_or_default();
-        // A power loss can damage the last lines.
-        let lines = text.split(|byte| *byte == b'\n');
-        for commit in lines.filter_map(|line| serde_json::from_slice(line).ok()) {
-            writer.write_entry(&Entry::Commit(commit));
-        }
+    /// Copies the votes and the invalid blocks that the server recorded into the history.
+    fn copy_votes(&self, writer: &HistoryWriter) {
+        let mut signatures = HashSet::new();
+        let votes = read_json_lines(&self.files.votes).into_iter();
+        let votes = votes.map(|Encoded(vote): Encoded<SignedVote>| vote);
+        // The engine repeats its votes while a view lasts.
+        let votes = Encoded(votes.filter(|vote| signatures.insert(vote.signature.0)).collect());
+        writer.write_entry(&Entry::Votes(VotesEntry { server: self.index, votes }));
+        let blocks = read_json_lines(&self.files.invalid_blocks).into_iter();
+        blocks.for_each(|block| writer.write_entry(&Entry::InvalidBlock(block)));
     }
 
     /// Has the server dump its logs once it is active at `min_height`. Returns the dump's height.

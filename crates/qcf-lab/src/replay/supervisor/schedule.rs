@@ -115,6 +115,7 @@ impl<'a> Schedule<'a> {
                 (self.get_own_faults().mode, self.cluster.list_unreachable(index));
             self.supervisor.write_settings(Settings {
                 mode,
+                byzantine_servers: self.cluster.list_byzantine(),
                 unreachable,
                 ..Settings::default()
             })?;

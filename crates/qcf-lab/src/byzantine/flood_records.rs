@@ -1,0 +1,112 @@
+//! Gossips valid records far faster than blocks take them, and gives each peer each record after
+//! another delay. The voters then lack, or have evicted, records that an honest leader proposes.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qcf_consensus::{Channel, PeerKey};
+use qcf_protocol::Submission;
+use qcf_server::replica::messages::{PendingMessage, encode_message};
+use rand::RngExt;
+
+use super::{
+    behavior::{Behavior, Server, TICK_INTERVAL},
+    pacer::Pacer,
+    records::RecordFactory,
+};
+
+/// Four times the default overall allowance. It fills a peer's share of a mempool in a second.
+const UNPAID_RECORDS_PER_S: f64 = 4000.0;
+/// What 64 cores solve at the default difficulty. Sent only while work is free.
+const PAID_RECORDS_PER_S: f64 = 250.0;
+/// Few enough that the flood uses up their allowances, and leaves the overall one.
+const MAX_HOT_MAILBOX_COUNT: u32 = 10;
+const MAX_DELAY_ROUND_TRIPS: u32 = 3;
+const PHASE_DURATION: Duration = Duration::from_secs(5);
+const PHASES: [Phase; 4] = [
+    Phase { mailboxes: Mailboxes::Hot, has_paid_records: false, recipient_percent: 100 },
+    Phase { mailboxes: Mailboxes::Hot, has_paid_records: true, recipient_percent: 20 },
+    Phase { mailboxes: Mailboxes::All, has_paid_records: true, recipient_percent: 100 },
+    Phase { mailboxes: Mailboxes::All, has_paid_records: false, recipient_percent: 20 },
+];
+
+#[derive(Default)]
+pub struct FloodRecords(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    unpaid_pacer: Pacer,
+    paid_pacer: Pacer,
+    /// By due time and index in the list of peers.
+    queue: BTreeMap<(Instant, usize), Vec<Submission>>,
+}
+
+struct Phase {
+    mailboxes: Mailboxes,
+    has_paid_records: bool,
+    /// The probability that a peer gets a record at all.
+    recipient_percent: u32,
+}
+
+enum Mailboxes {
+    Hot,
+    All,
+}
+
+impl Behavior for FloodRecords {
+    fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
+        if server.is_vote_for_honest_leader(channel, &bytes) {
+            server.send_heartbeat(peers);
+        } else {
+            server.peer_sender.send(channel, peers, bytes);
+        }
+    }
+
+    fn send_unsolicited(&self, server: &Server) {
+        let Some(tip) = server.replica.get_tip() else { return };
+        let (peers, now, mut rng) = (server.list_peers(), Instant::now(), rand::rng());
+        let phase = &PHASES[server.count_phases(PHASE_DURATION) % PHASES.len()];
+        let max_delay = server.replica.get_round_trip() * MAX_DELAY_ROUND_TRIPS;
+        let max_tick_count = max_delay.div_duration_f64(TICK_INTERVAL) as u32;
+        let mut state = self.0.lock();
+        for submission in state.create_submissions(&RecordFactory::new(&tip), phase) {
+            server.record_lie();
+            for peer_index in 0..peers.len() {
+                if rng.random_ratio(phase.recipient_percent, 100) {
+                    let due = now + TICK_INTERVAL * rng.random_range(0..=max_tick_count);
+                    state.queue.entry((due, peer_index)).or_default().push(submission.clone());
+                }
+            }
+        }
+        let mut messages = vec![PendingMessage::default(); peers.len()];
+        for ((_, peer_index), submissions) in
+            state.queue.extract_if(..=(now, usize::MAX), |_, _| true)
+        {
+            if let Some(message) = messages.get_mut(peer_index) {
+                message.submissions.extend(submissions);
+            }
+        }
+        for (peer, message) in peers.into_iter().zip(messages) {
+            server.peer_sender.send(Channel::Pending, &[peer], encode_message(&message));
+        }
+    }
+}
+
+impl State {
+    fn create_submissions(&mut self, factory: &RecordFactory, phase: &Phase) -> Vec<Submission> {
+        let mailbox_count = match phase.mailboxes {
+            Mailboxes::Hot => (factory.mailbox_count / 4).clamp(1, MAX_HOT_MAILBOX_COUNT),
+            Mailboxes::All => factory.mailbox_count,
+        };
+        let is_paying = phase.has_paid_records && factory.is_work_free();
+        let paid_count =
+            self.paid_pacer.take_count(if is_paying { PAID_RECORDS_PER_S } else { 0.0 });
+        let unpaid = (0..self.unpaid_pacer.take_count(UNPAID_RECORDS_PER_S))
+            .map(|_| factory.create_unpaid(rand::rng().random_range(0..mailbox_count)));
+        (0..paid_count).map(|_| factory.create_paid()).chain(unpaid).collect()
+    }
+}

@@ -1,0 +1,292 @@
+//! As leader, shows some voters an invalid twin of its block, and votes for the twin. A twin breaks
+//! one rule and has the header that a voter without that rule would compute.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use parking_lot::Mutex;
+use qcf_consensus::{Channel, PeerKey, votes::decode_vote};
+use qcf_crypto::work::Work;
+use qcf_protocol::{
+    Block, Body, Change, Digest, Header, LogId, Network, PageRequest, Proposal, Record, Submission,
+    VoteSubject,
+    constants::{ALLOWANCE_BURST_S, MAX_BLOCK_RECORD_COUNT},
+};
+use qcf_server::{
+    Executor, Ledger, Tip,
+    replica::messages::{ProposalMessage, decode_message, encode_message, to_record_key},
+};
+use rand::RngExt;
+
+use super::{
+    behavior::{Behavior, Server},
+    records::RecordFactory,
+};
+use crate::history::{BlockDefect, InvalidBlockEntry};
+
+/// A voter waits for a block's time, so this one must lie beyond the end of any trace.
+const FUTURE_LEAD_MS: u64 = 24 * 3600 * 1000;
+/// Unless work is free, solving takes a quarter of a core at the default difficulty.
+const SOLVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A stored record is replaced when it has less time than this left.
+const MIN_RECORD_LIFETIME_MS: u64 = 5000;
+
+#[derive(Default)]
+pub struct InvalidBlock {
+    state: Mutex<State>,
+    stock: Mutex<Stock>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The state that this server last built a block on.
+    parent: Option<Arc<Ledger>>,
+    turn_count: usize,
+    defect_count: usize,
+    /// The view of the last proposal, and the digest that each deceived voter was shown in it.
+    deceived: (u64, Vec<(PeerKey, Digest)>),
+}
+
+/// What takes too long to get during a turn.
+#[derive(Default)]
+struct Stock {
+    /// No block takes them, so their work serves in every turn until they expire.
+    paid_records: VecDeque<Submission>,
+    last_solution: Option<Instant>,
+    committed_record: Option<Submission>,
+    /// The two latest committed states. At least one is not the parent of a new block.
+    ledgers: VecDeque<Arc<Ledger>>,
+}
+
+/// The valid block's position in the chain, which a twin starts from.
+struct Template<'a> {
+    network: &'a Network,
+    parent: &'a Ledger,
+    view: u64,
+    time_ms: u64,
+    factory: &'a RecordFactory,
+}
+
+impl Behavior for InvalidBlock {
+    fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
+        self.state.lock().parent = Some(parent.clone());
+    }
+
+    fn observe_state(&self, server: &Server) {
+        let Some(tip) = server.replica.get_tip() else { return };
+        let ledgers = &mut self.stock.lock().ledgers;
+        if ledgers.front().is_none_or(|ledger| ledger.digest != tip.get_ledger().digest) {
+            ledgers.push_front(tip.get_ledger().clone());
+            ledgers.truncate(2);
+        }
+    }
+
+    fn send_unsolicited(&self, server: &Server) {
+        let Some(tip) = server.replica.get_tip() else { return };
+        let factory = RecordFactory::new(&tip);
+        let time_ms = tip.checkpoint.header.time_ms + MIN_RECORD_LIFETIME_MS;
+        let mut stock = self.stock.lock();
+        stock.paid_records.retain(|submission| !submission.record.is_expired(time_ms));
+        stock.committed_record.take_if(|submission| submission.record.is_expired(time_ms));
+        if stock.committed_record.is_none() {
+            stock.committed_record = find_committed_record(server, &tip, time_ms);
+        }
+        let missing_count = MAX_BLOCK_RECORD_COUNT - stock.paid_records.len();
+        if factory.is_work_free() {
+            stock.paid_records.extend((0..missing_count).map(|_| factory.create_paid()));
+        } else if stock.last_solution.is_none_or(|time| time.elapsed() >= SOLVE_INTERVAL) {
+            stock.last_solution = Some(Instant::now());
+            drop(stock);
+            let submission = factory.create_paid();
+            self.stock.lock().paid_records.push_back(submission);
+        }
+    }
+
+    fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
+        if server.is_vote_for_honest_leader(channel, &bytes) {
+            return server.send_heartbeat(peers);
+        }
+        let deceived = match channel {
+            Channel::Proposals => self.send_twins(server, &bytes),
+            Channel::Votes => self.vote_for_twins(server, &bytes),
+            _ => None,
+        };
+        let is_deceived = |peer: &PeerKey| deceived.iter().flatten().any(|(key, _)| key == peer);
+        let others: Vec<_> = peers.iter().copied().filter(|peer| !is_deceived(peer)).collect();
+        server.peer_sender.send(channel, &others, bytes);
+    }
+}
+
+impl InvalidBlock {
+    /// Sends twins of the proposal in `bytes`. Returns their recipients and digests.
+    fn send_twins(&self, server: &Server, bytes: &[u8]) -> Option<Vec<(PeerKey, Digest)>> {
+        let Header { epoch, view, time_ms, .. } = match decode_message(bytes)? {
+            ProposalMessage::Whole(block) => block.header.clone(),
+            ProposalMessage::Compact(block) => block.header,
+        };
+        let (tip, mut state) = (server.replica.get_tip()?, self.state.lock());
+        let (parent, factory) = (state.parent.take()?, &RecordFactory::new(&tip));
+        let template = Template { network: &tip.network, parent: &parent, view, time_ms, factory };
+        let mut deceived = Vec::new();
+        for (defect, voters) in state.plan_turn(server, &tip) {
+            let Some(twin) = template.create_twin(defect, &self.stock.lock()) else { continue };
+            let block = match defect {
+                BlockDefect::RepeatedParent => parent.digest,
+                _ => twin.header.compute_digest(),
+            };
+            server.control.record_invalid_block(InvalidBlockEntry { epoch, view, block, defect });
+            let bytes = encode_message(&ProposalMessage::Whole(twin.into()));
+            server.send_lie(Channel::Proposals, &voters, bytes);
+            deceived.extend(voters.into_iter().map(|voter| (voter, block)));
+        }
+        state.deceived = (view, deceived.clone());
+        Some(deceived)
+    }
+
+    /// Replaces the vote in `bytes` for the voters that got a twin in its view, and returns them.
+    fn vote_for_twins(&self, server: &Server, bytes: &Bytes) -> Option<Vec<(PeerKey, Digest)>> {
+        let (view, deceived) = self.state.lock().deceived.clone();
+        let vote = decode_vote(bytes).filter(|vote| vote.view == view)?;
+        if let VoteSubject::Notarize { parent_view, .. } = vote.subject {
+            for group in deceived.chunk_by(|left, right| left.1 == right.1) {
+                let (voters, block) =
+                    (Vec::from_iter(group.iter().map(|(key, _)| *key)), group[0].1);
+                for subject in [
+                    VoteSubject::Notarize { parent_view, block },
+                    VoteSubject::Finalize { parent_view, block },
+                ] {
+                    server.send_lie(Channel::Votes, &voters, server.sign_vote(view, subject)?);
+                }
+            }
+        }
+        Some(deceived)
+    }
+}
+
+impl State {
+    /// Returns each defect of this turn with its voters. Turns alternate, and colluding servers
+    /// start at different turns and defects.
+    fn plan_turn(&mut self, server: &Server, tip: &Tip) -> Vec<(BlockDefect, Vec<PeerKey>)> {
+        let (mut voters, rank) = (server.list_honest_peers(), server.get_byzantine_rank());
+        self.turn_count += 1;
+        if (rank + self.turn_count) % 2 == 1 {
+            // The valid block still gets a quorum, so the leader gets no penalty.
+            voters.truncate(tip.network.get_config().roster.get_fault_limit());
+            return vec![(BlockDefect::WrongStateAfterPaidRecords, voters)];
+        }
+        voters.pop();
+        let defects = BlockDefect::ALL.into_iter().cycle().skip(rank / 2 + self.defect_count);
+        self.defect_count += voters.len();
+        defects.zip(voters).map(|(defect, voter)| (defect, vec![voter])).collect()
+    }
+}
+
+impl Template<'_> {
+    /// Returns `None` if no block can have `defect` now.
+    fn create_twin(&self, defect: BlockDefect, stock: &Stock) -> Option<Block> {
+        let Self { network, parent, view, time_ms, factory } = *self;
+        let (config, record) = (network.get_config(), factory.create_unpaid(0));
+        let submissions = match defect {
+            BlockDefect::ReplayedRecord => vec![stock.committed_record.clone()?],
+            BlockDefect::DuplicateRecord => vec![record; 2],
+            BlockDefect::InvalidWork => vec![Submission { work: Some(Work([0; 4])), ..record }],
+            BlockDefect::ExpiredRecord => {
+                let point = record.record.get_point();
+                let expired = Record::create_cover(&point, 0, &mut rand::rng());
+                vec![Submission { record: expired, ..record }]
+            }
+            BlockDefect::UnknownMailbox => vec![factory.create_unpaid(u32::MAX)],
+            BlockDefect::ExceededAllowance => {
+                let burst =
+                    u64::from(config.parameters.mailbox_allowance_per_s) * ALLOWANCE_BURST_S;
+                // The bucket rounds each token down to microseconds, which 1% covers.
+                let count = Some(burst + burst / 100 + 1);
+                let count = count.filter(|count| *count <= MAX_BLOCK_RECORD_COUNT as u64)?;
+                (0..count).map(|_| factory.create_unpaid(0)).collect()
+            }
+            BlockDefect::TooManyRecords => factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT + 1),
+            BlockDefect::WrongStateAfterPaidRecords => stock.paid_records.clone().into(),
+            _ => Vec::new(),
+        };
+        let template = match defect {
+            BlockDefect::WrongView => Template { view: view + 1, ..*self },
+            BlockDefect::WrongParent => {
+                let parent = stock.ledgers.iter().find(|ledger| ledger.digest != parent.digest)?;
+                Template { parent, ..*self }
+            }
+            BlockDefect::FutureTime => Template { time_ms: time_ms + FUTURE_LEAD_MS, ..*self },
+            _ => Template { ..*self },
+        };
+        let Block { mut header, mut body } = template.execute_unchecked(submissions)?;
+        match defect {
+            BlockDefect::PastTime => header.time_ms = parent.time_ms,
+            BlockDefect::WrongHeight => header.height += 1,
+            BlockDefect::WrongStateAfterPaidRecords => {
+                *header.period_roots.last_mut()? = header.parent
+            }
+            BlockDefect::TooManyNonceRoots => {
+                body.nonce_roots = vec![header.parent; config.roster.members.len() + 1];
+            }
+            BlockDefect::UnapprovedChange => {
+                let change = create_unapproved_change(network);
+                let next = qcf_protocol::Config { epoch: change.proposal.epoch, ..config.clone() };
+                (header.config_digest, body.change) = (next.compute_digest(), Some(change.into()));
+            }
+            _ => {}
+        }
+        header.body_digest = body.compute_digest();
+        header.nonce_root = body.build_nonce_tree().get_root();
+        Some(Block { header, body })
+    }
+
+    /// Returns the block of `submissions`, with the state that appending all of them gives.
+    fn execute_unchecked(&self, submissions: Vec<Submission>) -> Option<Block> {
+        let mut executor =
+            Executor::new(self.network, self.parent, self.view, self.time_ms).ok()?;
+        // The executor checks a submission and a key, and appends a leaf. So an admissible
+        // submission under a new key appends the leaf of an inadmissible one.
+        let admissible = Submission { work: Some(Work([0; 4])), ..self.factory.create_unpaid(0) };
+        for submission in &submissions {
+            let (key, leaf) =
+                (to_record_key(&submission.compute_id()), submission.record.hash_leaf());
+            if executor.add_record(submission, key, leaf).is_err() {
+                let substitute = Submission { log: submission.log, ..admissible.clone() };
+                let _ = executor.add_record(&substitute, rand::random(), leaf);
+            }
+        }
+        let executed = executor.build_block(Body { submissions, ..Body::default() }).ok()?;
+        Some(Arc::unwrap_or_clone(executed.block))
+    }
+}
+
+/// Returns a change to the next epoch that keeps the parameters and has no approval.
+pub fn create_unapproved_change(network: &Network) -> Change {
+    let config = network.get_config();
+    let proposal = Proposal {
+        network_id: *network.get_id(),
+        epoch: config.epoch + 1,
+        attempt: Digest(rand::rng().random()),
+        expiry_ms: Some(u64::MAX),
+        parameters: config.parameters.clone(),
+        descriptors: None,
+    };
+    Change { proposal, approvals: Default::default(), handover: None }
+}
+
+/// Returns the last record of some log, if one is still valid at `time_ms`.
+fn find_committed_record(server: &Server, tip: &Tip, time_ms: u64) -> Option<Submission> {
+    let period = tip.get_ledger().list_periods().last()?;
+    let mailbox_count = tip.network.get_config().parameters.get_layout(period).get_mailbox_count();
+    (0..mailbox_count).find_map(|mailbox| {
+        let log = LogId { period, mailbox };
+        let length = tip.get_ledger().get_length(log);
+        let request = PageRequest { log, length, start: length.checked_sub(1)?, end: length };
+        let record = *block_on(server.replica.read_page(&request)).ok()?.records.first()?;
+        (!record.is_expired(time_ms)).then_some(Submission { log, record, work: None })
+    })
+}

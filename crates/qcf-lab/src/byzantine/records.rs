@@ -1,0 +1,66 @@
+//! Creates the records that the modes send.
+
+use std::{ops::ControlFlow, sync::LazyLock};
+
+use qcf_crypto::{
+    ibe::{Ephemeral, G1Bytes},
+    work::Work,
+};
+use qcf_protocol::{LogId, Record, Submission};
+use qcf_server::Tip;
+use rand::RngExt;
+
+use crate::trace::FREE_RECORD_DIFFICULTY;
+
+/// No server can tell that records share a point, and a new one costs a multiplication.
+static POINT: LazyLock<G1Bytes> =
+    LazyLock::new(|| Ephemeral::generate(&mut rand::rng()).get_point());
+
+/// Creates records that a block may hold at the time of one checkpoint.
+pub struct RecordFactory {
+    period: u32,
+    pub expiry_s: u32,
+    /// The desk mailbox is the last.
+    pub mailbox_count: u32,
+    difficulty: u32,
+}
+
+impl RecordFactory {
+    pub fn new(tip: &Tip) -> Self {
+        let (schedule, time_ms) = (tip.network.get_schedule(), tip.checkpoint.header.time_ms);
+        let (period, parameters) =
+            (schedule.get_period(time_ms), &tip.network.get_config().parameters);
+        Self {
+            period,
+            expiry_s: schedule.choose_expiry_s(time_ms),
+            mailbox_count: parameters.get_layout(period).get_mailbox_count(),
+            difficulty: parameters.record_difficulty,
+        }
+    }
+
+    /// Returns whether every counter solves a record's puzzle, so that solving takes no time.
+    pub fn is_work_free(&self) -> bool {
+        self.difficulty <= FREE_RECORD_DIFFICULTY
+    }
+
+    pub fn create_unpaid(&self, mailbox: u32) -> Submission {
+        let record = Record::create_cover(&POINT, self.expiry_s, &mut rand::rng());
+        Submission { log: LogId { period: self.period, mailbox }, record, work: None }
+    }
+
+    /// Returns `record_count` records without work, for random mailboxes.
+    pub fn create_unpaid_batch(&self, record_count: usize) -> Vec<Submission> {
+        let create = |_| self.create_unpaid(rand::rng().random_range(0..self.mailbox_count));
+        (0..record_count).map(create).collect()
+    }
+
+    /// Returns a record with valid work for the desk mailbox, which no phone of a trace reads. It
+    /// blocks while it solves, unless [`Self::is_work_free`].
+    pub fn create_paid(&self) -> Submission {
+        let submission = self.create_unpaid(self.mailbox_count - 1);
+        let solve =
+            || Work::solve(&submission.compute_id(), self.difficulty, || ControlFlow::Continue(()));
+        let work = if self.is_work_free() { Some(Work([0, 1, 2, 3])) } else { solve() };
+        Submission { work, ..submission }
+    }
+}

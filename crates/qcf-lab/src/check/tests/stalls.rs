@@ -1,0 +1,124 @@
+//! Stalls that violate P6, and gaps that it allows.
+
+use super::{
+    expect_no_violation, expect_violation,
+    fixture::{History, get_status},
+};
+use crate::{
+    check::verdict::{Promise, Status},
+    history::*,
+    trace::Action,
+};
+
+/// Adds `send_count` sends that start now and are saved after `duration_ms`.
+fn add_slow_sends(history: &mut History, send_count: usize, duration_ms: u64) {
+    let (start_us, first_index) = (history.get_time_ms() * 1000, history.sends.len());
+    history.advance_time(duration_ms);
+    (0..send_count).for_each(|_| history.add_send());
+    history.sends[first_index..].iter_mut().for_each(|send| send.call.start_us = start_us);
+    history.dump_logs();
+}
+
+fn add_commit(history: &mut History, at_ms: i64) {
+    let (unix_ms, height) = (history.run.start_unix_ms + at_ms as u64, at_ms as u64);
+    history.others.push(Entry::Commit(CommitEntry {
+        server: 0,
+        unix_ms,
+        epoch: 0,
+        view: height,
+        height,
+        time_ms: unix_ms,
+        leaders: Vec::new(),
+        excluded_leaders: Vec::new(),
+    }));
+}
+
+#[test]
+fn stall_of_over_3_s_under_any_one_fault_violates_p6() {
+    let faults = [
+        (Action::Kill, true),
+        (Action::Kill, false),
+        (Action::Pause, false),
+        (Action::Isolate, false),
+        (Action::Byzantine, false),
+    ];
+    for (action, is_leader) in faults {
+        // The stall begins long after the fault.
+        let stall_for = |stall_ms| {
+            move |history: &mut History| {
+                history.add_fault(0, action, &[3], is_leader);
+                add_slow_sends(history, 10, stall_ms);
+            }
+        };
+        let mut history = History::create_valid();
+        stall_for(2900)(&mut history);
+        assert_eq!(get_status(&history.check(), Promise::P6), Status::Holds);
+        expect_violation(Promise::P6, "sends stalled for 31", stall_for(3100));
+    }
+}
+
+#[test]
+fn stall_before_the_first_success_violates_p6() {
+    expect_violation(Promise::P6, "sends stalled for 40", |history| {
+        *history = History::new();
+        history.add_fault(0, Action::Byzantine, &[3], false);
+        add_slow_sends(history, 10, 4000);
+    });
+}
+
+#[test]
+fn stall_of_registrations_violates_p6() {
+    expect_violation(Promise::P6, "registrations stalled for 40", |history| {
+        history.add_fault(0, Action::Byzantine, &[3], false);
+        let start_us = history.get_time_ms() * 1000;
+        history.advance_time(4000);
+        (0..10).for_each(|_| history.add_registration());
+        history.registrations[1..].iter_mut().for_each(|entry| entry.call.start_us = start_us);
+        history.dump_logs();
+    });
+}
+
+#[test]
+fn one_slow_send_violates_p6_only_if_no_block_is_committed() {
+    let commit_every = |interval_ms| {
+        move |history: &mut History| {
+            history.add_fault(0, Action::Byzantine, &[3], false);
+            (0..20_000).step_by(interval_ms).for_each(|at_ms| add_commit(history, at_ms));
+            add_slow_sends(history, 1, 9000);
+        }
+    };
+    expect_no_violation(commit_every(2900));
+    expect_violation(Promise::P6, "sends stalled for 90", commit_every(3100));
+}
+
+#[test]
+fn stall_with_more_than_f_faulty_servers_is_allowed_until_service_is_expected_again() {
+    let send_after_outage = |start_ms: i64| {
+        move |history: &mut History| {
+            history.add_fault(11_500, Action::Byzantine, &[3], false);
+            history.add_fault(11_500, Action::Pause, &[2], false);
+            history.add_fault(20_000, Action::Resume, &[2], false);
+            history.advance_time((start_ms - history.get_time_ms()) as u64);
+            add_slow_sends(history, 10, 15_000);
+        }
+    };
+    expect_no_violation(send_after_outage(12_000));
+    expect_no_violation(send_after_outage(24_000));
+    expect_violation(Promise::P6, "from 26000 ms", send_after_outage(26_000));
+}
+
+#[test]
+fn stall_limit_follows_the_round_trip() {
+    expect_no_violation(|history| {
+        history.run.added_round_trip_ms = 200;
+        history.add_fault(0, Action::Kill, &[3], true);
+        add_slow_sends(history, 10, 5900);
+    });
+}
+
+#[test]
+fn fault_without_operations_does_not_exercise_p6() {
+    let mut history = History::create_valid();
+    history.add_fault(20_000, Action::Kill, &[3], true);
+    assert_eq!(get_status(&history.check(), Promise::P6), Status::NotExercised);
+}
