@@ -4,7 +4,7 @@
 
 use qcf_fuzz::NETWORK;
 use qcf_server::replica::messages::{
-    Answer, PendingMessage, ProposalMessage, RecoveryMessage, decode_message,
+    PendingMessage, ProposalMessage, QueryResponse, RecoveryMessage, decode_message,
 };
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let _ = change.verify(&NETWORK);
     }
     match decode_message(bytes) {
-        Some(RecoveryMessage::Answer(_, Some(Answer::Summary(summary)))) => {
+        Some(RecoveryMessage::Response(_, Some(QueryResponse::Summary(summary)))) => {
             let _ = summary.verify(&NETWORK);
         }
         Some(RecoveryMessage::EpochEnd(checkpoint)) => _ = checkpoint.verify(&NETWORK),

@@ -1,6 +1,6 @@
 //! Proof of work on Argon2id, whose memory use narrows the advantage of special hardware.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, time::Duration};
 
 use argon2::{Algorithm, Argon2, Block, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +19,9 @@ const MEMORY_KIB: u32 = 256;
 pub struct Work(pub [u32; SOLUTION_COUNT]);
 
 impl Work {
+    /// What `meter` records for a successful [`Self::verify`].
+    pub const VERIFICATION_COST: Duration = Operation::Argon2Evaluation.get_cost(SOLUTION_COUNT);
+
     /// Solves `challenge` in a mean of `difficulty` Argon2id evaluations.
     ///
     /// `poll` runs before each evaluation; the result is `None` once it breaks.

@@ -14,7 +14,7 @@ use qcf_consensus::{Channel, PeerKey, PeerSender, votes::encode_vote};
 use qcf_protocol::{Request, Response, Submission, VoteSubject};
 use qcf_server::{
     Handler, Ledger, ReplicaHandle,
-    replica::messages::{Answer, RecoveryMessage, decode_message, encode_message},
+    replica::messages::{QueryResponse, RecoveryMessage, decode_message, encode_message},
 };
 
 use crate::{serve::control::Control, trace::Mode};
@@ -100,14 +100,14 @@ impl Server {
         channel: Channel,
         peers: &[PeerKey],
         mut bytes: Bytes,
-        falsify: impl FnOnce(&mut Answer) -> bool,
+        falsify: impl FnOnce(&mut QueryResponse) -> bool,
     ) {
         if channel == Channel::Recovery
-            && let Some(RecoveryMessage::Answer(id, Some(mut answer))) = decode_message(&bytes)
+            && let Some(RecoveryMessage::Response(id, Some(mut answer))) = decode_message(&bytes)
             && falsify(&mut answer)
         {
             self.record_lie();
-            bytes = encode_message(&RecoveryMessage::Answer(id, Some(answer)));
+            bytes = encode_message(&RecoveryMessage::Response(id, Some(answer)));
         }
         self.peer_sender.send(channel, peers, bytes);
     }

@@ -18,8 +18,8 @@ use qcf_protocol::{
 use qcf_server::{
     Tip,
     replica::messages::{
-        Answer, CompactBlock, PeerStatus, PendingMessage, ProposalMessage, Query, RecoveryMessage,
-        encode_message, to_record_key,
+        CompactBlock, PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse,
+        RecoveryMessage, encode_message, to_record_key,
     },
 };
 use rand::{RngExt, seq::IndexedRandom};
@@ -174,11 +174,11 @@ impl Behavior for Exhaust {
         // A receiver may drop an answer to no query before it decodes it, but not this one.
         server.send_falsified_answer(channel, peers, bytes, |answer| {
             let large = match answer {
-                Answer::Status(_) => Large::StatusAnswer,
-                Answer::Blocks(_) => Large::BlocksAnswer,
-                Answer::Pages(_) => Large::PagesAnswer,
-                Answer::Records(_) => Large::RecordsAnswer,
-                Answer::Summary(_) => Large::SummaryAnswer,
+                QueryResponse::Status(_) => Large::StatusAnswer,
+                QueryResponse::Blocks(_) => Large::BlocksAnswer,
+                QueryResponse::Pages(_) => Large::PagesAnswer,
+                QueryResponse::Records(_) => Large::RecordsAnswer,
+                QueryResponse::Summary(_) => Large::SummaryAnswer,
             };
             *answer = MessageBuilder::new(server, &tip).create_answer(large, AT_QUOTA.message_size);
             true
@@ -300,7 +300,7 @@ impl<'a> MessageBuilder<'a> {
             Small::OldEpochEnd => {
                 encode_message(&RecoveryMessage::EpochEnd(checkpoint.clone().into()))
             }
-            Small::EmptyAnswer => encode_message(&RecoveryMessage::Answer(rng.random(), None)),
+            Small::EmptyAnswer => encode_message(&RecoveryMessage::Response(rng.random(), None)),
         })
     }
 
@@ -329,28 +329,34 @@ impl<'a> MessageBuilder<'a> {
             }
             _ => {
                 let answer = Some(self.create_answer(large, size));
-                encode_message(&RecoveryMessage::Answer(rand::random(), answer))
+                encode_message(&RecoveryMessage::Response(rand::random(), answer))
             }
         }
     }
 
-    fn create_answer(&self, large: Large, size: usize) -> Answer {
+    fn create_answer(&self, large: Large, size: usize) -> QueryResponse {
         match large {
             Large::StatusAnswer => {
                 let mut config = self.tip.network.get_config().clone();
                 config.parameters = self.create_parameters(size);
                 let link = Some(Link { checkpoint: self.tip.checkpoint.clone(), config });
                 let (epoch, held_votes) = (self.epoch, Vec::new());
-                Answer::Status(PeerStatus { epoch, checkpoint: None, link, held_votes }.into())
+                QueryResponse::Status(
+                    PeerStatus { epoch, wall_clock_ms: 0, checkpoint: None, link, held_votes }
+                        .into(),
+                )
             }
             Large::PagesAnswer => {
-                Answer::Pages(vec![Page { proof: Vec::new(), records: Vec::new() }; size / 8])
+                QueryResponse::Pages(vec![
+                    Page { proof: Vec::new(), records: Vec::new() };
+                    size / 8
+                ])
             }
             Large::RecordsAnswer => {
-                Answer::Records(self.create_block(false, size).body.submissions)
+                QueryResponse::Records(self.create_block(false, size).body.submissions)
             }
-            Large::SummaryAnswer => Answer::Summary(self.tip.create_summary().into()),
-            _ => Answer::Blocks(vec![self.create_block(true, size).into()]),
+            Large::SummaryAnswer => QueryResponse::Summary(self.tip.create_summary().into()),
+            _ => QueryResponse::Blocks(vec![self.create_block(true, size).into()]),
         }
     }
 

@@ -7,7 +7,7 @@ use qcf_consensus::{Channel, PeerKey, votes::encode_certificate};
 use qcf_protocol::{Certificate, Checkpoint, Digest, Header, VoteSubject};
 use qcf_server::{
     Tip,
-    replica::messages::{Answer, RecoveryMessage, encode_message},
+    replica::messages::{QueryResponse, RecoveryMessage, encode_message},
 };
 use rand::RngExt;
 
@@ -37,7 +37,7 @@ impl Behavior for ForgeCertificate {
             return server.send_lie(channel, peers, forged.into());
         }
         server.send_falsified_answer(channel, peers, bytes, |answer| {
-            let Answer::Status(status) = answer else { return false };
+            let QueryResponse::Status(status) = answer else { return false };
             status.checkpoint = Some(self.forge_checkpoint(server, &tip));
             true
         });

@@ -13,7 +13,7 @@ use qcf_consensus::{Channel, PeerKey};
 use qcf_protocol::{
     MailboxQuery, Nonce, NonceProof, PageRequest, Rejection, Request, Response, merkle::LeafProof,
 };
-use qcf_server::{Tip, replica::messages::Answer};
+use qcf_server::{Tip, replica::messages::QueryResponse};
 
 use super::behavior::{Behavior, RoundRobin, Server};
 
@@ -57,13 +57,13 @@ impl Behavior for StaleRead {
         server.send_falsified_answer(channel, peers, bytes, |answer| {
             let Some(old_tip) = self.get_old_tip() else { return false };
             match answer {
-                Answer::Status(status) => {
+                QueryResponse::Status(status) => {
                     // A peer that lost its disk learns from these votes where it may sign again.
                     status.held_votes.clear();
                     status.checkpoint = Some(old_tip.checkpoint.clone());
                 }
-                Answer::Summary(summary) => **summary = old_tip.create_summary(),
-                Answer::Blocks(blocks) => {
+                QueryResponse::Summary(summary) => **summary = old_tip.create_summary(),
+                QueryResponse::Blocks(blocks) => {
                     let count = blocks.len();
                     blocks.retain(|block| block.header.height <= old_tip.checkpoint.header.height);
                     return blocks.len() < count;

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey};
 use qcf_protocol::{PageRequest, Record, Request, Response};
-use qcf_server::replica::messages::Answer;
+use qcf_server::replica::messages::QueryResponse;
 
 use super::behavior::{Behavior, RoundRobin, Server};
 
@@ -49,10 +49,10 @@ impl Behavior for TruncateRead {
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
         server.send_falsified_answer(channel, peers, bytes, |answer| match answer {
             // The other pages are right, so that the peer cannot stop at the first.
-            Answer::Pages(pages) => pages.last_mut().is_some_and(|page| {
+            QueryResponse::Pages(pages) => pages.last_mut().is_some_and(|page| {
                 omit_record(&mut page.records, self.variants.select_variant(&OMISSIONS))
             }),
-            Answer::Blocks(blocks) => {
+            QueryResponse::Blocks(blocks) => {
                 // The header is authentic, and so has the digest that the peer asked for.
                 let omitted =
                     blocks.iter_mut().map(|block| Arc::make_mut(block).body.submissions.pop());

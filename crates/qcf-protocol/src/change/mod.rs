@@ -1,6 +1,6 @@
 //! Changes of the roster and the parameters, and the signatures that carry them.
 
-pub(crate) mod encoding;
+pub mod encoding;
 #[cfg(feature = "testing")]
 mod testing;
 

@@ -12,24 +12,39 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use qcf_consensus::{Runtime, votes::VoteSummary};
-use qcf_protocol::{Nonce, NonceProof, ServerIndex};
-use rand::RngExt;
+use qcf_consensus::votes::VoteSummary;
+use qcf_protocol::{NonceProof, ServerIndex};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use super::{Replica, Tip};
+use super::{Tip, nonces::NonceReply};
 
 #[derive(Default)]
-pub struct Fence {
+pub struct SigningFence {
     /// `None` while the fence stands.
     first_signable_view: Option<u64>,
     nonce: Option<oneshot::Receiver<(Arc<Tip>, NonceProof)>>,
-    /// The peers that have answered in this epoch, each with the votes that the journal lacked
+    /// The peers that have responded in this epoch, each with the votes that the journal lacked
     /// then.
-    answers: BTreeMap<ServerIndex, Vec<VoteSummary>>,
+    responses: BTreeMap<ServerIndex, Vec<VoteSummary>>,
 }
 
-impl Fence {
+pub struct FenceConditions {
+    pub epoch: u64,
+    pub quorum: usize,
+    pub committed_view: u64,
+    /// Whether the network commits nothing, and no peer has shown a later checkpoint.
+    pub is_network_stalled: bool,
+}
+
+pub enum FenceAction {
+    /// Draw a nonce, and send its proof to this reply once a block holds it.
+    CommitNonce(NonceReply),
+    Lifted {
+        first_signable_view: u64,
+    },
+}
+
+impl SigningFence {
     pub fn get_first_signable_view(&self) -> Option<u64> {
         self.first_signable_view
     }
@@ -41,69 +56,56 @@ impl Fence {
     /// A run that has lifted the fence knows that no earlier run voted in a later epoch.
     pub fn enter_epoch(&mut self) {
         self.first_signable_view = self.first_signable_view.map(|_| 0);
-        self.answers.clear();
-    }
-}
-
-impl<E: Runtime> Replica<E> {
-    pub(super) fn record_held_votes(&mut self, peer: ServerIndex, held_votes: &[Vec<u8>]) {
-        let committed_view = self.get_committed_view();
-        if let Some(engine) = self.engine.as_ref().filter(|_| !self.fence.is_lifted()) {
-            let forgotten_votes = engine.find_forgotten_votes(peer, held_votes, committed_view);
-            let votes = self.fence.answers.entry(peer).or_default();
-            votes.retain(|vote| vote.view > committed_view && !forgotten_votes.contains(vote));
-            votes.extend(forgotten_votes);
-        }
+        self.responses.clear();
     }
 
-    pub(super) fn try_lift_fence(&mut self) {
-        if self.fence.is_lifted()
-            || self.epoch.keys.is_none()
-            || self.engine.is_none()
-            || self.recovery.is_transferring()
-        {
-            return;
-        }
-        let first_view =
-            self.poll_fence_nonce().or_else(|| self.is_journal_confirmed().then_some(0));
-        if let Some(first_view) = first_view {
-            tracing::info!(
-                height = self.chain.get_committed().height,
-                first_view,
-                "caught up; voting"
-            );
-            self.fence = Fence { first_signable_view: Some(first_view), ..Fence::default() };
-            self.start_engine();
-        }
+    /// `peer` holds `forgotten_votes` of this server, which are verified and not in its journal.
+    /// They still count after a later response that omits them.
+    pub fn record_response(
+        &mut self,
+        peer: ServerIndex,
+        forgotten_votes: Vec<VoteSummary>,
+        committed_view: u64,
+    ) {
+        assert!(!self.is_lifted(), "a response was recorded after the fence was lifted");
+        let votes = self.responses.entry(peer).or_default();
+        votes.retain(|vote| vote.view > committed_view && !forgotten_votes.contains(vote));
+        votes.extend(forgotten_votes);
     }
 
-    fn poll_fence_nonce(&mut self) -> Option<u64> {
-        match self.fence.nonce.as_mut().map(oneshot::Receiver::try_recv) {
-            Some(Ok((tip, _)))
-                if tip.checkpoint.header.epoch == self.network.get_config().epoch =>
-            {
-                Some(tip.checkpoint.certificate.view + 1)
+    /// `has_cast` says whether the vote journal holds a vote.
+    pub fn poll_fence(
+        &mut self,
+        conditions: &FenceConditions,
+        has_cast: impl Fn(&VoteSummary) -> bool,
+    ) -> Option<FenceAction> {
+        assert!(!self.is_lifted(), "the fence was polled after it was lifted");
+        let first_signable_view = match self.nonce.as_mut().map(oneshot::Receiver::try_recv) {
+            Some(Ok((tip, _))) => {
+                let (epoch, view) = (tip.checkpoint.header.epoch, tip.checkpoint.certificate.view);
+                assert!(epoch <= conditions.epoch, "a block of the unknown epoch {epoch}");
+                if epoch == conditions.epoch { view + 1 } else { 0 }
             }
-            Some(Ok(_)) => Some(0),
-            Some(Err(TryRecvError::Empty)) => None,
+            _ if self.is_journal_confirmed(conditions, has_cast) => 0,
+            Some(Err(TryRecvError::Empty)) => return None,
             Some(Err(TryRecvError::Closed)) | None => {
                 let (reply, receiver) = oneshot::channel();
-                self.nonces.insert(Nonce(self.context.random()), reply);
-                self.fence.nonce = Some(receiver);
-                None
+                self.nonce = Some(receiver);
+                return Some(FenceAction::CommitNonce(reply));
             }
-        }
+        };
+        *self = Self { first_signable_view: Some(first_signable_view), ..Self::default() };
+        Some(FenceAction::Lifted { first_signable_view })
     }
 
-    fn is_journal_confirmed(&self) -> bool {
-        let committed_view = self.get_committed_view();
-        let is_known = |vote: &VoteSummary| {
-            vote.view <= committed_view
-                || self.engine.as_ref().is_some_and(|engine| engine.has_cast(vote))
-        };
-        self.is_stalled()
-            && !self.is_behind()
-            && self.fence.answers.len() + 1 >= self.network.get_config().roster.get_quorum()
-            && self.fence.answers.values().flatten().all(is_known)
+    fn is_journal_confirmed(
+        &self,
+        conditions: &FenceConditions,
+        has_cast: impl Fn(&VoteSummary) -> bool,
+    ) -> bool {
+        let mut votes = self.responses.values().flatten();
+        conditions.is_network_stalled
+            && self.responses.len() + 1 >= conditions.quorum
+            && votes.all(|vote| vote.view <= conditions.committed_view || has_cast(vote))
     }
 }

@@ -101,9 +101,9 @@ impl ReplicaHandle {
 
     /// Returns the receipt of `submission` once it is committed, now or earlier.
     pub async fn submit_record(&self, submission: Submission) -> Result<ReceiptProof, Rejection> {
-        let (log, candidate) = (submission.log, Box::new(Candidate::new(submission)));
+        let (log, mut candidate) = (submission.log, Box::new(Candidate::new(submission)));
         let difficulty = self.get_serving_tip()?.network.get_config().parameters.record_difficulty;
-        if candidate.submission.work.is_some_and(|work| !work.verify(&candidate.id, difficulty)) {
+        if !candidate.verify_work(difficulty) {
             return Err(Rejection::Invalid);
         }
         let (reply, receiver) = oneshot::channel();

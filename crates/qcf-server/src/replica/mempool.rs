@@ -1,34 +1,47 @@
 //! The records that wait for a block, and the clients that wait for them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
 
-use qcf_protocol::{Digest, LogId, Rejection, ServerIndex, Submission, record::compute_record_id};
+use hashlink::LinkedHashMap;
+use qcf_consensus::PeerKey;
+use qcf_crypto::meter;
+use qcf_protocol::{Digest, LogId, Rejection, Submission, record::compute_record_id};
 use tokio::sync::oneshot;
 
+use super::costs;
 use crate::ledger::{RecordKey, to_record_key};
 
 /// The records of its own clients that a server holds at once. A quorum of servers at this limit
 /// fills several blocks, so a longer queue would only add latency.
-const MAX_OWN_RECORD_COUNT: usize = 1024;
+pub const MAX_OWN_RECORD_COUNT: usize = 1024;
 /// A peer may be a few blocks ahead, and so have replaced records that this server still holds.
 const MAX_PEER_RECORD_COUNT: usize = 4 * MAX_OWN_RECORD_COUNT;
 const MAX_WAITER_COUNT: usize = 4;
+/// The evicted records that stay available for rebuilding a proposal: two of the largest blocks.
+const MAX_EVICTED_RECORD_COUNT: usize = 16_384;
+/// The entries of peers that one call of [`Mempool::evict_entries`] examines.
+const EVICTION_SCAN_COUNT: usize = 2048;
 
 /// Takes the position of a committed record.
 pub type PositionReply = oneshot::Sender<Result<u64, Rejection>>;
 
-/// A submission with its hashes. In the mempool its work, if any, is verified.
+/// A submission with its hashes.
 pub struct Candidate {
     pub submission: Submission,
     pub id: Digest,
     pub leaf: Digest,
+    /// The difficulty at which its work was verified, and what that cost.
+    verification: Option<(u32, Duration)>,
 }
 
 pub struct Entry {
     pub candidate: Candidate,
     pub arrival_ms: u64,
     /// The peer that sent it, or `None` for this server's own client.
-    origin: Option<ServerIndex>,
+    pub origin: Option<PeerKey>,
     waiters: Vec<PositionReply>,
 }
 
@@ -40,9 +53,13 @@ pub struct Mempool {
     next_sequence: u64,
     /// The sequence numbers of the entries of this server's clients.
     own_sequences: BTreeSet<u64>,
-    origin_counts: HashMap<Option<ServerIndex>, Counts>,
+    origin_counts: HashMap<Option<PeerKey>, Counts>,
     /// The entries without work in each log.
     free_counts: HashMap<LogId, u64>,
+    /// The sequence number at which the next eviction scan starts.
+    scan_sequence: u64,
+    /// Oldest first. Another server may propose a record just after this one has evicted it.
+    evicted: LinkedHashMap<RecordKey, Submission>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -55,7 +72,27 @@ struct Counts {
 impl Candidate {
     pub fn new(submission: Submission) -> Self {
         let leaf = submission.record.hash_leaf();
-        Self { id: compute_record_id(submission.log, &leaf), leaf, submission }
+        Self { id: compute_record_id(submission.log, &leaf), leaf, submission, verification: None }
+    }
+
+    /// Returns `false` if the submission has work that does not meet `difficulty`.
+    #[must_use]
+    pub fn verify_work(&mut self, difficulty: u32) -> bool {
+        let Some(work) = self.submission.work else { return true };
+        let (is_valid, cost) = meter::measure(|| work.verify(&self.id, difficulty));
+        self.verification = is_valid.then_some((difficulty, cost));
+        is_valid
+    }
+
+    /// Returns whether the submission has no work, or work that was verified at `difficulty` or
+    /// above.
+    pub fn is_verified(&self, difficulty: u32) -> bool {
+        self.submission.work.is_none()
+            || self.verification.is_some_and(|(verified, _)| verified >= difficulty)
+    }
+
+    pub fn get_verification_cost(&self) -> Duration {
+        self.verification.map_or(Duration::ZERO, |(_, cost)| cost)
     }
 
     pub fn get_key(&self) -> RecordKey {
@@ -78,10 +115,16 @@ impl Mempool {
         self.entries.get(self.sequences.get(key)?)
     }
 
+    /// Also finds a record that was recently evicted.
+    pub fn find_submission(&self, key: &RecordKey) -> Option<&Submission> {
+        self.get_entry(key).map(|entry| &entry.candidate.submission).or(self.evicted.get(key))
+    }
+
     /// Returns the entries in the order in which a block takes them: the oldest of each origin in
     /// turn. One server's flood then takes neither the room nor the free allowance of the
     /// others.
     pub fn list_entries(&self) -> Vec<&Entry> {
+        costs::record_table_accesses(self.entries.len());
         let mut ranks = HashMap::<_, usize>::new();
         let mut take_rank =
             |origin| *ranks.entry(origin).and_modify(|rank| *rank += 1).or_default();
@@ -117,18 +160,21 @@ impl Mempool {
         self.get_entry(key).is_some_and(|entry| entry.candidate.submission == *submission)
     }
 
-    pub fn has_room(&self, origin: Option<ServerIndex>) -> bool {
+    pub fn has_capacity(&self, origin: Option<PeerKey>) -> bool {
         self.get_counts(origin).all < origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
     }
 
     /// Adds `candidate` as the latest entry. It replaces an entry of the same record, and keeps
     /// that entry's waiters and, if it has none itself, its work.
-    pub fn insert(&mut self, mut candidate: Candidate, origin: Option<ServerIndex>, now_ms: u64) {
+    pub fn insert(&mut self, mut candidate: Candidate, origin: Option<PeerKey>, now_ms: u64) {
+        assert!(candidate.is_verified(0), "a record with unverified work entered the mempool");
+        assert!(self.has_capacity(origin), "the mempool is full for origin {origin:?}");
         let key = candidate.get_key();
         let mut waiters = Vec::new();
         if let Some(replaced) = self.remove(&key) {
-            candidate.submission.work =
-                candidate.submission.work.or(replaced.candidate.submission.work);
+            if candidate.submission.work.is_none() {
+                candidate = replaced.candidate;
+            }
             waiters = replaced.waiters;
         }
         let sequence = self.next_sequence;
@@ -156,32 +202,62 @@ impl Mempool {
         }
     }
 
-    /// Removes the record with `key` and tells its waiters `outcome`.
-    pub fn resolve(&mut self, key: &RecordKey, outcome: Result<u64, Rejection>) {
-        for waiter in self.remove(key).into_iter().flat_map(|entry| entry.waiters) {
+    /// Removes and returns the entry with `key`, and sends `outcome` to its waiters.
+    pub fn resolve_entry(
+        &mut self,
+        key: &RecordKey,
+        outcome: Result<u64, Rejection>,
+    ) -> Option<Entry> {
+        let mut entry = self.remove(key)?;
+        for waiter in entry.waiters.drain(..) {
             let _ = waiter.send(outcome);
         }
+        if outcome.is_err() {
+            self.evicted.insert(*key, entry.candidate.submission.clone());
+            if self.evicted.len() > MAX_EVICTED_RECORD_COUNT {
+                self.evicted.pop_front();
+            }
+        }
+        Some(entry)
     }
 
-    /// Resolves every entry for which `get_outcome` has an outcome.
-    pub fn resolve_all(&mut self, get_outcome: impl Fn(&Entry) -> Option<Result<u64, Rejection>>) {
-        let outcomes: Vec<_> = self
-            .entries
-            .values()
-            .filter_map(|entry| Some((entry.candidate.get_key(), get_outcome(entry)?)))
-            .collect();
-        for (key, outcome) in outcomes {
-            self.resolve(&key, outcome);
+    /// Resolves the entries for which `get_outcome` has an outcome. It examines every entry of this
+    /// server's clients and the next [`EVICTION_SCAN_COUNT`] of all, so a flood does not raise its
+    /// cost.
+    pub fn evict_entries(
+        &mut self,
+        get_outcome: impl Fn(&Entry) -> Option<Result<u64, Rejection>>,
+    ) {
+        let mut remaining = self.entries.range(self.scan_sequence..).map(|(sequence, _)| *sequence);
+        let mut sequences: Vec<_> = remaining.by_ref().take(EVICTION_SCAN_COUNT).collect();
+        self.scan_sequence = remaining.next().unwrap_or(0);
+        sequences.extend(&self.own_sequences);
+        costs::record_table_accesses(sequences.len());
+        for sequence in sequences {
+            if let Some(entry) = self.entries.get(&sequence)
+                && let Some(outcome) = get_outcome(entry)
+            {
+                self.resolve_entry(&entry.candidate.get_key(), outcome);
+            }
         }
     }
 
-    fn get_counts(&self, origin: Option<ServerIndex>) -> Counts {
+    /// Evicts the entries whose work was verified below `difficulty`. Their clients retry.
+    pub fn evict_underpaid_entries(&mut self, difficulty: u32) {
+        let candidates = self.entries.values().map(|entry| &entry.candidate);
+        let underpaid = candidates.filter(|candidate| !candidate.is_verified(difficulty));
+        for key in underpaid.map(Candidate::get_key).collect::<Vec<_>>() {
+            self.resolve_entry(&key, Err(Rejection::Unavailable));
+        }
+    }
+
+    fn get_counts(&self, origin: Option<PeerKey>) -> Counts {
         self.origin_counts.get(&origin).copied().unwrap_or_default()
     }
 
     fn remove(&mut self, key: &RecordKey) -> Option<Entry> {
         let sequence = self.sequences.remove(key)?;
-        let entry = self.entries.remove(&sequence)?;
+        let entry = self.entries.remove(&sequence).expect("each key has an entry");
         self.own_sequences.remove(&sequence);
         let counts = self.origin_counts.entry(entry.origin).or_default();
         counts.all -= 1;
@@ -194,27 +270,5 @@ impl Mempool {
             }
         }
         Some(entry)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use qcf_crypto::ibe::G1Bytes;
-    use qcf_protocol::Record;
-    use rand::{SeedableRng, rngs::StdRng};
-
-    use super::*;
-
-    #[test]
-    fn a_flood_from_one_peer_comes_before_one_record_of_each_other_origin_at_most() {
-        let (mut mempool, mut rng) = (Mempool::default(), StdRng::seed_from_u64(1));
-        let log = LogId { period: 0, mailbox: 0 };
-        for origin in [Some(1); 100].into_iter().chain([Some(2), None]) {
-            let record = Record::create_cover(&G1Bytes([0; 48]), 0, &mut rng);
-            mempool.insert(Candidate::new(Submission { log, record, work: None }), origin, 0);
-        }
-        let origins: Vec<_> = mempool.list_entries().iter().map(|entry| entry.origin).collect();
-        assert_eq!(origins[..4], [Some(1), Some(2), None, Some(1)]);
-        assert_eq!(mempool.get_free_counts(log), (102, 4));
     }
 }

@@ -1,92 +1,147 @@
 //! What replicas send each other outside the engine. Each channel has one message type.
+//!
+//! Decoding refuses a list that is longer than an honest server sends. Only a [`Change`] and a
+//! [`Link`] hold addresses, whose decoding is costly, and a message holds one of them at most.
 
-use std::sync::Arc;
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
 use qcf_crypto::work::Work;
 use qcf_protocol::{
-    Block, Change, Checkpoint, Digest, Header, Link, Page, PageRequest, Submission, codec,
-    constants::PROTOCOL_VERSION,
+    Block, Body, Change, Checkpoint, Digest, Header, Link, Page, PageRequest, Submission,
+    change::encoding::read_block_field,
+    codec,
+    constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
 };
 
+pub use super::{
+    mempool::MAX_OWN_RECORD_COUNT as MAX_PENDING_RECORD_COUNT,
+    transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
+};
 use crate::ledger::Summary;
 pub use crate::ledger::{RecordKey, to_record_key};
+
+/// A header with the roots of three periods has 293 bytes.
+pub const MAX_HEADER_SIZE: usize = 512;
+/// The blocks in one response: more than a server keeps in memory.
+pub const MAX_RESPONSE_BLOCK_COUNT: usize = 128;
+const MAX_HELD_VOTE_COUNT: usize = 8;
 
 /// A leader's block, on `Channel::Proposals`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ProposalMessage {
-    Whole(Arc<Block>),
+    Whole(#[borsh(deserialize_with = "read_proposed_block")] Arc<Block>),
     Compact(Box<CompactBlock>),
 }
 
 /// A block that names its records by key, for voters that have received them already.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CompactBlock {
+    #[borsh(deserialize_with = "read_header")]
     pub header: Header,
-    pub records: Vec<(RecordKey, Option<Work>)>,
-    pub nonce_roots: Vec<Digest>,
+    /// Precedes the lists, so that admission sees whether there is one.
+    #[borsh(deserialize_with = "read_change")]
     pub change: Option<Box<Change>>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")]
+    pub records: Vec<(RecordKey, Option<Work>)>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_SERVER_COUNT>")]
+    pub nonce_roots: Vec<Digest>,
 }
 
 /// What waits for a block, on `Channel::Pending`.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct PendingMessage {
-    pub submissions: Vec<Submission>,
+    /// The other fields of a message with a change are ignored.
+    #[borsh(deserialize_with = "read_change")]
+    pub change: Option<Box<Change>>,
     /// Replaces the sender's earlier root.
     pub nonce_root: Option<Digest>,
-    pub change: Option<Box<Change>>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_RECORD_COUNT>")]
+    pub submissions: Vec<Submission>,
 }
 
-/// A request or its answer, with the id that pairs them, on `Channel::Recovery`.
+/// A query or its response, with the id that pairs them, on `Channel::Recovery`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum RecoveryMessage {
     Query(u64, Query),
-    /// `None` if the peer lacks the data or has served the sender its share.
-    Answer(u64, Option<Answer>),
+    /// `None` if the peer lacks the data, or the sender of the query has used up its budget.
+    Response(u64, Option<QueryResponse>),
     /// The checkpoint of the last block of an epoch.
     EpochEnd(Box<Checkpoint>),
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// The variants of [`Query`] and of [`QueryResponse`], in the order of both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshDeserialize)]
+pub enum QueryKind {
+    Status,
+    Blocks,
+    Summary,
+    Pages,
+    Records,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     /// From a server whose latest known epoch is `epoch`.
     Status {
         epoch: u64,
     },
-    /// The block `digest` and its ancestors above `above_height`, newest first, as many as fit.
+    /// The block `digest` and its ancestors of the same epoch above `above_height`, newest first,
+    /// as many as fit.
     Blocks {
         digest: Digest,
         above_height: u64,
     },
     Summary,
     /// One batch of a state transfer.
-    Pages(Vec<PageRequest>),
+    Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<PageRequest>),
     /// The submissions at `indexes` of the block `digest`, which a voter lacks to rebuild it.
     Records {
         digest: Digest,
+        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")]
         indexes: Vec<u32>,
     },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Answer {
+pub enum QueryResponse {
     Status(Box<PeerStatus>),
-    Blocks(Vec<Arc<Block>>),
+    Blocks(#[borsh(deserialize_with = "read_blocks")] Vec<Arc<Block>>),
     Summary(Box<Summary>),
-    Pages(Vec<Page>),
-    Records(Vec<Submission>),
+    Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<Page>),
+    Records(
+        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")] Vec<Submission>,
+    ),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PeerStatus {
     pub epoch: u64,
+    /// Unix time by the peer's wall clock.
+    pub wall_clock_ms: u64,
     pub checkpoint: Option<Checkpoint>,
     /// The link that follows the epoch in the query.
     pub link: Option<Link>,
     /// The latest votes that the asking server sent.
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_HELD_VOTE_COUNT>")]
     pub held_votes: Vec<Vec<u8>>,
+}
+
+impl Query {
+    pub fn get_kind(&self) -> QueryKind {
+        match self {
+            Self::Status { .. } => QueryKind::Status,
+            Self::Blocks { .. } => QueryKind::Blocks,
+            Self::Summary => QueryKind::Summary,
+            Self::Pages(_) => QueryKind::Pages,
+            Self::Records { .. } => QueryKind::Records,
+        }
+    }
 }
 
 pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
@@ -96,4 +151,52 @@ pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
 /// Returns `None` for a message that is malformed or of another version.
 pub fn decode_message<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     codec::decode(bytes.strip_prefix(&[PROTOCOL_VERSION])?, MAX_PEER_MESSAGE_SIZE).ok()
+}
+
+pub(super) fn read_header(reader: &mut impl Read) -> io::Result<Header> {
+    Header::deserialize_reader(&mut reader.take(MAX_HEADER_SIZE as u64))
+}
+
+fn read_change(reader: &mut impl Read) -> io::Result<Option<Box<Change>>> {
+    Option::deserialize_reader(&mut reader.take(1 + MAX_CHANGE_SIZE as u64))
+}
+
+fn read_length(reader: &mut impl Read, max_length: usize) -> io::Result<usize> {
+    match u32::deserialize_reader(reader)? as usize {
+        length if length <= max_length => Ok(length),
+        length => Err(io::Error::other(format!("a list of {length} items exceeds {max_length}"))),
+    }
+}
+
+fn read_list<R: Read, T: BorshDeserialize, const MAX_LENGTH: usize>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let length = read_length(reader, MAX_LENGTH)?;
+    let mut items = Vec::with_capacity(length);
+    for _ in 0..length {
+        items.push(T::deserialize_reader(reader)?);
+    }
+    Ok(items)
+}
+
+fn read_block(reader: &mut impl Read, max_change_size: usize) -> io::Result<Arc<Block>> {
+    let header = read_header(reader)?;
+    let body = Body {
+        submissions: read_list::<_, _, MAX_BLOCK_RECORD_COUNT>(reader)?,
+        nonce_roots: read_list::<_, _, MAX_SERVER_COUNT>(reader)?,
+        change: read_block_field(&mut reader.take(1 + max_change_size as u64))?,
+    };
+    Ok(Arc::new(Block { header, body }))
+}
+
+fn read_proposed_block(reader: &mut impl Read) -> io::Result<Arc<Block>> {
+    read_block(reader, MAX_CHANGE_SIZE)
+}
+
+/// A block with a change is the last of its epoch, and so can only be the newest.
+fn read_blocks(reader: &mut impl Read) -> io::Result<Vec<Arc<Block>>> {
+    let length = read_length(reader, MAX_RESPONSE_BLOCK_COUNT)?;
+    (0..length)
+        .map(|index| read_block(reader, if index == 0 { MAX_CHANGE_SIZE } else { 0 }))
+        .collect()
 }

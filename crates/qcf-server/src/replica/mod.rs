@@ -1,77 +1,101 @@
-//! The replica: one task that owns the chain and connects the engine, the peers, the disk and the
-//! clients.
+//! The replica: one event loop that connects the engine, the peers, the disk and the clients.
 //!
-//! It takes time, randomness and tasks only from its runtime, so a simulation runs the same code.
+//! Each decision belongs to a component that owns its state, takes the [`Time`] from its caller and
+//! returns an action. The loop, here and in `inbound`, `agreement` and `recovery`, passes events to
+//! the components and runs their actions. It takes timers, randomness and tasks only from its
+//! runtime, so a simulation runs the same code.
+//!
+//! A failed assertion ends the process. None depends on what a peer sends.
 
+mod admission;
 mod agreement;
-mod backoff;
-mod block_fetches;
+mod assembler;
+mod block_builder;
+mod block_fetcher;
+mod block_size_limiter;
 mod chain;
+mod clock_monitor;
 mod committer;
-mod congestion;
+mod costs;
 mod disk;
-mod dissemination;
+mod engine_supervisor;
 mod epoch;
 mod fence;
+mod finalizer;
+mod gossip;
 mod handle;
+mod inbound;
+mod jobs;
 mod key_source;
 mod mempool;
 pub mod messages;
+mod mode;
 mod nonces;
 mod peers;
-mod proposals;
-mod quotas;
+mod pending_pool;
 mod recovery;
 mod responder;
 mod status;
+mod status_poller;
+mod time;
+mod timeout_scaler;
 mod transfer;
+mod voter;
 
 use std::{
-    collections::BTreeMap,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, anyhow, bail};
+pub use admission::{Lane, LaneLimits, MessageKind};
+use anyhow::{Context, bail};
+use commonware_runtime::reschedule;
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, OptionFuture},
+    future::BoxFuture,
     stream::{self, BoxStream, FuturesUnordered},
 };
 pub use handle::{ReplicaHandle, Tip};
 pub use key_source::KeySource;
-use qcf_consensus::{Channel, Engine, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
-use qcf_protocol::{Certificate, Checkpoint, Digest, Network};
+use qcf_consensus::{EngineEvent, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
+use qcf_protocol::{Digest, Network};
 pub use status::{State, Status};
 use tokio::sync::{mpsc, watch};
 
 use self::{
-    backoff::Backoff,
-    block_fetches::BlockFetches,
+    admission::Admission,
+    assembler::ProposalAssembler,
+    block_builder::BlockBuilder,
+    block_fetcher::BlockFetcher,
     chain::Chain,
+    clock_monitor::ClockMonitor,
     committer::{Commit, Committer},
-    congestion::Congestion,
     disk::{Disk, LogEntry, Recovered},
-    dissemination::FlushMark,
+    engine_supervisor::{EngineSupervisor, Floor},
     epoch::Epoch,
-    fence::Fence,
+    fence::SigningFence,
+    finalizer::Finalizer,
+    gossip::Gossip,
     handle::Command,
-    mempool::Mempool,
-    messages::{Answer, Query, RecoveryMessage, decode_message},
-    nonces::NoncePool,
+    jobs::Checked,
+    mode::{Mode, ModeConditions},
     peers::Peers,
-    quotas::Quotas,
-    recovery::Recovery,
-    transfer::Transferred,
+    pending_pool::{ChainView, PendingPool},
+    status_poller::StatusPoller,
+    time::{RoundTrips, Time, to_unix_ms},
+    transfer::{StateTransfer, Transferred},
+    voter::{Voter, WorkCheckResult},
 };
 use crate::hooks::{Hooks, NoHooks};
 
 const COMMAND_QUEUE_CAPACITY: usize = 4096;
 /// The checkpoints that may wait for the disk. Beyond them the replica falls behind instead.
 const COMMIT_QUEUE_CAPACITY: usize = 64;
-/// The interval of the periodic checks, in round trips.
-const TICK_INTERVAL: f64 = 0.5;
+/// The peer messages and commands that one step takes.
+const INPUT_BATCH_SIZE: usize = 64;
+/// The interval of [`Replica::run_tick`].
+const TICK_INTERVAL: RoundTrips = RoundTrips(0.5);
 
 /// Reads the time of day, which may step. The runtime's own clock is monotonic.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
@@ -89,10 +113,10 @@ pub struct ReplicaConfig {
 
 /// The runtime's storage holds the vote journal.
 pub struct Replica<E: Runtime> {
+    // The environment, in which actions run.
     context: E,
     identity_key: PeerKey,
     keys: Arc<dyn KeySource>,
-    timeouts: Timeouts,
     tuning: Tuning,
     hooks: Arc<dyn Hooks>,
     wall_clock: WallClock,
@@ -105,35 +129,41 @@ pub struct Replica<E: Runtime> {
     status: Status,
     status_sender: watch::Sender<Status>,
 
-    /// The clock at the start of the current step, in Unix milliseconds.
-    now_ms: u64,
-    network: Arc<Network>,
+    // The state that several components read.
+    time: Time,
     epoch: Epoch,
-    engine: Option<Engine>,
-    engine_count: u64,
     chain: Chain,
-    /// The checkpoint of the committed state, and when it was committed.
-    checkpoint: Option<Checkpoint>,
-    commit_ms: u64,
-    /// The verified finalizations that are not committed, by (epoch, view).
-    finalizations: BTreeMap<(u64, u64), (Digest, Certificate)>,
-    mempool: Mempool,
-    nonces: NoncePool,
-    flush_mark: FlushMark,
-    next_flush_ms: u64,
-    congestion: Congestion,
-    backoff: Backoff,
-    block_fetches: BlockFetches,
-    fence: Fence,
-    recovery: Recovery,
-    quotas: Quotas,
+    pending: PendingPool,
+
+    // The components.
+    admission: Admission,
+    supervisor: EngineSupervisor,
+    gossip: Gossip,
+    builder: BlockBuilder,
+    assembler: ProposalAssembler,
+    voter: Voter,
+    finalizer: Finalizer,
+    fetcher: BlockFetcher,
+    status_poller: StatusPoller,
+    transfer: StateTransfer,
+    fence: SigningFence,
+    clock_monitor: ClockMonitor,
+}
+
+enum Event {
+    Engine(EngineEvent),
+    Completion(Completion),
+    Inputs(Vec<Input>),
+    /// A deadline has passed, or the lanes hold more work.
+    Wakeup,
 }
 
 /// The result of a background task.
 enum Completion {
     Nothing,
     BlockSaved(Digest),
-    Answered(PeerKey, Query, Option<Answer>),
+    WorkChecked(WorkCheckResult),
+    Job { lane: Lane, peer: PeerKey, checked: Checked, cost: Duration },
     Transferred(Option<Box<Transferred>>),
 }
 
@@ -183,9 +213,11 @@ impl<E: Runtime> Replica<E> {
         let (commits, commit_receiver) = mpsc::channel(COMMIT_QUEUE_CAPACITY);
         let ((tip_sender, tip), (status_sender, status)) =
             (watch::channel(None), watch::channel(Status::default()));
-        let now_ms = to_unix_ms(wall_clock());
+        let time = read_time(&context, &wall_clock, timeouts);
+        let epoch = load_epoch(network, &identity_key, &*keys)?;
+        let peers = Arc::new(Peers::new(hooks.wrap_peer_sender(peer_sender), context.next_u64()));
+        peers.track_roster(&epoch.network.get_config().roster);
         let mut replica = Self {
-            peers: Arc::new(Peers::new(hooks.wrap_peer_sender(peer_sender), context.next_u64())),
             handle: ReplicaHandle {
                 commands: command_sender,
                 tip,
@@ -196,36 +228,34 @@ impl<E: Runtime> Replica<E> {
             commands: Some(commands),
             tasks: FuturesUnordered::new(),
             status: Status::default(),
-            network: Arc::new(network.clone()),
-            epoch: Epoch::default(),
-            engine: None,
-            engine_count: 0,
             chain: Chain::new(Arc::new(ledger), index),
-            checkpoint: None,
-            commit_ms: now_ms,
-            finalizations: BTreeMap::new(),
-            mempool: Mempool::default(),
-            nonces: NoncePool::default(),
-            flush_mark: FlushMark::default(),
-            next_flush_ms: 0,
-            congestion: Congestion::default(),
-            backoff: Backoff::default(),
-            block_fetches: BlockFetches::default(),
-            fence: Fence::default(),
-            recovery: Recovery::default(),
-            quotas: Quotas::default(),
+            pending: PendingPool::default(),
+            admission: Admission::default(),
+            supervisor: EngineSupervisor::new(tuning.vote_routing, peers.clone()),
+            gossip: Gossip::new(tuning.dissemination, &epoch),
+            builder: BlockBuilder::new(hooks.clone()),
+            assembler: ProposalAssembler::default(),
+            voter: Voter::default(),
+            finalizer: Finalizer::new(&time),
+            fetcher: BlockFetcher::default(),
+            status_poller: StatusPoller::default(),
+            transfer: StateTransfer::default(),
+            fence: SigningFence::default(),
+            clock_monitor: ClockMonitor::default(),
             context,
             identity_key,
             keys,
-            timeouts,
             tuning,
             hooks,
             wall_clock,
+            peers,
             disk,
             commits,
             status_sender,
-            now_ms,
+            time,
+            epoch,
         };
+        replica.update_admitted_peers();
         let committer =
             Committer { disk: replica.disk.clone(), keys: replica.keys.clone(), tip: tip_sender };
         let task = replica
@@ -233,8 +263,8 @@ impl<E: Runtime> Replica<E> {
             .child("committer")
             .spawn(|context| committer.run(context, commit_receiver));
         replica.tasks.push(task.map(|result| result?.map(|()| Completion::Nothing)).boxed());
-        replica.enter_epoch(network)?;
         if let Some(checkpoint) = checkpoint {
+            replica.finalizer.set_checkpoint(checkpoint.clone(), &replica.chain, &time);
             replica.publish_commit(checkpoint, Vec::new())?;
         }
         entries.into_iter().for_each(|entry| replica.replay_entry(entry));
@@ -249,126 +279,93 @@ impl<E: Runtime> Replica<E> {
     pub async fn run(mut self, inbound: BoxStream<'static, Inbound>) -> anyhow::Result<()> {
         let mut commands = self.commands.take().context("the replica has run before")?;
         let commands = stream::poll_fn(move |task_context| commands.poll_recv(task_context));
-        let mut inputs = stream::select(inbound.map(Input::Peer), commands.map(Input::Client));
-        self.start_engine();
-        let (mut next_tick_ms, mut timer_ms) = (0, u64::MAX);
+        let mut inputs = stream::select(inbound.map(Input::Peer), commands.map(Input::Client))
+            .ready_chunks(INPUT_BATCH_SIZE);
+        let (mut next_tick_ms, mut timer_ms, mut has_backlog) = (0, u64::MAX, false);
         let mut timer = Box::pin(self.context.sleep(Duration::ZERO));
+        self.reconcile_engine();
         loop {
-            let engine_event = OptionFuture::from(self.engine.as_mut().map(Engine::receive_event));
-            tokio::select! {
+            let event = tokio::select! {
                 biased;
-                Some(event) = engine_event => {
-                    self.read_clock();
-                    self.handle_engine_event(event.context("the consensus engine has stopped")?);
+                Some(event) = self.supervisor.receive_event() => {
+                    Event::Engine(event.context("the consensus engine has stopped")?)
                 }
-                Some(completion) = self.tasks.next() => {
-                    self.read_clock();
-                    self.handle_completion(completion?)?;
-                }
-                input = inputs.next() => {
-                    self.read_clock();
-                    match input.ok_or_else(|| anyhow!("the peer network has stopped"))? {
-                        Input::Peer(message) => self.handle_peer_message(message),
-                        Input::Client(command) => self.handle_command(command)?,
-                    }
+                Some(completion) = self.tasks.next() => Event::Completion(completion?),
+                inputs = inputs.next() => {
+                    Event::Inputs(inputs.context("the peer network has stopped")?)
                 }
                 () = &mut timer => {
-                    self.read_clock();
                     timer_ms = u64::MAX;
+                    Event::Wakeup
                 }
+                () = std::future::ready(()), if has_backlog => Event::Wakeup,
+            };
+            self.time = read_time(&self.context, &self.wall_clock, self.time.timeouts);
+            self.handle_event(event)?;
+            has_backlog = self.serve_lanes()?;
+            if self.time.now_ms >= next_tick_ms {
+                next_tick_ms = self.time.add(TICK_INTERVAL);
+                self.run_tick();
             }
-            // The second condition holds after the clock was set back.
-            if self.now_ms >= next_tick_ms || self.add_round_trips(TICK_INTERVAL) < next_tick_ms {
-                next_tick_ms = self.add_round_trips(TICK_INTERVAL);
-                self.run_periodic_checks();
-            }
-            let deadline_ms =
-                self.advance()?.map_or(next_tick_ms, |deadline_ms| deadline_ms.min(next_tick_ms));
+            let deadline_ms = self.poll_components()?.unwrap_or(u64::MAX).min(next_tick_ms);
             if deadline_ms < timer_ms {
                 timer_ms = deadline_ms;
-                timer.set(
-                    self.context.sleep(Duration::from_millis(
-                        deadline_ms.saturating_sub(self.now_ms).max(1),
-                    )),
-                );
+                let delay_ms = deadline_ms.saturating_sub(self.time.now_ms).max(1);
+                timer.set(self.context.sleep(Duration::from_millis(delay_ms)));
+            }
+            if has_backlog {
+                // The engine's tasks may share this thread.
+                reschedule().await;
             }
         }
     }
 
-    /// Does whatever has become possible. Returns the earliest time at which more will be.
-    fn advance(&mut self) -> anyhow::Result<Option<u64>> {
-        self.try_verify();
-        self.try_commit()?;
-        let now = UNIX_EPOCH + Duration::from_millis(self.now_ms + 1);
-        let deadlines = [
-            self.try_propose(),
-            self.flush_pending(),
-            self.send_block_queries(),
-            self.engine.as_ref().and_then(|engine| engine.flush_deferred(now)).map(to_unix_ms),
-        ];
-        Ok(deadlines.into_iter().flatten().min())
+    /// The mode follows from the components' state, so it cannot disagree with them.
+    fn get_mode(&self) -> Mode {
+        Mode::select(ModeConditions {
+            is_transferring: self.transfer.is_running(),
+            is_in_latest_epoch: self.chain.get_committed().config_digest
+                == self.epoch.config_digest,
+            has_keys: self.epoch.keys.is_some(),
+            is_fence_lifted: self.fence.is_lifted(),
+        })
     }
 
-    fn run_periodic_checks(&mut self) {
-        self.evict_pending();
-        self.check_progress();
-        self.try_lift_fence();
-        self.replace_lagging_engine();
-        self.adjust_timeouts();
-        self.publish_status();
-    }
-
-    fn handle_peer_message(&mut self, message: Inbound) {
-        self.hooks.observe_message(&message);
-        if !self.quotas.admit_message(&message, self.epoch.peers.len(), self.now_ms) {
-            return;
-        }
-        let Inbound { channel, sender, bytes } = message;
-        let index = self.epoch.indexes.get(&sender).copied();
-        if let Some(index) = index {
-            self.epoch.peers[usize::from(index)].heard_ms = self.now_ms;
-        }
-        match (channel, index) {
-            (Channel::Recovery, _) => match decode_message(&bytes) {
-                Some(RecoveryMessage::Query(id, query)) => self.answer_query(sender, id, query),
-                Some(RecoveryMessage::Answer(id, answer)) => {
-                    self.peers.deliver_answer(sender, id, answer)
-                }
-                Some(RecoveryMessage::EpochEnd(checkpoint)) => {
-                    self.forward_checkpoint(sender, &checkpoint)
-                }
-                None => {}
-            },
-            (_, None) => {}
-            (Channel::Proposals, Some(index)) => {
-                if let Some(message) = decode_message(&bytes) {
-                    self.handle_proposal_message(index, message);
-                }
-            }
-            (Channel::Pending, Some(index)) => {
-                if let Some(message) = decode_message(&bytes) {
-                    self.handle_pending_message(index, message);
-                    self.complete_proposals();
-                }
-            }
-            (Channel::Votes | Channel::Certificates | Channel::Resolver, Some(index)) => {
-                if let Some(engine) = &mut self.engine {
-                    engine.deliver(
-                        channel,
-                        index,
-                        &bytes,
-                        UNIX_EPOCH + Duration::from_millis(self.now_ms),
+    fn handle_event(&mut self, event: Event) -> anyhow::Result<()> {
+        match event {
+            Event::Engine(event) => {
+                if let Some((block, certificate)) = self.supervisor.handle_event(event, &self.time)
+                {
+                    self.finalizer.add_finalization(
+                        &self.epoch,
+                        self.epoch.number,
+                        block,
+                        certificate,
                     );
                 }
             }
+            Event::Completion(completion) => self.handle_completion(completion)?,
+            Event::Inputs(inputs) => {
+                for input in inputs {
+                    match input {
+                        Input::Peer(message) => self.admit_message(message),
+                        Input::Client(command) => self.handle_command(command)?,
+                    }
+                }
+            }
+            Event::Wakeup => {}
         }
+        Ok(())
     }
 
     fn handle_command(&mut self, command: Command) -> anyhow::Result<()> {
         match command {
-            Command::Submit(candidate, reply) => self.accept_client_record(*candidate, reply),
-            Command::CommitNonce(nonce, reply) => self.nonces.insert(nonce, reply),
-            Command::ProposeChange(change) => self.accept_client_change(change),
+            Command::Submit(candidate, reply) => {
+                let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
+                self.pending.accept_client_record(*candidate, reply, view);
+            }
+            Command::CommitNonce(nonce, reply) => self.pending.nonces.insert(nonce, reply),
+            Command::ProposeChange(change) => self.propose_change(change),
             Command::Fail(error) => bail!(error),
         }
         Ok(())
@@ -376,54 +373,110 @@ impl<E: Runtime> Replica<E> {
 
     fn handle_completion(&mut self, completion: Completion) -> anyhow::Result<()> {
         match completion {
-            Completion::Nothing | Completion::Answered(_, _, None) => {}
+            Completion::Nothing => {}
             Completion::BlockSaved(digest) => self.chain.mark_saved(digest),
-            Completion::Answered(peer, query, Some(answer)) => {
-                self.handle_answer(peer, query, answer)?
+            Completion::WorkChecked(result) => self.voter.finish_work_check(result),
+            Completion::Job { lane, peer, checked, cost } => {
+                self.finish_item(lane, peer, checked, cost)?
             }
-            Completion::Transferred(transferred) => {
-                self.finish_transfer(transferred.map(|transferred| *transferred))?
-            }
+            Completion::Transferred(transferred) => self.finish_transfer(transferred)?,
         }
         Ok(())
     }
 
+    /// Polls the components that any event may unblock. Returns their earliest deadline.
+    fn poll_components(&mut self) -> anyhow::Result<Option<u64>> {
+        self.poll_voter();
+        self.poll_finalizer()?;
+        self.reconcile_engine();
+        let deadlines_ms = [
+            self.poll_block_builder(),
+            self.poll_gossip(),
+            self.poll_block_fetcher(),
+            self.supervisor.flush_deferred(&self.time),
+        ];
+        Ok(deadlines_ms.into_iter().flatten().min())
+    }
+
+    /// Polls the components that depend on timeouts alone, and evicts expired state.
+    fn run_tick(&mut self) {
+        let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
+        self.pending.evict_stale_items(view);
+        self.assembler.remove_old_views(self.supervisor.get_view());
+        self.peers.remove_expired_queries(&self.time);
+        self.poll_peer_status();
+        self.poll_state_transfer();
+        self.poll_fence();
+        let committed_view = self.finalizer.get_committed_view(&self.epoch);
+        self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit());
+        self.publish_status();
+    }
+
+    fn reconcile_engine(&mut self) {
+        let floor = Floor {
+            ledger: self.chain.get_committed(),
+            certificate: self.finalizer.get_certificate(&self.epoch),
+        };
+        let first_signable_view = self.fence.get_first_signable_view();
+        self.supervisor.reconcile_engine(
+            &self.context,
+            &self.epoch,
+            floor,
+            first_signable_view,
+            &self.time,
+        );
+    }
+
+    /// Switches to the latest epoch of `network`, which is later than the current one.
+    fn enter_epoch(&mut self, network: Network) -> anyhow::Result<()> {
+        let epoch = load_epoch(network, &self.identity_key, &*self.keys)?;
+        assert!(epoch.number > self.epoch.number, "epoch {} was entered again", epoch.number);
+        let roster = &epoch.network.get_config().roster;
+        if roster.version != self.epoch.network.get_config().roster.version {
+            self.peers.track_roster(roster);
+        }
+        self.pending.enter_epoch(&epoch);
+        self.supervisor.enter_epoch();
+        self.gossip = Gossip::new(self.tuning.dissemination, &epoch);
+        self.assembler = ProposalAssembler::default();
+        self.finalizer.enter_epoch(&epoch);
+        self.fence.enter_epoch();
+        self.clock_monitor.enter_epoch(&epoch);
+        self.epoch = epoch;
+        self.update_admitted_peers();
+        Ok(())
+    }
+
+    /// A replaced server may still query, to learn that it was replaced.
+    fn update_admitted_peers(&mut self) {
+        self.admission.set_peers(&self.epoch, self.epoch.list_replaced_servers());
+    }
+
     fn replay_entry(&mut self, entry: LogEntry) {
         match entry {
-            LogEntry::Block(block) => self
-                .chain
-                .insert_block(block)
-                .into_iter()
-                .for_each(|digest| self.chain.mark_saved(digest)),
+            LogEntry::Block(block) => {
+                if let Some(digest) = self.chain.insert_block(block) {
+                    self.chain.mark_saved(digest);
+                }
+            }
             LogEntry::Checkpoint(checkpoint) => {
-                self.add_finalization(
-                    checkpoint.header.epoch,
-                    checkpoint.header.compute_digest(),
-                    checkpoint.certificate,
-                );
+                self.finalizer.add_checkpoint(&self.epoch, *checkpoint)
             }
         }
     }
-
-    fn read_clock(&mut self) {
-        self.now_ms = to_unix_ms((self.wall_clock)());
-    }
-
-    /// Returns the time that lies `count` round trips ahead.
-    fn add_round_trips(&self, count: f64) -> u64 {
-        self.now_ms + to_ms(self.timeouts.scale(count))
-    }
-
-    /// Returns the time that lies `count` round trips back.
-    fn subtract_round_trips(&self, count: f64) -> u64 {
-        self.now_ms.saturating_sub(to_ms(self.timeouts.scale(count)))
-    }
 }
 
-fn to_ms(duration: Duration) -> u64 {
-    duration.as_millis().try_into().unwrap_or(u64::MAX)
+fn load_epoch(
+    network: Network,
+    identity_key: &PeerKey,
+    keys: &dyn KeySource,
+) -> anyhow::Result<Epoch> {
+    let roster_keys = keys.load_roster_keys(&network.get_config().roster)?;
+    let epoch = Epoch::new(network, identity_key, roster_keys);
+    epoch.log_membership();
+    Ok(epoch)
 }
 
-fn to_unix_ms(time: SystemTime) -> u64 {
-    time.duration_since(UNIX_EPOCH).map_or(0, to_ms)
+fn read_time(context: &impl Runtime, wall_clock: &WallClock, timeouts: Timeouts) -> Time {
+    Time { now_ms: to_unix_ms(context.current()), wall_ms: to_unix_ms(wall_clock()), timeouts }
 }

@@ -1,4 +1,4 @@
-//! Sending to peers: counted messages, and queries that wait for their answer.
+//! Sending to peers: counted messages, and the queries that wait for their response.
 
 use std::{
     collections::HashMap,
@@ -17,38 +17,53 @@ use qcf_protocol::Roster;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
-    Status,
-    messages::{Answer, Query, RecoveryMessage, encode_message},
+    Status, costs,
+    messages::{Query, QueryKind, QueryResponse, RecoveryMessage, encode_message},
+    time::{RoundTrips, Time},
 };
 
-type AnswerReply = oneshot::Sender<Option<Answer>>;
-
-/// Bounds the answers that wait in memory for a peer that reads slowly. It admits the largest one.
+/// After this long, the response to a query of the event loop counts as unsolicited.
+const QUERY_TIMEOUT: RoundTrips = RoundTrips(20.0);
+/// Bounds the responses that wait in memory for a peer that reads slowly. It admits the largest one.
 const MAX_UNSENT_SIZE: usize = MAX_PEER_MESSAGE_SIZE;
 
-/// An encoded answer that holds its share of [`MAX_UNSENT_SIZE`] until the network drops it.
-struct UnsentAnswer {
-    bytes: Bytes,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for UnsentAnswer {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
+/// Shared by the event loop, the engine and the background tasks.
 pub struct Peers {
     peer_sender: Arc<dyn PeerSender>,
     /// The (messages, bytes) sent on each channel.
     counters: [(AtomicU64, AtomicU64); Channel::ALL.len()],
     next_query_id: AtomicU64,
-    queries: Mutex<HashMap<(PeerKey, u64), AnswerReply>>,
+    queries: Mutex<HashMap<(PeerKey, u64), PendingQuery>>,
     unsent_budgets: Mutex<HashMap<PeerKey, Arc<Semaphore>>>,
+    /// The peers that were blocked since [`Self::take_blocked_peers`].
+    blocked_peers: Mutex<Vec<PeerKey>>,
+}
+
+pub struct PendingQuery {
+    pub query: Query,
+    pub requester: Requester,
+}
+
+/// Who takes the response to a query.
+pub enum Requester {
+    EventLoop { sent_ms: u64 },
+    Task(oneshot::Sender<Option<QueryResponse>>),
+}
+
+/// An encoded response that holds its share of [`MAX_UNSENT_SIZE`] until the network drops it.
+struct UnsentResponse {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for UnsentResponse {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Peers {
-    /// `first_query_id` is random, so that an answer to an earlier run of this server matches no
+    /// `first_query_id` is random, so that a response to an earlier run of this server matches no
     /// query.
     pub fn new(peer_sender: Arc<dyn PeerSender>, first_query_id: u64) -> Self {
         Self {
@@ -57,10 +72,11 @@ impl Peers {
             next_query_id: first_query_id.into(),
             queries: Mutex::default(),
             unsent_budgets: Mutex::default(),
+            blocked_peers: Mutex::default(),
         }
     }
 
-    /// Sends `query` now. The future yields `None` if `peer` has no answer or gives none within
+    /// Sends `query` now. The future yields `None` if `peer` refuses or does not respond within
     /// `timeout`.
     pub fn send_query<C: Clock>(
         self: &Arc<Self>,
@@ -68,43 +84,60 @@ impl Peers {
         peer: PeerKey,
         query: Query,
         timeout: Duration,
-    ) -> impl Future<Output = Option<Answer>> + Send + use<C> {
-        let id = self.next_query_id.fetch_add(1, Ordering::Relaxed);
+    ) -> impl Future<Output = Option<QueryResponse>> + Send + use<C> {
         let (reply, receiver) = oneshot::channel();
-        {
-            let mut queries = self.queries.lock();
-            queries.retain(|_, reply| !reply.is_closed());
-            queries.insert((peer, id), reply);
-        }
-        self.send(Channel::Recovery, &[peer], encode_message(&RecoveryMessage::Query(id, query)));
+        self.register_query(peer, query, Requester::Task(reply));
         let timer = clock.sleep(timeout);
         async move {
             tokio::select! {
                 biased;
-                answer = receiver => answer.ok().flatten(),
+                response = receiver => response.ok().flatten(),
                 () = timer => None,
             }
         }
     }
 
-    /// Drops `answer` if too many bytes of earlier ones still wait for `peer`.
-    pub fn send_answer(&self, peer: PeerKey, id: u64, answer: Option<Answer>) {
-        let bytes = encode_message(&RecoveryMessage::Answer(id, answer));
-        let create_budget = || Arc::new(Semaphore::new(MAX_UNSENT_SIZE));
-        let budget = self.unsent_budgets.lock().entry(peer).or_insert_with(create_budget).clone();
-        if let Ok(permit) = budget.try_acquire_many_owned(bytes.len() as u32) {
-            self.send(
-                Channel::Recovery,
-                &[peer],
-                Bytes::from_owner(UnsentAnswer { bytes, _permit: permit }),
-            );
-        }
+    /// Sends a query whose response the event loop handles.
+    pub fn send_loop_query(&self, peer: PeerKey, query: Query, time: &Time) {
+        self.register_query(peer, query, Requester::EventLoop { sent_ms: time.now_ms });
     }
 
-    pub fn deliver_answer(&self, peer: PeerKey, id: u64, answer: Option<Answer>) {
-        if let Some(reply) = self.queries.lock().remove(&(peer, id)) {
-            let _ = reply.send(answer);
+    /// Removes the query `id` to `peer`, and returns it unless its response has another `kind`.
+    pub fn claim_query(
+        &self,
+        peer: PeerKey,
+        id: u64,
+        kind: Option<QueryKind>,
+    ) -> Option<PendingQuery> {
+        let pending = self.queries.lock().remove(&(peer, id))?;
+        kind.is_none_or(|kind| kind == pending.query.get_kind()).then_some(pending)
+    }
+
+    pub fn remove_expired_queries(&self, time: &Time) {
+        let oldest_ms = time.subtract(QUERY_TIMEOUT);
+        self.queries.lock().retain(|_, pending| match &pending.requester {
+            Requester::EventLoop { sent_ms } => *sent_ms >= oldest_ms,
+            Requester::Task(reply) => !reply.is_closed(),
+        });
+    }
+
+    /// Returns the encoded size of `response`. Drops it if too many bytes of earlier ones still wait
+    /// for `peer`.
+    pub fn send_response(&self, peer: PeerKey, id: u64, response: Option<QueryResponse>) -> usize {
+        let bytes = encode_message(&RecoveryMessage::Response(id, response));
+        let size = bytes.len();
+        costs::record_response(size);
+        let create_budget = || Arc::new(Semaphore::new(MAX_UNSENT_SIZE));
+        let budget = self.unsent_budgets.lock().entry(peer).or_insert_with(create_budget).clone();
+        if let Ok(permit) = budget.try_acquire_many_owned(size as u32) {
+            let bytes = Bytes::from_owner(UnsentResponse { bytes, _permit: permit });
+            self.send(Channel::Recovery, &[peer], bytes);
         }
+        size
+    }
+
+    pub fn take_blocked_peers(&self) -> Vec<PeerKey> {
+        std::mem::take(&mut self.blocked_peers.lock())
     }
 
     pub fn write_counters(&self, status: &mut Status) {
@@ -117,6 +150,13 @@ impl Peers {
         (status.peer_messages_total, status.peer_bytes_total) = add_up(&Channel::ALL);
         (status.agreement_messages_total, status.agreement_bytes_total) =
             add_up(&[Channel::Votes, Channel::Certificates, Channel::Resolver]);
+    }
+
+    fn register_query(&self, peer: PeerKey, query: Query, requester: Requester) {
+        let id = self.next_query_id.fetch_add(1, Ordering::Relaxed);
+        let bytes = encode_message(&RecoveryMessage::Query(id, query.clone()));
+        self.queries.lock().insert((peer, id), PendingQuery { query, requester });
+        self.send(Channel::Recovery, &[peer], bytes);
     }
 }
 
@@ -133,6 +173,7 @@ impl PeerSender for Peers {
     }
 
     fn block_peer(&self, peer: &PeerKey) {
+        self.blocked_peers.lock().push(*peer);
         self.peer_sender.block_peer(peer);
     }
 }

@@ -1,117 +1,90 @@
-//! Catching up: asks peers for their status, and starts a state transfer when fetching blocks is
-//! not enough.
+//! The event loop's steps for catching up: the peers' status, state transfers and the signing
+//! fence. Each polls a component and runs its actions.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
-use qcf_consensus::{Channel, PeerKey, PeerSender, Runtime};
-use qcf_protocol::{Checkpoint, Link, Network};
-use rand::seq::IndexedRandom;
+use qcf_consensus::{PeerKey, Runtime};
+use qcf_protocol::{Checkpoint, Network, Nonce};
+use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
-    Completion, Replica,
-    chain::RETAINED_BLOCK_COUNT,
-    messages::{Answer, PeerStatus, Query, RecoveryMessage, encode_message},
-    transfer::{Transfer, Transferred},
+    Completion, Mode, Replica,
+    fence::{FenceAction, FenceConditions},
+    jobs::VerifiedStatus,
+    messages::Query,
+    status_poller::Urgency,
+    transfer::{Download, StartTransfer, TransferConditions, Transferred},
 };
 
-/// A server further behind transfers the state, since its peers are about to drop the blocks.
-const MAX_FETCHED_BLOCK_COUNT: u64 = RETAINED_BLOCK_COUNT * 2 / 3;
-/// The peers asked for their status in one round, once the fence is lifted.
-const STATUS_PEER_COUNT: usize = 4;
-
-// The following times are in round trips.
-/// Without a commit for this long, the network or this server is stalled.
-const STALL_DURATION: f64 = 10.0;
-const STATUS_INTERVAL: f64 = 3.0;
-const QUERY_TIMEOUT: f64 = 20.0;
-/// A peer that sent a message this recently counts as up.
-const HEARD_DURATION: f64 = 20.0;
-
-#[derive(Default)]
-pub struct Recovery {
-    /// The height of the latest verified checkpoint that a peer has shown.
-    known_height: u64,
-    /// When the committed height was last at `known_height`, or last grew.
-    progress_ms: u64,
-    next_status_ms: u64,
-    is_transferring: bool,
-}
-
-impl Recovery {
-    pub fn is_transferring(&self) -> bool {
-        self.is_transferring
-    }
-}
-
 impl<E: Runtime> Replica<E> {
-    pub(super) fn is_stalled(&self) -> bool {
-        self.commit_ms < self.subtract_round_trips(STALL_DURATION)
+    /// Returns the highest height that is known to be final.
+    pub(super) fn get_known_height(&self) -> u64 {
+        self.transfer.get_known_height().max(self.chain.get_committed().height)
     }
 
-    /// Returns whether this server knows of a checkpoint that it has not committed.
-    pub(super) fn is_behind(&self) -> bool {
-        self.recovery.known_height > self.chain.get_committed().height
-            || !self.finalizations.is_empty()
-            || !self.is_in_latest_epoch()
+    /// Returns whether nothing has been committed for a while, although this server knows of no
+    /// checkpoint that it lacks.
+    pub(super) fn is_network_stalled(&self) -> bool {
+        self.finalizer.is_stalled(&self.time)
+            && self.get_known_height() == self.chain.get_committed().height
+            && !self.finalizer.has_uncommitted_finalization()
+            && self.get_mode().commits_blocks()
     }
 
-    /// Asks for the peers' status while this server is fenced or stalled, and transfers the state
-    /// if blocks do not help.
-    pub(super) fn check_progress(&mut self) {
-        if (!self.fence.is_lifted() || self.is_stalled())
-            && self.now_ms >= self.recovery.next_status_ms
+    pub(super) fn poll_peer_status(&mut self) {
+        let urgency = if !self.fence.is_lifted() {
+            Urgency::AllPeers
+        } else if self.finalizer.is_stalled(&self.time)
+            || self.clock_monitor.needs_samples(self.epoch.get_fault_limit())
         {
-            self.recovery.next_status_ms = self.add_round_trips(STATUS_INTERVAL);
-            let peers = self.epoch.list_peer_keys();
-            let peer_count = if self.fence.is_lifted() { STATUS_PEER_COUNT } else { peers.len() };
-            for &peer in peers.sample(&mut self.context, peer_count) {
-                self.send_query(peer, Query::Status { epoch: self.network.get_config().epoch });
+            Urgency::SomePeers
+        } else {
+            Urgency::Routine
+        };
+        let peer_count = self.status_poller.poll_round(urgency, &self.time);
+        if peer_count > 0 {
+            for &peer in self.epoch.list_peer_keys().sample(&mut self.context, peer_count) {
+                let query = Query::Status { epoch: self.epoch.number };
+                self.peers.send_loop_query(peer, query, &self.time);
             }
         }
-        let height = self.chain.get_committed().height;
-        let gap = self.recovery.known_height.saturating_sub(height);
-        self.recovery.progress_ms =
-            if gap == 0 { self.now_ms } else { self.recovery.progress_ms.max(self.commit_ms) };
-        let is_stuck = self.recovery.progress_ms < self.subtract_round_trips(STALL_DURATION);
-        if !self.recovery.is_transferring
-            && (gap > MAX_FETCHED_BLOCK_COUNT || is_stuck || !self.is_in_latest_epoch())
-        {
-            self.start_transfer();
-        }
     }
 
-    pub(super) fn handle_answer(
+    pub(super) fn receive_status(
         &mut self,
         peer: PeerKey,
-        query: Query,
-        answer: Answer,
+        status: VerifiedStatus,
     ) -> anyhow::Result<()> {
-        match (query, answer) {
-            (Query::Status { .. }, Answer::Status(status)) => self.handle_status(peer, *status)?,
-            (Query::Blocks { digest, .. }, Answer::Blocks(blocks)) => {
-                self.insert_ancestry(digest, blocks)
-            }
-            (Query::Records { digest, indexes }, Answer::Records(submissions)) => {
-                self.supply_records(&digest, indexes.into_iter().zip(submissions).collect())
-            }
-            _ => {}
+        let Some(index) = self.epoch.find_index(&peer) else { return Ok(()) };
+        self.clock_monitor.record_sample(peer, status.wall_clock_ms, status.sent_ms, &self.time);
+        if status.checked_epoch != self.epoch.number {
+            return Ok(());
+        }
+        if let Some((network, checkpoint)) = status.next_epoch {
+            return self.adopt_next_epoch(network, checkpoint);
+        }
+        if let Some(checkpoint) = status.checkpoint {
+            self.adopt_checkpoint(peer, checkpoint);
+        }
+        if let Some(engine) = self.supervisor.get_engine_mut(&self.epoch)
+            && status.peer_epoch <= self.epoch.number
+            && !self.fence.is_lifted()
+        {
+            let committed_view = self.finalizer.get_committed_view(&self.epoch);
+            let forgotten_votes =
+                engine.find_forgotten_votes(index, &status.held_votes, committed_view);
+            self.fence.record_response(index, forgotten_votes, committed_view);
         }
         Ok(())
     }
 
-    /// Tells every peer the checkpoint that ends the epoch: the engine that would send it is about
-    /// to stop.
-    pub(super) fn announce_finalization(&self, checkpoint: &Checkpoint) {
-        let message = RecoveryMessage::EpochEnd(Box::new(checkpoint.clone()));
-        self.peers.send(Channel::Recovery, &self.epoch.list_peer_keys(), encode_message(&message));
-    }
-
-    /// Passes a peer's checkpoint to the engine, which verifies it unless it has it, and blocks a
-    /// peer that forged it.
-    pub(super) fn forward_checkpoint(&mut self, peer: PeerKey, checkpoint: &Checkpoint) {
-        if let (Some(engine), Some(&index)) = (&self.engine, self.epoch.indexes.get(&peer))
-            && checkpoint.header.epoch == self.network.get_config().epoch
+    /// `checkpoint` is verified.
+    pub(super) fn adopt_checkpoint(&mut self, peer: PeerKey, checkpoint: Checkpoint) {
+        self.transfer.record_checkpoint(checkpoint.header.height);
+        if let Some((engine, index)) =
+            self.supervisor.get_engine_mut(&self.epoch).zip(self.epoch.find_index(&peer))
+            && checkpoint.header.epoch == self.epoch.number
         {
             engine.deliver_finalization(
                 index,
@@ -119,110 +92,89 @@ impl<E: Runtime> Replica<E> {
                 &checkpoint.certificate,
             );
         }
+        self.finalizer.add_checkpoint(&self.epoch, checkpoint);
     }
 
+    /// `network` has one verified link more than the current one, with `checkpoint`.
+    pub(super) fn adopt_next_epoch(
+        &mut self,
+        network: Network,
+        checkpoint: Checkpoint,
+    ) -> anyhow::Result<()> {
+        self.transfer.record_checkpoint(checkpoint.header.height);
+        self.status_poller.request_round();
+        // If the epoch's last blocks are here, committing them avoids a state transfer.
+        self.finalizer.add_checkpoint(&self.epoch, checkpoint);
+        self.poll_finalizer()?;
+        if self.epoch.number < network.get_config().epoch {
+            self.enter_epoch(network)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn poll_state_transfer(&mut self) {
+        let (base, connected_peers) = (
+            self.chain.get_committed().clone(),
+            self.admission.list_connected_peers(&self.epoch, &self.time),
+        );
+        let conditions = TransferConditions {
+            committed_height: base.height,
+            is_in_latest_epoch: self.get_mode() != Mode::Outdated,
+            can_start: !connected_peers.is_empty() && self.commits.capacity() > 0,
+        };
+        let Some(StartTransfer { min_height }) =
+            self.transfer.poll_transfer(conditions, &self.time)
+        else {
+            return;
+        };
+        let sources = self.epoch.list_peers().map(|(_, key)| (key, connected_peers.contains(&key)));
+        let download = Download {
+            network: self.epoch.network.clone(),
+            peers: self.peers.clone(),
+            sources: sources.collect(),
+            store: self.disk.store.clone(),
+            timeouts: self.time.timeouts,
+            base,
+            min_height,
+        };
+        let task = self.context.child("transfer").spawn(|context| download.run(context));
+        self.tasks
+            .push(task.map(|result| Ok(Completion::Transferred(result??.map(Box::new)))).boxed());
+    }
+
+    /// `transferred` is `None` if the transfer failed, in which case another follows.
     pub(super) fn finish_transfer(
         &mut self,
-        transferred: Option<Transferred>,
+        transferred: Option<Box<Transferred>>,
     ) -> anyhow::Result<()> {
-        self.recovery.is_transferring = false;
-        self.recovery.progress_ms = self.now_ms;
-        let Some(Transferred { checkpoint, ledger, index }) = transferred else { return Ok(()) };
+        self.transfer.finish_transfer(&self.time);
+        let Some(transferred) = transferred else { return Ok(()) };
+        let Transferred { checkpoint, ledger, index } = *transferred;
         tracing::info!(height = ledger.height, "transferred the state");
         self.status.state_transfers_total += 1;
         self.chain.commit_transfer(Arc::new(ledger), index);
-        self.publish_commit(checkpoint, Vec::new())?;
-        if self.engine.is_none() {
-            self.start_engine();
-        }
-        Ok(())
+        self.finalizer.set_checkpoint(checkpoint.clone(), &self.chain, &self.time);
+        self.publish_commit(checkpoint, Vec::new())
     }
 
-    pub(super) fn list_live_peers(&self) -> Vec<PeerKey> {
-        let oldest_ms = self.subtract_round_trips(HEARD_DURATION);
-        self.epoch
-            .list_peers()
-            .filter(|(_, peer)| peer.heard_ms >= oldest_ms)
-            .map(|(_, peer)| peer.key)
-            .collect()
-    }
-
-    pub(super) fn send_query(&mut self, peer: PeerKey, query: Query) {
-        let answer = self.peers.send_query(
-            &self.context,
-            peer,
-            query.clone(),
-            self.timeouts.scale(QUERY_TIMEOUT),
-        );
-        self.tasks
-            .push(answer.map(move |answer| Ok(Completion::Answered(peer, query, answer))).boxed());
-    }
-
-    fn handle_status(&mut self, peer: PeerKey, status: PeerStatus) -> anyhow::Result<()> {
-        if let Some(link) = status.link {
-            return self.handle_link(link);
-        }
-        let epoch = self.network.get_config().epoch;
-        if let Some(checkpoint) = status.checkpoint
-            && checkpoint.header.height
-                > self.recovery.known_height.max(self.chain.get_committed().height)
-        {
-            if checkpoint.clone().verify(&self.network).is_err() {
-                return Ok(());
-            }
-            self.recovery.known_height = checkpoint.header.height;
-            self.forward_checkpoint(peer, &checkpoint);
-            self.add_finalization(
-                checkpoint.header.epoch,
-                checkpoint.header.compute_digest(),
-                checkpoint.certificate,
-            );
-        }
-        if let Some(&index) = self.epoch.indexes.get(&peer).filter(|_| status.epoch <= epoch) {
-            self.record_held_votes(index, &status.held_votes);
-        }
-        Ok(())
-    }
-
-    fn handle_link(&mut self, link: Link) -> anyhow::Result<()> {
-        let mut network = Network::clone(&self.network);
-        let (Checkpoint { header, certificate }, next_epoch) =
-            (link.checkpoint.clone(), link.config.epoch);
-        if next_epoch <= network.get_config().epoch || network.add_link(link).is_err() {
-            return Ok(());
-        }
-        self.recovery.known_height = self.recovery.known_height.max(header.height);
-        self.recovery.next_status_ms = 0;
-        self.add_finalization(header.epoch, header.compute_digest(), certificate);
-        self.try_commit()?;
-        if self.network.get_config().epoch < next_epoch {
-            self.enter_epoch(network)?;
-            self.start_engine();
-        }
-        Ok(())
-    }
-
-    fn start_transfer(&mut self) {
-        let base = self.chain.get_committed().clone();
-        let live_peers = self.list_live_peers();
-        let sources = self.epoch.list_peer_keys().into_iter();
-        let transfer = Transfer {
-            network: self.network.clone(),
-            peers: self.peers.clone(),
-            sources: sources.map(|key| (key, live_peers.contains(&key))).collect(),
-            store: self.disk.store.clone(),
-            timeouts: self.timeouts,
-            // The peer that showed `known_height` may be a few blocks ahead of the others.
-            min_height: self.recovery.known_height.saturating_sub(8).max(base.height + 1),
-            base,
+    pub(super) fn poll_fence(&mut self) {
+        let engine = self.supervisor.get_engine(&self.epoch);
+        let Some(engine) = engine.filter(|_| self.get_mode() == Mode::Fenced) else { return };
+        let conditions = FenceConditions {
+            epoch: self.epoch.number,
+            quorum: self.epoch.network.get_config().roster.get_quorum(),
+            committed_view: self.finalizer.get_committed_view(&self.epoch),
+            is_network_stalled: self.is_network_stalled(),
         };
-        // The transfer's result goes to the committer, so that must have room.
-        if !live_peers.is_empty() && self.commits.capacity() > 0 {
-            self.recovery.is_transferring = true;
-            let task = self.context.child("transfer").spawn(|context| transfer.run(context));
-            self.tasks.push(
-                task.map(|result| Ok(Completion::Transferred(result??.map(Box::new)))).boxed(),
-            );
+        match self.fence.poll_fence(&conditions, |vote| engine.has_cast(vote)) {
+            Some(FenceAction::CommitNonce(reply)) => {
+                self.pending.nonces.insert(Nonce(self.context.random()), reply)
+            }
+            Some(FenceAction::Lifted { first_signable_view }) => {
+                let height = self.chain.get_committed().height;
+                tracing::info!(height, first_view = first_signable_view, "caught up; voting");
+            }
+            None => {}
         }
     }
 }

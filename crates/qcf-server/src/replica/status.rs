@@ -4,14 +4,14 @@ use qcf_consensus::Runtime;
 use qcf_protocol::ServerIndex;
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
+use super::{Mode, Replica, clock_monitor::ClockReport};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum State {
     /// Votes and answers.
     Active,
-    /// Catches up, waits until it is safe to sign, or has no keys in the roster.
+    /// Catches up, waits until it is safe to sign, has no keys in the roster, or has a wrong clock.
     #[default]
     Recovering,
 }
@@ -30,15 +30,25 @@ pub struct Status {
     /// The leader of the first view whose proposal this server has not seen.
     pub leader: Option<ServerIndex>,
     pub agreed_time_ms: u64,
+    /// How far the system clock is ahead of (or, if negative, behind) those of more than f peers.
+    pub clock_offset_ms: i64,
+    /// Whether that offset exceeds the 3 s that voters tolerate.
+    pub is_clock_wrong: bool,
     /// The peers that sent a message in the last 20 round trips.
     pub peers_heard: u64,
     pub pending_records: u64,
+    /// The size of the admitted peer messages that wait in their lanes.
+    pub queued_peer_bytes: u64,
     /// The multiple of `round_trip_ms` that the consensus timeouts derive from.
     pub timeout_factor: u32,
     pub blocks_total: u64,
     pub records_total: u64,
     pub block_fetches_total: u64,
     pub state_transfers_total: u64,
+    /// The peer messages that were unsolicited, came from a blocked peer or overflowed a queue.
+    pub dropped_peer_messages_total: u64,
+    /// How often a peer was blocked for breaking the protocol.
+    pub blocked_peers_total: u64,
     /// Votes, certificates and the engine's requests, once for each recipient.
     pub agreement_messages_total: u64,
     pub agreement_bytes_total: u64,
@@ -49,31 +59,52 @@ pub struct Status {
 
 impl<E: Runtime> Replica<E> {
     pub(super) fn publish_status(&mut self) {
-        let is_current = self.is_in_latest_epoch() && !self.recovery.is_transferring();
-        let is_active = is_current
-            && self.fence.is_lifted()
-            && self.epoch.keys.is_some()
-            && self.checkpoint.is_some();
-        let committed = self.chain.get_committed();
+        let clock = self.clock_monitor.compare_clocks(self.epoch.get_fault_limit(), &self.time);
+        if clock.has_changed {
+            log_clock_report(&clock);
+        }
+        let is_voting =
+            self.get_mode() == Mode::Voting && self.finalizer.get_checkpoint().is_some();
+        let (committed, view) = (self.chain.get_committed(), self.supervisor.get_view());
+        let engine = self.supervisor.get_engine(&self.epoch);
         self.status = Status {
-            state: if is_active { State::Active } else { State::Recovering },
+            state: if is_voting && !clock.is_wrong { State::Active } else { State::Recovering },
             // Without a quorum the fence may stand for long, and stale reads are better than none.
-            is_serving: is_active || (is_current && self.is_stalled() && !self.is_behind()),
+            is_serving: is_voting || self.is_network_stalled(),
             index: self.epoch.index,
-            epoch: self.network.get_config().epoch,
+            epoch: self.epoch.number,
             height: committed.height,
-            view: self.epoch.view,
-            leader: self
-                .engine
-                .as_ref()
-                .map(|engine| engine.get_leader(self.epoch.get_open_view())),
+            view,
+            leader: engine.map(|engine| engine.get_leader(self.assembler.get_open_view(view))),
             agreed_time_ms: committed.time_ms,
-            peers_heard: self.list_live_peers().len() as u64,
-            pending_records: self.mempool.get_count() as u64,
-            timeout_factor: self.backoff.get_factor(),
+            clock_offset_ms: clock.offset_ms,
+            is_clock_wrong: clock.is_wrong,
+            peers_heard: self.admission.list_connected_peers(&self.epoch, &self.time).len() as u64,
+            pending_records: self.pending.mempool.get_count() as u64,
+            queued_peer_bytes: self.admission.get_queued_size() as u64,
+            timeout_factor: self.supervisor.get_timeout_factor(),
+            dropped_peer_messages_total: self.admission.get_dropped_message_count(),
             ..self.status
         };
         self.peers.write_counters(&mut self.status);
         self.status_sender.send_replace(self.status.clone());
+    }
+}
+
+fn log_clock_report(&ClockReport { offset_ms, is_wrong, .. }: &ClockReport) {
+    match (is_wrong, offset_ms > 0) {
+        (false, _) => {
+            tracing::info!(offset_ms, "the system clock agrees with the peers' clocks again")
+        }
+        (true, true) => tracing::error!(
+            offset_ms,
+            "the system clock is ahead of the peers' clocks, so they refuse this server's blocks; \
+             correct it, for example with NTP"
+        ),
+        (true, false) => tracing::error!(
+            offset_ms,
+            "the system clock is behind the peers' clocks, so this server cannot vote for their \
+             blocks; correct it, for example with NTP"
+        ),
     }
 }

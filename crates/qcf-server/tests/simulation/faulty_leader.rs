@@ -11,7 +11,7 @@ use qcf_consensus::{
 };
 use qcf_protocol::{Block, Body, Digest, Header, VoteSubject, constants::MAX_CLOCK_LEAD_MS};
 use qcf_server::replica::messages::{
-    Answer, Query, RecoveryMessage, decode_message, encode_message,
+    Query, QueryResponse, RecoveryMessage, decode_message, encode_message,
 };
 
 use crate::{
@@ -56,7 +56,7 @@ fn a_voter_keeps_no_forged_ancestor_of_a_proposal() {
                 (VOTER, FAULTY_SERVER, Channel::Recovery) => {
                     match decode_message(&message.bytes)? {
                         RecoveryMessage::Query(id, Query::Blocks { .. }) => query_id = Some(id),
-                        RecoveryMessage::Answer(u64::MAX, answer) => {
+                        RecoveryMessage::Response(u64::MAX, answer) => {
                             answer_sender.send(answer).ok()?
                         }
                         _ => {}
@@ -64,8 +64,9 @@ fn a_voter_keeps_no_forged_ancestor_of_a_proposal() {
                 }
                 (FAULTY_SERVER, VOTER, Channel::Recovery) => {
                     if let Some((id, block)) = query_id.take().zip(forged_block.clone()) {
-                        let answer = Answer::Blocks(vec![block, ancestor.clone()]);
-                        message.bytes = encode_message(&RecoveryMessage::Answer(id, Some(answer)));
+                        let answer = QueryResponse::Blocks(vec![block, ancestor.clone()]);
+                        message.bytes =
+                            encode_message(&RecoveryMessage::Response(id, Some(answer)));
                         supply_sender.send(()).ok()?;
                     }
                 }

@@ -8,7 +8,7 @@ use qcf_consensus::{
 };
 use qcf_protocol::{Block, VoteSubject};
 use qcf_server::replica::messages::{
-    Answer, ProposalMessage, RecoveryMessage, decode_message, encode_message,
+    ProposalMessage, QueryResponse, RecoveryMessage, decode_message, encode_message,
 };
 
 use crate::{
@@ -150,10 +150,13 @@ fn is_late_vote(message: &Message) -> bool {
 
 fn remove_held_votes(message: Message) -> Message {
     match decode_message(&message.bytes).filter(|_| message.channel == Channel::Recovery) {
-        Some(RecoveryMessage::Answer(id, Some(Answer::Status(mut status)))) => {
+        Some(RecoveryMessage::Response(id, Some(QueryResponse::Status(mut status)))) => {
             status.held_votes.clear();
             Message {
-                bytes: encode_message(&RecoveryMessage::Answer(id, Some(Answer::Status(status)))),
+                bytes: encode_message(&RecoveryMessage::Response(
+                    id,
+                    Some(QueryResponse::Status(status)),
+                )),
                 ..message
             }
         }

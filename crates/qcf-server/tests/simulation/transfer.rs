@@ -7,7 +7,9 @@ use std::sync::{
 
 use qcf_consensus::Channel;
 use qcf_protocol::{Digest, LogId, Page, PageRequest, Record, constants::MAX_MAILBOX_BITS};
-use qcf_server::replica::messages::{Answer, RecoveryMessage, decode_message, encode_message};
+use qcf_server::replica::messages::{
+    QueryResponse, RecoveryMessage, decode_message, encode_message,
+};
 
 use crate::{
     cluster::{Cluster, Setup},
@@ -31,11 +33,11 @@ fn transfers_the_state_while_a_peer_lies() {
             let counter = lie_count.clone();
             alter_answers(cluster, move |sender, mut answer| {
                 match &mut answer {
-                    Answer::Pages(pages) if sender == 1 => {
+                    QueryResponse::Pages(pages) if sender == 1 => {
                         lie(pages);
                         counter.fetch_add(1, Ordering::Relaxed);
                     }
-                    Answer::Summary(summary) if sender == 1 => {
+                    QueryResponse::Summary(summary) if sender == 1 => {
                         let mut bytes = borsh::to_vec(summary).unwrap();
                         *bytes.last_mut()? ^= 1;
                         *summary = borsh::from_slice(&bytes).unwrap();
@@ -63,11 +65,11 @@ fn resumes_a_transfer_that_every_peer_abandoned() {
         let counters = (summary_count.clone(), first_batch_count.clone());
         alter_answers(cluster, move |_, answer| {
             match &answer {
-                Answer::Summary(_) => _ = counters.0.fetch_add(1, Ordering::Relaxed),
-                Answer::Pages(pages) if pages[0].records[0] == first_record => {
+                QueryResponse::Summary(_) => _ = counters.0.fetch_add(1, Ordering::Relaxed),
+                QueryResponse::Pages(pages) if pages[0].records[0] == first_record => {
                     _ = counters.1.fetch_add(1, Ordering::Relaxed)
                 }
-                Answer::Pages(_) if counters.0.load(Ordering::Relaxed) <= 3 => return None,
+                QueryResponse::Pages(_) if counters.0.load(Ordering::Relaxed) <= 3 => return None,
                 _ => {}
             }
             Some(answer)
@@ -188,12 +190,12 @@ async fn wipe_server(cluster: &mut Cluster, server: usize) {
 /// Passes the sender and content of each answer to a query through `alter`, which may drop it.
 fn alter_answers(
     cluster: &Cluster,
-    alter: impl Fn(usize, Answer) -> Option<Answer> + Send + 'static,
+    alter: impl Fn(usize, QueryResponse) -> Option<QueryResponse> + Send + 'static,
 ) {
     cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
         match decode_message(&message.bytes).filter(|_| message.channel == Channel::Recovery) {
-            Some(RecoveryMessage::Answer(id, Some(answer))) => {
-                let answer = RecoveryMessage::Answer(id, Some(alter(message.sender, answer)?));
+            Some(RecoveryMessage::Response(id, Some(answer))) => {
+                let answer = RecoveryMessage::Response(id, Some(alter(message.sender, answer)?));
                 Some(Message { bytes: encode_message(&answer), ..message })
             }
             _ => Some(message),

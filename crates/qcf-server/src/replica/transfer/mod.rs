@@ -1,182 +1,82 @@
-//! State transfer: copies the logs of a recent checkpoint from peers that may lie.
-//!
-//! Every page is verified against the checkpoint before it is stored, and logs only grow, so
-//! whatever an interrupted transfer has stored is still right for the next one, even at another
-//! checkpoint.
+//! Decides when fetching blocks is not enough, so that the logs are copied from the peers instead.
 
+mod download;
 mod window;
 
-use std::{sync::Arc, time::Duration};
-
-use futures::{
-    FutureExt, StreamExt,
-    stream::{self, FuturesUnordered},
+pub use self::{
+    download::{Download, Transferred},
+    window::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
 };
-use qcf_consensus::{PeerKey, Runtime, Timeouts};
-use qcf_protocol::{Checkpoint, Network, Page, PageRequest};
-use qcf_store::Store;
-use rand::seq::SliceRandom;
+use super::{chain::RETAINED_BLOCK_COUNT, finalizer::STALL_DURATION, time::Time};
 
-use self::window::{Batch, Outcome, Window};
-pub use self::window::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT};
-use super::{
-    disk::run_blocking,
-    messages::{Answer, Query},
-    peers::Peers,
-};
-use crate::ledger::{Ledger, RecordIndex, Summary};
+/// A server further behind transfers the state, since its peers are about to drop the blocks.
+const MAX_FETCHED_BLOCK_COUNT: u64 = RETAINED_BLOCK_COUNT * 2 / 3;
+/// The peer that showed `known_height` may be this many blocks ahead of the others.
+const HEIGHT_TOLERANCE: u64 = 8;
 
-/// The peers asked for a summary at once. If a third of all are silent, so are these four 1% of the
-/// time.
-const SUMMARY_SOURCE_COUNT: usize = 4;
-/// Lets the batches in flight arrive on a link of 25 Mbit/s. Other peers are asked long before.
-const PAGES_TIMEOUT: Duration = Duration::from_secs(10);
-/// In round trips: the wait for a summary, and for any page before the transfer starts over.
-const PROGRESS_TIMEOUT: f64 = 30.0;
-/// The records between two syncs, and so about what a crash makes the server download again: 43 MB.
-const SYNC_RECORD_COUNT: usize = 1 << 17;
+#[derive(Default)]
+pub struct StateTransfer {
+    /// The height of the latest verified checkpoint that a peer has shown.
+    known_height: u64,
+    /// The committed height at the last poll.
+    committed_height: u64,
+    /// When the committed height last grew or was at `known_height`, or a transfer ended.
+    progress_ms: u64,
+    is_running: bool,
+}
 
-pub struct Transfer {
-    pub network: Arc<Network>,
-    pub peers: Arc<Peers>,
-    /// Every other member of the roster, each with whether it was heard recently.
-    pub sources: Vec<(PeerKey, bool)>,
-    pub store: Arc<Store>,
-    pub timeouts: Timeouts,
-    /// The committed state before the transfer.
-    pub base: Arc<Ledger>,
+pub struct TransferConditions {
+    pub committed_height: u64,
+    pub is_in_latest_epoch: bool,
+    /// Whether some peer is connected, and the committer has capacity for the result.
+    pub can_start: bool,
+}
+
+/// Asks for a [`Download`], which must end in one call of [`StateTransfer::finish_transfer`].
+#[derive(Debug, PartialEq, Eq)]
+pub struct StartTransfer {
     pub min_height: u64,
 }
 
-pub struct Transferred {
-    pub checkpoint: Checkpoint,
-    pub ledger: Ledger,
-    /// The unexpired records that the base state lacked.
-    pub index: RecordIndex,
-}
-
-impl Transfer {
-    /// Returns `None` if no source supplies the summary or some page, as when the page's period was
-    /// deleted meanwhile; the caller tries again.
-    pub async fn run(mut self, mut context: impl Runtime) -> anyhow::Result<Option<Transferred>> {
-        self.sources.shuffle(&mut context);
-        self.sources.sort_by_key(|&(_, is_live)| !is_live);
-        let sources: Vec<_> = self.sources.iter().map(|&(key, _)| key).collect();
-        let Some(summary) = self.find_summary(&context, &sources).await else { return Ok(None) };
-        if !self.copy_logs(&context, &sources, &summary).await? {
-            return Ok(None);
-        }
-        let restore = move || {
-            let ledger = summary.restore_ledger(&self.network, &self.store)?;
-            let index = RecordIndex::collect(&self.network, &self.store, &self.base, &ledger)?;
-            Ok(Some(Transferred { checkpoint: summary.checkpoint, ledger, index }))
-        };
-        run_blocking(&context, restore).await
+impl StateTransfer {
+    pub fn is_running(&self) -> bool {
+        self.is_running
     }
 
-    async fn find_summary(&self, context: &impl Runtime, sources: &[PeerKey]) -> Option<Summary> {
-        let timeout = self.timeouts.scale(PROGRESS_TIMEOUT);
-        let send_query = |source| self.peers.send_query(context, source, Query::Summary, timeout);
-        let mut answers =
-            stream::iter(sources.to_vec()).map(send_query).buffer_unordered(SUMMARY_SOURCE_COUNT);
-        while let Some(answer) = answers.next().await {
-            if let Some(Answer::Summary(summary)) = answer
-                && summary.checkpoint.header.height >= self.min_height
-                && summary.verify(&self.network).is_ok()
-            {
-                return Some(*summary);
-            }
-        }
-        None
+    pub fn get_known_height(&self) -> u64 {
+        self.known_height
     }
 
-    /// Returns whether the store now holds every log up to its head in `summary`.
-    async fn copy_logs(
-        &self,
-        context: &impl Runtime,
-        sources: &[PeerKey],
-        summary: &Summary,
-    ) -> anyhow::Result<bool> {
-        let logs = summary
-            .list_heads(&self.network)
-            .map(|(log, head)| (log, *head, self.store.get_length(log.period, log.mailbox)));
-        let mut window = Window::new(logs, sources, self.timeouts.get_retry_interval());
-        let (mut queries, mut syncs) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let (mut progress_time, mut unsynced_count) = (context.current(), 0);
-        while !window.is_finished() {
-            let assignments = window.assign_batches(context.current());
-            queries.extend(
-                assignments.into_iter().map(|(peer, batch)| self.fetch_batch(context, peer, batch)),
-            );
-            let first = tokio::select! {
-                biased;
-                Some(result) = syncs.next() => {
-                    result?;
-                    None
-                }
-                Some(result) = queries.next() => Some(result),
-                () = context.sleep(self.timeouts.round_trip) => None,
-            };
-            for result in
-                first.into_iter().chain(std::iter::from_fn(|| queries.next().now_or_never()?))
-            {
-                let (peer, batch, outcome) = result?;
-                match outcome {
-                    Outcome::Verified(_) => progress_time = context.current(),
-                    Outcome::Invalid => tracing::warn!(%peer, "a peer sent invalid pages"),
-                    Outcome::Unavailable => {}
-                }
-                window.record_outcome(&peer, &batch, outcome, context.current());
-            }
-            if context.current() > progress_time + self.timeouts.scale(PROGRESS_TIMEOUT) {
-                return Ok(false);
-            }
-            unsynced_count += self.store_pages(context, window.take_pages()).await?;
-            if unsynced_count >= SYNC_RECORD_COUNT && syncs.is_empty() {
-                let store = self.store.clone();
-                syncs.push(run_blocking(context, move || Ok(store.sync()?)));
-                unsynced_count = 0;
-            }
-        }
-        syncs.next().await.transpose()?;
-        Ok(true)
+    /// `height` is that of a verified checkpoint.
+    pub fn record_checkpoint(&mut self, height: u64) {
+        self.known_height = self.known_height.max(height);
     }
 
-    async fn fetch_batch(
-        &self,
-        context: &impl Runtime,
-        peer: PeerKey,
-        batch: Arc<Batch>,
-    ) -> anyhow::Result<(PeerKey, Arc<Batch>, Outcome)> {
-        match self
-            .peers
-            .send_query(context, peer, Query::Pages(batch.requests.clone()), PAGES_TIMEOUT)
-            .await
-        {
-            Some(Answer::Pages(pages)) => {
-                let verify = move || {
-                    let outcome = batch.verify_pages(pages);
-                    Ok((peer, batch, outcome))
-                };
-                run_blocking(context, verify).await
-            }
-            _ => Ok((peer, batch, Outcome::Unavailable)),
+    pub fn poll_transfer(
+        &mut self,
+        conditions: TransferConditions,
+        time: &Time,
+    ) -> Option<StartTransfer> {
+        let TransferConditions { committed_height, is_in_latest_epoch, can_start } = conditions;
+        assert!(committed_height >= self.committed_height, "the committed height decreased");
+        let gap = self.known_height.saturating_sub(committed_height);
+        if gap == 0 || committed_height > self.committed_height {
+            self.progress_ms = time.now_ms;
         }
+        self.committed_height = committed_height;
+        let is_stalled = self.progress_ms < time.subtract(STALL_DURATION);
+        let is_needed = gap > MAX_FETCHED_BLOCK_COUNT || is_stalled || !is_in_latest_epoch;
+        if self.is_running || !is_needed || !can_start {
+            return None;
+        }
+        self.is_running = true;
+        let min_height = self.known_height.saturating_sub(HEIGHT_TOLERANCE);
+        Some(StartTransfer { min_height: min_height.max(committed_height + 1) })
     }
 
-    /// Returns the number of records in `pages`.
-    async fn store_pages(
-        &self,
-        context: &impl Runtime,
-        pages: Vec<(PageRequest, Page)>,
-    ) -> anyhow::Result<usize> {
-        let store = self.store.clone();
-        let append = move || {
-            for (PageRequest { log, start, .. }, page) in &pages {
-                store.append(log.period, log.mailbox, *start, &page.records)?;
-            }
-            Ok(pages.iter().map(|(_, page)| page.records.len()).sum())
-        };
-        run_blocking(context, append).await
+    pub fn finish_transfer(&mut self, time: &Time) {
+        assert!(self.is_running, "a transfer finished that was not started");
+        self.is_running = false;
+        self.progress_ms = time.now_ms;
     }
 }

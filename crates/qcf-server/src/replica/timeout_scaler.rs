@@ -3,13 +3,13 @@
 //! Only views that this server saw end count. One that returns after an absence finds its committed
 //! view far behind, which says nothing about the network.
 
-use super::congestion::USUAL_VIEW_GAP;
+use super::block_size_limiter::USUAL_VIEW_GAP;
 
 const MAX_FACTOR: u32 = 16;
 /// The finalizations after which longer timeouts are halved again.
 const RECOVERY_FINALIZATION_COUNT: u32 = 256;
 
-pub struct Backoff {
+pub struct TimeoutScaler {
     factor: u32,
     /// The views that ended since the last finalization or change of `factor`.
     failed_view_count: u64,
@@ -17,13 +17,13 @@ pub struct Backoff {
     finalization_count: u32,
 }
 
-impl Default for Backoff {
+impl Default for TimeoutScaler {
     fn default() -> Self {
         Self { factor: 1, failed_view_count: 0, finalization_count: 0 }
     }
 }
 
-impl Backoff {
+impl TimeoutScaler {
     pub fn get_factor(&self) -> u32 {
         self.factor
     }
@@ -58,15 +58,15 @@ mod tests {
 
     #[test]
     fn timeouts_grow_only_beyond_what_faulty_leaders_explain_and_shrink_again() {
-        let mut backoff = Backoff::default();
-        (0..30).for_each(|_| backoff.record_view());
-        assert!(!backoff.adjust_factor(13));
-        backoff.record_view();
-        assert!(backoff.adjust_factor(13));
-        assert!(!backoff.adjust_factor(13));
-        assert_eq!(backoff.get_factor(), 2);
-        (0..RECOVERY_FINALIZATION_COUNT).for_each(|_| backoff.record_finalization());
-        assert!(backoff.adjust_factor(13));
-        assert_eq!(backoff.get_factor(), 1);
+        let mut scaler = TimeoutScaler::default();
+        (0..30).for_each(|_| scaler.record_view());
+        assert!(!scaler.adjust_factor(13));
+        scaler.record_view();
+        assert!(scaler.adjust_factor(13));
+        assert!(!scaler.adjust_factor(13));
+        assert_eq!(scaler.get_factor(), 2);
+        (0..RECOVERY_FINALIZATION_COUNT).for_each(|_| scaler.record_finalization());
+        assert!(scaler.adjust_factor(13));
+        assert_eq!(scaler.get_factor(), 1);
     }
 }

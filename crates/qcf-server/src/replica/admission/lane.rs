@@ -1,0 +1,196 @@
+//! The queues in which admitted work waits: one for each peer in each lane, each with a budget.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use qcf_consensus::PeerKey;
+
+use super::budget::{Budget, Rate};
+
+const MIB: usize = 1024 * 1024;
+
+/// A class of work with its own queues and budgets, so that a peer's bulk work does not delay its
+/// urgent work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Proposals and responses that are cheap to decode.
+    Blocks,
+    /// Queries that are answered from memory.
+    Queries,
+    /// Records and nonce roots, up to the verification of work.
+    Gossip,
+    /// Proposals and responses that may be large or hold addresses.
+    BlockDecoding,
+    /// The work of gossiped records, and gossiped changes.
+    GossipChecks,
+    /// Checkpoints and links.
+    RecoveryChecks,
+    /// Queries for pages and summaries.
+    Reads,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LaneLimits {
+    /// The threads that run the lane's work at once; 0 if the event loop runs it.
+    pub worker_count: usize,
+    /// The CPU time in each second that the whole roster may use. Each peer gets an equal part.
+    pub cpu_time_per_s: Duration,
+    /// How far one peer may exceed its part. `None` for work that this server asked for, or that
+    /// comes once in a view: its cost only decides which peer is served next.
+    pub burst: Option<Duration>,
+    /// Of one peer's queue. Beyond either limit, its oldest item is dropped.
+    pub max_item_count: usize,
+    pub max_size: usize,
+}
+
+/// One lane's queues. `T` is the work.
+pub struct FairQueue<T> {
+    limits: LaneLimits,
+    /// In nanoseconds of CPU time.
+    rate: Rate,
+    budgets: BTreeMap<PeerKey, Budget>,
+    /// None is empty.
+    queues: BTreeMap<PeerKey, PeerQueue<T>>,
+    next_sequence: u64,
+    running_count: usize,
+}
+
+struct PeerQueue<T> {
+    /// Each with its sequence number and size.
+    items: VecDeque<(u64, usize, T)>,
+    size: usize,
+}
+
+impl Lane {
+    /// In order of priority.
+    pub const ALL: [Self; 7] = [
+        Self::Blocks,
+        Self::Queries,
+        Self::Gossip,
+        Self::BlockDecoding,
+        Self::GossipChecks,
+        Self::RecoveryChecks,
+        Self::Reads,
+    ];
+
+    /// `docs/peer-messages.md` compares each budget with what an honest server needs.
+    pub const fn get_limits(self) -> LaneLimits {
+        let (worker_count, cpu_ms_per_s, burst_ms, max_item_count, max_size) = match self {
+            Self::Blocks => (0, 1000, None, 64, 12 * MIB),
+            Self::Queries => (0, 150, Some(30), 64, MIB / 4),
+            Self::Gossip => (0, 300, Some(30), 256, MIB),
+            Self::BlockDecoding => (2, 1000, None, 16, 6 * MIB),
+            Self::GossipChecks => (1, 300, Some(300), 256, MIB),
+            Self::RecoveryChecks => (1, 150, Some(30), 8, MIB / 2),
+            Self::Reads => (2, 600, Some(100), 64, MIB / 4),
+        };
+        LaneLimits {
+            worker_count,
+            cpu_time_per_s: Duration::from_millis(cpu_ms_per_s),
+            burst: match burst_ms {
+                Some(burst_ms) => Some(Duration::from_millis(burst_ms)),
+                None => None,
+            },
+            max_item_count,
+            max_size,
+        }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn new(limits: LaneLimits) -> Self {
+        Self {
+            limits,
+            rate: Rate { amount_per_s: 0, burst: limits.burst.map_or(u64::MAX, to_ns) },
+            budgets: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            next_sequence: 0,
+            running_count: 0,
+        }
+    }
+
+    /// Divides the CPU time among `server_count` peers, and forgets those that are not `is_known`.
+    pub fn set_peers(&mut self, server_count: usize, is_known: impl Fn(&PeerKey) -> bool) {
+        self.rate.amount_per_s = to_ns(self.limits.cpu_time_per_s) / server_count as u64;
+        self.budgets.retain(|peer, _| is_known(peer));
+        self.queues.retain(|peer, _| is_known(peer));
+    }
+
+    /// Returns the number of older items that were dropped to make room.
+    pub fn push_item(&mut self, peer: PeerKey, item: T, size: usize) -> usize {
+        let LaneLimits { max_item_count, max_size, .. } = self.limits;
+        assert!(size <= max_size, "an item of {size} bytes exceeds the lane's {max_size}");
+        let queue =
+            self.queues.entry(peer).or_insert_with(|| PeerQueue { items: [].into(), size: 0 });
+        let mut dropped_count = 0;
+        while queue.items.len() == max_item_count || queue.size + size > max_size {
+            queue.pop_item();
+            dropped_count += 1;
+        }
+        queue.items.push_back((self.next_sequence, size, item));
+        queue.size += size;
+        self.next_sequence += 1;
+        dropped_count
+    }
+
+    /// Takes the oldest item of the peer with the least debt, unless every worker is busy or every
+    /// waiting peer has used up its budget. One call of [`Self::finish_item`] must follow.
+    pub fn start_item(&mut self, now_ms: u64) -> Option<(PeerKey, T)> {
+        if self.running_count == self.limits.worker_count.max(1) {
+            return None;
+        }
+        let get_debt =
+            |peer| self.budgets.get(peer).map_or(0, |budget| budget.get_debt(self.rate, now_ms));
+        let (debt, _, &peer) = (self.queues.iter())
+            .map(|(peer, queue)| (get_debt(peer), queue.items[0].0, peer))
+            .min()?;
+        if debt >= self.rate.burst {
+            return None;
+        }
+        let queue = self.queues.get_mut(&peer).expect("the peer has a queue");
+        let item = queue.pop_item();
+        if queue.items.is_empty() {
+            self.queues.remove(&peer);
+        }
+        self.running_count += 1;
+        Some((peer, item))
+    }
+
+    pub fn finish_item(&mut self, peer: PeerKey, cost: Duration, now_ms: u64) {
+        assert!(self.running_count > 0, "an item finished that was not started");
+        self.running_count -= 1;
+        self.charge_peer(peer, cost, now_ms);
+    }
+
+    pub fn charge_peer(&mut self, peer: PeerKey, cost: Duration, now_ms: u64) {
+        self.budgets.entry(peer).or_default().charge(self.rate, to_ns(cost), now_ms);
+    }
+
+    pub fn refund_peer(&mut self, peer: &PeerKey, cost: Duration) {
+        if let Some(budget) = self.budgets.get_mut(peer) {
+            budget.refund(to_ns(cost));
+        }
+    }
+
+    pub fn clear_queue(&mut self, peer: &PeerKey) {
+        self.queues.remove(peer);
+    }
+
+    pub fn get_queued_size(&self) -> usize {
+        self.queues.values().map(|queue| queue.size).sum()
+    }
+}
+
+impl<T> PeerQueue<T> {
+    fn pop_item(&mut self) -> T {
+        let (_, size, item) = self.items.pop_front().expect("the queue is not empty");
+        self.size -= size;
+        item
+    }
+}
+
+fn to_ns(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
+}

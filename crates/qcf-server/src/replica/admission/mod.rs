@@ -1,0 +1,268 @@
+//! The one step that every peer message passes before it is queued or decoded, and the queues and
+//! budgets behind it. `docs/peer-messages.md` lists the limits.
+//!
+//! Admission reads only a message's first bytes. The work that follows is measured with
+//! `qcf_crypto::meter` and charged to the sender.
+
+mod budget;
+mod kind;
+mod lane;
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use qcf_consensus::{BLOCK_DURATION, Channel, Inbound, PeerKey};
+use qcf_protocol::{ServerIndex, constants::PROTOCOL_VERSION};
+
+use self::{
+    budget::{Budget, Rate},
+    kind::Subject,
+    lane::FairQueue,
+};
+pub use self::{
+    kind::MessageKind,
+    lane::{Lane, LaneLimits},
+};
+use super::{
+    epoch::Epoch,
+    mempool::Candidate,
+    messages::QueryKind,
+    peers::PendingQuery,
+    time::{RoundTrips, Time, to_ms},
+};
+
+/// How long the gossip of a peer that sent invalid work is ignored.
+const IGNORE_DURATION: RoundTrips = RoundTrips(100.0);
+/// A peer that sent a message this recently counts as connected.
+const CONNECTED_DURATION: RoundTrips = RoundTrips(20.0);
+
+/// The bytes of responses, divided among the peers. At 40 servers, 26 of them refill a server with
+/// 600 MB in about 5 s.
+const RESPONSE_SIZE_PER_S: u64 = 192 << 20;
+/// Limits one peer's part in a small roster.
+const MAX_PEER_RESPONSE_SIZE_PER_S: u64 = 8 << 20;
+const RESPONSE_BURST_S: u64 = 4;
+
+/// What this server waits for. An item that either method accepts is no longer expected.
+pub trait Expectations {
+    fn claim_proposal(&mut self, sender: ServerIndex, epoch: u64, view: u64) -> bool;
+
+    /// `kind` is `None` for a refusal.
+    fn claim_query(
+        &mut self,
+        sender: PeerKey,
+        id: u64,
+        kind: Option<QueryKind>,
+    ) -> Option<PendingQuery>;
+}
+
+/// What waits in a lane.
+pub enum Item {
+    /// Not yet decoded.
+    Message(MessageKind, Bytes),
+    /// Not yet decoded, with the query that it answers.
+    Response(PendingQuery, Bytes),
+    /// Gossiped records whose work is not yet verified.
+    Records(Vec<Candidate>),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// For the engine, from the member with this index.
+    Deliver(ServerIndex),
+    Queued,
+    /// An honest peer may have sent it, but this server has no use for it.
+    Dropped,
+    /// No honest peer sends it.
+    Violation(Violation),
+}
+
+/// Why a peer is blocked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("a message on channel {0:?} is malformed")]
+    Malformed(Channel),
+    #[error("a message of kind {kind:?} has {size} bytes; the limit is {}", kind.get_size_limit())]
+    Oversized { kind: MessageKind, size: usize },
+    #[error("a checkpoint is forged")]
+    ForgedCheckpoint,
+    #[error("a link is forged")]
+    ForgedLink,
+    #[error("a change is forged")]
+    ForgedChange,
+    #[error("a response holds a block that differs from the requested one")]
+    ForgedBlock,
+}
+
+pub struct Admission {
+    /// The members and guests. Nobody else is admitted.
+    accounts: HashMap<PeerKey, Account>,
+    /// In the order of [`Lane::ALL`].
+    lanes: [FairQueue<Item>; Lane::ALL.len()],
+    response_rate: Rate,
+    dropped_message_count: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    /// `None` for a guest, which may only send queries and respond to them.
+    index: Option<ServerIndex>,
+    last_received_ms: u64,
+    /// Every message is dropped until then.
+    blocked_until_ms: u64,
+    /// Messages on `Channel::Pending` are dropped until then.
+    ignored_until_ms: u64,
+    response_budget: Budget,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self {
+            accounts: HashMap::new(),
+            lanes: Lane::ALL.map(|lane| FairQueue::new(lane.get_limits())),
+            response_rate: Rate { amount_per_s: 0, burst: 0 },
+            dropped_message_count: 0,
+        }
+    }
+}
+
+impl Admission {
+    /// Admits the members of `epoch` and the servers `guests` from now on. Each keeps its debts.
+    pub fn set_peers(&mut self, epoch: &Epoch, guests: impl IntoIterator<Item = PeerKey>) {
+        let create_account = |key| {
+            let previous = self.accounts.get(&key).copied().unwrap_or_default();
+            (key, Account { index: epoch.find_index(&key), ignored_until_ms: 0, ..previous })
+        };
+        self.accounts =
+            epoch.list_peer_keys().into_iter().chain(guests).map(create_account).collect();
+        let server_count = epoch.get_server_count();
+        for lane in &mut self.lanes {
+            lane.set_peers(server_count, |peer| self.accounts.contains_key(peer));
+        }
+        let amount_per_s =
+            (RESPONSE_SIZE_PER_S / server_count as u64).min(MAX_PEER_RESPONSE_SIZE_PER_S);
+        self.response_rate = Rate { amount_per_s, burst: RESPONSE_BURST_S * amount_per_s };
+    }
+
+    pub fn admit_message(
+        &mut self,
+        message: &Inbound,
+        expectations: &mut impl Expectations,
+        time: &Time,
+    ) -> Verdict {
+        let verdict = self.select_verdict(message, expectations, time).unwrap_or(Verdict::Dropped);
+        let is_dropped = matches!(verdict, Verdict::Dropped | Verdict::Violation(_));
+        self.dropped_message_count += u64::from(is_dropped);
+        verdict
+    }
+
+    /// Queues `records` of `peer` for the verification of their work.
+    pub fn queue_records(&mut self, peer: PeerKey, records: Vec<Candidate>) {
+        let size = size_of_val(records.as_slice());
+        self.get_lane(Lane::GossipChecks).push_item(peer, Item::Records(records), size);
+    }
+
+    pub fn get_lane(&mut self, lane: Lane) -> &mut FairQueue<Item> {
+        &mut self.lanes[lane as usize]
+    }
+
+    /// Drops what `peer` has queued, and what it sends while the peer network keeps it blocked.
+    pub fn block_peer(&mut self, peer: &PeerKey, time: &Time) {
+        if let Some(account) = self.accounts.get_mut(peer) {
+            account.blocked_until_ms = time.now_ms + to_ms(BLOCK_DURATION);
+        }
+        self.lanes.iter_mut().for_each(|lane| lane.clear_queue(peer));
+    }
+
+    /// Drops the gossip that `peer` has queued, and what it gossips for [`IGNORE_DURATION`] or
+    /// until the next epoch. Its votes still count, since it may be honest and an epoch ahead.
+    pub fn ignore_gossip(&mut self, peer: &PeerKey, time: &Time) {
+        if let Some(account) = self.accounts.get_mut(peer) {
+            account.ignored_until_ms = time.add(IGNORE_DURATION);
+        }
+        self.get_lane(Lane::Gossip).clear_queue(peer);
+        self.get_lane(Lane::GossipChecks).clear_queue(peer);
+    }
+
+    /// Returns whether `peer` may be sent a response with content.
+    pub fn has_response_capacity(&self, peer: &PeerKey, time: &Time) -> bool {
+        let account = self.accounts.get(peer);
+        account.is_some_and(|account| {
+            account.response_budget.has_capacity(self.response_rate, time.now_ms)
+        })
+    }
+
+    pub fn charge_response(&mut self, peer: &PeerKey, size: usize, time: &Time) {
+        if let Some(account) = self.accounts.get_mut(peer) {
+            account.response_budget.charge(self.response_rate, size as u64, time.now_ms);
+        }
+    }
+
+    /// Returns the members that are not blocked and sent a message within [`CONNECTED_DURATION`].
+    pub fn list_connected_peers(&self, epoch: &Epoch, time: &Time) -> Vec<PeerKey> {
+        let oldest_ms = time.subtract(CONNECTED_DURATION);
+        let is_connected = |key: &PeerKey| {
+            let account = &self.accounts[key];
+            account.last_received_ms >= oldest_ms && account.blocked_until_ms <= time.now_ms
+        };
+        epoch.list_peers().map(|(_, key)| key).filter(is_connected).collect()
+    }
+
+    /// Returns whether `peer` sent a message within the engine's silence timeout.
+    pub fn is_recently_heard(&self, peer: &PeerKey, time: &Time) -> bool {
+        let oldest_ms = time.now_ms.saturating_sub(to_ms(time.timeouts.get_silence_timeout()));
+        self.accounts.get(peer).is_some_and(|account| account.last_received_ms >= oldest_ms)
+    }
+
+    pub fn get_dropped_message_count(&self) -> u64 {
+        self.dropped_message_count
+    }
+
+    pub fn get_queued_size(&self) -> usize {
+        self.lanes.iter().map(FairQueue::get_queued_size).sum()
+    }
+
+    /// Returns `None` for a message to drop.
+    fn select_verdict(
+        &mut self,
+        Inbound { channel, sender, bytes }: &Inbound,
+        expectations: &mut impl Expectations,
+        time: &Time,
+    ) -> Option<Verdict> {
+        let account = self.accounts.get_mut(sender)?;
+        if account.blocked_until_ms > time.now_ms {
+            return None;
+        }
+        account.last_received_ms = time.now_ms;
+        let content = match channel {
+            Channel::Votes | Channel::Certificates | Channel::Resolver => bytes,
+            Channel::Pending if account.ignored_until_ms > time.now_ms => return None,
+            // A peer that runs another release is not faulty.
+            _ => bytes.strip_prefix(&[PROTOCOL_VERSION])?,
+        };
+        let Some((kind, subject)) = MessageKind::read(*channel, content) else {
+            return Some(Verdict::Violation(Violation::Malformed(*channel)));
+        };
+        let size = bytes.len();
+        if size > kind.get_size_limit() {
+            return Some(Verdict::Violation(Violation::Oversized { kind, size }));
+        }
+        if account.index.is_none() && !kind.is_open_to_guests() {
+            return None;
+        }
+        let Some(lane) = kind.get_lane() else { return account.index.map(Verdict::Deliver) };
+        let item = match subject {
+            Subject::None => Item::Message(kind, bytes.clone()),
+            Subject::View { epoch, view } => expectations
+                .claim_proposal(account.index?, epoch, view)
+                .then(|| Item::Message(kind, bytes.clone()))?,
+            Subject::QueryId(id) => {
+                let query_kind =
+                    if let MessageKind::Response(kind) = kind { Some(kind) } else { None };
+                Item::Response(expectations.claim_query(*sender, id, query_kind)?, bytes.clone())
+            }
+        };
+        self.dropped_message_count += self.get_lane(lane).push_item(*sender, item, size) as u64;
+        Some(Verdict::Queued)
+    }
+}

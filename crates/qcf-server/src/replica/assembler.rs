@@ -1,0 +1,178 @@
+//! Rebuilds each leader's block from the records that this server holds.
+//!
+//! A compact block copies its records when it arrives, so the mempool may evict them afterwards. A
+//! record that arrives later costs one lookup for each incomplete proposal.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use qcf_protocol::{Block, Body, Digest, Submission};
+
+use super::{
+    costs,
+    mempool::{Candidate, Mempool},
+    messages::{CompactBlock, RecordKey},
+};
+use crate::ledger::Executed;
+
+/// How far from this server's view a proposal is kept, or a leader is looked for.
+pub const LOOKAHEAD_VIEW_COUNT: u64 = 8;
+
+#[derive(Default)]
+pub struct ProposalAssembler {
+    /// The views whose leader has sent a proposal, each with the records of it that this server
+    /// held before it asked for any.
+    views: BTreeMap<u64, HeldCounts>,
+    /// By view.
+    incomplete: BTreeMap<u64, Assembly>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeldCounts {
+    pub record_count: usize,
+    /// Those of them that carry work.
+    pub paid_record_count: usize,
+}
+
+struct Assembly {
+    digest: Digest,
+    compact: Box<CompactBlock>,
+    /// By index in the block.
+    submissions: Vec<Option<Submission>>,
+    /// The index of each record that has not arrived.
+    missing: HashMap<RecordKey, u32>,
+    is_requested: bool,
+}
+
+impl HeldCounts {
+    fn add_record(&mut self, submission: &Submission) {
+        self.record_count += 1;
+        self.paid_record_count += usize::from(submission.work.is_some());
+    }
+}
+
+impl ProposalAssembler {
+    /// Returns the first view from `engine_view` on whose proposal has not arrived.
+    pub fn get_open_view(&self, engine_view: u64) -> u64 {
+        engine_view + u64::from(self.views.contains_key(&engine_view))
+    }
+
+    /// Returns whether a proposal for `view` would be kept. Any other is fetched if the engine asks
+    /// about it.
+    pub fn expects_proposal(&self, view: u64, engine_view: u64) -> bool {
+        view.abs_diff(engine_view) <= LOOKAHEAD_VIEW_COUNT && !self.views.contains_key(&view)
+    }
+
+    /// Records that the leader of `view` has sent its one proposal.
+    pub fn claim_view(&mut self, view: u64) {
+        self.views.entry(view).or_default();
+    }
+
+    /// Returns nothing for a block that this server proposed or fetched, since that shows nothing
+    /// about the voters' mempools.
+    pub fn get_held_counts(&self, view: u64) -> HeldCounts {
+        self.views.get(&view).copied().unwrap_or_default()
+    }
+
+    /// Counts every record of `block` as held, for a network whose leaders send whole blocks.
+    pub fn count_whole_block(&mut self, block: &Block) {
+        if let Some(held) = self.views.get_mut(&block.header.view) {
+            block.body.submissions.iter().for_each(|submission| held.add_record(submission));
+        }
+    }
+
+    /// Returns the block if `mempool` holds all its records. Like every rebuilt block, it may differ
+    /// from what its header commits to, which the chain checks.
+    pub fn insert_proposal(
+        &mut self,
+        compact: Box<CompactBlock>,
+        mempool: &Mempool,
+    ) -> Option<Arc<Block>> {
+        let view = compact.header.view;
+        let held = self.views.get_mut(&view)?;
+        costs::record_records(compact.records.len());
+        let mut missing = HashMap::new();
+        let mut submissions = Vec::with_capacity(compact.records.len());
+        for (index, &(key, work)) in (0..).zip(&compact.records) {
+            let submission = mempool.find_submission(&key).map(|held| Submission { work, ..*held });
+            match &submission {
+                Some(submission) => held.add_record(submission),
+                // A block that holds a record twice is invalid.
+                None if missing.insert(key, index).is_some() => return None,
+                None => {}
+            }
+            submissions.push(submission);
+        }
+        let digest = compact.header.compute_digest();
+        let assembly = Assembly { digest, compact, submissions, missing, is_requested: false };
+        self.incomplete.insert(view, assembly);
+        self.take_complete_blocks().pop()
+    }
+
+    /// Returns the blocks that `candidates` complete. Their work need not be verified.
+    pub fn offer_records(&mut self, candidates: &[Candidate]) -> Vec<Arc<Block>> {
+        costs::record_table_accesses(self.incomplete.len() * candidates.len());
+        for (view, assembly) in &mut self.incomplete {
+            let held = self.views.get_mut(view).expect("an incomplete proposal's view is claimed");
+            let is_requested = assembly.is_requested;
+            for candidate in candidates {
+                if let Some(submission) = assembly.fill_record(candidate).filter(|_| !is_requested)
+                {
+                    held.add_record(submission);
+                }
+            }
+        }
+        self.take_complete_blocks()
+    }
+
+    /// Returns the indexes of the records that the proposed block `digest` lacks, unless it is not
+    /// being rebuilt or they were requested before.
+    pub fn request_missing_records(&mut self, digest: &Digest) -> Option<Vec<u32>> {
+        let mut assemblies = self.incomplete.values_mut();
+        let assembly =
+            assemblies.find(|assembly| assembly.digest == *digest && !assembly.is_requested)?;
+        assembly.is_requested = true;
+        let slots = (0..).zip(&assembly.submissions);
+        Some(slots.filter(|(_, submission)| submission.is_none()).map(|(index, _)| index).collect())
+    }
+
+    pub fn remove_old_views(&mut self, engine_view: u64) {
+        let oldest_view = engine_view.saturating_sub(LOOKAHEAD_VIEW_COUNT);
+        self.views.retain(|&view, _| view >= oldest_view);
+        self.incomplete.retain(|&view, _| view >= oldest_view);
+    }
+
+    fn take_complete_blocks(&mut self) -> Vec<Arc<Block>> {
+        let complete = self.incomplete.extract_if(.., |_, assembly| assembly.missing.is_empty());
+        complete.map(|(_, assembly)| assembly.into_block()).collect()
+    }
+}
+
+impl Assembly {
+    /// Returns the submission as the block holds it, if it was missing.
+    fn fill_record(&mut self, candidate: &Candidate) -> Option<&Submission> {
+        let index = self.missing.remove(&candidate.get_key())? as usize;
+        let (_, work) = self.compact.records[index];
+        Some(self.submissions[index].insert(Submission { work, ..candidate.submission }))
+    }
+
+    fn into_block(self) -> Arc<Block> {
+        let CompactBlock { header, change, nonce_roots, .. } = *self.compact;
+        let submissions = self.submissions.into_iter().collect::<Option<_>>();
+        let submissions = submissions.expect("no record is missing");
+        Arc::new(Block { header, body: Body { submissions, nonce_roots, change } })
+    }
+}
+
+pub fn create_compact_block(executed: &Executed) -> CompactBlock {
+    let Block { header, body } = &*executed.block;
+    let records = executed.placements.iter().zip(&body.submissions);
+    CompactBlock {
+        header: header.clone(),
+        change: body.change.clone(),
+        records: records.map(|((key, _), submission)| (*key, submission.work)).collect(),
+        nonce_roots: body.nonce_roots.clone(),
+    }
+}

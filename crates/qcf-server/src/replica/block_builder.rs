@@ -1,0 +1,160 @@
+//! Decides when this server, as leader, proposes, and builds its block.
+
+use std::{sync::Arc, time::Duration};
+
+use qcf_crypto::work::Work;
+use qcf_protocol::{Block, Body, Digest};
+
+use super::{
+    assembler::HeldCounts,
+    block_size_limiter::BlockSizeLimiter,
+    chain::{Branch, Chain, ChainError},
+    costs,
+    engine_supervisor::ProposalRequest,
+    epoch::Epoch,
+    mempool::Entry,
+    pending_pool::PendingPool,
+    time::{Time, to_ms},
+};
+use crate::{
+    hooks::Hooks,
+    ledger::{Executed, Executor, Invalid},
+};
+
+/// Always allowed in a block: 3,400 records a second at the default block interval.
+const MIN_RECORD_LIMIT: usize = 512;
+/// The CPU time that a voter spends on the work of that many records at most, if it held none.
+const MIN_WORK_LIMIT: Duration = Duration::from_millis(80);
+
+pub struct BlockBuilder {
+    hooks: Arc<dyn Hooks>,
+    record_limiter: BlockSizeLimiter,
+    /// For the records that carry work.
+    paid_record_limiter: BlockSizeLimiter,
+}
+
+pub enum BuilderAction {
+    /// Call again at this time, or when a record, nonce or change arrives.
+    WaitUntil(u64),
+    /// The parent or this ancestor of it has not arrived.
+    Fetch(Digest),
+    Propose(Arc<Executed>),
+    /// The parent ends the epoch, and is proposed again until it has a certificate of its own.
+    RepeatParent(Arc<Block>),
+    Abstain(Invalid),
+}
+
+impl BlockBuilder {
+    pub fn new(hooks: Arc<dyn Hooks>) -> Self {
+        let min_paid_count = MIN_WORK_LIMIT.div_duration_f64(Work::VERIFICATION_COST) as usize;
+        Self {
+            hooks,
+            record_limiter: BlockSizeLimiter::new(MIN_RECORD_LIMIT),
+            paid_record_limiter: BlockSizeLimiter::new(min_paid_count),
+        }
+    }
+
+    pub fn record_commit(&mut self, held: HeldCounts) {
+        self.record_limiter.record_commit(held.record_count);
+        self.paid_record_limiter.record_commit(held.paid_record_count);
+    }
+
+    pub fn prepare_proposal(
+        &self,
+        request: &ProposalRequest,
+        epoch: &Epoch,
+        chain: &mut Chain,
+        pending: &mut PendingPool,
+        time: &Time,
+    ) -> BuilderAction {
+        let parent = match chain.execute_branch(&epoch.network, request.slot.parent) {
+            Ok(parent) => parent,
+            Err(ChainError::Missing(missing)) => return BuilderAction::Fetch(missing),
+            Err(ChainError::Invalid(error)) => return BuilderAction::Abstain(error),
+        };
+        if let Some(last) = parent.blocks.last().filter(|_| parent.ends_epoch()) {
+            return BuilderAction::RepeatParent(last.block.clone());
+        }
+        let due_ms = self.get_proposal_time_ms(request, &parent, pending.is_empty(), time);
+        if time.now_ms < due_ms {
+            return BuilderAction::WaitUntil(due_ms);
+        }
+        match self.build_block(request.slot.view, &parent, epoch, chain, pending, time) {
+            Ok(executed) => {
+                assert_eq!(executed.block.header.parent, request.slot.parent);
+                BuilderAction::Propose(Arc::new(executed))
+            }
+            Err(error) => BuilderAction::Abstain(error),
+        }
+    }
+
+    fn get_proposal_time_ms(
+        &self,
+        request: &ProposalRequest,
+        parent: &Branch,
+        is_idle: bool,
+        time: &Time,
+    ) -> u64 {
+        let ProposalRequest { request_ms, parent_arrival_ms, .. } = *request;
+        // The parent's time comes from another clock, which may be ahead. By this clock, the parent
+        // took about as long to arrive as its votes did afterwards.
+        let vote_delay_ms = request_ms.saturating_sub(parent_arrival_ms);
+        let parent_ms = (time.convert_wall_time(parent.ledger.time_ms))
+            .min(request_ms.saturating_sub(2 * vote_delay_ms));
+        let paced_ms = match is_idle {
+            true => request_ms + to_ms(time.timeouts.get_idle_wait()),
+            false => parent_ms + to_ms(time.timeouts.get_block_interval()),
+        };
+        paced_ms.max(request_ms.saturating_add(to_ms(self.hooks.get_proposal_delay())))
+    }
+
+    fn build_block(
+        &self,
+        view: u64,
+        parent: &Branch,
+        epoch: &Epoch,
+        chain: &Chain,
+        pending: &mut PendingPool,
+        time: &Time,
+    ) -> Result<Executed, Invalid> {
+        self.hooks.observe_proposal_parent(&parent.ledger);
+        let time_ms = time.wall_ms.max(parent.ledger.time_ms + 1);
+        let mut executor = Executor::new(&epoch.network, &parent.ledger, view, time_ms)?;
+        let mut body = Body {
+            submissions: Vec::new(),
+            nonce_roots: pending.nonces.take_roots(),
+            change: pending.get_timely_change(epoch, time_ms),
+        };
+        if !self.hooks.admits_nonces() {
+            body.nonce_roots.clear();
+        }
+        let committed = chain.get_committed();
+        let committed_view = if committed.epoch == epoch.number { committed.view } else { 0 };
+        let view_gap = view.saturating_sub(committed_view);
+        let record_limit = self.record_limiter.get_record_limit(view_gap);
+        let mut paid_capacity = self.paid_record_limiter.get_record_limit(view_gap);
+        for Entry { candidate, .. } in pending.mempool.list_entries() {
+            let (submission, key) = (&candidate.submission, candidate.get_key());
+            if body.submissions.len() == record_limit {
+                break;
+            }
+            costs::record_table_accesses(1);
+            let paid_count = usize::from(submission.work.is_some());
+            if paid_count <= paid_capacity
+                && !chain.is_included(parent, &key, submission.record.get_expiry_s())
+                && self.hooks.admits_submission(submission)
+                && executor.add_record(submission, key, candidate.leaf).is_ok()
+            {
+                assert!(
+                    candidate.is_verified(epoch.get_record_difficulty()),
+                    "the mempool holds work that is below the difficulty of epoch {}",
+                    epoch.number
+                );
+                paid_capacity -= paid_count;
+                body.submissions.push(submission.clone());
+            }
+        }
+        costs::record_records(body.submissions.len());
+        executor.build_block(body)
+    }
+}

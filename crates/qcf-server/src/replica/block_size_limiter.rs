@@ -1,0 +1,57 @@
+//! How many records a leader proposes: somewhat more than the voters have recently held in advance,
+//! and fewer when blocks stop becoming final in time.
+//!
+//! This is a local choice that no other server checks. Without it a backlog makes a block that is
+//! too large to arrive in time, which leaves the same backlog for the next leader. Records that a
+//! voter had to fetch do not raise the limit, so a server that gossips to the leader alone cannot
+//! fill a large block with them.
+
+use qcf_protocol::constants::MAX_BLOCK_RECORD_COUNT;
+
+/// A leader proposes while its parent's finalize votes travel, so the committed view is two behind.
+pub const USUAL_VIEW_GAP: u64 = 2;
+
+pub struct BlockSizeLimiter {
+    /// Always allowed.
+    min_record_count: usize,
+    /// The most records that this server held of a recently committed block. It decays with each
+    /// commit.
+    proven_record_count: usize,
+}
+
+impl BlockSizeLimiter {
+    pub fn new(min_record_count: usize) -> Self {
+        let min_record_count = min_record_count.min(MAX_BLOCK_RECORD_COUNT);
+        Self { min_record_count, proven_record_count: 0 }
+    }
+
+    /// This server held `held_count` records of a committed block without fetching them.
+    pub fn record_commit(&mut self, held_count: usize) {
+        self.proven_record_count = held_count.max(self.proven_record_count * 7 / 8);
+    }
+
+    /// Returns how many records to propose `view_gap` views after the committed one.
+    pub fn get_record_limit(&self, view_gap: u64) -> usize {
+        let late_view_count =
+            view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
+        let limit = self.proven_record_count * 5 / 4 + self.min_record_count;
+        limit.unbounded_shr(late_view_count).clamp(self.min_record_count, MAX_BLOCK_RECORD_COUNT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_record_limit_grows_with_commits_and_halves_with_each_late_view() {
+        let mut limiter = BlockSizeLimiter::new(512);
+        for _ in 0..10 {
+            limiter.record_commit(limiter.get_record_limit(2));
+        }
+        assert_eq!(
+            [2, 3, 4, 100].map(|gap| limiter.get_record_limit(gap)),
+            [8192, 5376, 2688, 512]
+        );
+    }
+}

@@ -1,0 +1,246 @@
+//! Owns the consensus engine: starts and replaces it, follows its view, and holds its requests.
+
+use std::sync::Arc;
+
+use futures::future::OptionFuture;
+use qcf_consensus::{
+    BlockReply, Engine, EngineConfig, EngineEvent, PeerSender, Runtime, Slot, Timeouts, VoteRouting,
+};
+use qcf_protocol::{Certificate, Digest, Signers};
+use tokio::sync::oneshot;
+
+use super::{
+    assembler::LOOKAHEAD_VIEW_COUNT,
+    epoch::Epoch,
+    time::{Time, to_system_time, to_unix_ms},
+    timeout_scaler::TimeoutScaler,
+};
+use crate::ledger::Ledger;
+
+pub struct EngineSupervisor {
+    routing: VoteRouting,
+    peer_sender: Arc<dyn PeerSender>,
+    engine: Option<(EngineSettings, Engine)>,
+    start_count: u64,
+    is_lagging: bool,
+    timeout_scaler: TimeoutScaler,
+    /// The highest view that an engine of this epoch has entered.
+    view: u64,
+    /// The view and the signers of the highest notarization.
+    last_notarization: (u64, Signers),
+    requests: PendingEngineRequests,
+}
+
+/// What an engine is fixed to. A change of any field takes a new engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct EngineSettings {
+    epoch: u64,
+    first_signable_view: Option<u64>,
+    timeout_factor: u32,
+}
+
+/// The committed state, from which a new engine starts.
+pub struct Floor<'a> {
+    pub ledger: &'a Ledger,
+    /// `None` unless the last committed block is of the latest epoch.
+    pub certificate: Option<&'a Certificate>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ProposalRequest {
+    pub slot: Slot,
+    pub request_ms: u64,
+    /// When the engine last asked for a verification, which is about when the parent arrived.
+    pub parent_arrival_ms: u64,
+}
+
+#[derive(Default)]
+struct PendingEngineRequests {
+    proposal: Option<(ProposalRequest, BlockReply)>,
+    verification: Option<(Slot, Digest, oneshot::Sender<bool>)>,
+    last_verification_ms: u64,
+}
+
+impl EngineSupervisor {
+    pub fn new(routing: VoteRouting, peer_sender: Arc<dyn PeerSender>) -> Self {
+        Self {
+            routing,
+            peer_sender,
+            engine: None,
+            start_count: 0,
+            is_lagging: false,
+            timeout_scaler: TimeoutScaler::default(),
+            view: 1,
+            last_notarization: Default::default(),
+            requests: PendingEngineRequests::default(),
+        }
+    }
+
+    /// Returns the engine, unless none runs in `epoch`.
+    pub fn get_engine(&self, epoch: &Epoch) -> Option<&Engine> {
+        let running = self.engine.as_ref();
+        running.filter(|(settings, _)| settings.epoch == epoch.number).map(|(_, engine)| engine)
+    }
+
+    pub fn get_engine_mut(&mut self, epoch: &Epoch) -> Option<&mut Engine> {
+        let running = self.engine.as_mut();
+        running.filter(|(settings, _)| settings.epoch == epoch.number).map(|(_, engine)| engine)
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.view
+    }
+
+    pub fn get_timeout_factor(&self) -> u32 {
+        self.timeout_scaler.get_factor()
+    }
+
+    pub fn get_last_notarization_signers(&self) -> Signers {
+        self.last_notarization.1
+    }
+
+    /// [`Self::reconcile_engine`] must follow before the next event is received.
+    pub fn enter_epoch(&mut self) {
+        self.view = 1;
+        self.last_notarization = Default::default();
+        self.requests = PendingEngineRequests::default();
+    }
+
+    /// Starts, replaces or stops the engine, so that it matches the arguments. No engine runs while
+    /// `floor` is of an earlier epoch.
+    pub fn reconcile_engine(
+        &mut self,
+        context: &impl Runtime,
+        epoch: &Epoch,
+        floor: Floor,
+        first_signable_view: Option<u64>,
+        time: &Time,
+    ) {
+        if floor.ledger.config_digest != epoch.config_digest {
+            self.engine = None;
+            return;
+        }
+        let settings = EngineSettings {
+            epoch: epoch.number,
+            first_signable_view: first_signable_view
+                .filter(|_| epoch.index.is_some() && epoch.keys.is_some()),
+            timeout_factor: self.timeout_scaler.get_factor(),
+        };
+        if let Some((running, _)) = &self.engine {
+            if *running == settings && !self.is_lagging {
+                return;
+            }
+            assert!(running.epoch <= settings.epoch, "{running:?} precedes {settings:?}");
+            assert!(
+                running.epoch < settings.epoch
+                    || running.first_signable_view.is_none()
+                    || running.first_signable_view == settings.first_signable_view,
+                "the signing fence moved from {running:?} to {settings:?}"
+            );
+        }
+        self.view = self.view.max(floor.certificate.map_or(1, |certificate| certificate.view + 1));
+        let config = EngineConfig {
+            network: epoch.network.clone(),
+            signer: epoch.get_membership().map(|(index, keys)| (index, keys.signing_key.clone())),
+            first_signable_view: settings.first_signable_view,
+            floor: (floor.ledger.digest, floor.certificate.cloned()),
+            penalties: floor.ledger.get_penalties().clone(),
+            routing: self.routing,
+            timeouts: Timeouts { round_trip: time.timeouts.round_trip * settings.timeout_factor },
+            peer_sender: self.peer_sender.clone(),
+        };
+        // The runtime refuses two metrics of one name, and the predecessor's still exist.
+        self.start_count += 1;
+        let context = context.child("engine").with_attribute("instance", self.start_count);
+        let predecessor = self.engine.take().map(|(_, engine)| engine);
+        self.engine = Some((settings, Engine::start(context, config, predecessor)));
+        self.is_lagging = false;
+    }
+
+    /// Decides whether the next [`Self::reconcile_engine`] replaces an engine that lags behind
+    /// `committed_view` or whose timeouts do not suit the network.
+    pub fn check_progress(&mut self, committed_view: u64, fault_limit: usize) {
+        // After a pause, the engine would work through every queued view, with a sync for each, and
+        // vote in none that matters. A new one starts at the committed state and ignores them.
+        self.is_lagging = committed_view > self.view + LOOKAHEAD_VIEW_COUNT;
+        if self.timeout_scaler.adjust_factor(fault_limit) {
+            tracing::warn!(
+                factor = self.timeout_scaler.get_factor(),
+                "changed the consensus timeouts; round_trip_ms may be too low"
+            );
+        }
+    }
+
+    /// Yields `None` at once if no engine runs, and `Some(None)` if the engine has failed.
+    pub async fn receive_event(&mut self) -> Option<Option<EngineEvent>> {
+        OptionFuture::from(self.engine.as_mut().map(|(_, engine)| engine.receive_event())).await
+    }
+
+    /// Returns the block and the certificate of a finalization.
+    pub fn handle_event(
+        &mut self,
+        event: EngineEvent,
+        time: &Time,
+    ) -> Option<(Digest, Certificate)> {
+        match event {
+            EngineEvent::Propose { slot, reply } => {
+                let parent_arrival_ms = self.requests.last_verification_ms;
+                let request = ProposalRequest { slot, request_ms: time.now_ms, parent_arrival_ms };
+                self.requests.proposal = Some((request, reply));
+            }
+            EngineEvent::Verify { slot, block, reply } => {
+                self.requests.verification = Some((slot, block, reply));
+                self.requests.last_verification_ms = time.now_ms;
+            }
+            EngineEvent::Notarized { view, signers } => {
+                self.leave_view(view);
+                if view > self.last_notarization.0 {
+                    self.last_notarization = (view, signers);
+                }
+            }
+            EngineEvent::Nullified { view } => self.leave_view(view),
+            EngineEvent::Finalized { block, certificate } => {
+                self.leave_view(certificate.view);
+                self.timeout_scaler.record_finalization();
+                return Some((block, certificate));
+            }
+        }
+        None
+    }
+
+    /// Returns `None` unless the engine still waits for a proposal.
+    pub fn get_proposal_request(&self) -> Option<ProposalRequest> {
+        let pending = self.requests.proposal.as_ref();
+        pending.filter(|(_, reply)| !reply.is_closed()).map(|(request, _)| *request)
+    }
+
+    /// Follows a [`Self::get_proposal_request`] that returned a request.
+    pub fn take_proposal_reply(&mut self) -> BlockReply {
+        self.requests.proposal.take().expect("the engine asked for a proposal").1
+    }
+
+    /// Returns `None` unless the engine still waits for the verdict on a block.
+    pub fn get_verification_request(&self) -> Option<(Slot, Digest)> {
+        let pending = self.requests.verification.as_ref();
+        pending.filter(|(.., reply)| !reply.is_closed()).map(|(slot, digest, _)| (*slot, *digest))
+    }
+
+    /// Follows a [`Self::get_verification_request`] that returned a request.
+    pub fn take_verification_reply(&mut self) -> oneshot::Sender<bool> {
+        self.requests.verification.take().expect("the engine asked for a verification").2
+    }
+
+    /// Lets the engine send the messages that it deferred. Returns when to call this again.
+    pub fn flush_deferred(&self, time: &Time) -> Option<u64> {
+        let (_, engine) = self.engine.as_ref()?;
+        // A deadline is rounded down to milliseconds, so it may lie up to 1 ms after `now_ms`.
+        engine.flush_deferred(to_system_time(time.now_ms + 1)).map(to_unix_ms)
+    }
+
+    fn leave_view(&mut self, view: u64) {
+        if view >= self.view {
+            self.view = view + 1;
+            self.timeout_scaler.record_view();
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Holds the verified finalizations, and commits their blocks to the chain in order.
+
+use std::collections::BTreeMap;
+
+use anyhow::bail;
+use qcf_protocol::{Certificate, Checkpoint, Digest};
+
+use super::{
+    chain::{Branch, Chain, ChainError},
+    epoch::Epoch,
+    time::{RoundTrips, Time},
+};
+
+/// Without a commit for this long, the network or this server is stalled.
+pub const STALL_DURATION: RoundTrips = RoundTrips(10.0);
+/// The finalizations that wait for their blocks. A later one commits what an earlier one would
+/// have.
+const MAX_FINALIZATION_COUNT: usize = 256;
+
+pub struct Finalizer {
+    /// The checkpoint of the committed state.
+    checkpoint: Option<Checkpoint>,
+    /// When it was committed, or the server started.
+    commit_ms: u64,
+    /// The finalizations that are not committed, by (epoch, view).
+    finalizations: BTreeMap<(u64, u64), (Digest, Certificate)>,
+}
+
+pub enum FinalizerAction {
+    /// Finalized blocks, or ancestors of them, that have not arrived.
+    Fetch(Vec<Digest>),
+    /// The chain has committed the branch, which is not empty and ends at the checkpoint.
+    Committed(Branch, Box<Checkpoint>),
+}
+
+impl Finalizer {
+    pub fn new(time: &Time) -> Self {
+        Self { checkpoint: None, commit_ms: time.now_ms, finalizations: BTreeMap::new() }
+    }
+
+    pub fn get_checkpoint(&self) -> Option<&Checkpoint> {
+        self.checkpoint.as_ref()
+    }
+
+    /// Returns the certificate of the committed state, unless that is of an earlier epoch.
+    pub fn get_certificate(&self, epoch: &Epoch) -> Option<&Certificate> {
+        let checkpoint = self.checkpoint.as_ref()?;
+        (checkpoint.header.epoch == epoch.number).then_some(&checkpoint.certificate)
+    }
+
+    /// Returns the view of [`Self::get_certificate`], or 0.
+    pub fn get_committed_view(&self, epoch: &Epoch) -> u64 {
+        self.get_certificate(epoch).map_or(0, |certificate| certificate.view)
+    }
+
+    /// Returns the highest view of `epoch` that is known to be final, or 0.
+    pub fn get_finalized_view(&self, epoch: &Epoch) -> u64 {
+        let last = self.finalizations.range(..=(epoch.number, u64::MAX)).next_back();
+        last.map_or(0, |(&(_, view), _)| view).max(self.get_committed_view(epoch))
+    }
+
+    pub fn has_uncommitted_finalization(&self) -> bool {
+        !self.finalizations.is_empty()
+    }
+
+    pub fn is_stalled(&self, time: &Time) -> bool {
+        self.commit_ms < time.subtract(STALL_DURATION)
+    }
+
+    pub fn enter_epoch(&mut self, epoch: &Epoch) {
+        self.finalizations.retain(|&(number, _), _| number >= epoch.number);
+    }
+
+    /// `certificate` is verified, and finalizes `block` in the epoch `block_epoch`.
+    pub fn add_finalization(
+        &mut self,
+        epoch: &Epoch,
+        block_epoch: u64,
+        block: Digest,
+        certificate: Certificate,
+    ) {
+        let key = (block_epoch, certificate.view);
+        if key > (epoch.number, self.get_committed_view(epoch)) {
+            self.finalizations.insert(key, (block, certificate));
+        }
+        if self.finalizations.len() > MAX_FINALIZATION_COUNT {
+            self.finalizations.pop_first();
+        }
+    }
+
+    /// `checkpoint` is verified.
+    pub fn add_checkpoint(&mut self, epoch: &Epoch, checkpoint: Checkpoint) {
+        let Checkpoint { header, certificate } = checkpoint;
+        self.add_finalization(epoch, header.epoch, header.compute_digest(), certificate);
+    }
+
+    /// Records that the chain is at `checkpoint`, as after a start or a state transfer.
+    pub fn set_checkpoint(&mut self, checkpoint: Checkpoint, chain: &Chain, time: &Time) {
+        let (height, committed) = (checkpoint.header.height, chain.get_committed());
+        assert_eq!(
+            checkpoint.header.compute_digest(),
+            committed.digest,
+            "the checkpoint at height {height} is not that of the committed state"
+        );
+        self.checkpoint = Some(checkpoint);
+        self.commit_ms = time.now_ms;
+    }
+
+    /// Commits the earliest finalized block, if it is here with all its ancestors. Fails if it is
+    /// invalid, which takes more than f faulty servers or a damaged state.
+    pub fn commit_next_branch(
+        &mut self,
+        epoch: &Epoch,
+        chain: &mut Chain,
+        time: &Time,
+    ) -> anyhow::Result<Option<FinalizerAction>> {
+        let committed_view = self.get_committed_view(epoch);
+        while let Some(first) =
+            self.finalizations.first_entry().filter(|first| first.key().0 == epoch.number)
+        {
+            let (view, digest) = (first.key().1, first.get().0);
+            if view <= committed_view || digest == chain.get_committed().digest {
+                first.remove();
+                continue;
+            }
+            let branch = match chain.execute_branch(&epoch.network, digest) {
+                Ok(branch) => branch,
+                Err(ChainError::Missing(missing)) => {
+                    let digests = [Some(missing), self.find_last_missing_block(epoch, chain)];
+                    return Ok(Some(FinalizerAction::Fetch(
+                        digests.into_iter().flatten().collect(),
+                    )));
+                }
+                Err(ChainError::Invalid(error)) => {
+                    bail!("the block finalized in view {view} is invalid here: {error}")
+                }
+            };
+            let header =
+                branch.blocks.last().expect("the block is uncommitted").block.header.clone();
+            let checkpoint = Checkpoint { header, certificate: first.remove().1 };
+            chain.commit_branch(&branch);
+            self.set_checkpoint(checkpoint.clone(), chain, time);
+            return Ok(Some(FinalizerAction::Committed(branch, Box::new(checkpoint))));
+        }
+        Ok(None)
+    }
+
+    /// Looks below the latest finalization, whose ancestors include every other finalized block.
+    fn find_last_missing_block(&self, epoch: &Epoch, chain: &Chain) -> Option<Digest> {
+        let (_, (digest, _)) = self.finalizations.range(..=(epoch.number, u64::MAX)).next_back()?;
+        match chain.list_ancestry(*digest) {
+            Err(ChainError::Missing(missing)) => Some(missing),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Decides when the records and nonce roots of this server's clients go to which peers.
+
+use std::collections::BTreeMap;
+
+use qcf_consensus::{Dissemination, PeerKey};
+use qcf_protocol::ServerIndex;
+
+use super::{
+    assembler::LOOKAHEAD_VIEW_COUNT,
+    epoch::Epoch,
+    messages::{MAX_PENDING_RECORD_COUNT, PendingMessage},
+    pending_pool::PendingPool,
+    time::{RoundTrips, Time},
+};
+
+/// How many of the next leaders get a server's nonce root: the third still has it in time if two
+/// fail.
+const TARGET_LEADER_COUNT: usize = 3;
+/// The least time between two messages to a peer: it bounds the messages under load at little
+/// latency.
+const FLUSH_INTERVAL: RoundTrips = RoundTrips(0.2);
+
+/// The state of one epoch.
+pub struct Gossip {
+    dissemination: Dissemination,
+    /// By roster index.
+    progress: Vec<PeerProgress>,
+    last_flush: FlushMark,
+    next_flush_ms: u64,
+}
+
+/// What this server has sent to one peer.
+#[derive(Clone, Copy, Default)]
+struct PeerProgress {
+    /// The sequence number of the first own record that the peer lacks.
+    record_sequence: u64,
+    /// The view that the last nonce root was meant for, and the first nonce that it lacked.
+    nonces: (u64, u64),
+}
+
+/// The state at a flush. While it stays the same, another flush has nothing to send.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct FlushMark {
+    open_view: u64,
+    record_end: u64,
+    nonce_end: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Leader {
+    pub index: ServerIndex,
+    pub is_up: bool,
+}
+
+pub enum GossipAction {
+    WaitUntil(u64),
+    /// Send each message to its recipients.
+    Send(Vec<(Vec<PeerKey>, PendingMessage)>),
+}
+
+impl Gossip {
+    pub fn new(dissemination: Dissemination, epoch: &Epoch) -> Self {
+        Self {
+            dissemination,
+            progress: vec![PeerProgress::default(); epoch.get_server_count()],
+            last_flush: FlushMark::default(),
+            next_flush_ms: 0,
+        }
+    }
+
+    /// Lets the next flush ignore [`FLUSH_INTERVAL`].
+    pub fn expedite_flush(&mut self) {
+        self.next_flush_ms = 0;
+    }
+
+    /// Returns the messages with the own records and nonces that the peers lack. `open_view` is the
+    /// first view without a proposal, and `get_leader` returns `None` while no engine runs.
+    pub fn flush_pending(
+        &mut self,
+        epoch: &Epoch,
+        pending: &mut PendingPool,
+        open_view: u64,
+        get_leader: impl Fn(u64) -> Option<Leader>,
+        time: &Time,
+    ) -> Option<GossipAction> {
+        assert_eq!(self.progress.len(), epoch.get_server_count(), "the roster has changed");
+        let (record_end, nonce_end) = (pending.mempool.get_own_end(), pending.nonces.get_own_end());
+        let mark = FlushMark { open_view, record_end, nonce_end };
+        if mark == self.last_flush || (record_end, nonce_end) == (0, 0) {
+            return None;
+        }
+        if time.now_ms < self.next_flush_ms {
+            return Some(GossipAction::WaitUntil(self.next_flush_ms));
+        }
+        self.last_flush = mark;
+        let (leaders, nonce_root) =
+            (list_next_leaders(open_view, get_leader), pending.nonces.build_own_root());
+        // Peers that lack the same records get the same message.
+        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (index, key) in epoch.list_peers() {
+            let progress = &mut self.progress[usize::from(index)];
+            let led_view =
+                leaders.iter().find(|(leader, _)| *leader == index).map(|&(_, view)| view);
+            let takes_records = led_view.is_some() || self.dissemination == Dissemination::Gossip;
+            let lacks_records = takes_records && progress.record_sequence < record_end;
+            let first_sequence =
+                lacks_records.then(|| std::mem::replace(&mut progress.record_sequence, record_end));
+            let nonces = led_view
+                .map(|view| (view, nonce_end))
+                .filter(|&nonces| nonce_root.is_some() && nonces != progress.nonces);
+            progress.nonces = nonces.unwrap_or(progress.nonces);
+            if lacks_records || nonces.is_some() {
+                groups.entry((first_sequence, nonces.is_some())).or_default().push(key);
+            }
+        }
+        if groups.is_empty() {
+            return None;
+        }
+        self.next_flush_ms = time.add(FLUSH_INTERVAL);
+        let create_message =
+            |((first_sequence, has_nonce_root), recipients): ((Option<_>, _), _)| {
+                let submissions = first_sequence
+                    .map(|first| pending.mempool.list_own_submissions(first))
+                    .unwrap_or_default();
+                assert!(
+                    submissions.len() <= MAX_PENDING_RECORD_COUNT,
+                    "peers would refuse the message"
+                );
+                let nonce_root = nonce_root.filter(|_| has_nonce_root);
+                (recipients, PendingMessage { change: None, nonce_root, submissions })
+            };
+        Some(GossipAction::Send(groups.into_iter().map(create_message).collect()))
+    }
+}
+
+/// Returns the leaders from `first_view` on, each with its view, until [`TARGET_LEADER_COUNT`] of
+/// them are up.
+fn list_next_leaders(
+    first_view: u64,
+    get_leader: impl Fn(u64) -> Option<Leader>,
+) -> Vec<(ServerIndex, u64)> {
+    let (mut leaders, mut up_count) = (Vec::new(), 0);
+    for view in first_view..first_view + LOOKAHEAD_VIEW_COUNT {
+        let Some(leader) = get_leader(view) else { break };
+        leaders.push((leader.index, view));
+        up_count += usize::from(leader.is_up);
+        if up_count == TARGET_LEADER_COUNT {
+            break;
+        }
+    }
+    leaders
+}

@@ -1,0 +1,41 @@
+//! What the replica is able to do, as one value.
+
+/// In the order in which a server that starts far behind passes through them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// The committed state is of an earlier epoch than the latest known one. No engine runs, and
+    /// only a state transfer ends this mode.
+    Outdated,
+    /// A state transfer writes to the logs, so no block is fetched or committed.
+    Transferring,
+    /// Commits blocks, and has no keys in the roster.
+    Following,
+    /// Commits blocks, and signs nothing until the `SigningFence` is lifted.
+    Fenced,
+    Voting,
+}
+
+/// The facts that determine the [`Mode`].
+#[derive(Clone, Copy)]
+pub struct ModeConditions {
+    pub is_transferring: bool,
+    pub is_in_latest_epoch: bool,
+    pub has_keys: bool,
+    pub is_fence_lifted: bool,
+}
+
+impl Mode {
+    pub fn select(conditions: ModeConditions) -> Self {
+        match conditions {
+            ModeConditions { is_transferring: true, .. } => Self::Transferring,
+            ModeConditions { is_in_latest_epoch: false, .. } => Self::Outdated,
+            ModeConditions { has_keys: false, .. } => Self::Following,
+            ModeConditions { is_fence_lifted: false, .. } => Self::Fenced,
+            _ => Self::Voting,
+        }
+    }
+
+    pub fn commits_blocks(self) -> bool {
+        matches!(self, Self::Following | Self::Fenced | Self::Voting)
+    }
+}

@@ -1,0 +1,211 @@
+//! The records, nonces and change that wait for a block, with the rules by which they enter and
+//! leave.
+
+use qcf_consensus::PeerKey;
+use qcf_protocol::{Change, Rejection, Submission, constants::MAX_CLOCK_LEAD_MS};
+
+use super::{
+    chain::Chain,
+    epoch::Epoch,
+    mempool::{Candidate, Mempool, PositionReply},
+    nonces::NoncePool,
+    time::{RoundTrips, Time},
+};
+
+/// A record that a client repeats after this long is sent to the peers again.
+const RESEND_AGE: RoundTrips = RoundTrips(10.0);
+/// A record that no block has taken after this long is evicted; its client repeats it.
+const MAX_RECORD_AGE: RoundTrips = RoundTrips(100.0);
+/// A record without work is evicted after this long if its allowance is used up.
+const MAX_UNPAID_AGE: RoundTrips = RoundTrips(6.0);
+const MAX_NONCE_ROOT_AGE: RoundTrips = RoundTrips(20.0);
+
+#[derive(Default)]
+pub struct PendingPool {
+    /// The work of every entry meets the difficulty of the latest epoch.
+    pub mempool: Mempool,
+    pub nonces: NoncePool,
+    /// Verified, and leads to the next epoch.
+    change: Option<Box<Change>>,
+}
+
+/// What a record is checked against.
+#[derive(Clone, Copy)]
+pub struct ChainView<'a> {
+    pub epoch: &'a Epoch,
+    pub chain: &'a Chain,
+    pub time: &'a Time,
+}
+
+impl PendingPool {
+    pub fn is_empty(&self) -> bool {
+        self.mempool.get_count() == 0 && self.nonces.is_empty() && self.change.is_none()
+    }
+
+    pub fn enter_epoch(&mut self, epoch: &Epoch) {
+        self.mempool.evict_underpaid_entries(epoch.get_record_difficulty());
+        self.nonces.remove_abandoned(u64::MAX);
+        self.change = None;
+    }
+
+    /// `reply` gets the record's position once it is committed, or the reason why it will not be.
+    pub fn accept_client_record(
+        &mut self,
+        candidate: Candidate,
+        reply: PositionReply,
+        view: ChainView,
+    ) {
+        let key = candidate.get_key();
+        if let Some(position) = view.find_position(&candidate) {
+            let _ = reply.send(Ok(position));
+            return;
+        }
+        let is_disseminated = self.mempool.get_entry(&key).is_some_and(|entry| {
+            entry.is_own()
+                && !self.is_new_or_adds_work(&candidate)
+                && entry.arrival_ms > view.time.subtract(RESEND_AGE)
+        });
+        if !is_disseminated {
+            if let Err(rejection) = self.admit_client_record(&candidate, view) {
+                let _ = reply.send(Err(rejection));
+                return;
+            }
+            self.mempool.insert(candidate, None, view.time.now_ms);
+        }
+        self.mempool.add_waiter(&key, reply);
+    }
+
+    /// Returns whether `candidate` from `peer` would enter the mempool if its work is valid.
+    pub fn admits_peer_record(
+        &self,
+        peer: PeerKey,
+        candidate: &Candidate,
+        view: ChainView,
+    ) -> bool {
+        self.mempool.has_capacity(Some(peer))
+            && self.is_new_or_adds_work(candidate)
+            && view.get_validity_delay_ms(&candidate.submission).is_ok()
+            && view.find_position(candidate).is_none()
+    }
+
+    /// Drops `candidate` unless it is admitted and its work, if any, is verified.
+    pub fn accept_peer_record(&mut self, peer: PeerKey, candidate: Candidate, view: ChainView) {
+        if candidate.is_verified(view.epoch.get_record_difficulty())
+            && self.admits_peer_record(peer, &candidate, view)
+        {
+            self.mempool.insert(candidate, Some(peer), view.time.now_ms);
+        }
+    }
+
+    /// `change` is verified, possibly in an earlier epoch. Returns whether it was kept.
+    pub fn accept_client_change(&mut self, change: Box<Change>, epoch: &Epoch) -> bool {
+        let is_next = change.proposal.epoch == epoch.number + 1 && !change.is_legacy();
+        if is_next {
+            self.change = Some(change);
+        }
+        is_next
+    }
+
+    /// `change` is verified, possibly in an earlier epoch. It replaces only one that expires sooner.
+    pub fn accept_peer_change(&mut self, change: Box<Change>, view: ChainView) {
+        let agreed_ms = view.chain.get_committed().time_ms;
+        if self.change.as_ref().is_none_or(|held| held.get_deadline_ms() < change.get_deadline_ms())
+            && change.check_time(&view.epoch.network, agreed_ms).is_ok()
+        {
+            self.accept_client_change(change, view.epoch);
+        }
+    }
+
+    /// Returns the change for a block at the agreed time `time_ms`. Drops one that is too late.
+    pub fn get_timely_change(&mut self, epoch: &Epoch, time_ms: u64) -> Option<Box<Change>> {
+        self.change.take_if(|change| change.check_time(&epoch.network, time_ms).is_err());
+        self.change.clone()
+    }
+
+    /// Evicts what no block will take, and what has waited too long.
+    pub fn evict_stale_items(&mut self, view: ChainView) {
+        let (oldest_ms, oldest_unpaid_ms) =
+            (view.time.subtract(MAX_RECORD_AGE), view.time.subtract(MAX_UNPAID_AGE));
+        let (ledger, parameters) =
+            (view.chain.get_committed(), &view.epoch.network.get_config().parameters);
+        self.mempool.evict_entries(|entry| {
+            let Submission { log, record, work } = &entry.candidate.submission;
+            if entry.arrival_ms >= oldest_unpaid_ms {
+                None
+            } else if let Some(position) = view.find_position(&entry.candidate) {
+                Some(Ok(position))
+            } else if record.is_expired(ledger.time_ms) {
+                Some(Err(Rejection::Expired))
+            } else if work.is_none()
+                && !ledger.has_allowance(parameters, *log, ledger.time_ms, 1, 1)
+            {
+                Some(Err(Rejection::WorkRequired))
+            } else {
+                (entry.arrival_ms < oldest_ms).then_some(Err(Rejection::NoQuorum))
+            }
+        });
+        self.nonces.remove_abandoned(view.time.subtract(MAX_NONCE_ROOT_AGE));
+    }
+
+    fn is_new_or_adds_work(&self, candidate: &Candidate) -> bool {
+        self.mempool.get_entry(&candidate.get_key()).is_none_or(|entry| {
+            candidate.submission.work.is_some() && entry.candidate.submission.work.is_none()
+        })
+    }
+
+    fn admit_client_record(&self, candidate: &Candidate, view: ChainView) -> Result<(), Rejection> {
+        let Submission { log, work, .. } = candidate.submission;
+        // A record that waited here to become valid would look like a backlog to the relays. Work
+        // was verified at the difficulty of the tip, which may be of the epoch before.
+        if view.get_validity_delay_ms(&candidate.submission)? > 0
+            || !candidate.is_verified(view.epoch.get_record_difficulty())
+        {
+            return Err(Rejection::Unavailable);
+        }
+        if !self.mempool.has_capacity(None) {
+            return Err(Rejection::Overloaded);
+        }
+        if work.is_some() || self.mempool.get_entry(&candidate.get_key()).is_some() {
+            return Ok(());
+        }
+        let (log_count, overall_count) = self.mempool.get_free_counts(log);
+        let (ledger, parameters) =
+            (view.chain.get_committed(), &view.epoch.network.get_config().parameters);
+        let time_ms = view.time.wall_ms.max(ledger.time_ms);
+        match ledger.has_allowance(parameters, log, time_ms, log_count + 1, overall_count + 1) {
+            true => Ok(()),
+            false => Err(Rejection::WorkRequired),
+        }
+    }
+}
+
+impl ChainView<'_> {
+    fn find_position(&self, candidate: &Candidate) -> Option<u64> {
+        let expiry_s = candidate.submission.record.get_expiry_s();
+        self.chain.get_index().get_position(&candidate.get_key(), expiry_s)
+    }
+
+    /// Returns 0 if a block could hold `submission` now, and [`MAX_CLOCK_LEAD_MS`] if only one that
+    /// far ahead could: the sender's checkpoint may be ahead of this server's checkpoint and clock.
+    fn get_validity_delay_ms(&self, submission: &Submission) -> Result<u64, Rejection> {
+        let Submission { log, record, .. } = submission;
+        let (agreed_ms, network) = (self.chain.get_committed().time_ms, &self.epoch.network);
+        if record.is_expired(agreed_ms) {
+            return Err(Rejection::Expired);
+        }
+        if log.mailbox >= network.get_config().parameters.get_layout(log.period).get_mailbox_count()
+        {
+            return Err(Rejection::Invalid);
+        }
+        let is_admitted_at = |time_ms| {
+            network.get_schedule().admits_record(time_ms, log.period, record.get_expiry_s())
+        };
+        if is_admitted_at(agreed_ms) || is_admitted_at(self.time.wall_ms) {
+            Ok(0)
+        } else if is_admitted_at(self.time.wall_ms + MAX_CLOCK_LEAD_MS) {
+            Ok(MAX_CLOCK_LEAD_MS)
+        } else {
+            Err(Rejection::Invalid)
+        }
+    }
+}
