@@ -19,6 +19,7 @@ pub struct Keyring {
 
 /// What a record says, with every claim in it verified. A note that is not UTF-8 has replacement
 /// characters.
+#[derive(Clone)]
 pub enum Content {
     /// `sender` is the proven address of a named request.
     Request {
@@ -48,6 +49,10 @@ impl Keyring {
     pub fn add_identity_key(&mut self, address: &Address, period: u32, key: &IdentityKey) {
         let prepared = key.prepare(&self.network.encode_identity(period, address));
         self.identity_keys.insert(period, (address.clone(), prepared));
+    }
+
+    pub fn has_identity_key(&self, period: u32) -> bool {
+        self.identity_keys.contains_key(&period)
     }
 
     pub fn add_reply_key(&mut self, request_id: Digest, key: ReplyKey) {
@@ -124,12 +129,12 @@ impl Decryptor {
     }
 
     /// Applies `task` to `items` on the same threads, so that no thread waits at the end of a page.
-    pub(crate) fn map_in_parallel<I: Sync, O: Send>(
+    pub(crate) fn map_in_parallel<I: Send, O: Send>(
         &self,
-        items: &[I],
-        task: impl Fn(&I) -> O + Sync,
+        items: Vec<I>,
+        task: impl Fn(I) -> O + Sync,
     ) -> Vec<O> {
-        self.0.install(|| items.par_iter().map(&task).collect())
+        self.0.install(|| items.into_par_iter().map(&task).collect())
     }
 }
 

@@ -19,8 +19,6 @@ pub enum Error {
     Unanswered(#[from] Unanswered),
     #[error(transparent)]
     Register(#[from] RegisterError),
-    #[error("the profile's disk is too slow for the download; fetch again to continue")]
-    StorageTooSlow,
     #[error("cannot start the decryption threads: {0}")]
     Threads(#[from] rayon::ThreadPoolBuildError),
 }
@@ -51,6 +49,8 @@ pub enum InputError {
     MalformedId,
     #[error("the profile has nothing with this id")]
     UnknownId,
+    #[error("the profile has no warning with this id; a warning that grows gets a new id")]
+    UnknownWarning,
     #[error("several ids start with these digits; give more of them")]
     AmbiguousId,
     #[error("the profile is not waiting for a reply to a request with this id")]

@@ -18,6 +18,7 @@
 //!
 //! let report = client.fetch(&FetchOptions::default()).await?;
 //! println!("{} new messages, {:?}", report.messages.len(), report.freshness);
+//! println!("{} unchecked mailboxes", report.completeness.count_unchecked_mailboxes());
 //! # Ok(())
 //! # }
 //! ```
@@ -40,12 +41,13 @@ pub mod transport;
 pub use qcf_protocol::{Address, Digest, Network, Receipt, reply::SessionKey};
 
 pub use self::{
-    client::{Client, FetchOptions, FetchProgress, FetchReport, KeyStatus, SendReport, WatchEvent},
+    client::{Client, FetchOptions, FetchProgress, FetchReport, SendReport, WatchEvent},
     core::{Core, Freshness, Note, Outcome, Timing},
     decrypt::{Content, Decryptor, Keyring},
     error::{Error, InputError},
     profile::{
-        Credential, Draft, DraftStatus, Mailbox, Message, MessageKind, OutboxEntry, Profile,
-        ProfileError, ProfileErrorKind, Recipient, SendStatus,
+        Completeness, Credential, Draft, DraftStatus, KeyStatus, Mailbox, MailboxState,
+        MailboxStatus, Message, MessageKind, OutboxEntry, Profile, ProfileError, ProfileErrorKind,
+        Recipient, SendStatus, Warning, WarningCause,
     },
 };

@@ -58,7 +58,6 @@ impl From<Error> for QcfError {
             }
             Error::Register(RegisterError::CodesMissing(_)) => Self::CodesMissing(text),
             Error::Register(_) => Self::Registration(text),
-            Error::StorageTooSlow => Self::Storage(text),
             _ => Self::Internal(text),
         }
     }

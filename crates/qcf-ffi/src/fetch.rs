@@ -6,6 +6,7 @@ use qcf_client::{FetchOptions, Freshness, Mailbox};
 
 use crate::{
     client::Client,
+    completeness::{Completeness, KeyStatus, format_request_id},
     convert::parse_id,
     error::{QcfError, Result},
     message::{Message, convert_messages},
@@ -16,29 +17,20 @@ use crate::{
 pub struct FetchReport {
     /// The request whose reply mailbox was read; absent for the profile's own mailbox.
     pub request_id: Option<String>,
-    /// If false, the messages are verified but later ones may exist. Show that to the user.
+    /// If false, the messages are verified but later ones may exist: show `completeness` to the
+    /// user. It covers every mailbox if the call named no request, and else the one that was read.
     pub is_fresh: bool,
     /// The agreed time of the checkpoint, in Unix milliseconds.
     pub time_ms: u64,
-    /// The messages that are new to the profile, oldest first. They are in the inbox too.
+    /// The messages that no earlier call has reported, oldest first. They are in the inbox too.
     pub messages: Vec<Message>,
-    /// Periods that the servers deleted before the profile had read them. Reported once.
+    /// The state of the whole profile after this fetch.
+    pub completeness: Completeness,
+    /// The periods of the warnings in `completeness`.
     pub missed_periods: Vec<u32>,
-    /// Present for the profile's own mailbox.
+    /// That of `completeness`.
     pub key_status: Option<KeyStatus>,
     pub bytes_received: u64,
-}
-
-/// Whether the user must register again.
-#[derive(uniffi::Enum)]
-pub enum KeyStatus {
-    Valid,
-    /// The last key runs out at this agreed time, in Unix milliseconds.
-    Expiring {
-        end_ms: u64,
-    },
-    /// New requests cannot be read.
-    Expired,
 }
 
 /// Counts of records, which never decrease during a fetch.
@@ -60,7 +52,7 @@ pub trait FetchListener: Send + Sync {
 pub trait WatchListener: Send + Sync {
     /// Receives messages that are new to the profile.
     fn on_messages(&self, messages: Vec<Message>);
-    /// A download has ended. Its messages follow separately, and are not in `report`.
+    /// A download has ended and is decrypted. Its messages came separately, and are not in `report`.
     fn on_fetched(&self, report: FetchReport);
     /// No server answered. The mailbox is fetched again at its next time.
     fn on_unreachable(&self, request_id: Option<String>, reason: String);
@@ -68,9 +60,8 @@ pub trait WatchListener: Send + Sync {
 
 #[uniffi::export]
 impl Client {
-    /// Reads one mailbox: that of the replies to `request_id`, or else the profile's own, or else
-    /// the reply mailbox that was polled longest ago. Fetching several in a row links them;
-    /// `watch` does not.
+    /// Reads one mailbox: that of the replies to `request_id`, or else the next one in turn. Call it
+    /// once at each wake-up. Fetching several in a row links them; `watch` does not.
     ///
     /// After `time_budget_ms` and one more batch of decryptions, the fetch ends with a stale
     /// result, and the next one continues from there.
@@ -116,7 +107,7 @@ impl Client {
             Messages(messages) => listener.on_messages(convert_messages(messages)),
             Fetched(report) => listener.on_fetched((*report).into()),
             Unreachable(mailbox, reason) => {
-                listener.on_unreachable(get_request_id(mailbox), reason.to_string())
+                listener.on_unreachable(format_request_id(mailbox), reason.to_string())
             }
             _ => {}
         };
@@ -129,24 +120,14 @@ impl Client {
 impl From<qcf_client::FetchReport> for FetchReport {
     fn from(report: qcf_client::FetchReport) -> Self {
         Self {
-            request_id: get_request_id(report.mailbox),
+            request_id: format_request_id(report.mailbox),
             is_fresh: report.freshness == Freshness::Fresh,
             time_ms: report.time_ms,
             messages: convert_messages(report.messages),
-            missed_periods: report.missed_periods.collect(),
-            key_status: report.key_status.map(|status| match status {
-                qcf_client::KeyStatus::Valid => KeyStatus::Valid,
-                qcf_client::KeyStatus::Expiring { end_ms } => KeyStatus::Expiring { end_ms },
-                qcf_client::KeyStatus::Expired => KeyStatus::Expired,
-            }),
+            missed_periods: report.completeness.list_missed_periods(),
+            key_status: report.key_status.map(Into::into),
+            completeness: report.completeness.into(),
             bytes_received: report.traffic.bytes_received,
         }
-    }
-}
-
-fn get_request_id(mailbox: Mailbox) -> Option<String> {
-    match mailbox {
-        Mailbox::Own => None,
-        Mailbox::Reply(id) => Some(id.to_string()),
     }
 }

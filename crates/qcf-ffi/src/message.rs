@@ -2,6 +2,7 @@
 
 use crate::{
     client::Client,
+    completeness::Completeness,
     convert::{convert_key, format_address, parse_id},
     error::Result,
 };
@@ -39,6 +40,8 @@ pub struct InboxPage {
     pub total_count: u32,
     /// Every notice in the whole inbox that another device registered the address. Warn the user.
     pub foreign_registrations: Vec<Message>,
+    /// Whether the inbox may lack messages. Show it beside every page.
+    pub completeness: Completeness,
 }
 
 #[uniffi::export]
@@ -48,6 +51,7 @@ impl Client {
     pub async fn list_inbox(&self, offset: u32, max_count: u32) -> Result<InboxPage> {
         self.run_offline(move |profile| {
             Ok(InboxPage {
+                completeness: profile.get_completeness()?.into(),
                 messages: convert_messages(profile.list_newest_messages(offset, max_count)?),
                 total_count: profile.count_messages()?,
                 foreign_registrations: convert_messages(profile.list_foreign_registrations()?),

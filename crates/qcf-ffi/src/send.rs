@@ -1,6 +1,6 @@
 //! Requests, replies and the outbox.
 
-use qcf_client::{Network, Note, SendStatus};
+use qcf_client::{Network, Note, Profile, SendStatus};
 
 use crate::{
     client::Client,
@@ -36,7 +36,7 @@ pub struct SendReport {
     pub session_key: Option<Vec<u8>>,
 }
 
-/// A record that this profile has sent. The note is not kept.
+/// A record that this profile has sent.
 #[derive(uniffi::Record)]
 pub struct OutboxEntry {
     pub id: String,
@@ -45,6 +45,8 @@ pub struct OutboxEntry {
     pub address: Option<String>,
     /// Present for a reply.
     pub session_key: Option<Vec<u8>>,
+    /// Absent for an entry that release 0.1 stored.
+    pub note: Option<String>,
 }
 
 #[uniffi::export]
@@ -75,12 +77,13 @@ impl Client {
 
     /// Returns the outbox as it is stored, oldest first. Uses no network.
     pub async fn list_outbox(&self) -> Result<Vec<OutboxEntry>> {
-        self.run_offline(|profile| Ok(convert_entries(profile.list_outbox()?))).await
+        self.run_offline(list_entries).await
     }
 
     /// Tries to resolve every unknown outcome, and returns the outbox, oldest first.
     pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>> {
-        self.run(|client| async move { Ok(convert_entries(client.resolve_outbox().await?)) }).await
+        self.run(|client| async move { Ok(client.resolve_outbox().await?) }).await?;
+        self.list_outbox().await
     }
 }
 
@@ -98,19 +101,22 @@ impl SendReport {
     }
 }
 
-fn convert_entries(entries: Vec<qcf_client::OutboxEntry>) -> Vec<OutboxEntry> {
-    let convert_entry = |entry: qcf_client::OutboxEntry| OutboxEntry {
-        id: entry.get_id().to_string(),
-        outcome: match entry.status {
-            SendStatus::Saved(_) => Outcome::Saved,
-            SendStatus::Refused => Outcome::Refused,
-            SendStatus::Unknown => Outcome::Unknown,
-            SendStatus::Unresolvable => Outcome::Unresolvable,
-        },
-        address: entry.address.as_ref().map(format_address),
-        session_key: entry.session_key.map(convert_key),
+fn list_entries(profile: &Profile) -> Result<Vec<OutboxEntry>> {
+    let convert_entry = |entry: qcf_client::OutboxEntry| {
+        Ok(OutboxEntry {
+            id: entry.get_id().to_string(),
+            note: profile.get_sent_draft(&entry.get_id())?.map(|draft| draft.note.clone()),
+            outcome: match entry.status {
+                SendStatus::Saved(_) => Outcome::Saved,
+                SendStatus::Refused => Outcome::Refused,
+                SendStatus::Unknown => Outcome::Unknown,
+                SendStatus::Unresolvable => Outcome::Unresolvable,
+            },
+            address: entry.address.as_ref().map(format_address),
+            session_key: entry.session_key.map(convert_key),
+        })
     };
-    entries.into_iter().map(convert_entry).collect()
+    profile.list_outbox()?.into_iter().map(convert_entry).collect()
 }
 
 fn parse_note(note: String) -> Result<Note> {

@@ -5,7 +5,64 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use qcf_client::{KeyStatus, Message, MessageKind, SessionKey, core::NetworkHealth};
+use qcf_client::{
+    Completeness, Digest, KeyStatus, Mailbox, Message, MessageKind, SessionKey, Warning,
+    WarningCause, core::NetworkHealth,
+};
+
+const SHORT_ID_LENGTH: usize = 8;
+
+/// Returns one sentence on whether the profile has every message, and if not, why.
+pub fn describe_completeness(completeness: &Completeness) -> String {
+    let (causes, time) =
+        (list_stale_causes(completeness), completeness.get_checked_time_ms().map(format_time));
+    match (time, completeness.warnings.is_empty()) {
+        _ if !causes.is_empty() => format!("Messages may be missing: {}.", causes.join("; ")),
+        (Some(time), true) => format!("Complete up to {time}."),
+        (Some(time), false) => {
+            format!("Checked up to {time}, but earlier messages may have been missed.")
+        }
+        (None, true) => "The profile has no mailbox to check.".to_owned(),
+        (None, false) => "Earlier messages may have been missed.".to_owned(),
+    }
+}
+
+/// Returns what a fetch or a renewal has yet to cure.
+fn list_stale_causes(completeness: &Completeness) -> Vec<String> {
+    let unchecked = match (completeness.count_unchecked_mailboxes(), completeness.mailboxes.len()) {
+        (0, _) => None,
+        (_, 1) => Some("the mailbox is unchecked".to_owned()),
+        (1, total) => Some(format!("1 of {total} mailboxes is unchecked")),
+        (count, total) => Some(format!("{count} of {total} mailboxes are unchecked")),
+    };
+    let untried = match completeness.untried_record_count {
+        0 => None,
+        1 => Some("1 record awaits decryption".to_owned()),
+        count => Some(format!("{count} records await decryption")),
+    };
+    let expired = (completeness.key_status == Some(KeyStatus::Expired))
+        .then(|| "the keys have run out".to_owned());
+    [unchecked, untried, expired].into_iter().flatten().collect()
+}
+
+pub fn describe_warning(warning: &Warning) -> String {
+    let subject = match warning.mailbox {
+        Mailbox::Own => "Messages to your address".to_owned(),
+        Mailbox::Reply(id) => format!("Replies to your request {}", format_short_id(&id)),
+    };
+    let periods = match warning.periods.len() {
+        1 => format!("period {}", warning.periods.start),
+        _ => format!("periods {} to {}", warning.periods.start, warning.periods.end - 1),
+    };
+    let cause = match warning.cause {
+        WarningCause::Deleted => {
+            format!("the servers deleted {periods} before this profile had read to the end")
+        }
+        WarningCause::MissingKey => format!("this profile has no key for {periods}"),
+    };
+    let (start, end) = (format_time(warning.times_ms.start), format_time(warning.times_ms.end));
+    format!("{subject} between {start} and {end} may have been missed: {cause}.")
+}
 
 pub fn describe_missed_periods(missed: &Range<u32>) -> Option<String> {
     let periods = match missed.len() {
@@ -70,6 +127,10 @@ pub fn describe_health(health: &NetworkHealth) -> String {
 
 pub fn encode_session_key(key: &SessionKey) -> String {
     hex::encode(key.as_bytes())
+}
+
+pub fn format_short_id(id: &Digest) -> String {
+    id.to_string()[..SHORT_ID_LENGTH].to_owned()
 }
 
 /// Formats agreed time, in Unix milliseconds, as UTC.

@@ -1,207 +1,238 @@
 //! The network half of a fetch: from a mailbox's cursors to verified pages in the profile.
+//!
+//! From its first call to its last, a download never waits for the profile, whose lock decryption
+//! holds for longer when records match.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use qcf_protocol::VerifiedPage;
 use tokio::{
     sync::{Notify, mpsc},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 
 use super::Client;
 use crate::{
     Error, InputError, Mailbox,
-    core::{FetchEvent, FetchPlan, Fetched, Operation, Traffic, Unanswered},
-    profile::{Identity, OpenRequest, StorageResult, Transaction},
+    core::{FetchEvent, FetchPlan, Freshness, Operation, PositionSearch, Traffic, Unanswered},
+    profile::{
+        DownloadEnd, DownloadScope, Identity, Selection, SpoolAllowance, StorageResult, Transaction,
+    },
 };
 
-/// The pages that may wait in memory for the disk: 86 MB. The download never waits for the disk.
-const MAX_QUEUED_PAGE_COUNT: usize = 1024;
-/// The pages that one transaction stores.
-const SPOOL_BATCH_SIZE: usize = 64;
+/// The time budget of a download whose caller gives none: a full spool window at 2.4 Mbit/s.
+pub(super) const DEFAULT_TIME_BUDGET: Duration = Duration::from_secs(15 * 60);
+/// The updates that may wait in memory for the disk: 86 MB of pages. Later ones are dropped, which
+/// makes the fetch stale.
+const MAX_QUEUED_UPDATE_COUNT: usize = 1024;
+/// The updates that one transaction stores.
+const UPDATE_BATCH_SIZE: usize = 64;
+
+/// What a download reads, fixed before its first call.
+pub(super) struct Target {
+    scope: DownloadScope,
+    plan: FetchPlan,
+    allowance: SpoolAllowance,
+    /// The day boundary at which a reply mailbox starts and the search for it, if the mailbox has no
+    /// cursor yet.
+    start: Option<(u64, PositionSearch)>,
+}
 
 /// The result of [`Client::download_mailbox`].
-#[derive(Clone)]
 pub(super) struct Downloaded {
     pub mailbox: Mailbox,
-    pub fetched: Fetched,
-    pub missed_periods: Range<u32>,
-    /// The last period whose key the profile holds, for [`Mailbox::Own`].
-    pub last_key_period: Option<u32>,
+    /// Fresh only if every record up to a fresh head is stored.
+    pub end: DownloadEnd,
     pub traffic: Traffic,
 }
 
-struct Target {
-    mailbox: Mailbox,
-    plan: FetchPlan,
-    /// The day boundary at which a reply mailbox starts, if it has no cursor yet.
-    start_time_ms: Option<u64>,
+/// The progress of a download, on its way to the profile.
+enum Update {
+    Search { period: u32, search: PositionSearch },
+    Page(VerifiedPage),
+}
+
+impl Target {
+    pub fn get_round(&self) -> u64 {
+        self.scope.round
+    }
 }
 
 impl Client {
-    /// Downloads `mailbox`, or the default one, and notifies `spooled` after each stored batch of
-    /// pages.
+    /// Returns `None` if the profile has no mailbox for `selection`. `credit_count` is that of
+    /// [`Transaction::get_spool_allowance`].
+    pub(super) fn select_target(
+        &self,
+        transaction: &Transaction,
+        selection: Selection,
+        credit_count: u64,
+    ) -> StorageResult<Option<Target>> {
+        transaction.load_network(&self.core)?;
+        let Some((subscription, round)) = transaction.select_subscription(selection)? else {
+            return Ok(None);
+        };
+        let (network, mailbox) = (self.core.get_network(), subscription.mailbox);
+        let (selector, last_period, start) = match mailbox {
+            Mailbox::Own => {
+                let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
+                (network.select_mailbox(&identity.address), identity.last_period, None)
+            }
+            Mailbox::Reply(_) => {
+                let Some(request) = transaction.get_polled_request(mailbox)? else {
+                    return Ok(None);
+                };
+                let ticket = request.key.get_ticket();
+                let start = (ticket.get_polling_window().start, subscription.search);
+                (
+                    ticket.select_mailbox(),
+                    request.get_last_period(network.get_schedule()),
+                    subscription.cursors.is_empty().then_some(start),
+                )
+            }
+        };
+        let allowance = transaction.get_spool_allowance(credit_count)?;
+        let plan = FetchPlan {
+            periods: subscription.first_open_period..=last_period,
+            cursors: subscription.cursors,
+            max_record_count: allowance.record_count,
+            ..FetchPlan::new(selector)
+        };
+        let scope = DownloadScope { mailbox, selection, round, last_period };
+        Ok(Some(Target { scope, plan, allowance, start }))
+    }
+
+    /// Downloads `target` until `deadline`, and notifies `spooled` after each stored batch of pages.
     pub(super) async fn download_mailbox(
         &self,
-        mailbox: Option<Mailbox>,
-        deadline: Option<Instant>,
+        target: Target,
+        deadline: Instant,
         spooled: &Notify,
-        mut on_event: impl FnMut(&FetchEvent),
+        on_event: impl FnMut(&FetchEvent),
     ) -> Result<Downloaded, Error> {
-        let client = self.clone();
-        let target = self.profile.run_blocking(move |profile| {
-            profile.write(|transaction| client.select_target(transaction, mailbox))
-        });
-        let Target { mailbox, mut plan, start_time_ms } = target.await??;
-        let operation = self.core.start_operation();
-        if let Some(time_ms) = start_time_ms {
-            self.initialize_cursor(&operation, mailbox, &mut plan, time_ms, deadline).await?;
-        }
-        plan.time_budget =
-            deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_PAGE_COUNT);
+        let (scope, allowance) = (target.scope, target.allowance);
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_UPDATE_COUNT);
         let download = async {
-            let (sender, mut has_overflowed) = (sender, false);
-            let fetched = operation.fetch(&plan, |event| {
-                on_event(&event);
-                if let FetchEvent::Page(page) = event {
-                    has_overflowed |= sender.try_send(page).is_err();
-                }
-            });
-            Ok((fetched.await?, has_overflowed))
+            // The end of this block drops the operation, which closes its connection.
+            let operation = self.core.start_operation();
+            let end = run_download(&operation, target, deadline, sender, on_event).await;
+            Ok((end, operation.get_traffic()))
         };
-        let ((fetched, has_overflowed), ()) =
-            tokio::try_join!(download, self.spool_pages(mailbox, receiver, spooled))?;
-        if has_overflowed {
-            return Err(Error::StorageTooSlow);
-        }
+        let store = self.store_updates(scope.mailbox, allowance, receiver, spooled);
+        let ((end, traffic), ()) = tokio::try_join!(download, store)?;
 
-        let network = self.core.get_network();
+        let (network, stored_end) = (self.core.get_network(), end.clone().ok());
         let finished = self.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 transaction.store_network(&network)?;
-                Ok((
-                    transaction.finish_download(mailbox, network.get_schedule(), &fetched)?,
-                    fetched,
-                ))
+                transaction.finish_download(&scope, network.get_schedule(), stored_end.as_ref())
             })
         });
-        let (missed_periods, fetched) = finished.await?;
-        let last_key_period = (mailbox == Mailbox::Own).then_some(*plan.periods.end());
-        Ok(Downloaded {
-            mailbox,
-            fetched,
-            missed_periods,
-            last_key_period,
-            traffic: operation.get_traffic(),
-        })
+        let freshness = if finished.await? { Freshness::Fresh } else { Freshness::Stale };
+        Ok(Downloaded { mailbox: scope.mailbox, end: DownloadEnd { freshness, ..end? }, traffic })
     }
 
-    fn select_target(
-        &self,
-        transaction: &Transaction,
-        requested: Option<Mailbox>,
-    ) -> StorageResult<Result<Target, InputError>> {
-        transaction.load_network(&self.core)?;
-        // The replies to a named request arrive in the profile's own mailbox.
-        let requested = match requested {
-            Some(Mailbox::Reply(id)) => {
-                transaction.get::<OpenRequest>(&id)?.map(|request| request.mailbox).or(requested)
-            }
-            _ => requested,
-        };
-        let subscriptions = transaction.list_subscriptions()?;
-        let last_poll_number =
-            subscriptions.iter().map(|subscription| subscription.poll_number).max();
-        let subscription = subscriptions
-            .into_iter()
-            .find(|subscription| requested.is_none_or(|mailbox| mailbox == subscription.mailbox));
-        let Some(mut subscription) = subscription else {
-            return Ok(Err(match requested {
-                None => InputError::NoMailbox,
-                Some(Mailbox::Own) => InputError::NotRegistered,
-                Some(Mailbox::Reply(_)) => InputError::NotPolled,
-            }));
-        };
-
-        let (selector, last_period, start_time_ms) = match subscription.mailbox {
-            Mailbox::Own => {
-                let Some(identity) = transaction.get::<Identity>(&())? else {
-                    return Ok(Err(InputError::NotRegistered));
-                };
-                (
-                    self.core.get_network().select_mailbox(&identity.address),
-                    identity.last_period,
-                    None,
-                )
-            }
-            Mailbox::Reply(id) => {
-                let Some(request) = transaction.get::<OpenRequest>(&id)? else {
-                    return Ok(Err(InputError::NotPolled));
-                };
-                subscription.poll_number = last_poll_number.unwrap_or_default() + 1;
-                transaction.put(&subscription)?;
-                let ticket = request.key.get_ticket();
-                (
-                    ticket.select_mailbox(),
-                    u32::MAX,
-                    subscription.cursors.is_empty().then(|| ticket.get_polling_window().start),
-                )
-            }
-        };
-        let periods = subscription.first_open_period..=last_period;
-        let plan = FetchPlan { periods, cursors: subscription.cursors, ..FetchPlan::new(selector) };
-        Ok(Ok(Target { mailbox: subscription.mailbox, plan, start_time_ms }))
-    }
-
-    async fn initialize_cursor(
-        &self,
-        operation: &Operation,
-        mailbox: Mailbox,
-        plan: &mut FetchPlan,
-        time_ms: u64,
-        deadline: Option<Instant>,
-    ) -> Result<(), Error> {
-        let period = *plan.periods.start();
-        let budget = deadline
-            .map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
-        let position =
-            tokio::time::timeout(budget, operation.find_position(&plan.selector, period, time_ms))
-                .await;
-        let position = position.unwrap_or(Err(Unanswered {
-            subject: "the start of the mailbox",
-            timeout: budget,
-            last_fault: None,
-        }))?;
-        let stored = self.profile.run_blocking(move |profile| {
-            profile.write(|transaction| transaction.initialize_cursor(mailbox, period, position))
-        });
-        plan.cursors.insert(period, stored.await?);
-        Ok(())
-    }
-
-    async fn spool_pages(
+    async fn store_updates(
         &self,
         mailbox: Mailbox,
-        mut receiver: mpsc::Receiver<VerifiedPage>,
+        allowance: SpoolAllowance,
+        mut receiver: mpsc::Receiver<Update>,
         spooled: &Notify,
     ) -> Result<(), Error> {
         loop {
-            let mut pages = Vec::new();
-            if receiver.recv_many(&mut pages, SPOOL_BATCH_SIZE).await == 0 {
+            let mut updates = Vec::new();
+            if receiver.recv_many(&mut updates, UPDATE_BATCH_SIZE).await == 0 {
                 return Ok(());
             }
-            let network = self.core.get_network();
-            let stored = self.profile.run_blocking(move |profile| {
-                profile.write(|transaction| {
-                    // Names and notices in these pages may be signed by the latest roster.
-                    transaction.store_network(&network)?;
-                    transaction.spool_pages(mailbox, &pages)
-                })
-            });
-            stored.await?;
+            let client = self.clone();
+            let store = move |_: &_| client.store_batch(mailbox, allowance, &updates);
+            self.profile.run_blocking(store).await?;
             spooled.notify_one();
         }
+    }
+
+    fn store_batch(
+        &self,
+        mailbox: Mailbox,
+        allowance: SpoolAllowance,
+        updates: &[Update],
+    ) -> Result<(), Error> {
+        let write_updates = |updates: &[Update]| {
+            self.profile.write(|transaction| {
+                // Names and notices in these pages may be signed by the latest roster.
+                transaction.store_network(&self.core.get_network())?;
+                updates.iter().try_for_each(|update| match update {
+                    Update::Search { period, search } => {
+                        transaction.store_search(mailbox, *period, *search)
+                    }
+                    Update::Page(page) => transaction.spool_page(mailbox, page, allowance),
+                })
+            })
+        };
+        match write_updates(updates) {
+            // The disk may hold less than it reported, as under a quota. The download goes on into
+            // memory, while the pages pass through the spool one at a time.
+            Err(error) if error.is_io_error() => updates.chunks(1).try_for_each(|update| {
+                while self.run_batch()?.is_some() {}
+                Ok(write_updates(update)?)
+            }),
+            result => Ok(result?),
+        }
+    }
+}
+
+/// Fails only if no server shows a checkpoint.
+async fn run_download(
+    operation: &Operation,
+    Target { mut plan, start, .. }: Target,
+    deadline: Instant,
+    sender: mpsc::Sender<Update>,
+    mut on_event: impl FnMut(&FetchEvent),
+) -> Result<DownloadEnd, Unanswered> {
+    let time_budget = deadline.saturating_duration_since(Instant::now());
+    let mut search_time_ms = None;
+    let fetch = async {
+        if let Some((time_ms, search)) = start {
+            let period = *plan.periods.start();
+            let on_step = |search, checkpoint_time_ms| {
+                search_time_ms = Some(checkpoint_time_ms);
+                let _ = sender.try_send(Update::Search { period, search });
+            };
+            let search = operation.find_position(&plan.selector, period, time_ms, search, on_step);
+            let position = timeout_at(deadline, search).await.unwrap_or(Err(Unanswered {
+                subject: "the start of the mailbox",
+                timeout: time_budget,
+                last_fault: None,
+            }))?;
+            plan.cursors.insert(period, position);
+        }
+        plan.time_budget = Some(deadline.saturating_duration_since(Instant::now()));
+        let on_event = |event| {
+            on_event(&event);
+            if let FetchEvent::Page(page) = event {
+                let _ = sender.try_send(Update::Page(page));
+            }
+        };
+        operation.fetch(&plan, on_event).await
+    };
+    match (fetch.await, search_time_ms) {
+        (Ok(fetched), _) => {
+            let time_ms = fetched.snapshot.get_time_ms();
+            Ok(DownloadEnd { freshness: fetched.freshness, time_ms, logs: fetched.logs })
+        }
+        (Err(_), Some(time_ms)) => {
+            Ok(DownloadEnd { freshness: Freshness::Stale, time_ms, logs: Vec::new() })
+        }
+        (Err(unanswered), None) => Err(unanswered),
+    }
+}
+
+/// Returns why a profile has no mailbox for `selection`.
+pub(super) fn describe_missing_mailbox(selection: Selection) -> InputError {
+    match selection {
+        Selection::Next => InputError::NoMailbox,
+        Selection::Named(Mailbox::Own) | Selection::Scheduled(Mailbox::Own) => {
+            InputError::NotRegistered
+        }
+        Selection::Named(_) | Selection::Scheduled(_) => InputError::NotPolled,
     }
 }

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use qcf_protocol::Network;
 
 pub use self::{
-    fetch::{FetchOptions, FetchProgress, FetchReport, KeyStatus},
+    fetch::{FetchOptions, FetchProgress, FetchReport},
     send::SendReport,
     watch::WatchEvent,
 };

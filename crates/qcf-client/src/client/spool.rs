@@ -1,50 +1,82 @@
 //! The offline half of a fetch: from verified pages in the profile to messages in the inbox.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use qcf_protocol::LogId;
+use qcf_protocol::{LogId, constants::PAGE_RECORD_COUNT};
 
-use super::{Client, download::Downloaded};
+use super::Client;
 use crate::{
-    Error, Keyring, Mailbox, Message,
+    Completeness, Content, Error, Keyring, Mailbox, Message, ProfileError, WarningCause,
     profile::{Identity, OpenRequest, SpooledPage, StorageResult, Transaction},
 };
 
 /// A batch takes about 0.35 s on a server core and 1 s on a phone, and ends in one transaction.
 const BATCH_PAGES_PER_THREAD: usize = 2;
+/// The time that a phone's core is assumed to need for the costliest record: a notice or a named
+/// request, which adds a signature check to the decryption.
+const MAX_RECORD_TIME: Duration = Duration::from_millis(15);
 
-/// One batch of trial decryptions.
-pub(super) struct Batch {
-    pub record_count: u64,
-    /// The messages that are new to the profile.
+/// The state of a profile after a run of batches.
+pub(super) struct Summary {
+    /// The messages that no fetch or watch has reported yet.
     pub messages: Vec<Message>,
+    pub completeness: Completeness,
+}
+
+/// A page after its trial decryption.
+struct TriedPage {
+    page: SpooledPage,
+    contents: Vec<(usize, Content)>,
+    is_key_missing: bool,
 }
 
 impl Client {
-    /// Trial-decrypts the oldest spooled pages. Returns `None` if there are none.
-    pub(super) async fn decrypt_batch(&self) -> Result<Option<Batch>, Error> {
+    /// Returns the number of records that are decrypted within `duration`, whatever they hold.
+    pub(super) fn count_assured_decryptions(&self, duration: Duration) -> Result<u64, Error> {
+        let thread_count = self.get_decryptor()?.get_thread_count() as f64;
+        Ok((duration.div_duration_f64(MAX_RECORD_TIME) * thread_count) as u64)
+    }
+
+    /// Like [`Self::count_assured_decryptions`] for a fetch, which runs one batch at least.
+    pub(super) fn count_fetch_decryptions(&self, time_budget: Duration) -> Result<u64, Error> {
+        let min_count = BATCH_PAGES_PER_THREAD as u64 * PAGE_RECORD_COUNT;
+        Ok(self.count_assured_decryptions(time_budget)?.max(min_count))
+    }
+
+    /// Trial-decrypts the oldest spooled pages, and returns their number of records, or `None` if
+    /// there are none.
+    pub(super) async fn decrypt_batch(&self) -> Result<Option<u64>, Error> {
         let client = self.clone();
         self.profile.run_blocking(move |_| client.run_batch()).await
     }
 
-    /// Erases the keys that `downloaded` shows to be of no more use. Returns whether the spool is
-    /// empty.
-    pub(super) async fn erase_unneeded_keys(&self, downloaded: &Downloaded) -> Result<bool, Error> {
-        let (mailbox, fetched) = (downloaded.mailbox, downloaded.fetched.clone());
-        let schedule = *self.core.get_network().get_schedule();
-        let erased = self.profile.run_blocking(move |profile| {
+    /// Takes the unreported messages. If the spool is empty, also erases unneeded keys and shrinks
+    /// the file. If it is not and `needs_empty_spool`, does nothing. `round` is that of
+    /// [`Transaction::get_completeness`].
+    pub(super) async fn summarize_profile(
+        &self,
+        round: Option<u64>,
+        needs_empty_spool: bool,
+    ) -> Result<Option<Summary>, Error> {
+        let summary = self.profile.run_blocking(move |profile| {
+            if !profile.has_undecrypted_records()? {
+                profile.release_free_pages()?;
+            }
             profile.write(|transaction| {
-                let is_spool_empty = transaction.list_first::<SpooledPage>(1)?.is_empty();
-                if is_spool_empty {
-                    transaction.erase_unneeded_keys(mailbox, &schedule, &fetched)?;
+                if transaction.count_untried_records()? == 0 {
+                    transaction.erase_unneeded_keys()?;
+                } else if needs_empty_spool {
+                    return Ok(None);
                 }
-                Ok(is_spool_empty)
+                let messages = transaction.take_unreported_messages()?;
+                Ok(Some(Summary { messages, completeness: transaction.get_completeness(round)? }))
             })
         });
-        Ok(erased.await?)
+        Ok(summary.await?)
     }
 
-    fn run_batch(&self) -> Result<Option<Batch>, Error> {
+    /// The blocking form of [`Self::decrypt_batch`].
+    pub(super) fn run_batch(&self) -> Result<Option<u64>, Error> {
         let decryptor = self.get_decryptor()?;
         let page_count = (BATCH_PAGES_PER_THREAD * decryptor.get_thread_count()) as u32;
         let (pages, keyrings) = self.profile.read(|transaction| {
@@ -55,33 +87,51 @@ impl Client {
         if pages.is_empty() {
             return Ok(None);
         }
-        let contents = decryptor.map_in_parallel(&pages, |page| {
-            decryptor.decrypt_records(&keyrings[&(page.mailbox, page.log)], page.log, &page.records)
+        let record_count = pages.iter().map(|page| page.records.len() as u64).sum();
+        let tried_pages = decryptor.map_in_parallel(pages, |page| {
+            let keyring = &keyrings[&(page.mailbox, page.log)];
+            TriedPage {
+                contents: decryptor.decrypt_records(keyring, page.log, &page.records),
+                is_key_missing: page.mailbox == Mailbox::Own
+                    && !keyring.has_identity_key(page.log.period),
+                page,
+            }
         });
+        match self.store_results(&tried_pages) {
+            // The rollback journal takes as much disk as the pages that a transaction deletes.
+            Err(error) if error.is_io_error() => {
+                tried_pages.chunks(1).try_for_each(|page| self.store_results(page))?
+            }
+            result => result?,
+        }
+        Ok(Some(record_count))
+    }
 
-        let messages = self.profile.write(|transaction| {
-            let mut messages = Vec::new();
-            for (page, contents) in pages.iter().zip(contents) {
+    fn store_results(&self, tried_pages: &[TriedPage]) -> Result<(), ProfileError> {
+        let schedule = *self.core.get_network().get_schedule();
+        self.profile.write(|transaction| {
+            let mut message_ids = Vec::new();
+            for TriedPage { page, contents, is_key_missing } in tried_pages {
                 // A concurrent fetch may have finished this page, and the user may have deleted its
                 // messages.
-                if !transaction.delete::<SpooledPage>(&(page.mailbox, page.log, page.start))? {
+                if !transaction.remove_spooled_page(page)? {
                     continue;
                 }
+                if *is_key_missing {
+                    let (cause, period) = (WarningCause::MissingKey, page.log.period);
+                    transaction.add_warning(page.mailbox, cause, period..period + 1, &schedule)?;
+                }
                 for (index, content) in contents {
-                    messages.extend(transaction.add_message(
+                    message_ids.extend(transaction.add_message(
                         page.log,
-                        page.start + index as u64,
-                        &page.records[index],
-                        content,
+                        page.start + *index as u64,
+                        &page.records[*index],
+                        content.clone(),
                     )?);
                 }
             }
-            Ok(messages)
-        })?;
-        Ok(Some(Batch {
-            record_count: pages.iter().map(|page| page.records.len() as u64).sum(),
-            messages,
-        }))
+            transaction.add_unreported_messages(message_ids)
+        })
     }
 
     /// Reads the keys for each batch, because a concurrent command may have added some.

@@ -1,10 +1,6 @@
 //! Polling every mailbox of a profile on schedules that do not link them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -13,8 +9,15 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Client, download::Downloaded};
-use crate::{Error, FetchReport, Mailbox, Message, core::Unanswered, retry::draw_poisson_interval};
+use super::{
+    Client,
+    download::{DEFAULT_TIME_BUDGET, Downloaded, Target},
+    spool::Summary,
+};
+use crate::{
+    Error, FetchReport, Mailbox, Message, core::Unanswered, profile::Selection,
+    retry::draw_poisson_interval,
+};
 
 /// How often a watch looks for mailboxes that other commands have added to the profile.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,9 +26,10 @@ const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 #[non_exhaustive]
 pub enum WatchEvent {
-    /// Messages that are new to the profile.
+    /// Messages that no earlier fetch or watch has reported.
     Messages(Vec<Message>),
-    /// A download has ended. Its messages come as [`Self::Messages`], not in this report.
+    /// A download has ended and is decrypted. Its messages came as [`Self::Messages`], and are not in
+    /// this report, whose `freshness` is that of its mailbox alone.
     Fetched(Box<FetchReport>),
     /// No server answered. The mailbox is fetched again at its next time.
     Unreachable(Mailbox, Unanswered),
@@ -35,8 +39,10 @@ pub enum WatchEvent {
 struct Watch<F> {
     on_event: F,
     spooled: Notify,
-    /// The last download of each mailbox, until the keys that it made unneeded are erased.
-    downloads: Mutex<BTreeMap<Mailbox, Downloaded>>,
+    /// The downloads that await decryption.
+    downloads: Mutex<Vec<Downloaded>>,
+    /// The decryption time until this instant has been taken off the spool's backlog.
+    credited_until: Mutex<Instant>,
 }
 
 impl Client {
@@ -50,7 +56,15 @@ impl Client {
         mean_interval: Duration,
         on_event: impl Fn(WatchEvent) + Sync,
     ) -> Result<Infallible, Error> {
-        let watch = Watch { on_event, spooled: Notify::new(), downloads: Mutex::default() };
+        self.profile
+            .run_blocking(|profile| profile.write(|transaction| transaction.restart_rotation()))
+            .await?;
+        let watch = Watch {
+            on_event,
+            spooled: Notify::new(),
+            downloads: Mutex::default(),
+            credited_until: Mutex::new(Instant::now()),
+        };
         tokio::select! {
             result = self.run_schedules(&watch, mean_interval) => result,
             result = self.run_decryption(&watch) => result,
@@ -95,41 +109,68 @@ impl Client {
         mut starts_at_once: bool,
     ) -> Result<Mailbox, Error> {
         let mut rng = self.core.create_schedule_rng();
+        let mut poll_time = Instant::now();
         loop {
             if !std::mem::take(&mut starts_at_once) {
-                let interval = draw_poisson_interval(mean_interval, &mut rng);
-                sleep_until(Instant::now() + interval).await;
+                // Each time follows from the one before, and not from the end of the last download,
+                // which waits for the profile's lock and so for decryption.
+                poll_time += draw_poisson_interval(mean_interval, &mut rng);
+                while poll_time < Instant::now() && !mean_interval.is_zero() {
+                    poll_time += draw_poisson_interval(mean_interval, &mut rng);
+                }
+                sleep_until(poll_time).await;
             }
-            match self.download_mailbox(Some(mailbox), None, &watch.spooled, |_| {}).await {
+            let Some(target) = self.select_scheduled_target(watch, mailbox).await? else {
+                return Ok(mailbox);
+            };
+            let deadline = Instant::now() + DEFAULT_TIME_BUDGET;
+            match self.download_mailbox(target, deadline, &watch.spooled, |_| {}).await {
                 Ok(downloaded) => {
-                    watch.downloads.lock().insert(mailbox, downloaded.clone());
+                    watch.downloads.lock().push(downloaded);
                     watch.spooled.notify_one();
-                    (watch.on_event)(WatchEvent::Fetched(Box::new(
-                        self.create_report(downloaded, Vec::new()),
-                    )));
                 }
                 Err(Error::Unanswered(unanswered)) => {
                     (watch.on_event)(WatchEvent::Unreachable(mailbox, unanswered))
                 }
-                Err(Error::Input(_)) => return Ok(mailbox),
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    async fn select_scheduled_target(
+        &self,
+        watch: &Watch<impl Fn(WatchEvent)>,
+        mailbox: Mailbox,
+    ) -> Result<Option<Target>, Error> {
+        let credited_until = std::mem::replace(&mut *watch.credited_until.lock(), Instant::now());
+        let credit_count = self.count_assured_decryptions(credited_until.elapsed())?;
+        let (client, selection) = (self.clone(), Selection::Scheduled(mailbox));
+        let target = self.profile.run_blocking(move |profile| {
+            profile.write(|transaction| client.select_target(transaction, selection, credit_count))
+        });
+        Ok(target.await?)
     }
 
     async fn run_decryption(
         &self,
         watch: &Watch<impl Fn(WatchEvent)>,
     ) -> Result<Infallible, Error> {
+        let mut downloads = Vec::new();
         loop {
-            let downloads = std::mem::take(&mut *watch.downloads.lock());
-            while let Some(batch) = self.decrypt_batch().await? {
-                if !batch.messages.is_empty() {
-                    (watch.on_event)(WatchEvent::Messages(batch.messages));
-                }
+            downloads.append(&mut *watch.downloads.lock());
+            self.decrypt_batch().await?;
+            let summary = self.summarize_profile(None, false).await?;
+            let Some(Summary { messages, completeness }) = summary else { continue };
+            if !messages.is_empty() {
+                (watch.on_event)(WatchEvent::Messages(messages));
             }
-            for downloaded in downloads.values() {
-                self.erase_unneeded_keys(downloaded).await?;
+            if completeness.untried_record_count > 0 {
+                continue;
+            }
+            for downloaded in downloads.drain(..) {
+                let summary = Summary { messages: Vec::new(), completeness: completeness.clone() };
+                let report = FetchReport::new(downloaded, summary);
+                (watch.on_event)(WatchEvent::Fetched(Box::new(report)));
             }
             watch.spooled.notified().await;
         }

@@ -32,6 +32,7 @@ pub use self::{
     health::{HealthState, NetworkHealth, ServerHealth},
     operation::{Fault, Operation, Traffic, Unanswered},
     records::Note,
+    search::PositionSearch,
     submit::{Outcome, Refusal, solve_work},
 };
 use crate::transport::{Pooling, RelayTransport, Socks5Transport, Transport};

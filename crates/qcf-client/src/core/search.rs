@@ -3,6 +3,7 @@
 //! A block holds a record no later than its expiry, and no earlier than one maximum lifetime before
 //! it. The expiries in verified pages therefore bound the time of each position.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::Digest;
 use qcf_protocol::{
     LogId, MailboxSelector, Network, Submission, VerifiedHead,
@@ -13,15 +14,39 @@ use super::{
     Operation, Outcome, Refusal, Unanswered, download::Download, race::READ_DELAY_ROUND_TRIPS,
 };
 
+/// The state of a search for a time in one log. It stays valid as the log grows, so a later call
+/// can resume from it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PositionSearch {
+    /// 0, or an aligned position whose predecessor had expired by that time.
+    position: u64,
+    /// The distance from `position` to the next probe, a power of two. `None` before the first head.
+    step: Option<u64>,
+}
+
+impl PositionSearch {
+    const FINISHED_AT_START: Self = Self { position: 0, step: Some(0) };
+
+    /// Returns the position once the search has finished.
+    pub fn get_result(&self) -> Option<u64> {
+        self.step.filter(|step| *step < CURSOR_ALIGNMENT).map(|_| self.position)
+    }
+}
+
 impl Operation {
     /// Returns an aligned position in the log of `selector` in `period`, shortly before every
     /// record that was agreed at `time_ms` or later. The calls reveal nothing finer than
     /// `time_ms`.
+    ///
+    /// It continues `search`, and passes each new state to `on_step` with the agreed time of its
+    /// checkpoint. `on_step` must return at once.
     pub async fn find_position(
         &self,
         selector: &MailboxSelector,
         period: u32,
         time_ms: u64,
+        search: PositionSearch,
+        mut on_step: impl FnMut(PositionSearch, u64),
     ) -> Result<u64, Unanswered> {
         if time_ms <= self.get_network().get_schedule().get_period_start_ms(period) {
             return Ok(0);
@@ -29,12 +54,14 @@ impl Operation {
         let attempt = |server| self.request_head(server, selector);
         let (server, snapshot) =
             self.run_race("a checkpoint", READ_DELAY_ROUND_TRIPS, attempt).await?;
+        let mut on_step = |search| on_step(search, snapshot.get_time_ms());
         let Some(head) = snapshot.heads.iter().find(|head| head.get_log().period == period) else {
+            on_step(PositionSearch::FINISHED_AT_START);
             return Ok(0);
         };
         let mut download = Download::new(self);
         download.add_source(server);
-        bisect_log(&mut download, head, time_ms).await
+        bisect_log(&mut download, head, time_ms, search, on_step).await
     }
 
     /// Reads the part of the log that can hold the record. Returns `None` if it has not expired.
@@ -57,7 +84,8 @@ impl Operation {
         let expiry_ms = u64::from(record.get_expiry_s()) * 1000;
         let mut download = Download::new(self);
         download.add_source(server);
-        let start = bisect_log(&mut download, head, expiry_ms.saturating_sub(lifetime_ms)).await?;
+        let (time_ms, search) = (expiry_ms.saturating_sub(lifetime_ms), PositionSearch::default());
+        let start = bisect_log(&mut download, head, time_ms, search, |_| {}).await?;
         download.enqueue(head, start..head.get_length());
         while !download.is_idle() {
             let page = download.wait_for_page().await?;
@@ -84,28 +112,27 @@ async fn bisect_log(
     download: &mut Download<'_>,
     head: &VerifiedHead,
     time_ms: u64,
+    search: PositionSearch,
+    mut on_step: impl FnMut(PositionSearch),
 ) -> Result<u64, Unanswered> {
     let length = head.get_length();
-    if length <= PAGE_RECORD_COUNT {
-        return Ok(0);
-    }
-    let mut position = 0;
-    for step in (CURSOR_ALIGNMENT.ilog2()..=length.ilog2()).rev().map(|exponent| 1 << exponent) {
+    let first_step = if length > PAGE_RECORD_COUNT { 1 << length.ilog2() } else { 0 };
+    let (mut position, mut step) = (search.position, search.step.unwrap_or(first_step));
+    loop {
+        on_step(PositionSearch { position, step: Some(step) });
+        if step < CURSOR_ALIGNMENT {
+            return Ok(position);
+        }
         let candidate = position + step;
         if candidate <= length {
             download.enqueue(head, candidate - 1..candidate);
-            if download
-                .wait_for_page()
-                .await?
-                .get_records()
-                .iter()
-                .all(|record| record.is_expired(time_ms))
-            {
+            let page = download.wait_for_page().await?;
+            if page.get_records().iter().all(|record| record.is_expired(time_ms)) {
                 position = candidate;
             }
         }
+        step /= 2;
     }
-    Ok(position)
 }
 
 /// Returns a selector that maps to `log`, and that says nothing more about the recipient.

@@ -115,12 +115,16 @@ impl Profile {
             keys.extend(
                 credential.keys.iter().map(|(period, key)| (*period, Secret(*key.as_bytes()))),
             );
-            if transaction.get::<Subscription>(&Mailbox::Own)?.is_none() {
-                transaction.put(&Subscription::new(
-                    Mailbox::Own,
-                    keys.keys().copied().min().unwrap_or_default(),
-                ))?;
-            }
+            let subscription =
+                transaction.get::<Subscription>(&Mailbox::Own)?.unwrap_or_else(|| {
+                    let claim = credential.certificate.get_claim(&credential.address);
+                    Subscription {
+                        first_promised_period: claim.get_period(network).saturating_sub(1),
+                        ..Subscription::new(Mailbox::Own, keys.keys().copied().min().unwrap_or(0))
+                    }
+                });
+            // The new keys may open periods that the last download left out.
+            transaction.put(&Subscription { last_check: None, ..subscription })?;
             transaction.put(&OwnDevice(credential.device_key.get_public_key()))?;
             transaction.put(&Identity {
                 address: credential.address.clone(),

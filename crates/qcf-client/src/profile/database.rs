@@ -10,15 +10,19 @@ use zeroize::Zeroizing;
 use super::{
     ProfileErrorKind,
     cipher::{Cipher, Header},
+    migration::{FORMAT_VERSION, upgrade_rows},
 };
 
 pub(super) const FILE_NAME: &str = "profile.db";
-const FORMAT_VERSION: u32 = 1;
 /// "qcfp" in ASCII.
 const APPLICATION_ID: u32 = 0x7163_6670;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 /// Fewer rows are decrypted in less time than starting the threads takes.
 const MIN_PARALLEL_ROW_COUNT: usize = 1024;
+/// A smaller amount of free pages stays in the file, since the next fetch would need it again.
+const MIN_RELEASED_SIZE: u64 = 1 << 20;
+/// The value of `PRAGMA auto_vacuum` under which free pages can be released without a rewrite.
+const INCREMENTAL_VACUUM: u64 = 2;
 
 const SCHEMA: &str = "
     CREATE TABLE header (value BLOB NOT NULL);
@@ -48,6 +52,8 @@ pub(crate) trait Entry: BorshSerialize + BorshDeserialize {
 pub(super) struct Database {
     connection: Connection,
     cipher: Cipher,
+    #[cfg(test)]
+    pub remaining_write_count: Option<usize>,
 }
 
 /// An atomic, isolated view of the profile.
@@ -66,14 +72,23 @@ impl Database {
         }
         restrict_to_owner(&path)?;
         let connection = connect(&path)?;
-        check_format(&connection)?;
+        let version = read_format_version(&connection)?;
         let header = read_header(&connection)?;
         // The header differs if a concurrent command created the file first.
         let cipher = match new_cipher.filter(|cipher| cipher.header == header) {
             Some(cipher) => cipher,
             None => Cipher::unlock(header, passphrase)?,
         };
-        Ok(Self { connection, cipher })
+        let mut database = Self {
+            connection,
+            cipher,
+            #[cfg(test)]
+            remaining_write_count: None,
+        };
+        if version < FORMAT_VERSION {
+            database.run_transaction(TransactionBehavior::Immediate, |it| it.upgrade_format())?;
+        }
+        Ok(database)
     }
 
     pub fn has_passphrase(&self) -> bool {
@@ -86,6 +101,11 @@ impl Database {
         behavior: TransactionBehavior,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> StorageResult<T> {
+        #[cfg(test)]
+        if let Some(count) = &mut self.remaining_write_count {
+            let is_write = matches!(behavior, TransactionBehavior::Immediate);
+            *count = count.checked_sub(1).ok_or(ProfileErrorKind::Locked)? + usize::from(!is_write);
+        }
         let inner = self.connection.transaction_with_behavior(behavior)?;
         if read_header(&inner)? != self.cipher.header {
             return Err(ProfileErrorKind::PassphraseChanged);
@@ -104,6 +124,28 @@ impl Database {
         })?;
         self.cipher = cipher;
         Ok(())
+    }
+
+    /// Shrinks the file if it has many free pages.
+    pub fn release_free_pages(&mut self) -> StorageResult<()> {
+        let read = |name| read_pragma(&self.connection, name);
+        if read("freelist_count")? * read("page_size")? < MIN_RELEASED_SIZE {
+            return Ok(());
+        }
+        if read("auto_vacuum")? == INCREMENTAL_VACUUM {
+            self.connection.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
+        } else {
+            // A file that was created as version 1 needs one rewrite.
+            self.connection.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
+            self.connection.execute_batch("VACUUM")?;
+        }
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub fn limit_file_size(&self, size: u64) {
+        let page_count = size / read_pragma(&self.connection, "page_size").unwrap();
+        self.connection.pragma_update(None, "max_page_count", page_count as i64).unwrap();
     }
 }
 
@@ -187,6 +229,22 @@ impl Transaction<'_> {
         }
     }
 
+    /// Returns the bytes that new rows can take: the free pages, and what the file can grow by.
+    pub fn get_available_size(&self) -> StorageResult<u64> {
+        let read = |name| read_pragma(&self.inner, name);
+        let page_size = read("page_size")?;
+        let growth_limit = read("max_page_count")?.saturating_sub(read("page_count")?) * page_size;
+        // Some file systems report nothing. A write that does not fit then fails by itself.
+        let disk_size = self.inner.path().and_then(|path| fs4::available_space(path).ok());
+        Ok(read("freelist_count")? * page_size + growth_limit.min(disk_size.unwrap_or(u64::MAX)))
+    }
+
+    fn upgrade_format(&self) -> StorageResult<()> {
+        // A concurrent command may have upgraded the file since it was opened.
+        upgrade_rows(self, read_format_version(&self.inner)?)?;
+        Ok(self.inner.pragma_update(None, "user_version", FORMAT_VERSION)?)
+    }
+
     fn get_index<E: Entry>(&self, key: &E::Key) -> [u8; 32] {
         self.cipher.derive_index(E::TABLE, &encode(key))
     }
@@ -244,7 +302,8 @@ fn create_file(directory: &Path, header: &Header) -> StorageResult<()> {
     let file = tempfile::Builder::new().prefix(".profile-").tempfile_in(directory)?;
     let connection = connect(file.path())?;
     connection.execute_batch(&format!(
-        "BEGIN; PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; {SCHEMA}"
+        "PRAGMA auto_vacuum = INCREMENTAL;
+        BEGIN; PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; {SCHEMA}"
     ))?;
     connection.execute("INSERT INTO header VALUES (?)", [encode(header).as_slice()])?;
     connection.execute_batch("COMMIT")?;
@@ -283,15 +342,20 @@ fn connect(path: &Path) -> StorageResult<Connection> {
     Ok(connection)
 }
 
-fn check_format(connection: &Connection) -> StorageResult<()> {
-    let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
-    if read_pragma("application_id")? != APPLICATION_ID {
+/// Fails unless this release can read the version.
+fn read_format_version(connection: &Connection) -> StorageResult<u32> {
+    if read_pragma(connection, "application_id")? != u64::from(APPLICATION_ID) {
         return Err(ProfileErrorKind::Damaged("it is empty or is not a qcf profile".into()));
     }
-    match read_pragma("user_version")? {
-        FORMAT_VERSION => Ok(()),
+    match read_pragma(connection, "user_version")? as u32 {
+        version @ 1..=FORMAT_VERSION => Ok(version),
         found => Err(ProfileErrorKind::UnsupportedVersion { found, supported: FORMAT_VERSION }),
     }
+}
+
+/// Reads a pragma whose value is a 32-bit number.
+fn read_pragma(connection: &Connection, name: &str) -> StorageResult<u64> {
+    Ok(connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0))?.into())
 }
 
 fn read_header(connection: &Connection) -> StorageResult<Header> {

@@ -18,7 +18,7 @@ pub struct ProfileError {
 pub enum ProfileErrorKind {
     #[error("profile.db is damaged ({0}); restore it from a backup or use a new profile directory")]
     Damaged(String),
-    #[error("format version {found} is not supported; this release reads version {supported}")]
+    #[error("format version {found} is not supported; this release reads 1 to {supported}")]
     UnsupportedVersion { found: u32, supported: u32 },
     #[error("it is encrypted, and no passphrase was given")]
     PassphraseRequired,
@@ -34,6 +34,12 @@ pub enum ProfileErrorKind {
     Locked,
     #[error("{0}")]
     Io(#[from] io::Error),
+}
+
+impl ProfileError {
+    pub(crate) fn is_io_error(&self) -> bool {
+        matches!(self.kind, ProfileErrorKind::Io(_))
+    }
 }
 
 impl From<rusqlite::Error> for ProfileErrorKind {

@@ -54,6 +54,7 @@ impl Profile {
                 transaction.delete::<OutboxEntry>(id)?;
                 transaction.delete_sent_draft(id)?;
             }
+            transaction.delete_warnings(ids)?;
             Ok(true)
         })?;
         if are_known { Ok(()) } else { Err(InputError::UnknownId.into()) }
@@ -73,6 +74,11 @@ impl Profile {
         ids.dedup();
         Ok(ids)
     }
+}
+
+/// Returns the one of `sorted_ids` that starts with the user's `input`.
+pub(super) fn find_by_prefix(sorted_ids: &[Digest], input: &str) -> Result<Digest, InputError> {
+    match_prefix(sorted_ids, &normalize_prefix(input)?)
 }
 
 fn normalize_prefix(input: &str) -> Result<String, InputError> {

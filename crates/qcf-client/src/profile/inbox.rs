@@ -66,6 +66,20 @@ impl Entry for NoticeId {
     }
 }
 
+/// The ids of one batch of new messages, until a fetch or watch reports them. A kill therefore
+/// cannot hide a message from a user who only fetches.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct UnreportedMessages(Vec<Digest>);
+
+impl Entry for UnreportedMessages {
+    const TABLE: &'static str = "unreported";
+    type Key = Option<Digest>;
+
+    fn get_key(&self) -> Option<Digest> {
+        self.0.first().copied()
+    }
+}
+
 impl Message {
     /// Returns whether this is the notice of a registration that this profile did not make.
     pub fn is_foreign_registration(&self) -> bool {
@@ -127,14 +141,14 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    /// Stores the `content` of `record`, and returns it unless the inbox already holds it.
+    /// Stores the `content` of `record`, and returns its id unless the inbox already holds it.
     pub(crate) fn add_message(
         &self,
         log: LogId,
         position: u64,
         record: &Record,
         content: Content,
-    ) -> StorageResult<Option<Message>> {
+    ) -> StorageResult<Option<Digest>> {
         let id = compute_record_id(log, &record.hash_leaf());
         if self.get::<InboxEntry>(&id)?.is_some() {
             return Ok(None);
@@ -163,8 +177,23 @@ impl Transaction<'_> {
                 )
             }
         };
-        let entry = InboxEntry { message: Message { id, log, position, note, kind }, ticket };
-        self.put(&entry)?;
-        Ok(Some(entry.message))
+        self.put(&InboxEntry { message: Message { id, log, position, note, kind }, ticket })?;
+        Ok(Some(id))
+    }
+
+    pub(crate) fn add_unreported_messages(&self, ids: Vec<Digest>) -> StorageResult<()> {
+        if ids.is_empty() { Ok(()) } else { self.put(&UnreportedMessages(ids)) }
+    }
+
+    /// Returns the messages that no earlier call has, oldest first, unless they have been deleted.
+    pub(crate) fn take_unreported_messages(&self) -> StorageResult<Vec<Message>> {
+        let mut messages = Vec::new();
+        for batch in self.list::<UnreportedMessages>()? {
+            self.delete::<UnreportedMessages>(&batch.get_key())?;
+            for id in &batch.0 {
+                messages.extend(self.get::<InboxEntry>(id)?.map(|entry| entry.message));
+            }
+        }
+        Ok(messages)
     }
 }

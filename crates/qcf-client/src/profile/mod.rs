@@ -5,17 +5,22 @@
 //! once.
 
 mod cipher;
+mod completeness;
 mod credential;
 mod database;
 mod drafts;
 mod error;
 mod ids;
 mod inbox;
+mod migration;
 mod network;
 mod outbox;
+mod rotation;
+mod spool;
 mod subscription;
 #[cfg(test)]
 mod tests;
+mod warning;
 
 use std::{
     path::{Path, PathBuf},
@@ -27,19 +32,23 @@ use rusqlite::TransactionBehavior;
 
 use self::database::Database;
 pub use self::{
+    completeness::{Completeness, KeyStatus, MailboxState, MailboxStatus},
     credential::Credential,
     drafts::{Draft, DraftStatus, Recipient},
     error::{ProfileError, ProfileErrorKind},
     inbox::{Message, MessageKind},
     outbox::{OutboxEntry, SendStatus},
     subscription::Mailbox,
+    warning::{Warning, WarningCause},
 };
 pub(crate) use self::{
     credential::Identity,
     database::{Entry, StorageResult, Transaction},
     inbox::InboxEntry,
     outbox::OpenRequest,
-    subscription::{SpooledPage, Subscription},
+    rotation::Selection,
+    spool::{SpoolAllowance, SpooledPage},
+    subscription::{DownloadEnd, DownloadScope, Subscription},
 };
 
 /// An open profile. Clones share one connection. Every method blocks on the disk.
@@ -102,6 +111,27 @@ impl Profile {
     ) -> Result<T, ProfileError> {
         let result = self.database.lock().run_transaction(TransactionBehavior::Immediate, body);
         result.map_err(|kind| self.describe_error(kind))
+    }
+
+    /// Returns the space of deleted rows to the file system. If the disk is too full or busy for
+    /// that, a later call does it.
+    pub(crate) fn release_free_pages(&self) -> Result<(), ProfileError> {
+        match self.database.lock().release_free_pages() {
+            Ok(()) | Err(ProfileErrorKind::Io(_) | ProfileErrorKind::Locked) => Ok(()),
+            Err(kind) => Err(self.describe_error(kind)),
+        }
+    }
+
+    /// Fails every transaction after `write_count` more writes, as if the process had been killed.
+    #[cfg(test)]
+    pub(crate) fn kill_after_writes(&self, write_count: usize) {
+        self.database.lock().remaining_write_count = Some(write_count);
+    }
+
+    /// Makes the file behave as on a disk of `size` bytes.
+    #[cfg(test)]
+    pub(crate) fn limit_file_size(&self, size: u64) {
+        self.database.lock().limit_file_size(size);
     }
 
     /// Runs `task` off the async threads. It runs to its end even if the future is dropped.

@@ -1,16 +1,15 @@
-//! The mailboxes that a profile reads, their cursors, and the pages that await decryption.
-//!
-//! A cursor advances when its page is stored, not when it is decrypted. Decryption takes longer for
-//! a record that matches, so a cursor that waited for it would show the servers, after an
-//! interrupted fetch, how many records matched.
+//! The mailboxes that a profile reads, their cursors, and what a finished download changes.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{Digest, LogId, Record, Schedule, VerifiedPage};
+use qcf_protocol::{Digest, Schedule};
 
-use super::{Entry, OpenRequest, Profile, ProfileError, StorageResult, Transaction};
-use crate::core::{Fetched, Freshness};
+use super::{
+    Entry, Identity, OpenRequest, Profile, ProfileError, StorageResult, Transaction, WarningCause,
+    rotation::{AgreedTime, Selection},
+};
+use crate::core::{Freshness, LogRange, PositionSearch};
 
 /// One of the mailboxes that a profile reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -24,21 +23,48 @@ pub enum Mailbox {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Subscription {
     pub mailbox: Mailbox,
-    /// Every earlier period has been read to its end, or has been reported as missed.
+    /// Every earlier period has been downloaded to its end, or has a warning.
     pub first_open_period: u32,
     /// The next position to download in each open period.
     pub cursors: BTreeMap<u32, u64>,
     /// Orders the mailboxes by their last fetch, without a clock. 0 before the first.
     pub poll_number: u64,
+    /// The deletion of an earlier period raises no warning: its requests had outlived their
+    /// promised retention before the address first registered.
+    pub first_promised_period: u32,
+    /// The search for the first cursor of a reply mailbox, until that cursor exists.
+    pub search: PositionSearch,
+    /// The last download, if it reached a fresh head and no renewal has followed it.
+    pub last_check: Option<Check>,
+    /// Every record that was agreed until this time has been downloaded, or has a warning.
+    pub checked_time_ms: Option<u64>,
+    /// Whether the last download ended before a fresh head.
+    pub is_unfinished: bool,
 }
 
-/// Verified records that have not been trial-decrypted yet.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct SpooledPage {
+/// A download that reached a fresh head.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Check {
+    pub round: u64,
+    pub time_ms: u64,
+}
+
+/// What a download set out to read.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DownloadScope {
     pub mailbox: Mailbox,
-    pub log: LogId,
-    pub start: u64,
-    pub records: Vec<Record>,
+    pub selection: Selection,
+    pub round: u64,
+    /// The last period with an identity key, or the last that can hold a reply.
+    pub last_period: u32,
+}
+
+/// How far a download came, by a verified checkpoint.
+#[derive(Clone, Debug)]
+pub(crate) struct DownloadEnd {
+    pub freshness: Freshness,
+    pub time_ms: u64,
+    pub logs: Vec<LogRange>,
 }
 
 impl Entry for Subscription {
@@ -50,18 +76,79 @@ impl Entry for Subscription {
     }
 }
 
-impl Entry for SpooledPage {
-    const TABLE: &'static str = "spool";
-    type Key = (Mailbox, LogId, u64);
-
-    fn get_key(&self) -> Self::Key {
-        (self.mailbox, self.log, self.start)
+impl Mailbox {
+    /// Returns `None` for [`Self::Own`].
+    pub fn get_request_id(self) -> Option<Digest> {
+        match self {
+            Self::Own => None,
+            Self::Reply(id) => Some(id),
+        }
     }
 }
 
 impl Subscription {
     pub fn new(mailbox: Mailbox, first_open_period: u32) -> Self {
-        Self { mailbox, first_open_period, cursors: BTreeMap::new(), poll_number: 0 }
+        Self {
+            mailbox,
+            first_open_period,
+            cursors: BTreeMap::new(),
+            poll_number: 0,
+            first_promised_period: first_open_period,
+            search: PositionSearch::default(),
+            last_check: None,
+            checked_time_ms: None,
+            is_unfinished: false,
+        }
+    }
+
+    pub fn get_cursor(&self, period: u32) -> u64 {
+        self.cursors.get(&period).copied().unwrap_or_default()
+    }
+
+    fn close_periods_before(&mut self, period: u32) {
+        self.first_open_period = self.first_open_period.max(period);
+        self.cursors = self.cursors.split_off(&self.first_open_period);
+    }
+
+    fn has_stored(&self, range: &LogRange) -> bool {
+        range.log.period < self.first_open_period
+            || self.get_cursor(range.log.period) >= range.positions.end
+    }
+
+    /// Applies a download whose every record up to a fresh head is stored.
+    fn record_check(&mut self, scope: &DownloadScope, schedule: &Schedule, end: &DownloadEnd) {
+        let time_ms = end.time_ms.min(schedule.get_period_end_ms(scope.last_period));
+        self.checked_time_ms = self.checked_time_ms.max(Some(time_ms));
+        let check = Check { round: scope.round, time_ms: end.time_ms };
+        (self.last_check, self.is_unfinished) = (self.last_check.max(Some(check)), false);
+        for period in end.logs.iter().map(|range| range.log.period) {
+            if period == self.first_open_period
+                && end.time_ms > schedule.get_closing_time_ms(period)
+            {
+                self.close_periods_before(period + 1);
+            }
+        }
+    }
+
+    fn record_failure(&mut self) {
+        (self.last_check, self.is_unfinished) = (None, true);
+    }
+
+    /// Returns whether every possible reply to `request` has been downloaded, or has a warning.
+    fn has_passed_replies(&self, request: &OpenRequest, schedule: &Schedule) -> bool {
+        self.checked_time_ms > Some(request.get_polling_end_ms())
+            || self.first_open_period > request.get_last_period(schedule)
+    }
+}
+
+impl OpenRequest {
+    /// Returns the last period that can hold a reply.
+    pub fn get_last_period(&self, schedule: &Schedule) -> u32 {
+        schedule.get_period(self.get_polling_end_ms())
+    }
+
+    fn get_polling_end_ms(&self) -> u64 {
+        self.key.get_ticket().get_polling_window().end
     }
 }
 
@@ -71,12 +158,6 @@ impl Profile {
     pub fn list_mailboxes(&self) -> Result<Vec<Mailbox>, ProfileError> {
         let subscriptions = self.read(|transaction| transaction.list_subscriptions())?;
         Ok(subscriptions.into_iter().map(|subscription| subscription.mailbox).collect())
-    }
-
-    /// Returns whether downloaded records await trial decryption, so that the inbox may lack
-    /// messages.
-    pub fn has_undecrypted_records(&self) -> Result<bool, ProfileError> {
-        self.read(|transaction| Ok(transaction.count::<SpooledPage>()? > 0))
     }
 }
 
@@ -90,104 +171,119 @@ impl Transaction<'_> {
         Ok(subscriptions)
     }
 
-    /// Sets the first cursor of a period, unless a concurrent fetch has, and returns the cursor.
-    pub(crate) fn initialize_cursor(
+    /// Stores a step of the search in `period`, and its result as the cursor, unless a concurrent
+    /// fetch has set one.
+    pub(crate) fn store_search(
         &self,
         mailbox: Mailbox,
         period: u32,
-        position: u64,
-    ) -> StorageResult<u64> {
-        let Some(mut subscription) = self.get::<Subscription>(&mailbox)? else {
-            return Ok(position);
-        };
-        let cursor = *subscription.cursors.entry(period).or_insert(position);
-        self.put(&subscription).map(|()| cursor)
-    }
-
-    /// Stores the records of `pages` that continue a cursor, and advances it. Others are repeats.
-    pub(crate) fn spool_pages(
-        &self,
-        mailbox: Mailbox,
-        pages: &[VerifiedPage],
+        search: PositionSearch,
     ) -> StorageResult<()> {
         let Some(mut subscription) = self.get::<Subscription>(&mailbox)? else { return Ok(()) };
-        let mut has_advanced = false;
-        for page in pages {
-            let (log, positions) = (page.get_head().get_log(), page.get_positions());
-            let start = subscription.cursors.get(&log.period).copied().unwrap_or_default();
-            if log.period >= subscription.first_open_period && positions.contains(&start) {
-                let records = page.get_records()[(start - positions.start) as usize..].to_vec();
-                self.put(&SpooledPage { mailbox, log, start, records })?;
-                subscription.cursors.insert(log.period, positions.end);
-                has_advanced = true;
-            }
+        if period != subscription.first_open_period || !subscription.cursors.is_empty() {
+            return Ok(());
         }
-        if has_advanced { self.put(&subscription) } else { Ok(()) }
+        subscription.search = search;
+        subscription.cursors.extend(search.get_result().map(|position| (period, position)));
+        self.put(&subscription)
     }
 
-    /// Closes the periods that can no longer grow, once every page of `fetched` is spooled. Returns
-    /// those that the servers deleted before they were read to their end.
+    /// Applies a download, after its pages. `end` is `None` if no server showed a checkpoint.
+    /// Returns whether the mailbox is now stored up to a fresh head.
     pub(crate) fn finish_download(
         &self,
-        mailbox: Mailbox,
+        scope: &DownloadScope,
         schedule: &Schedule,
-        fetched: &Fetched,
-    ) -> StorageResult<Range<u32>> {
-        let Some(mut subscription) = self.get::<Subscription>(&mailbox)? else { return Ok(0..0) };
-        let time_ms = fetched.snapshot.get_time_ms();
-        let previous = subscription.first_open_period;
-        let missed_periods =
-            previous..previous.max(*schedule.get_retained_periods(time_ms).start());
-        subscription.first_open_period = missed_periods.end;
-
-        if fetched.freshness == Freshness::Fresh {
-            if let Mailbox::Reply(id) = mailbox
-                && self
-                    .get::<OpenRequest>(&id)?
-                    .is_none_or(|request| request.is_polling_finished(time_ms))
-            {
-                return self.delete::<Subscription>(&mailbox).map(|_| missed_periods);
-            }
-            for period in fetched.logs.iter().map(|range| range.log.period) {
-                if period == subscription.first_open_period
-                    && time_ms > schedule.get_closing_time_ms(period)
-                {
-                    subscription.first_open_period += 1;
-                }
-            }
+        end: Option<&DownloadEnd>,
+    ) -> StorageResult<bool> {
+        if let Some(&DownloadEnd { time_ms, .. }) = end {
+            self.record_agreed_time(AgreedTime { schedule: *schedule, time_ms })?;
+            self.skip_deleted_periods(schedule, time_ms)?;
         }
-        if subscription.first_open_period != previous {
-            subscription.cursors = subscription.cursors.split_off(&subscription.first_open_period);
-            self.put(&subscription)?;
+        let mut fresh_end = end.filter(|end| end.freshness == Freshness::Fresh);
+        if let Some(mut subscription) = self.get::<Subscription>(&scope.mailbox)? {
+            // A renewal during the download has added periods that it did not read.
+            let is_renewed = scope.mailbox == Mailbox::Own
+                && self.get::<Identity>(&())?.is_some_and(|it| it.last_period > scope.last_period);
+            fresh_end = fresh_end.filter(|end| {
+                end.logs.iter().all(|range| subscription.has_stored(range))
+                    && !(is_renewed && schedule.get_period(end.time_ms) > scope.last_period)
+            });
+            match fresh_end {
+                Some(end) => subscription.record_check(scope, schedule, end),
+                None => subscription.record_failure(),
+            }
+            self.store_subscription(&subscription, schedule)?;
         }
-        Ok(missed_periods)
+        self.advance_round(scope.selection, scope.mailbox == Mailbox::Own && fresh_end.is_some())?;
+        Ok(fresh_end.is_some())
     }
 
-    /// Erases the keys that can no longer decrypt anything new after `fetched`, a fetch of
-    /// `mailbox`. The spool must be empty.
-    pub(crate) fn erase_unneeded_keys(
-        &self,
-        mailbox: Mailbox,
-        schedule: &Schedule,
-        fetched: &Fetched,
-    ) -> StorageResult<()> {
-        let time_ms = fetched.snapshot.get_time_ms();
-        self.erase_keys_before(*schedule.get_retained_periods(time_ms).start())?;
+    /// Returns the requests whose possible replies have all been downloaded, or have a warning.
+    pub(crate) fn list_finished_requests(&self) -> StorageResult<Vec<OpenRequest>> {
+        let Some(AgreedTime { schedule, .. }) = self.get_agreed_time()? else {
+            return Ok(Vec::new());
+        };
+        let mut finished_requests = Vec::new();
         for request in self.list::<OpenRequest>()? {
-            let is_read = match request.mailbox {
-                Mailbox::Own => mailbox == Mailbox::Own && fetched.freshness == Freshness::Fresh,
-                Mailbox::Reply(_) => self.get::<Subscription>(&request.mailbox)?.is_none(),
-            };
-            if is_read && request.is_polling_finished(time_ms) {
-                self.close_request(&request.id)?;
+            let subscription = self.get::<Subscription>(&request.mailbox)?;
+            if subscription.is_none_or(|it| it.has_passed_replies(&request, &schedule)) {
+                finished_requests.push(request);
             }
+        }
+        Ok(finished_requests)
+    }
+
+    /// Erases the keys that can no longer decrypt anything new. The spool must be empty.
+    pub(crate) fn erase_unneeded_keys(&self) -> StorageResult<()> {
+        if let Some(AgreedTime { schedule, time_ms }) = self.get_agreed_time()? {
+            self.erase_keys_before(*schedule.get_retained_periods(time_ms).start())?;
+        }
+        let requests = self.list_finished_requests()?;
+        requests.iter().try_for_each(|request| self.close_request(&request.id))
+    }
+
+    /// Moves every mailbox past the periods that the servers have deleted by `time_ms`, and stores
+    /// a warning for those that it had not read to their end.
+    fn skip_deleted_periods(&self, schedule: &Schedule, time_ms: u64) -> StorageResult<()> {
+        let first_retained_period = *schedule.get_retained_periods(time_ms).start();
+        for mut subscription in self.list::<Subscription>()? {
+            if subscription.first_open_period >= first_retained_period {
+                continue;
+            }
+            let start = subscription.first_open_period.max(subscription.first_promised_period);
+            let end = match self.get_polled_request(subscription.mailbox)? {
+                Some(request) => request.get_last_period(schedule).saturating_add(1),
+                None => u32::MAX,
+            };
+            let periods = start..end.min(first_retained_period);
+            self.add_warning(subscription.mailbox, WarningCause::Deleted, periods, schedule)?;
+            subscription.close_periods_before(first_retained_period);
+            self.store_subscription(&subscription, schedule)?;
         }
         Ok(())
     }
-}
 
-impl OpenRequest {
-    fn is_polling_finished(&self, time_ms: u64) -> bool {
-        time_ms > self.key.get_ticket().get_polling_window().end
+    /// Ends the polling of a reply mailbox that can hold no further reply. The request's key stays
+    /// until the spool is empty.
+    fn store_subscription(
+        &self,
+        subscription: &Subscription,
+        schedule: &Schedule,
+    ) -> StorageResult<()> {
+        match self.get_polled_request(subscription.mailbox)? {
+            Some(request) if subscription.has_passed_replies(&request, schedule) => {
+                self.delete::<Subscription>(&subscription.mailbox).map(drop)
+            }
+            _ => self.put(subscription),
+        }
+    }
+
+    /// Returns the anonymous request whose replies arrive in `mailbox`.
+    pub(crate) fn get_polled_request(
+        &self,
+        mailbox: Mailbox,
+    ) -> StorageResult<Option<OpenRequest>> {
+        mailbox.get_request_id().map_or(Ok(None), |id| self.get(&id))
     }
 }

@@ -2,6 +2,8 @@ use std::{fs, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use qcf_protocol::{LogId, Record, constants::RECORD_SIZE};
+
 use super::*;
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -164,9 +166,59 @@ fn later_format_version_is_refused() {
     drop(create_profile(directory.path(), None, 0));
     let connection =
         rusqlite::Connection::open(directory.path().join(database::FILE_NAME)).unwrap();
-    connection.pragma_update(None, "user_version", 2).unwrap();
+    connection.pragma_update(None, "user_version", 99).unwrap();
     assert!(matches!(
         read_rows(directory.path(), None),
-        Err(ProfileErrorKind::UnsupportedVersion { found: 2, .. })
+        Err(ProfileErrorKind::UnsupportedVersion { found: 99, .. })
     ));
+}
+
+/// Writes what release 0.1 left after a killed fetch: a cursor and spooled pages, in a file without
+/// `auto_vacuum`.
+fn create_version_1_profile(directory: &Path, page_count: u64) {
+    let profile = Profile::open(directory, None).unwrap();
+    let subscription = migration::SubscriptionVersion1 {
+        mailbox: Mailbox::Own,
+        first_open_period: 3,
+        cursors: [(3, 200 * page_count)].into(),
+        poll_number: 7,
+    };
+    let create_page = |index| SpooledPage {
+        mailbox: Mailbox::Own,
+        log: LogId { period: 3, mailbox: 0 },
+        start: 200 * index,
+        records: vec![Record([1; RECORD_SIZE]); 200],
+    };
+    let write_rows = |transaction: &Transaction| {
+        (0..page_count).try_for_each(|index| transaction.put(&create_page(index)))?;
+        transaction.put(&subscription)
+    };
+    profile.write(write_rows).unwrap();
+    let connection = rusqlite::Connection::open(directory.join(database::FILE_NAME)).unwrap();
+    connection.execute_batch("PRAGMA auto_vacuum = NONE; VACUUM; PRAGMA user_version = 1").unwrap();
+}
+
+#[test]
+fn version_1_keeps_its_cursors_and_spool_and_can_shrink() {
+    let directory = tempfile::tempdir().unwrap();
+    create_version_1_profile(directory.path(), 30);
+    let open = || Profile::open(directory.path(), None).unwrap();
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(open))));
+
+    let profile = open();
+    let subscription = profile.read(|it| it.get::<Subscription>(&Mailbox::Own)).unwrap().unwrap();
+    assert_eq!((subscription.first_open_period, subscription.poll_number), (3, 7));
+    assert_eq!(subscription.cursors, [(3, 6000)].into());
+    let completeness = profile.get_completeness().unwrap();
+    assert_eq!(completeness.count_unchecked_mailboxes(), 1);
+    assert_eq!(completeness.untried_record_count, 6000);
+
+    let remove_pages = |transaction: &Transaction| {
+        let pages = transaction.list::<SpooledPage>()?;
+        pages.iter().try_for_each(|page| transaction.remove_spooled_page(page).map(drop))
+    };
+    profile.write(remove_pages).unwrap();
+    profile.release_free_pages().unwrap();
+    assert!(fs::metadata(directory.path().join(database::FILE_NAME)).unwrap().len() < 100_000);
+    assert_eq!(open().list_mailboxes().unwrap(), [Mailbox::Own]);
 }

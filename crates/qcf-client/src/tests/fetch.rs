@@ -157,7 +157,8 @@ async fn position_of_a_time_is_aligned_and_skips_no_later_record() {
     let time_ms = simulation.lock().ledger.time_ms;
     simulation.add_cover(simulation.get_log(&get_ada()), 700);
     let operation = simulation.create_core().start_operation();
-    assert_eq!(operation.find_position(&plan.selector, 0, time_ms).await.unwrap(), 992);
+    let search = operation.find_position(&plan.selector, 0, time_ms, Default::default(), |_, _| {});
+    assert_eq!(search.await.unwrap(), 992);
     let is_single_record =
         |call: &Call| !matches!(call.request, Request::Page(page) if page.end - page.start > 1);
     assert!(simulation.take_calls().iter().all(is_single_record));

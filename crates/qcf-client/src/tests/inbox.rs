@@ -10,8 +10,7 @@ use super::{
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, list_notes},
 };
 use crate::{
-    Address, Client, Error, FetchOptions, Freshness, KeyStatus, Profile, ProfileError,
-    ProfileErrorKind,
+    Address, Client, Error, FetchOptions, Freshness, Profile, ProfileError, ProfileErrorKind,
 };
 
 fn create_users() -> (Arc<Simulation>, User, User) {
@@ -153,28 +152,6 @@ async fn period_is_read_until_it_has_closed() {
     simulation.advance_time(DAY_MS);
     assert_eq!(list_notes(&reporter.fetch_fresh().await), ["late", "next"]);
     assert_eq!(reporter.fetch_fresh().await.logs.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn deleted_periods_are_reported_once_and_their_keys_erased() {
-    let (simulation, reporter, _) = create_users();
-    assert_eq!(reporter.fetch_fresh().await.key_status, Some(KeyStatus::Valid));
-    simulation.advance_time(3 * PERIOD_MS + DAY_MS);
-    assert_eq!(reporter.fetch_fresh().await.missed_periods, 0..2);
-    assert_eq!(reporter.get_profile().get_key_periods().unwrap(), Some(2..=5));
-    assert!(reporter.fetch_fresh().await.missed_periods.is_empty());
-}
-
-#[tokio::test(start_paused = true)]
-async fn request_that_arrives_after_the_keys_ran_out_is_read_after_a_renewal() {
-    let (simulation, reporter, source) = create_users();
-    simulation.advance_time(5 * PERIOD_MS);
-    assert!(matches!(reporter.fetch_fresh().await.key_status, Some(KeyStatus::Expiring { .. })));
-    simulation.advance_time(PERIOD_MS + DAY_MS);
-    let _ = source.send_saved(&get_ada(), "waiting").await;
-    assert_eq!(reporter.fetch_fresh().await.key_status, Some(KeyStatus::Expired));
-    reporter.store_credential(&simulation.issue_credential(&get_ada()));
-    assert_eq!(list_notes(&reporter.fetch_fresh().await), ["waiting"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,12 +3,15 @@
 //! They run in tokio's virtual time, so a duration counts round trips and is the same on any
 //! machine.
 
+mod completeness;
 mod fetch;
 mod inbox;
+mod kills;
 mod outbox;
 mod overload;
 mod privacy;
 mod replies;
 mod simulation;
+mod spool;
 mod submit;
 mod user;

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    sync::mpsc,
     time::Duration,
 };
 
@@ -12,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     simulation::{Behavior, Simulation},
-    user::{User, create_note, get_ada},
+    user::{User, block_decryption, create_note, get_ada},
 };
 use crate::{Address, FetchOptions, Mailbox, WatchEvent, profile::Subscription};
 
@@ -45,10 +44,11 @@ async fn calls_are_the_same_whether_or_not_anything_decrypts() {
         &addresses.find(|address| simulation.get_log(address) == log).unwrap(),
     );
     let reporter = User::register(&simulation, &get_ada());
+    let sender = User::register(&simulation, &addresses.next().unwrap());
     for _ in 0..3 {
         simulation.add_cover(log, 200);
-        let _ = neighbour.send(&get_ada(), &create_note("anonymous")).await.unwrap();
-        let _ = neighbour.send_named(&get_ada(), &create_note("named")).await.unwrap();
+        let _ = sender.send(&get_ada(), &create_note("anonymous")).await.unwrap();
+        let _ = sender.send_named(&get_ada(), &create_note("named")).await.unwrap();
         simulation.post_notice(&get_ada(), simulation.issue_credential(&get_ada()).certificate);
     }
     let (reporter_requests, reporter_count) = observe_fetches(&simulation, &reporter).await;
@@ -64,14 +64,7 @@ async fn download_and_cursor_finish_while_decryption_is_blocked() {
     simulation.add_cover(simulation.get_log(&get_ada()), 12_000);
     let reporter = User::register(&simulation, &get_ada());
     let client = reporter.reopen().with_thread_count(1);
-    let (release_sender, release_receiver) = mpsc::channel::<()>();
-    let (blocked_sender, blocked_receiver) = mpsc::channel();
-    let (blocker, release_receiver) = (client.clone(), Mutex::new(release_receiver));
-    std::thread::spawn(move || {
-        let block = |_: &()| blocked_sender.send(()).map(|()| release_receiver.lock().recv());
-        blocker.get_decryptor().unwrap().map_in_parallel(&[()], block)
-    });
-    blocked_receiver.recv().unwrap();
+    let release_sender = block_decryption(&client);
 
     let get_cursor = || {
         let subscription =

@@ -4,15 +4,11 @@ use qcf_protocol::{LogId, Request};
 
 use super::{
     simulation::Simulation,
-    user::{DAY_MS, User, create_note, get_ada, list_notes},
+    user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
     Address, Credential, Error, FetchOptions, InputError, Mailbox, MessageKind, SendReport,
 };
-
-fn get_bob() -> Address {
-    Address::parse("bob@firm.example").unwrap()
-}
 
 #[track_caller]
 fn expect_input_error(result: Result<SendReport, Error>) -> InputError {
@@ -126,7 +122,7 @@ async fn reply_mailboxes_take_turns() {
     let ids =
         [source.send_saved(&get_ada(), "a").await.id, source.send_saved(&get_ada(), "b").await.id];
     for id in ids.into_iter().cycle().take(5) {
-        assert_eq!(source.fetch_fresh().await.mailbox, Mailbox::Reply(id.unwrap()));
+        assert_eq!(source.fetch_next().await.mailbox, Mailbox::Reply(id.unwrap()));
     }
 }
 

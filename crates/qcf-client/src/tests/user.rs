@@ -1,10 +1,14 @@
 //! A [`Client`] with a temporary profile on a [`Simulation`].
 
-use std::{ops::Deref, sync::Arc};
+use std::{
+    ops::Deref,
+    sync::{Arc, mpsc},
+};
 
 use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{
-    LogId, Submission,
+    LogId, Record, Submission,
+    constants::RECORD_SIZE,
     registration::{Claim, Notice, OwnershipCertificate, to_seconds},
 };
 use tempfile::TempDir;
@@ -28,6 +32,10 @@ pub fn get_ada() -> Address {
     Address::parse("ada@news.example").unwrap()
 }
 
+pub fn get_bob() -> Address {
+    Address::parse("bob@firm.example").unwrap()
+}
+
 pub fn create_note(text: &str) -> Note {
     Note::new(text).unwrap()
 }
@@ -36,7 +44,30 @@ pub fn list_notes(report: &FetchReport) -> Vec<&str> {
     report.messages.iter().map(|message| message.note.as_str()).collect()
 }
 
+/// Occupies the only decryption thread of `client` until the result is dropped.
+pub fn block_decryption(client: &Client) -> mpsc::Sender<()> {
+    let (release_sender, release_receiver) = mpsc::channel::<()>();
+    let (blocked_sender, blocked_receiver) = mpsc::channel();
+    let client = client.clone();
+    std::thread::spawn(move || {
+        let block =
+            |receiver: mpsc::Receiver<()>| blocked_sender.send(()).map(|()| receiver.recv());
+        client.get_decryptor().unwrap().map_in_parallel(vec![release_receiver], block)
+    });
+    blocked_receiver.recv().unwrap();
+    release_sender
+}
+
 impl Simulation {
+    /// Appends records whose point is invalid, so that a trial costs no pairing.
+    pub fn add_invalid_records(&self, log: LogId, count: usize) {
+        let ledger = &mut self.lock().ledger;
+        let expiry_s = ledger.network.get_schedule().choose_expiry_s(ledger.time_ms);
+        let mut record = Record([0xff; RECORD_SIZE]);
+        record.0[..4].copy_from_slice(&expiry_s.to_le_bytes());
+        ledger.logs.entry(log).or_default().extend(std::iter::repeat_n(record, count));
+    }
+
     pub fn get_log(&self, address: &Address) -> LogId {
         let ledger = &self.lock().ledger;
         let period = ledger.network.get_schedule().get_period(ledger.time_ms);
@@ -82,7 +113,10 @@ impl Simulation {
 
 impl User {
     pub fn new(simulation: &Arc<Simulation>) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        Self::open(simulation, tempfile::tempdir().unwrap())
+    }
+
+    pub fn open(simulation: &Arc<Simulation>, directory: TempDir) -> Self {
         Self {
             client: open_client(simulation, &directory),
             directory,
@@ -111,8 +145,12 @@ impl User {
         report
     }
 
+    pub async fn fetch_next(&self) -> FetchReport {
+        self.fetch(&FetchOptions::default()).await.unwrap()
+    }
+
     pub async fn fetch_fresh(&self) -> FetchReport {
-        let report = self.fetch(&FetchOptions::default()).await.unwrap();
+        let report = self.fetch_next().await;
         assert_eq!(report.freshness, Freshness::Fresh);
         report
     }

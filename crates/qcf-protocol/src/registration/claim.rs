@@ -33,10 +33,16 @@ pub struct ChallengeWork {
 }
 
 impl Claim {
-    /// Returns the periods whose keys this claim earns: the previous, current and future ones.
+    /// Returns the period of the claim's time.
+    pub fn get_period(&self, network: &Network) -> u32 {
+        network.get_schedule().get_period(u64::from(self.time_s) * 1000)
+    }
+
+    /// Returns the periods whose keys this claim earns: every one that the servers retain at its
+    /// time, and the future ones.
     pub fn get_periods(&self, network: &Network) -> RangeInclusive<u32> {
-        let period = network.get_schedule().get_period(u64::from(self.time_s) * 1000);
-        period.saturating_sub(1)..=period.saturating_add(FUTURE_PERIOD_COUNT)
+        let retained = network.get_schedule().get_retained_periods(u64::from(self.time_s) * 1000);
+        *retained.start()..=retained.end().saturating_add(FUTURE_PERIOD_COUNT)
     }
 
     /// Returns the IBE identity of each of [`Self::get_periods`].
@@ -58,7 +64,9 @@ impl Claim {
 
     /// Returns the bytes that each server signs as its ownership token.
     pub fn encode_token_message(&self, network: &Network) -> Vec<u8> {
-        let periods = self.get_periods(network).into_inner();
+        // Stored certificates sign this range, which omits a period that is about to be deleted.
+        let period = self.get_period(network);
+        let periods = (period.saturating_sub(1), period.saturating_add(FUTURE_PERIOD_COUNT));
         encode_labeled("qcf-v1-ownership", &(network.get_id(), self, periods))
     }
 

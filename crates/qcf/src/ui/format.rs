@@ -1,11 +1,10 @@
 //! Values as HTML. `html!` escapes markup; these also make control characters visible.
 
 use maud::{Markup, html};
-use qcf_client::{Address, Digest};
+use qcf_client::Address;
 
+pub use crate::describe::format_short_id;
 use crate::terminal::{escape_line, escape_text};
-
-const SHORT_ID_LENGTH: usize = 8;
 
 /// Isolates a stranger's text, so that its direction and its combining marks affect nothing around
 /// it.
@@ -25,10 +24,6 @@ pub fn render_address(address: &Address) -> Markup {
 
 pub fn render_line(text: &str) -> Markup {
     html! { bdi { (escape_line(text)) } }
-}
-
-pub fn format_short_id(id: &Digest) -> String {
-    id.to_string()[..SHORT_ID_LENGTH].to_owned()
 }
 
 /// Groups the digits by three.

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use clap::Args;
-use qcf_client::{FetchOptions, FetchReport, Freshness, Mailbox};
-use serde_json::json;
+use qcf_client::{FetchOptions, FetchReport, Freshness, KeyStatus, Mailbox};
+use serde::Serialize;
+use serde_json::{Value, json};
 
 use super::{
+    completeness::CompletenessJson,
     context::{ClientArguments, convert_error},
-    render::{format_message_count, list_warnings, render_messages},
+    render::{MessageJson, format_message_count, render_messages},
 };
 use crate::{
-    describe::{describe_foreign_registration, format_time},
+    describe::{describe_completeness, format_short_id, format_time},
     outcome::{CommandResult, Exit, Format, Report, print_warning},
     progress::Progress,
     runtime::block_on,
@@ -19,8 +21,8 @@ use crate::{
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Read the replies to this request [default: the profile's own mailbox, or else the reply
-    /// mailbox polled longest ago]
+    /// Read the replies to this request, and label the result by their mailbox alone [default: the
+    /// next mailbox in turn; the result is stale until all are checked]
     #[arg(long, value_name = "ID")]
     request: Option<String>,
     /// Stop after about this long with a stale result; the next fetch continues from there
@@ -28,6 +30,15 @@ pub struct Arguments {
     time_budget_s: Option<u32>,
     #[command(flatten)]
     client: ClientArguments,
+}
+
+#[derive(Serialize)]
+struct FetchJson<'a> {
+    #[serde(flatten)]
+    download: Value,
+    #[serde(flatten)]
+    completeness: CompletenessJson,
+    messages: Vec<MessageJson<'a>>,
 }
 
 pub fn run(arguments: Arguments, format: Format) -> CommandResult {
@@ -49,26 +60,31 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
             "records: {downloaded}/{total} downloaded, {decrypted} decrypted"
         ));
     });
-    let report = block_on(async move { client.fetch(&options).await.map_err(convert_error) })?;
+    let profile = client.get_profile().clone();
+    let result = block_on(async move { client.fetch(&options).await.map_err(convert_error) });
 
-    let mut warnings = list_warnings(&report);
-    warnings.extend(report.messages.iter().filter_map(describe_foreign_registration));
-    warnings.iter().for_each(print_warning);
+    // Stored warnings are shown even if the fetch has failed.
+    let completeness = match &result {
+        Ok(report) => report.completeness.clone(),
+        Err(_) => profile.get_completeness().map_err(convert_error)?,
+    };
+    let notices = profile.list_foreign_registrations().map_err(convert_error)?;
+    let completeness = CompletenessJson::new(&completeness, &notices);
+    completeness.warnings.iter().for_each(print_warning);
+    let report = result?;
     let (messages, text) = render_messages(&report.messages, format);
     let mailboxes = report.logs.iter().map(|range| {
         json!({ "period": range.log.period, "mailbox": range.log.mailbox, "start": range.positions.start, "end": range.positions.end })
     });
-    let json = json!({
+    let download = json!({
         "freshness": report.freshness,
         "time_ms": report.time_ms,
-        "request_id": if let Mailbox::Reply(id) = report.mailbox { Some(id) } else { None },
+        "request_id": report.mailbox.get_request_id(),
         "bytes_sent": report.traffic.bytes_sent,
         "bytes_received": report.traffic.bytes_received,
         "mailboxes": mailboxes.collect::<Vec<_>>(),
-        "missed_periods": report.missed_periods.clone().collect::<Vec<_>>(),
-        "warnings": warnings,
-        "messages": messages,
     });
+    let json = FetchJson { download, completeness, messages };
     let exit = if report.freshness == Freshness::Fresh { Exit::Done } else { Exit::Stale };
     Ok(Report::new(json, text + &summarize_fetch(&report)).with_exit(exit))
 }
@@ -81,16 +97,33 @@ fn summarize_fetch(report: &FetchReport) -> String {
             log.period, log.mailbox, positions.start, positions.end
         )
     });
-    let time = format_time(report.time_ms);
-    let freshness = match report.freshness {
-        Freshness::Fresh => format!("Fresh: complete up to {time}."),
-        Freshness::Stale => format!(
-            "STALE: verified, but later messages may be missing (checkpoint of {time}). Fetch again later."
-        ),
+    let subject = match report.mailbox {
+        Mailbox::Own => "your own mailbox".to_owned(),
+        Mailbox::Reply(id) => format!("the replies to request {}", format_short_id(&id)),
     };
     format!(
-        "{}. {freshness}{}",
+        "{}. {}\nRead {subject}, by a checkpoint of {}.{}",
         format_message_count(report.messages.len(), "new "),
+        describe_result(report),
+        format_time(report.time_ms),
         logs.collect::<String>()
     )
+}
+
+fn describe_result(report: &FetchReport) -> String {
+    let completeness = &report.completeness;
+    let (time_ms, sentence) =
+        (completeness.get_checked_time_ms(), describe_completeness(completeness));
+    match (report.freshness, completeness.get_freshness()) {
+        (Freshness::Fresh, _) if completeness.is_complete() => {
+            format!("Fresh: complete up to {}.", format_time(time_ms.unwrap_or(report.time_ms)))
+        }
+        (Freshness::Fresh, Freshness::Fresh) => sentence,
+        (Freshness::Fresh, Freshness::Stale) => format!("This mailbox is fresh. {sentence}"),
+        (Freshness::Stale, Freshness::Fresh) => "STALE. Fetch again later.".to_owned(),
+        _ if completeness.key_status == Some(KeyStatus::Expired) => {
+            format!("STALE. {sentence} Run `qcf register`, and fetch again.")
+        }
+        _ => format!("STALE. {sentence} Fetch again later, or run `qcf watch`."),
+    }
 }

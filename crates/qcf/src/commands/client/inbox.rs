@@ -1,17 +1,17 @@
 //! `qcf inbox` and `qcf delete`.
 
-use std::collections::BTreeMap;
-
 use clap::Args;
 use qcf_client::{Message, Profile, ProfileError};
+use serde::Serialize;
 use serde_json::json;
 
 use super::{
+    completeness::CompletenessJson,
     context::{ProfileArguments, convert_error},
-    render::{format_message_count, render_messages},
+    render::{MessageJson, format_message_count, render_messages},
 };
 use crate::{
-    describe::describe_foreign_registration,
+    describe::describe_completeness,
     outcome::{CommandResult, Format, Report, print_warning},
 };
 
@@ -34,17 +34,30 @@ pub struct DeleteArguments {
     profile: ProfileArguments,
 }
 
+#[derive(Serialize)]
+struct InboxJson<'a> {
+    #[serde(flatten)]
+    completeness: CompletenessJson,
+    messages: Vec<MessageJson<'a>>,
+}
+
 pub fn run_list(arguments: ListArguments, format: Format) -> CommandResult {
     arguments.profile.warn_if_new();
     let profile = arguments.profile.open_profile()?;
+    let completeness = profile.get_completeness().map_err(convert_error)?;
     let messages = match arguments.last {
         Some(count) => list_last_messages(&profile, count),
         None => profile.list_messages(),
     };
     let messages = messages.map_err(convert_error)?;
-    let (json, text) = render_messages(&messages, format);
+    let mut unlisted_notices = profile.list_foreign_registrations().map_err(convert_error)?;
+    unlisted_notices.retain(|notice| !messages.contains(notice));
     let summary = format_message_count(messages.len(), "");
-    Ok(Report::new(BTreeMap::from([("messages", json)]), text + &summary + "."))
+    let summary = format!("{summary}. {}", describe_completeness(&completeness));
+    let completeness = CompletenessJson::new(&completeness, &unlisted_notices);
+    completeness.warnings.iter().for_each(print_warning);
+    let (messages, text) = render_messages(&messages, format);
+    Ok(Report::new(InboxJson { completeness, messages }, text + &summary))
 }
 
 pub fn run_delete(arguments: DeleteArguments) -> CommandResult {
@@ -57,12 +70,9 @@ pub fn run_delete(arguments: DeleteArguments) -> CommandResult {
     Ok(Report::new(json!({ "deleted": ids }), text))
 }
 
-/// Returns them oldest first, and warns of each foreign registration among the older ones.
+/// Returns them oldest first.
 fn list_last_messages(profile: &Profile, count: u32) -> Result<Vec<Message>, ProfileError> {
     let mut messages = profile.list_newest_messages(0, count)?;
     messages.reverse();
-    let notices = profile.list_foreign_registrations()?;
-    let unlisted_notices = notices.iter().filter(|notice| !messages.contains(notice));
-    unlisted_notices.filter_map(describe_foreign_registration).for_each(print_warning);
     Ok(messages)
 }

@@ -1,6 +1,7 @@
 //! The commands of a source or a reporter.
 
 mod address;
+mod completeness;
 pub(super) mod context;
 mod fetch;
 mod inbox;
@@ -24,7 +25,7 @@ pub enum Command {
     Register(Box<register::Arguments>),
     /// Send a contact request; it needs no registration
     Send(send::SendArguments),
-    /// Download, verify and decrypt what is new in one mailbox
+    /// Download, verify and decrypt what is new in the next mailbox of the profile
     Fetch(fetch::Arguments),
     /// Keep fetching every mailbox of the profile, each on its own random schedule
     Watch(watch::Arguments),
@@ -38,6 +39,8 @@ pub enum Command {
     Outbox(outbox::Arguments),
     /// Overwrite fetched messages or outbox entries in the profile (offline)
     Delete(inbox::DeleteArguments),
+    /// End the warning that messages may have been missed (offline)
+    Dismiss(completeness::DismissArguments),
     /// Verify or export a receipt (offline)
     #[command(subcommand)]
     Receipt(receipt::Command),
@@ -59,6 +62,7 @@ impl Command {
             Self::Reply(arguments) => send::run_reply(arguments),
             Self::Outbox(arguments) => outbox::run(arguments),
             Self::Delete(arguments) => inbox::run_delete(arguments),
+            Self::Dismiss(arguments) => completeness::run_dismiss(arguments),
             Self::Receipt(command) => receipt::run(command),
             Self::Address(arguments) => address::run(arguments),
             Self::Passphrase(arguments) => passphrase::run(arguments),

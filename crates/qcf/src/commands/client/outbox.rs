@@ -7,9 +7,10 @@ use serde_json::{Value, json};
 use super::context::{ClientArguments, convert_error};
 use crate::{
     describe::encode_session_key,
-    outcome::{CommandResult, Report},
+    outcome::{CommandError, CommandResult, Report},
     progress::Progress,
     runtime::block_on,
+    terminal::quote_text,
 };
 
 #[derive(Args)]
@@ -25,12 +26,17 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let _progress = Progress::start("resolving unknown outcomes");
         client.resolve_outbox().await.map_err(convert_error)
     })?;
-    let (json, lines): (Vec<_>, String) = entries.iter().map(render_entry).unzip();
+    let render_with_note = |entry: &OutboxEntry| {
+        let draft = client.get_profile().get_sent_draft(&entry.get_id()).map_err(convert_error)?;
+        Ok(render_entry(entry, draft.as_ref().map(|draft| draft.note.as_str())))
+    };
+    let (json, lines): (Vec<_>, String) =
+        entries.iter().map(render_with_note).collect::<Result<_, CommandError>>()?;
     let text = if entries.is_empty() { "The outbox is empty.".to_owned() } else { lines };
     Ok(Report::new(json!({ "entries": json }), text))
 }
 
-fn render_entry(entry: &OutboxEntry) -> (Value, String) {
+fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {
     let (id, log) = (entry.get_id(), entry.get_log());
     let (outcome, position, detail) = match &entry.status {
         SendStatus::Saved(proof) => {
@@ -53,7 +59,8 @@ fn render_entry(entry: &OutboxEntry) -> (Value, String) {
     let recipient = entry.address.as_ref().map_or("an anonymous source", Address::as_str);
     let key_line =
         session_key.as_ref().map(|key| format!("  session key {key}\n")).unwrap_or_default();
-    let text = format!("{id}\n  {title} {recipient}: {outcome} ({detail})\n{key_line}");
+    let note_lines = note.map(|note| quote_text(note, "  | ") + "\n").unwrap_or_default();
+    let text = format!("{id}\n  {title} {recipient}: {outcome} ({detail})\n{key_line}{note_lines}");
     let json = json!({
         "id": id,
         "outcome": outcome,
@@ -63,6 +70,7 @@ fn render_entry(entry: &OutboxEntry) -> (Value, String) {
         "mailbox": log.mailbox,
         "position": position,
         "session_key": session_key,
+        "note": note,
     });
     (json, text)
 }

@@ -1,13 +1,10 @@
-//! Messages and fetch warnings, as JSON and as text.
+//! Messages, as JSON and as text.
 
-use qcf_client::{Address, Digest, FetchReport, Message, MessageKind};
+use qcf_client::{Address, Digest, Message, MessageKind};
 use serde::Serialize;
 
 use crate::{
-    describe::{
-        describe_foreign_registration, describe_key_status, describe_missed_periods,
-        describe_notice, encode_session_key,
-    },
+    describe::{describe_foreign_registration, describe_notice, encode_session_key},
     outcome::Format,
     terminal::quote_text,
 };
@@ -93,13 +90,6 @@ pub fn format_message(message: &Message) -> String {
         "{title}\n  id {id}\n  period {}, mailbox {}, position {position}\n{body}",
         log.period, log.mailbox
     )
-}
-
-/// Returns what the user should know about a fetch, apart from its messages and its freshness.
-pub fn list_warnings(report: &FetchReport) -> Vec<String> {
-    let key_warning =
-        report.key_status.and_then(|status| describe_key_status(status, "Run `qcf register`"));
-    describe_missed_periods(&report.missed_periods).into_iter().chain(key_warning).collect()
 }
 
 pub fn format_message_count(count: usize, adjective: &str) -> String {

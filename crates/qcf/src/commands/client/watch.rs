@@ -3,14 +3,16 @@
 use std::{collections::BTreeMap, sync::mpsc, thread, time::Duration};
 
 use clap::Args;
-use qcf_client::{Freshness, Mailbox, Message, WatchEvent};
-use serde_json::json;
+use qcf_client::{Completeness, Freshness, Mailbox, Message, WatchEvent};
+use serde::Serialize;
 
 use super::{
+    completeness::{CompletenessJson, list_warnings},
     context::{ClientArguments, convert_error},
-    render::{MessageJson, format_message, format_message_count, list_warnings},
+    render::{MessageJson, format_message, format_message_count},
 };
 use crate::{
+    describe::describe_completeness,
     outcome::{CommandResult, Format, Report, print_diagnostic, print_line, print_warning},
     runtime::{block_on, listen_for_termination},
 };
@@ -30,10 +32,22 @@ pub struct Arguments {
     client: ClientArguments,
 }
 
+#[derive(Serialize)]
+struct WatchJson<'a> {
+    fetch_count: u64,
+    message_count: usize,
+    #[serde(flatten)]
+    completeness: CompletenessJson,
+    messages: Vec<MessageJson<'a>>,
+}
+
 /// Prints events, and each problem once while it lasts.
 struct Printer {
     format: Format,
-    problems: BTreeMap<Mailbox, Vec<String>>,
+    problems: BTreeMap<Mailbox, &'static str>,
+    warnings: Vec<String>,
+    /// Whether the profile was fresh when its completeness was last printed.
+    was_fresh: bool,
     messages: Vec<Message>,
     message_count: usize,
     fetch_count: u64,
@@ -41,13 +55,20 @@ struct Printer {
 
 pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let client = arguments.client.open_client()?;
-    let mailbox_count = client.get_profile().list_mailboxes().map_err(convert_error)?.len();
+    let profile = client.get_profile().clone();
+    let completeness = profile.get_completeness().map_err(convert_error)?;
+    let notices = profile.list_foreign_registrations().map_err(convert_error)?;
+    let (mailbox_count, warnings) =
+        (completeness.mailboxes.len(), list_warnings(&completeness, &notices));
+    warnings.iter().for_each(print_warning);
     let interval_s = arguments.interval_s;
     let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
     let printer = thread::spawn(move || {
         let mut printer = Printer {
             format,
             problems: BTreeMap::new(),
+            warnings,
+            was_fresh: false,
             messages: Vec::new(),
             message_count: 0,
             fetch_count: 0,
@@ -69,11 +90,18 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     })?;
 
     let printer = printer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    let messages: Vec<_> = printer.messages.iter().map(MessageJson::new).collect();
-    let json = json!({ "fetch_count": printer.fetch_count, "message_count": printer.message_count, "messages": messages });
+    let completeness = profile.get_completeness().map_err(convert_error)?;
+    let notices = profile.list_foreign_registrations().map_err(convert_error)?;
+    let json = WatchJson {
+        fetch_count: printer.fetch_count,
+        message_count: printer.message_count,
+        completeness: CompletenessJson::new(&completeness, &notices),
+        messages: printer.messages.iter().map(MessageJson::new).collect(),
+    };
+    let summary = format_message_count(printer.message_count, "new ");
     Ok(Report::new(
         json,
-        format!("Stopped after {}.", format_message_count(printer.message_count, "new ")),
+        format!("Stopped after {summary}. {}", describe_completeness(&completeness)),
     ))
 }
 
@@ -92,31 +120,39 @@ impl Printer {
             }
             WatchEvent::Fetched(report) => {
                 self.fetch_count += 1;
-                let mut problems = list_warnings(&report);
-                if report.freshness == Freshness::Stale {
-                    problems
-                        .push("The last fetch is stale: later messages may be missing.".to_owned());
-                }
-                self.print_problems(report.mailbox, problems);
+                let problem = (report.freshness == Freshness::Stale)
+                    .then_some("The last fetch is stale: later messages may be missing.");
+                self.print_problem(report.mailbox, problem);
+                self.print_completeness(&report.completeness);
             }
             WatchEvent::Unreachable(mailbox, _) => {
-                self.print_problems(
-                    mailbox,
-                    vec!["No server answers. Fetching continues.".to_owned()],
-                );
+                self.print_problem(mailbox, Some("No server answers. Fetching continues."));
             }
             _ => {}
         }
     }
 
-    fn print_problems(&mut self, mailbox: Mailbox, problems: Vec<String>) {
-        let previous = self.problems.entry(mailbox).or_default();
-        for problem in problems.iter().filter(|problem| !previous.contains(problem)) {
+    fn print_problem(&mut self, mailbox: Mailbox, problem: Option<&'static str>) {
+        let Some(problem) = problem else {
+            self.problems.remove(&mailbox);
+            return;
+        };
+        self.was_fresh = false;
+        if self.problems.insert(mailbox, problem) != Some(problem) {
             print_warning(problem);
         }
-        if problems.is_empty() && !previous.is_empty() {
-            print_diagnostic("The last fetch is fresh.");
+    }
+
+    fn print_completeness(&mut self, completeness: &Completeness) {
+        let warnings = list_warnings(completeness, &[]);
+        let new_warnings: Vec<_> =
+            warnings.iter().filter(|warning| !self.warnings.contains(warning)).collect();
+        new_warnings.iter().for_each(print_warning);
+        let is_fresh = completeness.get_freshness() == Freshness::Fresh;
+        if std::mem::replace(&mut self.was_fresh, is_fresh) != is_fresh || !new_warnings.is_empty()
+        {
+            print_diagnostic(&describe_completeness(completeness));
         }
-        *previous = problems;
+        self.warnings = warnings;
     }
 }

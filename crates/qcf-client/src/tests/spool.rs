@@ -1,0 +1,151 @@
+//! Fetches that a small disk or a short time budget cuts into parts.
+
+use std::{fs, ops::Range, sync::Arc, time::Duration};
+
+use qcf_protocol::{LogId, Request};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    simulation::{Behavior, Simulation},
+    user::{DAY_MS, User, block_decryption, create_note, get_ada, list_notes},
+};
+use crate::{Client, FetchOptions, FetchReport, Freshness, MailboxState};
+
+const DISK_SIZE: u64 = 3 << 20;
+/// 5.2 MB.
+const RECORD_COUNT: u64 = 16_000;
+
+/// Returns a mailbox that is larger than the disk, and whose last record is a request.
+async fn create_large_mailbox() -> Arc<Simulation> {
+    let simulation = Simulation::new(4);
+    simulation.add_invalid_records(simulation.get_log(&get_ada()), RECORD_COUNT as usize - 1);
+    let _ = User::new(&simulation).send_saved(&get_ada(), "last").await;
+    simulation
+}
+
+fn get_file_size(user: &User) -> u64 {
+    fs::metadata(user.directory.path().join("profile.db")).unwrap().len()
+}
+
+fn open_on_small_disk(user: &User) -> Client {
+    let client = user.reopen().with_thread_count(1);
+    client.get_profile().limit_file_size(DISK_SIZE);
+    client
+}
+
+async fn fetch_positions(client: &Client, options: &FetchOptions) -> Range<u64> {
+    client.fetch(options).await.unwrap().logs[0].positions.clone()
+}
+
+/// Runs a fetch whose decryption never advances, and cancels it after its download.
+async fn download_without_decryption(client: &Client, options: &FetchOptions) {
+    let client = client.clone().with_thread_count(1);
+    let _blocker = block_decryption(&client);
+    let wait_for_download = async {
+        let get_state = || client.get_profile().get_completeness().unwrap().mailboxes[0].state;
+        while get_state() == MailboxState::Due {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        result = client.fetch(options) => panic!("{result:?}"),
+        result = timeout(Duration::from_secs(120), wait_for_download) => result.unwrap(),
+    }
+    // The blocked batch must not commit once it is released.
+    client.get_profile().kill_after_writes(0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn mailbox_larger_than_the_disk_is_read_in_parts() {
+    let simulation = create_large_mailbox().await;
+    for options in
+        [FetchOptions::default(), FetchOptions::default().with_time_budget(Duration::from_secs(30))]
+    {
+        let reporter = User::register(&simulation, &get_ada());
+        let (client, mut position) = (open_on_small_disk(&reporter), 0);
+        let report: FetchReport = loop {
+            let report = client.fetch(&options).await.unwrap();
+            let Range { start, end } = report.logs[0].positions;
+            assert!(start == position && end > start && end - start < 2000, "{start}..{end}");
+            position = end;
+            if report.freshness == Freshness::Fresh {
+                break report;
+            }
+        };
+        assert_eq!((position, list_notes(&report)), (RECORD_COUNT, vec!["last"]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_that_holds_less_than_it_reports_does_not_end_the_fetch() {
+    let simulation = create_large_mailbox().await;
+    let reporter = User::register(&simulation, &get_ada());
+    let profile = reporter.get_profile().clone();
+    // The limit comes after the allowance is set, and is below one batch of pages.
+    let options = FetchOptions::default().with_progress(move |_| profile.limit_file_size(200_000));
+    let report = reporter.fetch(&options).await.unwrap();
+    assert_eq!((report.freshness, list_notes(&report)), (Freshness::Fresh, vec!["last"]));
+}
+
+/// Runs in real time, because virtual time stops while a blocking task runs.
+#[tokio::test]
+async fn next_download_is_the_same_however_far_decryption_came() {
+    let simulation = create_large_mailbox().await;
+    // 1,000 records are assured in this time, and a window holds 1,598.
+    let budgeted = FetchOptions::default().with_time_budget(Duration::from_secs(15));
+    for (options, expected) in [(FetchOptions::default(), 1536..3072), (budgeted, 1536..2560)] {
+        let [fast, slow] = [(); 2].map(|()| User::register(&simulation, &get_ada()));
+        fetch_positions(&open_on_small_disk(&fast), &options).await;
+        download_without_decryption(&open_on_small_disk(&slow), &options).await;
+        assert_eq!(slow.get_profile().get_completeness().unwrap().untried_record_count, 1536);
+        for user in [fast, slow] {
+            assert_eq!(fetch_positions(&open_on_small_disk(&user), &options).await, expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn file_shrinks_once_its_spool_is_decrypted() {
+    let simulation = create_large_mailbox().await;
+    let reporter = User::register(&simulation, &get_ada());
+    download_without_decryption(&reporter.reopen(), &FetchOptions::default()).await;
+    let completeness = reporter.get_profile().get_completeness().unwrap();
+    assert_eq!(completeness.untried_record_count, RECORD_COUNT);
+    assert!(!completeness.is_complete() && get_file_size(&reporter) > 5_000_000);
+
+    assert_eq!(list_notes(&reporter.fetch_fresh().await), ["last"]);
+    assert!(get_file_size(&reporter) < 100_000, "{} bytes", get_file_size(&reporter));
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_for_the_start_of_a_reply_mailbox_continues_in_the_next_fetch() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    for mailbox in 0..2 {
+        simulation.add_invalid_records(LogId { period: 0, mailbox }, 20_000);
+    }
+    simulation.advance_time(2 * DAY_MS);
+    let id = source.send_saved(&get_ada(), "hello").await.id.unwrap();
+    reporter.fetch_fresh().await;
+    let _ = reporter.reply(&id, &create_note("answer")).await.unwrap();
+
+    // Each call takes 2 s, so a fetch has time for the head and 3 of the 10 probes.
+    simulation.set_all(Behavior::Congested);
+    let options = FetchOptions::default().with_time_budget(Duration::from_secs(9));
+    let mut first_probes = Vec::new();
+    let report = loop {
+        simulation.take_calls();
+        let report = source.reopen().fetch(&options).await.unwrap();
+        if report.freshness == Freshness::Fresh {
+            break report;
+        }
+        let first_probe = simulation.take_calls().into_iter().find_map(|call| match call.request {
+            Request::Page(page) => Some(page.start),
+            _ => None,
+        });
+        assert!(!first_probes.contains(&first_probe), "{first_probes:?}");
+        first_probes.push(first_probe);
+    };
+    assert!(first_probes.len() >= 2);
+    assert_eq!((report.logs[0].positions.start, list_notes(&report)), (20_000, vec!["answer"]));
+}
