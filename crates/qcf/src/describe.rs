@@ -1,9 +1,6 @@
 //! The sentences and values that both the command line and the local page show.
 
-use std::{
-    ops::Range,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::time::{Duration, UNIX_EPOCH};
 
 use qcf_client::{
     Completeness, Digest, KeyStatus, Mailbox, Message, MessageKind, SessionKey, Warning,
@@ -62,17 +59,6 @@ pub fn describe_warning(warning: &Warning) -> String {
     };
     let (start, end) = (format_time(warning.times_ms.start), format_time(warning.times_ms.end));
     format!("{subject} between {start} and {end} may have been missed: {cause}.")
-}
-
-pub fn describe_missed_periods(missed: &Range<u32>) -> Option<String> {
-    let periods = match missed.len() {
-        0 => return None,
-        1 => format!("period {}", missed.start),
-        _ => format!("periods {} to {}", missed.start, missed.end - 1),
-    };
-    Some(format!(
-        "The servers deleted {periods} before this profile had read to the end; messages may have been missed."
-    ))
 }
 
 /// `action` is the imperative that tells the user to register.

@@ -106,6 +106,27 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await reporter.delete(request.id)
         self.assertEqual((await reporter.list_inbox()).messages, [notice])
 
+    async def test_fetch_is_fresh_only_when_every_mailbox_is_checked(self) -> None:
+        reporter = await self.register_client("di@news.example")
+        sent = await reporter.send("di@news.example", "Anonymous")
+        assert sent.id is not None
+        report = await reporter.fetch()
+        self.assertFalse(report.is_fresh)
+        self.assertEqual(
+            [(it.request_id, it.state) for it in report.completeness.mailboxes],
+            [(None, qcf.MailboxState.CHECKED), (sent.id, qcf.MailboxState.DUE)],
+        )
+        page = await reporter.list_inbox()
+        self.assertEqual(page.completeness.unchecked_mailbox_count, 1)
+
+        await reporter.reply(sent.id, "Answer")
+        self.assertEqual((await reporter.fetch()).messages[0].note, "Answer")
+        self.assertTrue((await reporter.fetch()).is_fresh)
+        self.assertTrue((await reporter.get_completeness()).is_complete)
+        self.assertEqual((await reporter.list_outbox())[0].note, "Anonymous")
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "no warning"):
+            await reporter.dismiss_warning(sent.id)
+
     async def test_receipt_verifies_unless_it_is_altered(self) -> None:
         source = await self.open_client("source")
         receipt = (await source.send("nobody@news.example", "")).receipt

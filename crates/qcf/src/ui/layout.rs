@@ -10,7 +10,10 @@ use maud::{DOCTYPE, Markup, html};
 use qcf_client::{Address, Error, InputError};
 
 use super::{App, form::PostedForm, format::render_address};
-use crate::{describe::describe_foreign_registration, terminal::escape_text};
+use crate::{
+    describe::{describe_foreign_registration, describe_key_status, describe_warning},
+    terminal::escape_text,
+};
 
 /// The inbox lists every notice; a banner on each page needs only the latest.
 const MAX_NOTICE_BANNER_COUNT: usize = 3;
@@ -57,9 +60,10 @@ pub struct PageError {
 impl App {
     /// Puts `content` in the frame, below the warnings that every page shows.
     pub(super) async fn render_page(&self, section: Section, content: Markup) -> PageResult {
-        let (address, notices) = self
+        let (address, notices, completeness) = self
             .use_profile(|profile| {
-                Ok((profile.get_address()?, profile.list_foreign_registrations()?))
+                let notices = profile.list_foreign_registrations()?;
+                Ok((profile.get_address()?, notices, profile.get_completeness()?))
             })
             .await?;
         let content = html! {
@@ -69,7 +73,15 @@ impl App {
                     a href={ "message?id=" (notice.id) } { "Open the notice" }
                 }
             }
-            @for warning in self.polling.list_warnings() { (render_banner(Tone::Caution, &warning)) }
+            @for warning in &completeness.warnings {
+                .banner.caution role="alert" {
+                    p { (describe_warning(warning)) }
+                    (render_action(&format!("dismiss?id={}", warning.get_id()), "Dismiss"))
+                }
+            }
+            @if let Some(warning) = completeness.key_status.and_then(|it| describe_key_status(it, "Register")) {
+                (render_banner(Tone::Caution, &warning))
+            }
             (content)
         };
         Ok(render_frame(Some(section), address.as_ref(), content))

@@ -11,6 +11,7 @@ mod client;
 mod clock;
 mod cluster;
 mod command_line;
+mod completeness;
 mod fixtures;
 mod founding;
 mod operations;

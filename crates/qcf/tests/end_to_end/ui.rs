@@ -13,21 +13,25 @@ use crate::harness::{TestClient, TestCluster, wait_until};
 const REPORTER: &str = "ada@news.example";
 
 /// A running `qcf ui`, which is killed on drop.
-struct TestUi {
+pub struct TestUi {
     process: Child,
     host: String,
     token: String,
 }
 
-struct Response {
+pub struct Response {
     status: u16,
     /// The headers and the body.
-    text: String,
+    pub text: String,
 }
 
 impl TestUi {
-    fn launch(client: &TestClient) -> Self {
-        let mut command = client.build_command(&["ui", "--interval-s", "1"]).0;
+    pub fn launch(client: &TestClient) -> Self {
+        Self::launch_with_interval(client, 1)
+    }
+
+    pub fn launch_with_interval(client: &TestClient, interval_s: u32) -> Self {
+        let mut command = client.build_command(&["ui", "--interval-s", &interval_s.to_string()]).0;
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
@@ -51,7 +55,7 @@ impl TestUi {
         Response { status: text.split(' ').nth(1).unwrap().parse().unwrap(), text }
     }
 
-    fn get(&self, page: &str) -> Response {
+    pub fn get(&self, page: &str) -> Response {
         self.send_raw(
             "GET",
             &format!("/{}/{page}", self.token),
@@ -60,7 +64,7 @@ impl TestUi {
         )
     }
 
-    fn post(&self, page: &str, form: &str) -> Response {
+    pub fn post(&self, page: &str, form: &str) -> Response {
         let headers = format!("Host: {0}\r\nOrigin: http://{0}", self.host);
         self.send_raw("POST", &format!("/{}/{page}", self.token), &headers, form)
     }
@@ -89,7 +93,7 @@ impl Response {
     }
 
     #[track_caller]
-    fn expect(&self, status: u16, part: &str) {
+    pub fn expect(&self, status: u16, part: &str) {
         assert!(
             self.status == status && self.text.contains(part),
             "expected {status} with {part:?}: {}",

@@ -5,14 +5,15 @@ use axum::{
     response::{IntoResponse, Redirect},
 };
 use maud::{Markup, html};
+use qcf_client::{Completeness, Error, InputError};
 
 use super::{
-    AppState,
+    AppState, IdQuery,
     message::{render_body, render_title},
     pagination::{PAGE_SIZE, PageQuery, Pagination},
 };
 use crate::{
-    describe::format_time,
+    describe::describe_completeness,
     ui::{
         format::{format_short_id, render_line},
         layout::{PageResult, Section, Tone, render_action, render_badge},
@@ -21,24 +22,21 @@ use crate::{
 };
 
 pub async fn show_inbox(app: AppState, Query(query): Query<PageQuery>) -> PageResult {
-    // In this order, the messages include every record of the downloads that the label describes.
-    let label =
-        app.polling.get_label(&app.use_profile(|profile| Ok(profile.list_mailboxes()?)).await?);
     let read_page = app.use_profile(move |profile| {
-        let is_decrypting = profile.has_undecrypted_records()?;
+        // In this order, the messages include every record that the label describes.
+        let completeness = profile.get_completeness()?;
         let pagination = Pagination::new(&query, profile.count_messages()?);
         let messages = profile.list_newest_messages(pagination.get_offset(), PAGE_SIZE)?;
-        Ok((is_decrypting, pagination, messages))
+        Ok((completeness, pagination, messages))
     });
-    let (is_decrypting, pagination, messages) = read_page.await?;
-    let label =
-        if is_decrypting && matches!(label, Label::Fresh { .. }) { Label::Checking } else { label };
+    let (completeness, pagination, messages) = read_page.await?;
+    let label = app.polling.get_label(&completeness);
     let content = html! {
         .heading {
             h1 { "Inbox" }
-            @if label != Label::NoMailbox { (render_action("fetch", "Check now")) }
+            @if !completeness.mailboxes.is_empty() { (render_action("fetch", "Check now")) }
         }
-        (render_label(&label))
+        (render_label(&label, &completeness))
         @if !messages.is_empty() {
             ol.list {
                 @for message in &messages {
@@ -69,19 +67,26 @@ pub async fn fetch_now(app: AppState) -> PageResult {
     Ok(Redirect::to("./").into_response())
 }
 
-fn render_label(label: &Label) -> Markup {
+pub async fn dismiss_warning(app: AppState, Query(query): Query<IdQuery>) -> PageResult {
+    app.use_profile(move |profile| match profile.dismiss_warnings(&[query.id.to_string()]) {
+        // It was dismissed in another tab, or has grown and is shown again.
+        Ok(_) | Err(Error::Input(InputError::UnknownWarning)) => Ok(()),
+        Err(error) => Err(error),
+    })
+    .await?;
+    Ok(Redirect::to("./").into_response())
+}
+
+fn render_label(label: &Label, completeness: &Completeness) -> Markup {
+    let sentence = describe_completeness(completeness);
     let (tone, name, text) = match label {
         Label::NoMailbox => return html! {},
-        Label::Checking => (
-            Tone::Neutral,
-            "Checking",
-            "Some requests or replies are not fetched yet. Reload in a moment.".to_owned(),
-        ),
-        Label::Fresh { time_ms } => {
-            (Tone::Good, "Fresh", format!("Verified complete up to {}.", format_time(*time_ms)))
-        }
-        Label::Stale { cause } => {
-            (Tone::Caution, "Stale", format!("Later messages may be missing: {cause}."))
+        Label::Checking => (Tone::Neutral, "Checking", format!("{sentence} Reload in a moment.")),
+        Label::Fresh => (Tone::Good, "Fresh", sentence),
+        Label::Incomplete => (Tone::Caution, "Incomplete", sentence),
+        Label::Stale { cause: None } => (Tone::Caution, "Stale", sentence),
+        Label::Stale { cause: Some(cause) } => {
+            (Tone::Caution, "Stale", format!("{cause} {sentence}"))
         }
     };
     html! { p.status role="status" { (render_badge(tone, name)) " " (render_line(&text)) } }

@@ -35,6 +35,7 @@ pub fn create_router() -> Router<Arc<App>> {
     Router::new()
         .route("/", get(inbox::show_inbox))
         .route("/fetch", post(inbox::fetch_now))
+        .route("/dismiss", post(inbox::dismiss_warning))
         .route("/message", get(message::show_message))
         .route("/delete-message", post(message::delete_message))
         .route("/write", get(write::show_form).post(write::send_form))
