@@ -4,7 +4,7 @@
 
 use qcf_fuzz::{CHECKPOINT, NETWORK};
 use qcf_protocol::registration::verify_notice;
-use qcf_protocol::{Address, LogId, Nonce, ReceiptFile, Request, Response};
+use qcf_protocol::{EpochRange, Address, LogId, Nonce, ReceiptFile, Request, Response};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(request) = Request::decode(bytes) {
@@ -26,7 +26,7 @@ fn check_request(request: Request) {
             NETWORK.get_schedule().admits_record(time_ms, period, submission.record.get_expiry_s());
         }
         Request::SubmitChange(change) => _ = change.verify(&NETWORK),
-        Request::Link(epoch) => _ = NETWORK.get_link(epoch),
+        Request::Transitions(epoch) => _ = EpochRange::starting_at(epoch).collect_links(&NETWORK),
         Request::Registration(_) => {}
     }
 }
@@ -48,7 +48,10 @@ fn check_response(response: Response) {
             let head = receipt.head.verify(&NETWORK, &CHECKPOINT, receipt.log).unwrap();
             let _ = head.verify_page(0..page.records.len() as u64, page);
         }
-        Response::Link(Some(link)) => _ = NETWORK.clone().add_link(*link),
-        Response::Link(None) | Response::Registration(_) | Response::Rejected(_) => {}
+        Response::Transitions(links) => {
+            let mut network = NETWORK.clone();
+            _ = links.into_iter().try_for_each(|link| network.add_link(link));
+        }
+        Response::Registration(_) | Response::Rejected(_) => {}
     }
 }

@@ -21,14 +21,14 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     assert!(SECRET.open_request(bytes).is_err());
 
     let key = SECRET.get_signed_key().clone().verify(&identity_key).unwrap();
-    let (request, opener) = key.seal_request(&Request::Link(1)).unwrap();
+    let (request, opener) = key.seal_request(&Request::Transitions(1)).unwrap();
     if let Ok((opened, _)) = SECRET.open_request(&apply_mask(&request, bytes)) {
-        assert_eq!(opened.unwrap(), Request::Link(1));
+        assert_eq!(opened.unwrap(), Request::Transitions(1));
     }
     let (_, sealer) = SECRET.open_request(&request).unwrap();
-    let response = sealer.seal_response(&Response::Link(None)).unwrap();
+    let response = sealer.seal_response(&Response::Transitions(Vec::new())).unwrap();
     if let Ok(opened) = opener.open_response(&apply_mask(&response, bytes)) {
-        assert_eq!(opened, Response::Link(None));
+        assert_eq!(opened, Response::Transitions(Vec::new()));
     }
 });
 

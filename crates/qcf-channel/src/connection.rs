@@ -4,7 +4,7 @@ use std::{
     net::Ipv4Addr,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -19,10 +19,11 @@ use tokio::{
     task::AbortHandle,
     time::{Instant, sleep, timeout},
 };
+use tokio_util::io::InspectReader;
 
 use crate::{
-    Answer, ChannelError, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
-    MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, socket::MeteredStream, tls,
+    Answer, ChannelError, LinkMeter, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
+    MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, tls,
 };
 
 /// 160 MB/s at a 100 ms round trip, so TCP limits a connection before HTTP/2 does.
@@ -37,8 +38,9 @@ const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the listener's idle timeout, so that a new request never races with its close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A last resort for a listener that answers pings only. Callers cancel much earlier.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
+/// A last resort for a listener that answers pings only. Callers cancel earlier, except on the
+/// slowest links.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The parameters of a [`Connection`].
 #[derive(Clone, Copy, Debug)]
@@ -69,19 +71,28 @@ impl Connection {
         pinned_key: &PublicKey,
         options: ConnectionOptions,
     ) -> Result<Self, ChannelError> {
+        Self::establish_with_meter(stream, pinned_key, options, Arc::default()).await
+    }
+
+    /// Like [`Self::establish`], and records the handshake, the pings and the reads in `meter`.
+    pub async fn establish_with_meter(
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        pinned_key: &PublicKey,
+        options: ConnectionOptions,
+        meter: Arc<LinkMeter>,
+    ) -> Result<Self, ChannelError> {
         let start = Instant::now();
-        let activity = Arc::new(Activity::default());
-        let stream = MeteredStream {
-            stream,
-            read_bytes: activity.read_bytes.clone(),
-            quota_bytes: usize::MAX,
-        };
+        let activity = Arc::new(Activity { meter, ..Activity::default() });
+        let reader_activity = activity.clone();
+        let stream = InspectReader::new(stream, move |bytes| reader_activity.record_read(bytes));
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         // The name is neither sent nor verified.
         let mut stream = tls::create_connector(pinned_key)?
             .connect(Ipv4Addr::UNSPECIFIED.into(), stream)
             .await?;
         let greeting = read_greeting(&mut stream).await?;
+        activity.meter.record_round_trip(start.elapsed());
+        activity.meter.record_response();
         let (sender, mut connection) = h2::client::Builder::new()
             .enable_push(false)
             .max_frame_size(MAX_FRAME_BYTES)
@@ -103,7 +114,7 @@ impl Connection {
         let monitor = Monitor {
             activity: activity.clone(),
             is_responsive: responsive_sender,
-            silence_timeout: options.silence_timeout + 2 * start.elapsed(),
+            silence_timeout: options.silence_timeout,
             ping_request: Notify::new(),
         };
         let driver = tokio::spawn(async move {
@@ -155,10 +166,9 @@ impl Connection {
             // If this fails, the listener has already answered or reset, and `response` reports it.
             let _ = stream.send_data(body, true);
             let (head, stream) = response.await?.into_parts();
-            Ok(Answer {
-                status: head.status,
-                body: read_body(stream, self.max_response_bytes, reservation).await?,
-            })
+            let body = read_body(stream, self.max_response_bytes, reservation).await?;
+            self.activity.meter.record_response();
+            Ok(Answer { status: head.status, body })
         })
         .await?
     }
@@ -205,7 +215,16 @@ async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> Result<Bytes, C
 struct Activity {
     /// The requests and pings that await an answer.
     pending_count: AtomicUsize,
-    read_bytes: Arc<AtomicUsize>,
+    /// Whether a byte has arrived in this monitor interval.
+    has_read: AtomicBool,
+    meter: Arc<LinkMeter>,
+}
+
+impl Activity {
+    fn record_read(&self, bytes: &[u8]) {
+        self.has_read.fetch_or(!bytes.is_empty(), Relaxed);
+        self.meter.record_read(bytes.len());
+    }
 }
 
 struct PendingRequest<'a>(&'a Activity);
@@ -236,9 +255,9 @@ impl Monitor {
     /// intervals, so that time during which this process did not run is excluded.
     async fn wait_until_expired(&self) {
         let (mut silence, mut idleness) = (Duration::ZERO, Duration::ZERO);
-        while silence < self.silence_timeout + CLOSE_TIMEOUT && idleness < IDLE_TIMEOUT {
+        while silence < self.get_silence_limit() + CLOSE_TIMEOUT && idleness < IDLE_TIMEOUT {
             sleep(MONITOR_INTERVAL).await;
-            if self.activity.read_bytes.swap(0, Relaxed) > 0 {
+            if self.activity.has_read.swap(false, Relaxed) {
                 (silence, idleness) = (Duration::ZERO, Duration::ZERO);
             } else if self.activity.pending_count.load(Relaxed) == 0 {
                 idleness += MONITOR_INTERVAL;
@@ -246,17 +265,26 @@ impl Monitor {
                 silence += MONITOR_INTERVAL;
                 self.ping_request.notify_waiters();
             }
-            let is_responsive = silence < self.silence_timeout;
+            let is_responsive = silence < self.get_silence_limit();
             self.is_responsive
                 .send_if_modified(|value| std::mem::replace(value, is_responsive) != is_responsive);
         }
+    }
+
+    fn get_silence_limit(&self) -> Duration {
+        self.silence_timeout + 2 * self.activity.meter.get_round_trip()
     }
 
     async fn send_pings(&self, mut ping_pong: PingPong) -> Result<(), h2::Error> {
         loop {
             self.ping_request.notified().await;
             let _pending = PendingRequest::new(&self.activity);
+            let meter = &self.activity.meter;
+            let (start, transfer_time_before) = (Instant::now(), meter.get_transfer_time());
             ping_pong.ping(Ping::opaque()).await?;
+            // The acknowledgement may have waited behind responses.
+            let transfer_time = meter.get_transfer_time() - transfer_time_before;
+            meter.record_round_trip(start.elapsed().saturating_sub(transfer_time));
         }
     }
 }

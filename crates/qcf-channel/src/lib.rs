@@ -8,6 +8,7 @@ mod body;
 mod budget;
 mod connection;
 mod listener;
+mod meter;
 mod socket;
 mod tls;
 
@@ -18,6 +19,7 @@ use bytes::Bytes;
 pub use connection::{Connection, ConnectionOptions};
 pub use http::StatusCode;
 pub use listener::{Limits, Service, serve};
+pub use meter::{LinkMeter, MAX_ROUND_TRIP};
 pub use socket::{bind_listener, connect_tcp};
 
 /// The largest greeting, in bytes.

@@ -20,13 +20,13 @@ use qcf_crypto::ed25519::SigningKey;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::{
     Answer, ChannelError, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
-    MAX_STREAMS_PER_CONNECTION, Reservation,
+    MAX_ROUND_TRIP, MAX_STREAMS_PER_CONNECTION, Reservation,
     body::read_body,
     budget::{Account, Budget, QueuedBody},
     socket::{self, MeteredStream},
@@ -46,6 +46,11 @@ const MIN_PROGRESS_BYTES: u64 = 16 << 10;
 const CHECKS_PER_STALL_TIMEOUT: u32 = 5;
 /// A connection with no request for this many stall timeouts is closed.
 const STALL_TIMEOUTS_PER_IDLE_TIMEOUT: u32 = 12;
+/// Behind an anonymity network, a handshake takes two round trips of up to 6 s after the accept.
+const STALL_TIMEOUTS_PER_HANDSHAKE_TIMEOUT: u32 = 2;
+/// A stall timeout grows by this many times the duration of the connection's handshake, which
+/// counts as [`MAX_ROUND_TRIP`] at most.
+const HANDSHAKES_PER_STALL_TIMEOUT: u32 = 5;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The application behind a listener.
@@ -77,8 +82,8 @@ pub struct Limits {
     pub max_request_bytes: usize,
     /// The memory of all requests in progress. Requests beyond it get status 429.
     pub memory_budget_bytes: usize,
-    /// The time allowed for a handshake, for a request body, and between reads of queued
-    /// responses.
+    /// The time allowed on a fast link for a request body, and between reads of queued responses.
+    /// A handshake gets twice as long.
     pub stall_timeout: Duration,
 }
 
@@ -127,10 +132,14 @@ impl Endpoint {
     async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<(), ChannelError> {
         let read_bytes = Arc::new(AtomicUsize::new(0));
         let handshake = self.accept_handshake(stream, read_bytes.clone());
-        let mut connection = timeout(self.limits.stall_timeout, handshake).await??;
+        let handshake_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_HANDSHAKE_TIMEOUT;
+        let start = Instant::now();
+        let mut connection = timeout(handshake_timeout, handshake).await??;
+        let stall_timeout = self.limits.stall_timeout
+            + HANDSHAKES_PER_STALL_TIMEOUT * start.elapsed().min(MAX_ROUND_TRIP);
         let idle_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT;
         let account = Account::new(self.budget.clone());
-        let mut stalled = pin!(self.wait_until_stalled(&account));
+        let mut stalled = pin!(self.wait_until_stalled(&account, stall_timeout));
         loop {
             let accept_request = poll_fn(|context| {
                 let poll = connection.poll_accept(context);
@@ -146,7 +155,12 @@ impl Endpoint {
             let Some((request, mut responder)) = accepted.transpose()? else { return Ok(()) };
             let mut reservation = account.create_reservation();
             if reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
-                tokio::spawn(self.clone().serve_request(request, responder, reservation));
+                tokio::spawn(self.clone().serve_request(
+                    request,
+                    responder,
+                    reservation,
+                    stall_timeout,
+                ));
             } else {
                 // An error means that the dialer has canceled this request.
                 let _ = send_answer(
@@ -191,12 +205,12 @@ impl Endpoint {
     }
 
     /// Returns when the dialer reads its responses too slowly.
-    async fn wait_until_stalled(&self, account: &Account) {
+    async fn wait_until_stalled(&self, account: &Account, stall_timeout: Duration) {
         loop {
             let target_bytes =
                 account.get_enqueued_bytes().min(account.get_dequeued_bytes() + MIN_PROGRESS_BYTES);
             for check_count in 1.. {
-                sleep(self.limits.stall_timeout / CHECKS_PER_STALL_TIMEOUT).await;
+                sleep(stall_timeout / CHECKS_PER_STALL_TIMEOUT).await;
                 if account.get_dequeued_bytes() >= target_bytes {
                     break;
                 }
@@ -212,9 +226,10 @@ impl Endpoint {
         request: Request<RecvStream>,
         mut responder: SendResponse<QueuedBody>,
         mut reservation: Reservation,
+        stall_timeout: Duration,
     ) -> Result<(), h2::Error> {
         let answer = {
-            let mut answering = pin!(self.answer_request(request, &mut reservation));
+            let mut answering = pin!(self.answer_request(request, &mut reservation, stall_timeout));
             tokio::select! {
                 biased;
                 _ = poll_fn(|context| responder.poll_reset(context)) => {
@@ -234,13 +249,14 @@ impl Endpoint {
         &self,
         request: Request<RecvStream>,
         reservation: &mut Reservation,
+        stall_timeout: Duration,
     ) -> Result<Answer, StatusCode> {
         let (head, stream) = request.into_parts();
         if head.method != Method::POST {
             return Err(StatusCode::METHOD_NOT_ALLOWED);
         }
         let reading = read_body(stream, self.limits.max_request_bytes, Some(reservation));
-        let body = timeout(self.limits.stall_timeout, reading)
+        let body = timeout(stall_timeout, reading)
             .await
             .map_err(|_| StatusCode::REQUEST_TIMEOUT)?
             .map_err(|error| match error {

@@ -28,7 +28,7 @@ use tokio_rustls::{
 use zeroize::Zeroizing;
 
 /// Names the version of the greeting and of the routes.
-const APPLICATION_PROTOCOL: &[u8] = b"qcf/1";
+const APPLICATION_PROTOCOL: &[u8] = b"qcf/2";
 /// The DER bytes before an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER bytes before an Ed25519 seed in a PKCS #8 document (RFC 8410, section 7).

@@ -8,8 +8,10 @@ use std::{
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use qcf_client::transport::{LinkId, Pooling, RelayTransport, Reply, Transport, TransportError};
-use qcf_protocol::{Descriptor, Digest, Network, Request};
+use qcf_client::transport::{
+    OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
+};
+use qcf_protocol::{Descriptor, Digest, EpochRange, Network, Request};
 use tokio::time::Instant;
 
 /// One connection is served by one task at each end, so a busy process needs several.
@@ -45,12 +47,24 @@ impl WorkTap {
 
 #[async_trait]
 impl Transport for WorkTap {
+    async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
+        self.inner.connect(context).await
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.inner.fetch_transitions(epochs, context).await
+    }
+
     async fn call(
         &self,
         server: &Descriptor,
         request: &Request,
-        link: LinkId,
-    ) -> Result<Reply, TransportError> {
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
         if let Request::Submit(submission) = request
             && submission.work.is_some()
         {
@@ -58,6 +72,6 @@ impl Transport for WorkTap {
             let solved = *self.paid_records.lock().entry(submission.compute_id()).or_insert(solved);
             tokio::time::sleep_until(solved).await;
         }
-        self.inner.call(server, request, link).await
+        self.inner.call(server, request, context).await
     }
 }

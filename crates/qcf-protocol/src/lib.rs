@@ -7,6 +7,7 @@ pub mod checkpoint;
 pub mod codec;
 pub mod constants;
 pub mod endpoint;
+pub mod epoch_range;
 pub mod error;
 pub mod mailbox;
 pub mod merkle;
@@ -27,6 +28,7 @@ pub use address::{Address, AddressError};
 pub use block::{Block, Body, Nonce, NonceProof};
 pub use change::{Change, ChangeError, Handover, Proposal};
 pub use checkpoint::{Certificate, Checkpoint, Header, VerifiedCheckpoint, VoteSubject};
+pub use epoch_range::EpochRange;
 pub use error::{FormatError, VerifyError};
 pub use mailbox::{
     Head, HeadProof, LogId, MailboxQuery, Page, PageRequest, VerifiedHead, VerifiedPage,

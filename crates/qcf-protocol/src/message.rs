@@ -23,10 +23,11 @@ pub enum Request {
     /// safe.
     Submit(Box<Submission>),
     Page(PageRequest),
-    /// Asks for the link that starts this epoch.
-    Link(u64),
+    /// Asks for the links that start this epoch and the following ones. Only relays and operators
+    /// send it: a client's epoch would tell it from other clients, and from cover.
+    Transitions(u64),
     Registration(Box<RegistrationRequest>),
-    /// Answered with [`Response::Link`] once the change's epoch has started.
+    /// Answered with [`Response::Transitions`] once the change's epoch has started.
     SubmitChange(Box<Change>),
 }
 
@@ -36,8 +37,8 @@ pub enum Response {
     Fresh(Heads, NonceProof),
     Receipt(Box<ReceiptProof>),
     Page(Page),
-    /// `None` if the server knows no such epoch.
-    Link(Option<Box<Link>>),
+    /// The links of consecutive epochs, as many as fit. Empty if the server knows no such epoch.
+    Transitions(Vec<Link>),
     Registration(RegistrationResponse),
     Rejected(Rejection),
 }
@@ -96,7 +97,7 @@ impl Request {
 }
 
 impl Response {
-    /// Everything but a large page or a link takes [`RESPONSE_SIZE`] bytes. Pages have eight more
+    /// Everything but a large page or links takes [`RESPONSE_SIZE`] bytes. Pages have eight more
     /// sizes.
     pub fn encode(&self) -> Vec<u8> {
         encode_padded(self, RESPONSE_SIZE, CURSOR_ALIGNMENT as usize * RECORD_SIZE)

@@ -16,6 +16,8 @@ use crate::{FormatError, Request, Response, codec, constants::MAX_MESSAGE_SIZE};
 pub const REQUEST_PATH: &str = "/request";
 /// Returns a [`SignedGatewayKey`]. A relay takes the server's identity key as the body.
 pub const KEY_PATH: &str = "/key";
+/// At a relay: takes an [`EpochRange`](crate::EpochRange), and returns its links.
+pub const TRANSITIONS_PATH: &str = "/transitions";
 /// Returns a gateway's [`SendBacklog`].
 pub const PROBE_PATH: &str = "/probe";
 /// The size limit of a sealed message, with its route.
@@ -58,7 +60,15 @@ pub struct SignedGatewayKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VerifiedGatewayKey(SignedGatewayKey);
 
-/// A relay's greeting: every gateway key that it knows, by a prefix of the server's identity key.
+/// What a relay sends with its handshake.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayGreeting {
+    /// The latest epoch that the relay has verified.
+    pub epoch: u64,
+    pub keys: KeyList,
+}
+
+/// The gateway key of every server that a relay reaches, by a prefix of the server's identity key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KeyList(Vec<([u8; 8], SignedGatewayKey)>);
 
@@ -138,6 +148,11 @@ impl VerifiedGatewayKey {
 impl KeyList {
     pub fn add_key(&mut self, server: &ed25519::PublicKey, key: &VerifiedGatewayKey) {
         self.0.push((std::array::from_fn(|index| server.0[index]), key.0));
+    }
+
+    /// Returns whether `server` has an entry, without verifying it.
+    pub fn has_entry(&self, server: &ed25519::PublicKey) -> bool {
+        self.0.iter().any(|(prefix, _)| server.0.starts_with(prefix))
     }
 
     /// Returns the listed key of `server`, if its signature verifies.

@@ -16,7 +16,7 @@ use qcf_protocol::{
     },
 };
 
-const REQUEST: Request = Request::Link(7);
+const REQUEST: Request = Request::Transitions(7);
 const RESPONSE: Response = Response::Rejected(Rejection::NoQuorum);
 
 fn get_identity_key() -> SigningKey {

@@ -196,14 +196,14 @@ fn messages_match() {
         ("Fresh", Request::Fresh(Nonce([7; 32]), query)),
         ("Submit", Request::Submit(submission.into())),
         ("Page", Request::Page(PageRequest { log, length: 300, start: 32, end: 256 })),
-        ("Link", Request::Link(1)),
+        ("Transitions", Request::Transitions(1)),
     ];
     let responses = [
         ("Heads", Response::Heads(heads)),
         ("Page", Response::Page(page(1))),
         ("Page", Response::Page(page(10))),
         ("Receipt", Response::Receipt(proof.into())),
-        ("Link", Response::Link(Some(links[0].clone().into()))),
+        ("Transitions", Response::Transitions(links[..1].to_vec())),
         ("Rejected", Response::Rejected(Rejection::WorkRequired)),
     ];
     let describe = |direction, variant, bytes: Vec<u8>| {

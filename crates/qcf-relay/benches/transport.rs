@@ -18,7 +18,7 @@ use std::{io, net::SocketAddr, time::Duration};
 use futures::{StreamExt, stream};
 use harness::{Cluster, SERVER_COUNT, fetch_page};
 use node::Node;
-use qcf_client::transport::{LinkId, Pooling};
+use qcf_client::transport::Pooling;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -56,12 +56,14 @@ async fn main() {
         ("warm-up", shared, 256, 5_000),
         ("small, pooled", shared, 1, 20_000),
         ("page, pooled", shared, 256, 20_000),
-        ("small, new connection", Pooling::PerLink, 1, 2_000),
+        ("small, new connection", Pooling::PerOperation, 1, 2_000),
     ] {
         let transport = cluster.create_transport(pooling);
         let (start, cpu_before) = (Instant::now(), measure_cpu_times(&cluster).await);
         let byte_count: u64 = stream::iter(servers.iter().cycle().take(call_count))
-            .map(|server| fetch_page(&transport, server, LinkId::generate(), record_count))
+            .map(async |server| {
+                fetch_page(&transport, server, &cluster.create_context(), record_count).await
+            })
             .buffer_unordered(calls_in_flight)
             .fold(0, async |sum, reply| sum + reply.unwrap().bytes_received)
             .await;
@@ -77,10 +79,11 @@ async fn main() {
         );
     }
 
-    let (transport, link) = (cluster.create_transport(Pooling::PerLink), LinkId::generate());
+    let (transport, context) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.create_context());
     for name in ["first", "second"] {
         let start = Instant::now();
-        fetch_page(&transport, &servers[0], link, 256).await.unwrap();
+        fetch_page(&transport, &servers[0], &context, 256).await.unwrap();
         println!("{name} page on a new connection: {:.1?}", start.elapsed());
     }
 }

@@ -7,24 +7,32 @@ use bytes::Bytes;
 use qcf_channel::{Answer, CONGESTED_STATUS, Reservation, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
-    codec,
-    oblivious::{KEY_PATH, KeyList, RequestClass, Route},
-    roster::get_quorum,
+    EpochRange, Network, codec,
+    oblivious::{KEY_PATH, KeyList, RelayGreeting, RequestClass, Route, TRANSITIONS_PATH},
 };
 use rand::{Rng, RngExt};
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
-use crate::{congestion::CongestionControl, roster::Upstreams, upstream::Session};
+use crate::{
+    congestion::CongestionControl,
+    roster::{Upstreams, reaches_quorum},
+    upstream::Session,
+};
 
 pub struct Forwarder {
     upstreams: Upstreams,
+    network: watch::Receiver<Arc<Network>>,
     mean_delay: Duration,
     congestion: CongestionControl,
 }
 
 impl Forwarder {
-    pub fn new(upstreams: Upstreams, mean_delay: Duration) -> Self {
-        Self { upstreams, mean_delay, congestion: CongestionControl::new() }
+    pub fn new(
+        upstreams: Upstreams,
+        network: watch::Receiver<Arc<Network>>,
+        mean_delay: Duration,
+    ) -> Self {
+        Self { upstreams, network, mean_delay, congestion: CongestionControl::new() }
     }
 
     /// Adjusts the admission of new operations until the future is dropped.
@@ -68,15 +76,25 @@ impl Forwarder {
         )))
     }
 
+    fn look_up_links(
+        &self,
+        body: &[u8],
+        reservation: &mut Reservation,
+    ) -> Result<Answer, StatusCode> {
+        let epochs: EpochRange =
+            codec::decode(body, size_of::<EpochRange>()).map_err(|_| StatusCode::BAD_REQUEST)?;
+        let network = self.network.borrow().clone();
+        let links = codec::encode(&epochs.collect_links(&network));
+        reservation.reserve_bytes(links.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+        Ok(Answer::from_body(links))
+    }
+
     async fn find_session(&self, server: &ed25519::PublicKey) -> Result<Arc<Session>, StatusCode> {
         let upstream = self.upstreams.borrow().get(server).cloned().ok_or(StatusCode::NOT_FOUND)?;
         upstream.wait_for_first_attempt().await;
         upstream.get_session().ok_or_else(|| {
             // Without a quorum the fault may be this relay's, so the client tries another.
-            let upstreams = self.upstreams.borrow();
-            let reachable_count =
-                upstreams.values().filter_map(|upstream| upstream.get_session()).count();
-            match reachable_count >= get_quorum(upstreams.len()) {
+            match reaches_quorum(&self.upstreams.borrow()) {
                 true => StatusCode::BAD_GATEWAY,
                 false => StatusCode::SERVICE_UNAVAILABLE,
             }
@@ -101,7 +119,8 @@ impl Service for Forwarder {
                 keys.add_key(server, &session.get_key());
             }
         }
-        codec::encode(&keys).into()
+        let epoch = self.network.borrow().get_config().epoch;
+        codec::encode(&RelayGreeting { epoch, keys }).into()
     }
 
     async fn answer_request(
@@ -113,6 +132,7 @@ impl Service for Forwarder {
         match RequestClass::from_path(path) {
             Some(class) => self.forward_request(class, body, reservation).await,
             None if path == KEY_PATH => self.look_up_key(&body).await,
+            None if path == TRANSITIONS_PATH => self.look_up_links(&body, reservation),
             None => Err(StatusCode::BAD_REQUEST),
         }
     }

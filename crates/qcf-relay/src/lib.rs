@@ -9,6 +9,7 @@ mod congestion;
 mod delay;
 mod forward;
 mod key_file;
+mod link_source;
 mod roster;
 mod upstream;
 
@@ -80,12 +81,13 @@ impl Relay {
         };
         let forwarder = Arc::new(Forwarder::new(
             self.follower.get_upstreams(),
+            self.follower.subscribe_to_network(),
             Duration::from_millis(self.config.delay_ms),
         ));
         tokio::select! {
             // The follower goes first, so that the roster is set before the first request.
             biased;
-            never = self.follower.follow_changes() => Ok(never),
+            never = self.follower.follow_changes(self.key.get_public_key()) => Ok(never),
             never = forwarder.monitor_delays() => Ok(never),
             result = qcf_channel::serve(listener, &self.key, limits, forwarder.clone()) => Ok(result?),
         }

@@ -11,27 +11,30 @@ use std::{
 
 use anyhow::Context;
 use qcf_crypto::ed25519;
-use qcf_protocol::{Link, Network, Request, Response};
+use qcf_protocol::{Link, Network, roster::get_quorum};
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
     task::{AbortHandle, JoinSet},
-    time::{sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, interval_at},
 };
 
-use crate::{RelayConfig, upstream::Upstream};
+use crate::{RelayConfig, link_source::LinkSource, upstream::Upstream};
 
-/// One random server is asked for the next link this often.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// One random server is asked for later links this often, whether or not the last has answered.
+/// Clients wait for them after a change. No client's request causes a poll, whose time would show
+/// a server that client's round trip.
+const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// While fewer than a quorum of the servers are reachable, another relay is asked this often.
+const RELAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-type UpstreamMap = BTreeMap<ed25519::PublicKey, Arc<Upstream>>;
+pub type UpstreamMap = BTreeMap<ed25519::PublicKey, Arc<Upstream>>;
 
 /// The servers of the latest verified roster, by identity key: the relay's only destinations.
 pub type Upstreams = watch::Receiver<UpstreamMap>;
 
 pub struct RosterFollower {
-    network: Network,
+    network: watch::Sender<Arc<Network>>,
     state_file: PathBuf,
     connections_per_server: usize,
     upstreams: watch::Sender<UpstreamMap>,
@@ -54,7 +57,7 @@ impl RosterFollower {
             }
         }
         Ok(Self {
-            network,
+            network: watch::Sender::new(Arc::new(network)),
             state_file,
             connections_per_server: config.connections_per_server,
             upstreams: watch::Sender::default(),
@@ -67,43 +70,78 @@ impl RosterFollower {
         self.upstreams.subscribe()
     }
 
-    pub async fn follow_changes(mut self) -> Infallible {
+    pub fn subscribe_to_network(&self) -> watch::Receiver<Arc<Network>> {
+        self.network.subscribe()
+    }
+
+    /// `own_key` names the entry of the network file that is this relay.
+    pub async fn follow_changes(mut self, own_key: ed25519::PublicKey) -> Infallible {
         self.update_upstreams();
+        let mut server_timer = interval(SERVER_POLL_INTERVAL);
+        let mut relay_timer =
+            interval_at(Instant::now() + RELAY_POLL_INTERVAL, RELAY_POLL_INTERVAL);
+        for timer in [&mut server_timer, &mut relay_timer] {
+            timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        }
+        let mut polls = JoinSet::new();
         loop {
-            let Ok(Some(link)) = timeout(POLL_TIMEOUT, self.fetch_next_link()).await else {
-                sleep(POLL_INTERVAL).await;
-                continue;
+            let source = tokio::select! {
+                _ = server_timer.tick() => self.choose_server(),
+                _ = relay_timer.tick() => self.choose_relay(&own_key),
+                // A source that had links may have more.
+                Some(Ok((source, links))) = polls.join_next() => self.adopt_links(links).await.then_some(source),
             };
-            if let Err(error) = self.network.add_link(link) {
-                tracing::warn!(%error, "a server sent an invalid link");
-                sleep(POLL_INTERVAL).await;
-                continue;
-            }
-            tracing::info!(epoch = self.network.get_config().epoch, "verified a new configuration");
-            self.update_upstreams();
-            if let Err(error) = self.save_state().await {
-                tracing::warn!(
-                    "cannot write the state file {}: {error:#}",
-                    self.state_file.display()
-                );
+            if let Some(source) = source {
+                let first_epoch = self.get_network().get_config().epoch + 1;
+                polls.spawn(async move {
+                    let links = source.fetch_links(first_epoch).await;
+                    (source, links)
+                });
             }
         }
     }
 
-    /// Asks a random reachable server for the link to the next epoch.
-    async fn fetch_next_link(&self) -> Option<Link> {
-        let epoch = self.network.get_config().epoch + 1;
-        let session = self
-            .upstreams
-            .borrow()
-            .values()
-            .filter_map(|upstream| upstream.get_session())
-            .choose(&mut rand::rng())?;
-        let (sealed, opener) = session.get_key().seal_request(&Request::Link(epoch)).ok()?;
-        match opener.open_response(&session.send_request(sealed.into(), None).await.ok()?).ok()? {
-            Response::Link(Some(link)) if link.config.epoch == epoch => Some(*link),
-            _ => None,
+    fn get_network(&self) -> Arc<Network> {
+        self.network.borrow().clone()
+    }
+
+    fn choose_server(&self) -> Option<LinkSource> {
+        let upstreams = self.upstreams.borrow();
+        let sessions = upstreams.values().filter_map(|upstream| upstream.get_session());
+        sessions.choose(&mut rand::rng()).map(LinkSource::Server)
+    }
+
+    fn choose_relay(&self, own_key: &ed25519::PublicKey) -> Option<LinkSource> {
+        let (network, is_needed) = (self.get_network(), !reaches_quorum(&self.upstreams.borrow()));
+        let relays = network.get_relays().iter().filter(|relay| is_needed && relay.key != *own_key);
+        relays.choose(&mut rand::rng()).cloned().map(LinkSource::Relay)
+    }
+
+    /// Verifies `links`, and returns whether they lead to a later epoch.
+    async fn adopt_links(&mut self, links: Vec<Link>) -> bool {
+        if links.is_empty() {
+            return false;
         }
+        let mut network = Network::clone(&self.get_network());
+        let known_epoch = network.get_config().epoch;
+        let verify_links = tokio::task::spawn_blocking(move || {
+            if let Err(error) = links.into_iter().try_for_each(|link| network.add_link(link)) {
+                tracing::warn!(%error, "received an invalid link");
+            }
+            network
+        });
+        let verified = verify_links.await.ok();
+        let Some(network) = verified.filter(|network| network.get_config().epoch > known_epoch)
+        else {
+            return false;
+        };
+        tracing::info!(epoch = network.get_config().epoch, "verified a new configuration");
+        self.network.send_replace(Arc::new(network));
+        self.update_upstreams();
+        if let Err(error) = self.save_state().await {
+            tracing::warn!("cannot write the state file {}: {error:#}", self.state_file.display());
+        }
+        true
     }
 
     /// Connects to new and moved servers and disconnects from retired ones. The rest keep their
@@ -112,7 +150,8 @@ impl RosterFollower {
         let mut retired = self.upstreams.borrow().clone();
         let mut retired_handles = std::mem::take(&mut self.task_handles);
         let mut upstreams = UpstreamMap::new();
-        for member in &self.network.get_config().roster.members {
+        let network = self.get_network();
+        for member in &network.get_config().roster.members {
             let key = member.descriptor.identity_key;
             let unchanged =
                 retired.remove(&key).filter(|upstream| upstream.descriptor == member.descriptor);
@@ -137,18 +176,24 @@ impl RosterFollower {
     }
 
     async fn save_state(&self) -> anyhow::Result<()> {
-        let (path, text) = (std::path::absolute(&self.state_file)?, self.network.to_toml());
+        let (path, network) = (std::path::absolute(&self.state_file)?, self.get_network());
         tokio::task::spawn_blocking(move || {
             let mut file = tempfile::NamedTempFile::new_in(
                 path.parent().context("the path has no directory")?,
             )?;
-            file.write_all(text.as_bytes())?;
+            file.write_all(network.to_toml().as_bytes())?;
             file.as_file().sync_all()?;
             file.persist(&path)?;
             Ok(())
         })
         .await?
     }
+}
+
+/// Returns whether a quorum of the servers have a session.
+pub fn reaches_quorum(upstreams: &UpstreamMap) -> bool {
+    let sessions = upstreams.values().filter_map(|upstream| upstream.get_session());
+    sessions.count() >= get_quorum(upstreams.len())
 }
 
 fn read_network(path: &Path) -> anyhow::Result<Network> {

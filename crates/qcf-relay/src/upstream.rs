@@ -37,7 +37,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// While no client uses the relay, probes measure the lowest round trip and detect a silent server.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
+pub const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
     max_response_bytes: MAX_SEALED_SIZE,
     silence_timeout: Duration::from_secs(2),
 };

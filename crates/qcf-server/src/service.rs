@@ -1,7 +1,7 @@
 //! Answers each kind of client request from the replica and the registrar.
 
 use async_trait::async_trait;
-use qcf_protocol::{Rejection, Request, Response};
+use qcf_protocol::{EpochRange, Rejection, Request, Response};
 
 use crate::{
     Handler, ReplicaHandle,
@@ -31,7 +31,9 @@ impl Service {
         let tip = self.replica.get_serving_tip()?;
         Ok(match request {
             Request::Head(query) => Response::Heads(tip.prove_heads(&query)),
-            Request::Link(epoch) => Response::Link(tip.network.get_link(epoch).map(Box::new)),
+            Request::Transitions(first_epoch) => Response::Transitions(
+                EpochRange::starting_at(first_epoch).collect_links(&tip.network),
+            ),
             Request::Page(request) => Response::Page(
                 self.limit_wait(
                     PAGE_TIMEOUT,
@@ -47,9 +49,9 @@ impl Service {
             Request::Submit(submission) => Response::Receipt(Box::new(
                 self.wait_for_commit(self.replica.submit_record(*submission)).await?,
             )),
-            Request::SubmitChange(change) => Response::Link(Some(Box::new(
+            Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,
-            ))),
+            ]),
             Request::Registration(request) => {
                 let (index, keys) = tip.membership.clone().ok_or(Rejection::Unavailable)?;
                 let context = Context {

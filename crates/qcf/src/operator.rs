@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use qcf_client::{
     core::{Core, Timing, Unanswered},
-    transport::{Pooling, RelayTransport, Socks5Transport, Transport},
+    transport::{Pooling, RelayTransport},
 };
 use qcf_protocol::{Change, ChangeError, Config, Network, VerifyError};
 use tokio::time::sleep;
@@ -28,15 +28,13 @@ pub enum SubmitError {
     Unconfirmed(#[from] Unanswered),
 }
 
-/// Uses the relays of `network` unless `socks5_proxy` is given. Does no I/O.
+/// Uses the relays of `network`, through `socks5_proxy` if it is given. Does no I/O.
 pub fn connect_to_network(network: Network, socks5_proxy: Option<String>) -> Result<Core> {
-    let transport: Arc<dyn Transport> = match socks5_proxy {
-        Some(address) => Arc::new(Socks5Transport::new(address)),
-        None => {
-            ensure!(!network.get_relays().is_empty(), "the network file lists no relay");
-            Arc::new(RelayTransport::new(network.get_relays(), Pooling::PerLink))
-        }
-    };
+    ensure!(!network.get_relays().is_empty(), "the network file lists no relay");
+    let transport = Arc::new(match socks5_proxy {
+        Some(address) => RelayTransport::with_proxy(network.get_relays(), address),
+        None => RelayTransport::new(network.get_relays(), Pooling::PerOperation),
+    });
     Ok(Core::new(network, transport, Timing { timeout: TIMEOUT, ..Timing::default() }))
 }
 

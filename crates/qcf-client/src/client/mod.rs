@@ -2,6 +2,7 @@
 
 mod download;
 mod fetch;
+mod links;
 mod send;
 mod spool;
 mod watch;

@@ -1,5 +1,10 @@
 //! Requests and replies, through the durable outbox.
 
+use std::{
+    future::ready,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use futures::{StreamExt, TryStreamExt, stream};
 use qcf_protocol::{
     Address, Digest, LogId, Submission,
@@ -12,7 +17,7 @@ use super::Client;
 use crate::{
     Draft, DraftStatus, Error, InputError, Mailbox, MessageKind, Note, OutboxEntry, Recipient,
     SendStatus,
-    core::{FreshCheckpoint, Operation, Outcome, Refusal, Traffic, Unanswered},
+    core::{FreshCheckpoint, MAX_CALL_DURATION, Outcome, Refusal, Traffic},
     profile::{Identity, InboxEntry, OpenRequest},
 };
 
@@ -80,9 +85,11 @@ impl Client {
         }
     }
 
-    /// Tries to resolve every unknown outcome, and returns the whole outbox, oldest first.
+    /// Tries to resolve every unknown outcome, and returns the whole outbox, oldest first. Once an
+    /// attempt has timed out, or after [`MAX_CALL_DURATION`], the others wait for the next call.
     pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>, Error> {
-        let deadline = self.get_send_deadline();
+        let (deadline, has_timed_out) =
+            (Instant::now() + MAX_CALL_DURATION, &AtomicBool::new(false));
         let unknown_entries = self.profile.run_blocking(|profile| {
             profile.write(|transaction| {
                 let mut entries = transaction.list::<OutboxEntry>()?;
@@ -95,16 +102,19 @@ impl Client {
             })
         });
         let resolve_entry = |entry: OutboxEntry| async move {
-            match timeout_at(deadline, self.core.start_operation().resolve(&entry.submission)).await
-            {
-                Ok(outcome) => self.record_outcome(entry.get_id(), outcome).await.map(drop),
-                Err(_) => Ok(()),
+            let resolve = async { self.core.start_operation().resolve(&entry.submission).await };
+            let outcome = timeout_at(deadline, resolve).await.ok();
+            has_timed_out.fetch_or(matches!(outcome, None | Some(Outcome::Unknown(_))), Relaxed);
+            match outcome {
+                Some(outcome) => self.record_outcome(entry.get_id(), outcome).await.map(drop),
+                None => Ok(()),
             }
         };
-        stream::iter(unknown_entries.await?)
+        let resolve_entries = stream::iter(unknown_entries.await?)
+            .take_while(|_| ready(!has_timed_out.load(Relaxed)))
             .map(Ok)
-            .try_for_each_concurrent(RESOLVE_CONCURRENCY, resolve_entry)
-            .await?;
+            .try_for_each_concurrent(RESOLVE_CONCURRENCY, resolve_entry);
+        self.store_links_during(resolve_entries).await?;
         Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
     }
 
@@ -160,9 +170,8 @@ impl Client {
         address: Option<Address>,
         seal_draft: impl FnOnce(&FreshCheckpoint) -> Result<SealedDraft, InputError>,
     ) -> Result<SendReport, Error> {
-        let deadline = self.get_send_deadline();
         let operation = self.core.start_operation();
-        let checkpoint = match operation.get_fresh_checkpoint().await {
+        let checkpoint = match self.store_links_during(operation.get_fresh_checkpoint()).await {
             Ok(checkpoint) => checkpoint,
             Err(unanswered) => {
                 let (outcome, traffic) =
@@ -179,7 +188,9 @@ impl Client {
         };
         let entry = self.store_record(draft.clone(), seal_draft(&checkpoint)?, address).await?;
         checkpoint.wait_for_submit_time().await;
-        let outcome = submit_until(&operation, &entry.submission, deadline).await;
+        let outcome = operation.complete_send(&entry.submission).await;
+        let traffic = operation.get_traffic();
+        drop(operation);
         // If the profile fails now, the entry stays unknown and resolves later. An error would hide
         // a receipt, and make the user send the note twice.
         let outcome = match self.record_outcome(entry.get_id(), outcome.clone()).await {
@@ -195,7 +206,7 @@ impl Client {
             address: entry.address,
             session_key: entry.session_key.filter(|_| !matches!(outcome, Outcome::Refused(_))),
             outcome,
-            traffic: operation.get_traffic(),
+            traffic,
         })
     }
 
@@ -248,11 +259,6 @@ impl Client {
         });
         Ok(recorded.await?)
     }
-
-    /// Allows both steps their timeout, and a little for a search of the log: 27 s by default.
-    fn get_send_deadline(&self) -> Instant {
-        Instant::now() + self.core.get_timing().timeout * 9 / 4
-    }
 }
 
 fn create_request_draft(recipient: &Address, note: &Note, is_named: bool) -> Draft {
@@ -260,18 +266,4 @@ fn create_request_draft(recipient: &Address, note: &Note, is_named: bool) -> Dra
         Recipient::Address { address: recipient.as_str().to_owned(), is_named },
         note.as_str(),
     )
-}
-
-async fn submit_until(
-    operation: &Operation,
-    submission: &Submission,
-    deadline: Instant,
-) -> Outcome {
-    let timeout = deadline.saturating_duration_since(Instant::now());
-    let outcome = timeout_at(deadline, operation.submit(submission)).await;
-    outcome.unwrap_or(Outcome::Unknown(Unanswered {
-        subject: "a receipt",
-        timeout,
-        last_fault: None,
-    }))
 }

@@ -2,7 +2,7 @@
 
 use qcf_protocol::{Change, Config, Request, Response};
 
-use super::{Fault, Operation, Unanswered, race::COMMIT_DELAY_ROUND_TRIPS};
+use super::{Fault, Operation, Unanswered, hedge::COMMIT_DELAY};
 
 impl Operation {
     /// Submits `change` until a verified link starts its epoch, and returns that epoch's
@@ -10,22 +10,22 @@ impl Operation {
     pub async fn submit_change(&self, change: &Change) -> Result<Config, Unanswered> {
         let epoch = change.proposal.epoch;
         let (submit, get_link) =
-            (&Request::SubmitChange(Box::new(change.clone())), &Request::Link(epoch));
+            (&Request::SubmitChange(Box::new(change.clone())), &Request::Transitions(epoch));
         let attempt = |server| async move {
             let response = match self.call(server, submit).await {
                 // A server that is past the epoch refuses the change, and has the link.
                 Err(fault @ Fault::Rejected(_)) => match self.call(server, get_link).await? {
-                    Response::Link(None) => return Err(fault),
+                    Response::Transitions(links) if links.is_empty() => return Err(fault),
                     response => response,
                 },
                 result => result?,
             };
-            let Response::Link(Some(link)) = response else {
+            let Response::Transitions(links) = response else {
                 return Err(Fault::UNEXPECTED_RESPONSE);
             };
-            self.core.add_link(*link)?;
+            self.core.add_links(links)?;
             Ok(self.get_network().get_config_at(epoch)?.clone())
         };
-        Ok(self.run_race("the link to the new epoch", COMMIT_DELAY_ROUND_TRIPS, attempt).await?.1)
+        Ok(self.run_race("the link to the new epoch", COMMIT_DELAY, attempt).await?.1)
     }
 }

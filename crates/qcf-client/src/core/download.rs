@@ -18,15 +18,19 @@ use qcf_protocol::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use super::{Fault, Operation, Unanswered, race::READ_DELAY_ROUND_TRIPS, sources::Sources};
+use super::{
+    Fault, Operation, RoundTrips, Stopwatch, Unanswered,
+    hedge::{READ_DELAY, SILENCE_TIMEOUT},
+    sources::Sources,
+};
 
 /// The pages in flight: 0.7 MB at first and 2.7 MB at most, which is 215 Mbit/s at a 100 ms round
 /// trip.
 const INITIAL_WINDOW: usize = 8;
 const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 32;
-/// The window shrinks while pages take more round trips than this: they are queueing on the link.
-const TARGET_LATENCY_ROUND_TRIPS: u32 = 10;
+/// The window shrinks while pages take longer than this: they are queueing on the link.
+const TARGET_LATENCY: RoundTrips = RoundTrips(10);
 /// Until a page has verified, one page in this many is requested, but one at least. A forged
 /// page costs its bytes before it can be checked.
 const UNPROVEN_PAGE_DIVISOR: u64 = 10;
@@ -34,7 +38,7 @@ const UNPROVEN_PAGE_DIVISOR: u64 = 10;
 const MAX_SLOT_COUNT: usize = 128;
 /// Extends the stall delay for each page in flight: the time of a page at 67 Mbit/s.
 const PAGE_TRANSFER_TIME: Duration = Duration::from_millis(10);
-/// Later probes are 4 stall delays apart, which a link of 0.5 Mbit/s still carries.
+/// Later probes are 2 stall delays apart, which passes over 13 servers within the timeout.
 const EARLY_PROBE_COUNT: u32 = 4;
 
 pub(super) struct Download<'a> {
@@ -47,13 +51,15 @@ pub(super) struct Download<'a> {
     first_slot_id: usize,
     calls: FuturesUnordered<BoxFuture<'a, Completion>>,
     window: usize,
-    last_progress: Instant,
+    last_progress: Stopwatch,
     /// The lowest latency of a page so far. It measures the link, and no slow server can raise it.
     best_latency: Option<Duration>,
     /// Stands in for `best_latency` until the first page arrives.
     expected_latency: Duration,
     /// The second requests since the last delivery that had no evidence of a slow server.
     probe_count: u32,
+    /// The probes among them that went through the current relay.
+    relay_probe_count: usize,
 }
 
 struct Slot {
@@ -95,10 +101,11 @@ impl<'a> Download<'a> {
             first_slot_id: 0,
             calls: FuturesUnordered::new(),
             window: INITIAL_WINDOW,
-            last_progress: Instant::now(),
+            last_progress: operation.start_stopwatch(),
             best_latency: None,
             expected_latency: Duration::ZERO,
             probe_count: 0,
+            relay_probe_count: 0,
         }
     }
 
@@ -115,7 +122,7 @@ impl<'a> Download<'a> {
     /// Adds `positions`, which end at or before the length of `head`.
     pub fn enqueue(&mut self, head: &VerifiedHead, positions: Range<u64>) {
         if self.is_idle() {
-            self.last_progress = Instant::now();
+            self.last_progress = self.operation.start_stopwatch();
         }
         if !positions.is_empty() {
             self.queue.push_back((head.clone(), positions));
@@ -134,18 +141,15 @@ impl<'a> Download<'a> {
                 self.first_slot_id += 1;
                 return Ok(page);
             }
-            // Twice the timeout leaves time to pass over every faulty server, one after another.
-            let timeout = 2 * self.operation.get_timing().timeout;
-            let timeout_time = self.last_progress + timeout;
             self.mark_late_attempts();
             self.start_attempts();
-            let wake_time = self.get_wake_time().min(timeout_time);
+            let wake_time = self.get_wake_time().min(self.get_timeout_time());
             tokio::select! {
                 biased;
                 Some(completion) = self.calls.next() => self.handle_completion(completion),
                 () = sleep_until(wake_time) => {
-                    if wake_time == timeout_time {
-                        return Err(Unanswered { timeout, ..self.operation.describe_timeout("a page") });
+                    if self.get_timeout_time() <= Instant::now() {
+                        return Err(self.operation.describe_timeout("a page"));
                     }
                 }
             }
@@ -155,7 +159,15 @@ impl<'a> Download<'a> {
     fn mark_late_attempts(&mut self) {
         let now = Instant::now();
         let mut needs_probe = now >= self.get_stall_time();
-        self.probe_count += u32::from(needs_probe);
+        if needs_probe {
+            self.probe_count += 1;
+            if self.is_relay_saturated() {
+                self.operation.get_context().leave_relay();
+                self.relay_probe_count = 0;
+            } else {
+                self.relay_probe_count += 1;
+            }
+        }
         for attempt in self
             .slots
             .iter_mut()
@@ -238,11 +250,11 @@ impl<'a> Download<'a> {
     }
 
     fn record_delivery(&mut self, server: ServerIndex, start: Instant) {
-        let (now, round_trip) = (Instant::now(), self.operation.estimate_round_trip());
+        let (now, round_trip) = (Instant::now(), self.operation.estimate_server_round_trip());
         let latency = now - start;
         self.sources.record_delivery(server, latency);
-        self.last_progress = now;
-        self.probe_count = 0;
+        self.last_progress = self.operation.start_stopwatch();
+        (self.probe_count, self.relay_probe_count) = (0, 0);
         self.best_latency = Some(self.best_latency.map_or(latency, |best| best.min(latency)));
         let next_page_time = now + self.get_page_interval().max(2 * round_trip);
         self.window = match latency > self.get_target_latency() {
@@ -270,23 +282,38 @@ impl<'a> Download<'a> {
     }
 
     fn get_target_latency(&self) -> Duration {
-        TARGET_LATENCY_ROUND_TRIPS * self.operation.get_timing().round_trip
+        self.operation.get_delay(TARGET_LATENCY)
+    }
+
+    fn get_timeout_time(&self) -> Instant {
+        self.operation.get_expiry(self.last_progress, self.operation.get_timeout())
     }
 
     fn get_stall_time(&self) -> Instant {
-        let delay = READ_DELAY_ROUND_TRIPS * self.operation.estimate_round_trip()
+        let delay = self.operation.get_hedge_delay(READ_DELAY)
             + PAGE_TRANSFER_TIME * self.count_missing_pages() as u32;
-        // After the first probes, the link's speed no longer explains the silence.
+        // After the first probes, the latency of earlier pages no longer explains the silence.
         let early_count = (self.probe_count + 1).min(EARLY_PROBE_COUNT);
         let late_count = self.probe_count + 1 - early_count;
-        self.last_progress
-            + delay.max(self.get_page_interval()) * early_count
-            + 4 * delay * late_count
+        let mut duration =
+            delay.max(self.get_page_interval()) * early_count + 2 * delay * late_count;
+        if self.is_relay_saturated() {
+            duration = duration.max(self.operation.get_hedge_delay(SILENCE_TIMEOUT));
+        }
+        self.operation.get_expiry(self.last_progress, duration)
+    }
+
+    /// Returns whether more than f servers have been silent through the current relay, while another
+    /// relay exists.
+    fn is_relay_saturated(&self) -> bool {
+        self.relay_probe_count >= self.operation.get_fault_limit()
+            && self.operation.get_context().get_relay_generation().is_some()
     }
 
     /// Returns the longest gap between two pages that the link explains, with two duplicates in it.
     fn get_page_interval(&self) -> Duration {
-        self.best_latency.unwrap_or(self.expected_latency) * 3
+        let latency = self.best_latency.unwrap_or(self.expected_latency);
+        3 * latency.saturating_sub(self.operation.get_excess()) + self.operation.get_link_margin()
     }
 
     fn get_wake_time(&self) -> Instant {

@@ -15,13 +15,16 @@ use qcf_protocol::{
     LogId, MailboxSelector, VerifiedPage,
     constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
-    Operation, Snapshot, Unanswered,
+    MAX_CALL_DURATION, Operation, Snapshot, Unanswered,
     download::Download,
     snapshots::{Arrival, SnapshotRaces},
 };
+
+/// A longer time budget might overflow the clock.
+const MAX_TIME_BUDGET: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// What to fetch.
 #[derive(Clone, Debug)]
@@ -31,7 +34,8 @@ pub struct FetchPlan {
     pub periods: RangeInclusive<u32>,
     /// The next unread position in each period; 0 for a period that is absent.
     pub cursors: BTreeMap<u32, u64>,
-    /// Ends the fetch early, with the pages that have arrived.
+    /// Ends the fetch early, with the pages that have arrived. `None` means
+    /// [`MAX_CALL_DURATION`].
     pub time_budget: Option<Duration>,
     /// If there are more records, the fetch ends stale at the last page boundary within this count.
     pub max_record_count: u64,
@@ -105,16 +109,20 @@ impl Operation {
         plan: &FetchPlan,
         mut on_event: impl FnMut(FetchEvent),
     ) -> Result<Fetched, Unanswered> {
-        let start = Instant::now();
-        let budget_end = plan.time_budget.and_then(|budget| start.checked_add(budget));
+        let mut timeout = plan.time_budget.unwrap_or(MAX_CALL_DURATION);
+        let budget_end = Instant::now() + timeout.min(MAX_TIME_BUDGET);
+        let stopwatch = self.start_stopwatch();
+        match timeout_at(budget_end, self.connect("a checkpoint", stopwatch)).await {
+            Ok(result) => result?,
+            Err(_) => return Err(self.describe_slow_connection("a checkpoint", timeout)),
+        }
         // Dropping the races cancels their calls, once the fresh checkpoint has arrived or timed
         // out.
-        let mut races = Some(SnapshotRaces::new(self, &plan.selector));
+        let mut races = Some(SnapshotRaces::new(self, &plan.selector, stopwatch));
         let mut download = Download::new(self);
         let mut best: Option<Snapshot> = None;
         let mut logs = BTreeMap::<LogId, LogProgress>::new();
         let mut total_count = 0;
-        let mut timeout = plan.time_budget.unwrap_or(Duration::MAX);
 
         while races.is_some() || !download.is_idle() {
             // On a slow link, the fresh checkpoint may be queued behind pages.
@@ -123,7 +131,7 @@ impl Operation {
                 races.as_mut().map(|races| races.wait_for_snapshot(may_time_out));
             let arrival = tokio::select! {
                 biased;
-                () = sleep_until(budget_end.unwrap_or(start)), if budget_end.is_some() => break,
+                () = sleep_until(budget_end) => break,
                 Some(arrival) = OptionFuture::from(wait_for_snapshot) => arrival,
                 page = download.wait_for_page(), if !download.is_idle() => {
                     let Ok(page) = page else { break };

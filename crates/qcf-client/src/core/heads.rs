@@ -9,7 +9,7 @@ use qcf_protocol::{
 use rand::RngExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Fault, Operation, Unanswered, race::COMMIT_DELAY_ROUND_TRIPS};
+use super::{Fault, Operation, Unanswered, hedge::COMMIT_DELAY};
 use crate::retry::draw_poisson_interval;
 
 /// Exceeds the usual time to encrypt a record and sync it to the outbox.
@@ -98,7 +98,7 @@ impl Operation {
         &self,
         selector: Option<&MailboxSelector>,
     ) -> Result<(ServerIndex, Snapshot), Unanswered> {
-        self.run_race("a fresh checkpoint", COMMIT_DELAY_ROUND_TRIPS, |server| {
+        self.run_race("a fresh checkpoint", COMMIT_DELAY, |server| {
             self.request_fresh(server, selector)
         })
         .await

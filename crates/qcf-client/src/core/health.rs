@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use qcf_protocol::{MailboxQuery, Rejection, Request, Response, ServerIndex};
 use serde::Serialize;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{Core, Fault, Operation};
 
@@ -51,10 +51,12 @@ pub enum HealthState {
 }
 
 impl Core {
-    /// Asks every server of the latest roster for a fresh checkpoint, and waits at most
-    /// `probe_timeout` for each. The requests name no mailbox.
+    /// Asks every server of the latest roster for a fresh checkpoint, and waits for each at most
+    /// `probe_timeout` plus what the measured link adds. The requests name no mailbox.
     pub async fn check_health(&self, probe_timeout: Duration) -> NetworkHealth {
         let operation = self.start_operation();
+        // If this fails, each probe fails too and names the cause.
+        let _ = operation.try_connect().await;
         loop {
             let network = self.get_network();
             let (epoch, roster) = (network.get_config().epoch, &network.get_config().roster);
@@ -82,24 +84,25 @@ impl Operation {
         name: String,
         probe_timeout: Duration,
     ) -> ServerHealth {
-        let start_time = Instant::now();
+        let (start_time, stopwatch) = (Instant::now(), self.start_stopwatch());
+        let get_timeout = || probe_timeout + self.get_link_margin();
         let measure_fresh = async {
             let snapshot = self.request_fresh(index, None).await?;
             Ok((snapshot.checkpoint.get_header().height, start_time.elapsed()))
         };
         let (fresh, head) = tokio::join!(
-            timeout(probe_timeout, measure_fresh),
-            timeout(probe_timeout, self.request_height(index)),
+            self.run_with_timeout(stopwatch, get_timeout, measure_fresh),
+            self.run_with_timeout(stopwatch, get_timeout, self.request_height(index)),
         );
-        let head_height = head.ok().and_then(Result::ok);
+        let head_height = head.and_then(Result::ok);
         let fault: Option<Fault> = match fresh {
-            Ok(Ok((height, latency))) => {
+            Some(Ok((height, latency))) => {
                 let (height, latency_ms) = (Some(height), Some(latency.as_millis() as u64));
                 let state = HealthState::Active;
                 return ServerHealth { index, name, state, height, latency_ms, cause: None };
             }
-            Ok(Err(fault)) => Some(fault),
-            Err(_) => None,
+            Some(Err(fault)) => Some(fault),
+            None => None,
         };
         let state = match fault {
             Some(Fault::Invalid(_)) => HealthState::Invalid,
@@ -108,7 +111,7 @@ impl Operation {
             _ if head_height.is_some() => HealthState::Stale,
             _ => HealthState::Unreachable,
         };
-        let describe_timeout = || format!("no fresh checkpoint within {probe_timeout:?}");
+        let describe_timeout = || format!("no fresh checkpoint within {:.1?}", get_timeout());
         let cause = Some(fault.map_or_else(describe_timeout, |fault| fault.to_string()));
         ServerHealth { index, name, state, height: head_height, latency_ms: None, cause }
     }

@@ -7,57 +7,47 @@
 mod certificates;
 mod change;
 mod download;
+mod epochs;
 mod fetch;
 mod heads;
 mod health;
+mod hedge;
 mod operation;
 mod picker;
-mod race;
 mod records;
 mod search;
 mod snapshots;
 mod sources;
 mod submit;
+mod timing;
 
 use std::{sync::Arc, time::Duration};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use qcf_protocol::{Link, Network, VerifyError};
 use rand::{SeedableRng, rngs::StdRng};
+use tokio::sync::watch;
 
 use self::certificates::CertificateCache;
+pub(crate) use self::timing::{RoundTrips, Stopwatch};
 pub use self::{
     fetch::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     heads::{FreshCheckpoint, Snapshot},
     health::{HealthState, NetworkHealth, ServerHealth},
-    operation::{Fault, Operation, Traffic, Unanswered},
+    operation::{Fault, LastFault, Operation, Traffic, Unanswered},
     records::Note,
     search::PositionSearch,
     submit::{Outcome, Refusal, solve_work},
+    timing::{MAX_CALL_DURATION, Timing},
 };
-use crate::transport::{Pooling, RelayTransport, Socks5Transport, Transport};
-
-/// A typical round trip to a server over Tor.
-const SOCKS5_ROUND_TRIP: Duration = Duration::from_millis(600);
-
-/// How long a client waits, and how many servers it asks at once.
-#[derive(Clone, Copy, Debug)]
-pub struct Timing {
-    /// The expected round trip to a server through the transport. Every hedging delay derives from
-    /// it.
-    pub round_trip: Duration,
-    /// How long one step may go without a verified answer. A send has two steps.
-    pub timeout: Duration,
-    /// The number of servers that get a small request at once, and again after each hedging delay.
-    pub hedge_width: usize,
-}
+use crate::transport::{Pooling, RelayTransport, Transport};
 
 /// A handle on one network. Clones share their state.
 #[derive(Clone)]
 pub struct Core(Arc<State>);
 
 struct State {
-    network: RwLock<Arc<Network>>,
+    network: watch::Sender<Arc<Network>>,
     transport: Arc<dyn Transport>,
     timing: Timing,
     certificates: CertificateCache,
@@ -65,22 +55,10 @@ struct State {
     schedule_rng: Mutex<StdRng>,
 }
 
-impl Default for Timing {
-    fn default() -> Self {
-        Self {
-            round_trip: Duration::from_millis(100),
-            // Two steps end within the 30 s that a phone gives a background task.
-            timeout: Duration::from_secs(12),
-            // With a third of the servers silent, one pair in ten is; four in a row, one in 130.
-            hedge_width: 2,
-        }
-    }
-}
-
 impl Core {
     /// Does no I/O.
     pub fn new(network: Network, transport: Arc<dyn Transport>, timing: Timing) -> Self {
-        let network = RwLock::new(Arc::new(network));
+        let network = watch::Sender::new(Arc::new(network));
         Self(Arc::new(State {
             network,
             transport,
@@ -90,22 +68,20 @@ impl Core {
         }))
     }
 
-    /// Uses the SOCKS5 proxy at `proxy_address`, or else the network's relays. `round_trip`
-    /// replaces the default of that transport. Does no I/O.
+    /// Uses the network's relays, through the SOCKS5 proxy at `proxy_address` if there is one.
+    /// `round_trip` replaces the default of [`Timing::round_trip`]. Does no I/O.
     pub fn with_standard_transport(
         network: Network,
         proxy_address: Option<String>,
         round_trip: Option<Duration>,
     ) -> Self {
-        let (transport, default_round_trip): (Arc<dyn Transport>, _) = match proxy_address {
-            Some(address) => (Arc::new(Socks5Transport::new(address)), SOCKS5_ROUND_TRIP),
-            None => (
-                Arc::new(RelayTransport::new(network.get_relays(), Pooling::PerLink)),
-                Timing::default().round_trip,
-            ),
+        let transport = match proxy_address {
+            Some(address) => RelayTransport::with_proxy(network.get_relays(), address),
+            None => RelayTransport::new(network.get_relays(), Pooling::PerOperation),
         };
-        let round_trip = round_trip.unwrap_or(default_round_trip);
-        Self::new(network, transport, Timing { round_trip, ..Timing::default() })
+        let timing = Timing::default();
+        let round_trip = round_trip.unwrap_or(timing.round_trip);
+        Self::new(network, Arc::new(transport), Timing { round_trip, ..timing })
     }
 
     /// Starts a group of calls that share one connection, and so are linkable by the relay.
@@ -115,19 +91,32 @@ impl Core {
 
     /// Returns the network with every configuration that has been verified so far.
     pub fn get_network(&self) -> Arc<Network> {
-        self.0.network.read().clone()
+        self.0.network.borrow().clone()
+    }
+
+    /// Returns a receiver that is notified whenever links have been verified.
+    pub(crate) fn subscribe_to_network(&self) -> watch::Receiver<Arc<Network>> {
+        self.0.network.subscribe()
     }
 
     /// Verifies and adopts the link to the next epoch. A link to a known epoch changes nothing.
     pub fn add_link(&self, link: Link) -> Result<(), VerifyError> {
+        self.add_links([link])
+    }
+
+    /// Like [`Self::add_link`] for each of `links`. Those before an invalid one are adopted.
+    pub fn add_links(&self, links: impl IntoIterator<Item = Link>) -> Result<(), VerifyError> {
         // Verification runs outside the lock, so a forged link delays no other operation.
         let mut extended = Network::clone(&self.get_network());
-        extended.add_link(link)?;
-        let mut network = self.0.network.write();
-        if extended.get_config().epoch > network.get_config().epoch {
-            *network = Arc::new(extended);
-        }
-        Ok(())
+        let result = links.into_iter().try_for_each(|link| extended.add_link(link));
+        self.0.network.send_if_modified(|network| {
+            let is_later = extended.get_config().epoch > network.get_config().epoch;
+            if is_later {
+                *network = Arc::new(extended);
+            }
+            is_later
+        });
+        result
     }
 
     pub fn get_timing(&self) -> &Timing {

@@ -3,24 +3,34 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use qcf_protocol::{
-    Checkpoint, Network, Rejection, Request, Response, ServerIndex, VerifiedCheckpoint, VerifyError,
-};
+use qcf_protocol::{Network, Rejection, Request, Response, ServerIndex, VerifyError};
 
-use super::{Core, Timing};
-use crate::transport::{ErrorKind, LinkId, TransportError};
+use super::{Core, Timing, epochs::EpochWitnesses, timing::Stopwatch};
+use crate::transport::{ErrorKind, OperationContext, TransportError, TransportResponse};
 
 /// [`Traffic::faults`] keeps this many.
 const MAX_FAULT_COUNT: usize = 256;
-/// Under overload, relays keep their queueing delay near two default round trips.
-const CONGESTED_ROUND_TRIP_FACTOR: u32 = 3;
 
 /// The calls of one send, fetch or registration. Dropping a method's future cancels its calls.
+///
+/// Dropping the operation closes its connections. Drop it as soon as its last call has ended: the
+/// time of any work in between shows on the link.
 pub struct Operation {
     pub(super) core: Core,
-    link: LinkId,
     timing: Timing,
-    traffic: Arc<Mutex<Traffic>>,
+    pub(super) state: Arc<State>,
+}
+
+/// What the handles on one operation share.
+pub(super) struct State {
+    context: OperationContext,
+    pub stopwatch: Stopwatch,
+    traffic: Mutex<Traffic>,
+    last_fault: Mutex<Option<LastFault>>,
+    /// The time that connecting and downloading links have taken.
+    setup_time: Mutex<Duration>,
+    /// Locked while links are downloaded, so that concurrent calls download them once.
+    pub epoch_witnesses: tokio::sync::Mutex<EpochWitnesses>,
 }
 
 /// What an [`Operation`] has done on the network.
@@ -33,11 +43,11 @@ pub struct Traffic {
     pub bytes_received: u64,
     /// Whether there was a sign of overload that the faulty servers cannot give by themselves.
     pub is_congested: bool,
-    /// The first 256 answers that were passed over.
+    /// The first 256 responses that were passed over.
     pub faults: Vec<(ServerIndex, Fault)>,
 }
 
-/// Why one server's answer was passed over.
+/// Why one server's response was passed over.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
     #[error("{0}")]
@@ -50,13 +60,21 @@ pub enum Fault {
     Invalid(#[from] VerifyError),
 }
 
-/// No server gave a verifiable answer within the timeout.
+/// No verifiable response came within the timeout.
 #[derive(Clone, Debug, thiserror::Error)]
 pub struct Unanswered {
     /// What was asked for.
     pub subject: &'static str,
     pub timeout: Duration,
-    pub last_fault: Option<(ServerIndex, Fault)>,
+    pub last_fault: Option<LastFault>,
+}
+
+/// The last failure of an operation, by the party at fault.
+#[derive(Clone, Debug)]
+pub enum LastFault {
+    /// The device's link, the proxy or the relays failed, and no server has answered since.
+    Link(ErrorKind),
+    Server(ServerIndex, Fault),
 }
 
 impl Fault {
@@ -69,30 +87,47 @@ impl Fault {
     }
 }
 
+impl Unanswered {
+    /// Returns whether the device's link, the proxy or the relays are at fault, and not the servers.
+    pub fn is_link_failure(&self) -> bool {
+        matches!(self.last_fault, Some(LastFault::Link(_)))
+    }
+}
+
 impl fmt::Display for Unanswered {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "no server gave {} within {:?}", self.subject, self.timeout)?;
+        let (subject, timeout) = (self.subject, self.timeout);
         match &self.last_fault {
-            Some((server, fault)) => {
-                write!(formatter, " (last failure, at server {server}: {fault})")
-            }
-            None => Ok(()),
+            Some(LastFault::Link(error)) => write!(formatter, "cannot get {subject}: {error}"),
+            Some(LastFault::Server(server, fault)) => write!(
+                formatter,
+                "no server gave {subject} within {timeout:.0?} (last failure, at server {server}: \
+                 {fault})"
+            ),
+            None => write!(formatter, "no server gave {subject} within {timeout:.0?}"),
         }
     }
 }
 
 impl Operation {
     pub(super) fn new(core: Core) -> Self {
-        Self { timing: *core.get_timing(), core, link: LinkId::generate(), traffic: Arc::default() }
+        let state = State {
+            context: OperationContext::new(core.subscribe_to_network()),
+            stopwatch: Stopwatch::start_with_operation(),
+            traffic: Mutex::default(),
+            last_fault: Mutex::default(),
+            setup_time: Mutex::default(),
+            epoch_witnesses: Default::default(),
+        };
+        Self { timing: *core.get_timing(), core, state: Arc::new(state) }
     }
 
     /// Returns a handle on this operation that asks `hedge_width` servers at once.
     pub(crate) fn with_hedge_width(&self, hedge_width: usize) -> Self {
         Self {
             core: self.core.clone(),
-            link: self.link,
             timing: Timing { hedge_width, ..self.timing },
-            traffic: self.traffic.clone(),
+            state: self.state.clone(),
         }
     }
 
@@ -106,12 +141,14 @@ impl Operation {
     }
 
     pub fn get_traffic(&self) -> Traffic {
-        self.traffic.lock().clone()
+        self.state.traffic.lock().clone()
     }
 
     /// Calls one server of the latest known roster, without a timeout. The response is not
     /// verified, and is never [`Response::Rejected`].
     pub async fn call(&self, server: ServerIndex, request: &Request) -> Result<Response, Fault> {
+        // After a failure, the call goes through another relay.
+        let _ = self.follow_relay_epoch().await;
         let network = self.get_network();
         let member = network
             .get_config()
@@ -119,65 +156,81 @@ impl Operation {
             .members
             .get(usize::from(server))
             .ok_or(Rejection::Unavailable)?;
-        self.traffic.lock().call_count += 1;
-        let reply = self.core.0.transport.call(&member.descriptor, request, self.link).await?;
-        let mut traffic = self.traffic.lock();
-        traffic.bytes_sent += reply.bytes_sent;
-        traffic.bytes_received += reply.bytes_received;
-        traffic.is_congested |= reply.is_congested;
-        match reply.response {
+        let call = self.core.0.transport.call(&member.descriptor, request, self.get_context());
+        match self.count_call(call).await? {
             Response::Rejected(rejection) => Err(rejection.into()),
             response => Ok(response),
         }
     }
 
-    /// Verifies a checkpoint from `server`, which must supply the links to its epoch if that is
-    /// new.
-    pub async fn verify_checkpoint(
+    pub(super) async fn count_call(
         &self,
-        server: ServerIndex,
-        checkpoint: &Checkpoint,
-    ) -> Result<VerifiedCheckpoint, Fault> {
-        loop {
-            let network = self.get_network();
-            let next_epoch = network.get_config().epoch + 1;
-            if checkpoint.header.epoch < next_epoch {
-                return Ok(self.core.0.certificates.verify(&network, checkpoint)?);
+        call: impl Future<Output = Result<TransportResponse, TransportError>>,
+    ) -> Result<Response, TransportError> {
+        self.state.traffic.lock().call_count += 1;
+        let result = call.await;
+        match &result {
+            Err(error) if error.kind.is_link_failure() => {
+                self.record_link_failure(error.kind.clone())
             }
-            match self.call(server, &Request::Link(next_epoch)).await? {
-                Response::Link(Some(link)) if link.config.epoch == next_epoch => {
-                    self.core.add_link(*link)?
-                }
-                _ => return Err(VerifyError::UnknownEpoch(checkpoint.header.epoch).into()),
-            }
+            _ => drop(
+                self.state.last_fault.lock().take_if(|last| matches!(last, LastFault::Link(_))),
+            ),
         }
+        let TransportResponse { response, bytes_sent, bytes_received, is_congested } = result?;
+        let mut traffic = self.state.traffic.lock();
+        traffic.bytes_sent += bytes_sent;
+        traffic.bytes_received += bytes_received;
+        traffic.is_congested |= is_congested;
+        Ok(response)
     }
 
-    /// Returns the round trip from which hedging delays derive. Under congestion it is longer,
-    /// because a late answer is then in a queue, and a second request would only lengthen that
-    /// queue.
-    pub(super) fn estimate_round_trip(&self) -> Duration {
-        let factor = if self.is_congested() { CONGESTED_ROUND_TRIP_FACTOR } else { 1 };
-        factor * self.get_timing().round_trip
+    pub(super) fn get_context(&self) -> &OperationContext {
+        &self.state.context
+    }
+
+    pub(super) fn get_fault_limit(&self) -> usize {
+        self.get_network().get_config().roster.get_fault_limit()
+    }
+
+    pub(super) fn get_link_time(&self) -> Duration {
+        *self.state.setup_time.lock() + self.get_context().get_meter().get_transfer_time()
+    }
+
+    pub(super) fn add_link_time(&self, duration: Duration) {
+        *self.state.setup_time.lock() += duration;
     }
 
     pub(super) fn is_congested(&self) -> bool {
-        self.traffic.lock().is_congested
+        self.state.traffic.lock().is_congested
     }
 
     pub(super) fn record_congestion(&self) {
-        self.traffic.lock().is_congested = true;
+        self.state.traffic.lock().is_congested = true;
+    }
+
+    pub(super) fn record_link_failure(&self, error: ErrorKind) {
+        *self.state.last_fault.lock() = Some(LastFault::Link(error));
     }
 
     pub(super) fn record_fault(&self, server: ServerIndex, fault: Fault) {
-        let mut traffic = self.traffic.lock();
+        if !matches!(&fault, Fault::Transport(error) if error.kind.is_link_failure()) {
+            *self.state.last_fault.lock() = Some(LastFault::Server(server, fault.clone()));
+        }
+        let mut traffic = self.state.traffic.lock();
         if traffic.faults.len() < MAX_FAULT_COUNT {
             traffic.faults.push((server, fault));
         }
     }
 
-    pub(super) fn describe_timeout(&self, subject: &'static str) -> Unanswered {
-        let last_fault = self.traffic.lock().faults.last().cloned();
-        Unanswered { subject, timeout: self.get_timing().timeout, last_fault }
+    pub(crate) fn describe_timeout(&self, subject: &'static str) -> Unanswered {
+        let last_fault = match self.state.last_fault.lock().clone() {
+            None | Some(LastFault::Server(..)) if self.get_context().is_link_silent() => {
+                let cause = "the connection to the relay is silent or closed".into();
+                Some(LastFault::Link(ErrorKind::RelayUnavailable(cause)))
+            }
+            last_fault => last_fault,
+        };
+        Unanswered { subject, timeout: self.get_timeout(), last_fault }
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use qcf_protocol::ServerIndex;
 use rand::{rngs::StdRng, seq::SliceRandom};
 
-use super::Operation;
+use super::{Operation, RoundTrips};
 use crate::retry::Backoff;
 
-/// The longest delay between retries once every server has been asked.
-const RETRY_CAP_ROUND_TRIPS: u32 = 20;
+/// The first and the last ceiling of the delay between retries once every server has been asked.
+const RETRY_BACKOFF: [RoundTrips; 2] = [RoundTrips(2), RoundTrips(20)];
 
 /// Draws servers uniformly without replacement, in rounds.
 pub(super) struct ServerPicker {
@@ -21,8 +21,7 @@ pub(super) struct ServerPicker {
 
 impl ServerPicker {
     pub fn new(operation: &Operation) -> Self {
-        let round_trip = operation.get_timing().round_trip;
-        let backoff = Backoff::new(2 * round_trip, RETRY_CAP_ROUND_TRIPS * round_trip);
+        let backoff = create_retry_backoff(operation);
         let mut rng = operation.core.create_schedule_rng();
         Self { remaining: shuffle_roster(operation, &mut rng), round_count: 1, backoff, rng }
     }
@@ -79,6 +78,10 @@ impl ServerPicker {
     ) -> Option<ServerIndex> {
         std::iter::from_fn(|| self.remaining.pop()).find(|&server| is_eligible(server))
     }
+}
+
+pub(super) fn create_retry_backoff(operation: &Operation) -> Backoff {
+    operation.create_backoff(RETRY_BACKOFF)
 }
 
 fn shuffle_roster(operation: &Operation, rng: &mut StdRng) -> Vec<ServerIndex> {

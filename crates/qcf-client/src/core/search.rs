@@ -10,9 +10,7 @@ use qcf_protocol::{
     constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT},
 };
 
-use super::{
-    Operation, Outcome, Refusal, Unanswered, download::Download, race::READ_DELAY_ROUND_TRIPS,
-};
+use super::{Operation, Outcome, Refusal, Unanswered, download::Download, hedge::READ_DELAY};
 
 /// The state of a search for a time in one log. It stays valid as the log grows, so a later call
 /// can resume from it.
@@ -52,8 +50,7 @@ impl Operation {
             return Ok(0);
         }
         let attempt = |server| self.request_head(server, selector);
-        let (server, snapshot) =
-            self.run_race("a checkpoint", READ_DELAY_ROUND_TRIPS, attempt).await?;
+        let (server, snapshot) = self.run_race("a checkpoint", READ_DELAY, attempt).await?;
         let mut on_step = |search| on_step(search, snapshot.get_time_ms());
         let Some(head) = snapshot.heads.iter().find(|head| head.get_log().period == period) else {
             on_step(PositionSearch::FINISHED_AT_START);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use qcf_protocol::ServerIndex;
 use tokio::time::Instant;
 
-use super::{Operation, picker::ServerPicker};
+use super::{Operation, RoundTrips, picker::ServerPicker};
 
 /// The pages in flight at a server that has shown a verified head, and at one that has delivered a
 /// page.
@@ -77,7 +77,8 @@ impl<'a> Sources<'a> {
             return self.choose_for_retry(&[]);
         }
         // While every source is slow, the link may be slow or the sources may be lying.
-        let is_slow = self.get_best_latency().is_some_and(|best| best > 2 * self.get_round_trip());
+        let slow_latency = self.operation.get_hedge_delay(RoundTrips(2));
+        let is_slow = self.get_best_latency().is_some_and(|best| best > slow_latency);
         let has_capacity = |server: &ServerIndex| {
             self.get_load(*server)
                 < if self.latencies[server].is_some() { FULL_CAPACITY } else { INITIAL_CAPACITY }
@@ -105,7 +106,9 @@ impl<'a> Sources<'a> {
 
     /// Returns the least loaded of the sources that are not much slower than the fastest.
     fn choose_source(&self, excluded: &[ServerIndex]) -> Option<ServerIndex> {
-        let limit = self.get_best_latency().map(|best| 2 * best + self.get_round_trip());
+        let limit = self
+            .get_best_latency()
+            .map(|best| 2 * best + self.operation.estimate_server_round_trip());
         let candidates = self
             .latencies
             .iter()
@@ -145,9 +148,5 @@ impl<'a> Sources<'a> {
 
     fn get_load(&self, server: ServerIndex) -> usize {
         self.loads.get(&server).copied().unwrap_or_default()
-    }
-
-    fn get_round_trip(&self) -> Duration {
-        self.operation.estimate_round_trip()
     }
 }

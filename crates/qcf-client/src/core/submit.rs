@@ -16,7 +16,7 @@ use qcf_protocol::{
 };
 use tokio::sync::OnceCell;
 
-use super::{Fault, Operation, Unanswered, race::COMMIT_DELAY_ROUND_TRIPS};
+use super::{Fault, Operation, Unanswered, hedge::COMMIT_DELAY};
 
 /// What is known of a submitted record.
 #[derive(Clone, Debug)]
@@ -63,7 +63,7 @@ impl Operation {
             expiry_witnesses: Mutex::default(),
         };
         let attempt = |server| self.request_receipt(server, &attempts);
-        match self.run_race("a receipt", COMMIT_DELAY_ROUND_TRIPS, attempt).await {
+        match self.run_race("a receipt", COMMIT_DELAY, attempt).await {
             Ok((_, Some(receipt))) => Outcome::Saved(Box::new(receipt)),
             Ok((_, None)) => match self.search_log(submission).await {
                 Ok(Some(outcome)) => outcome,
@@ -75,6 +75,20 @@ impl Operation {
             }
             Err(unanswered) => Outcome::Unknown(unanswered),
         }
+    }
+
+    /// Like [`Self::submit`], for an operation that began with the record's fresh checkpoint. It
+    /// ends 2.25 step timeouts after that beginning, which leaves a little for a search of the log.
+    pub(crate) async fn complete_send(&self, submission: &Submission) -> Outcome {
+        let get_timeout = || self.get_timeout() * 9 / 4;
+        let outcome =
+            self.run_with_timeout(self.state.stopwatch, get_timeout, self.submit(submission));
+        outcome.await.unwrap_or_else(|| {
+            Outcome::Unknown(Unanswered {
+                timeout: get_timeout(),
+                ..self.describe_timeout("a receipt")
+            })
+        })
     }
 
     /// Resolves an unknown outcome: from the verified log once the record has expired, and by
@@ -114,7 +128,7 @@ impl Operation {
         if matches!(result, Err(Fault::Rejected(Rejection::Expired))) {
             let mut witnesses = attempts.expiry_witnesses.lock();
             witnesses.insert(server);
-            if witnesses.len() > self.get_network().get_config().roster.get_fault_limit() {
+            if witnesses.len() > self.get_fault_limit() {
                 return Ok(None);
             }
         }

@@ -26,8 +26,7 @@ impl Transaction<'_> {
         if stored.id != *core.get_network().get_id() {
             return Err(ProfileErrorKind::WrongNetwork);
         }
-        let result = stored.links.into_iter().try_for_each(|link| core.add_link(link));
-        result.map_err(|error| {
+        core.add_links(stored.links).map_err(|error| {
             ProfileErrorKind::Damaged(format!("a stored configuration is invalid: {error}"))
         })
     }

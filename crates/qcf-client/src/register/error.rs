@@ -17,7 +17,7 @@ pub enum RegisterError {
         "the network does not list the domain {0} for one-email proofs; use the challenge proof"
     )]
     UnlistedDomain(String),
-    #[error("no quorum: {0}")]
+    #[error("{}{}", if .0.is_link_failure() { "" } else { "no quorum: " }, .0)]
     Unanswered(#[from] Unanswered),
     #[error(
         "no quorum: at most {fault_limit} servers may fail, but servers {unresponsive_servers:?} do not \

@@ -6,21 +6,18 @@ use qcf_protocol::{
     registration::{Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step},
     roster::get_quorum,
 };
-use tokio::{
-    sync::mpsc::UnboundedSender,
-    time::{Instant, sleep, timeout},
-};
+use tokio::{sync::mpsc::UnboundedSender, time::sleep};
 
 use super::{
     session::{Challenges, Session},
     state::{Status, wait_until},
 };
-use crate::retry::Backoff;
+use crate::core::RoundTrips;
 
 /// How long a resumed registration reads its source before it asks for a missing code again.
-const RESEND_DELAY_ROUND_TRIPS: u32 = 10;
+const RESEND_DELAY: RoundTrips = RoundTrips(10);
 /// Dead servers are called for as long as the user waits for mail.
-const RETRY_CAP_ROUND_TRIPS: u32 = 50;
+pub(super) const RETRY_BACKOFF: [RoundTrips; 2] = [RoundTrips(2), RoundTrips(50)];
 /// How often a server is shown an email again after its DNS lookup has failed.
 const MAX_DNS_RETRY_COUNT: usize = 4;
 
@@ -56,21 +53,16 @@ impl Session<'_> {
             step,
         };
         let request = Request::Registration(Box::new(request));
-        match timeout(self.operation.get_timing().timeout / 2, self.operation.call(index, &request))
-            .await
-        {
+        let operation = self.operation;
+        let (call, get_timeout) = (operation.call(index, &request), || operation.get_timeout() / 2);
+        match operation.run_with_timeout(operation.start_stopwatch(), get_timeout, call).await? {
             // If the first or the last is true, a fresh checkpoint soon ends this session.
-            Ok(Ok(Response::Registration(RegistrationResponse::Refused(
+            Ok(Response::Registration(RegistrationResponse::Refused(
                 Refusal::OutdatedEpoch | Refusal::FutureTime | Refusal::NoticeExpired,
-            )))) => None,
-            Ok(Ok(Response::Registration(response))) => Some(response),
+            ))) => None,
+            Ok(Response::Registration(response)) => Some(response),
             _ => None,
         }
-    }
-
-    pub fn create_backoff(&self) -> Backoff {
-        let round_trip = self.operation.get_timing().round_trip;
-        Backoff::new(2 * round_trip, RETRY_CAP_ROUND_TRIPS * round_trip)
     }
 
     /// Shows the server each code or email that arrives, until it accepts one or fails.
@@ -96,8 +88,7 @@ impl Session<'_> {
                     if reason.is_temporary() && dns_retry_count < MAX_DNS_RETRY_COUNT {
                         dns_retry_count += 1;
                         self.edit_server(index, |server| server.emails.rotate_left(1));
-                        sleep(RESEND_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip)
-                            .await;
+                        sleep(self.operation.get_delay(RESEND_DELAY)).await;
                     } else {
                         self.edit_server(index, |server| drop(server.emails.pop_front()));
                     }
@@ -141,7 +132,7 @@ impl Session<'_> {
     async fn request_challenge(&self, index: ServerIndex) {
         self.edit_server(index, |server| server.status = Status::Preparing);
         if self.challenges == Challenges::IfMissing {
-            sleep(RESEND_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip).await;
+            sleep(self.operation.get_delay(RESEND_DELAY)).await;
         }
         let Some(work) = self.work.wait_for_solution().await else {
             return;
@@ -164,8 +155,9 @@ impl Session<'_> {
 
     /// Retries without limit. The supervisor ends the registration if too many servers stay silent.
     async fn call_until_answered(&self, index: ServerIndex, step: Step) -> RegistrationResponse {
-        self.edit_server(index, |server| server.status = Status::Calling(Instant::now()));
-        let mut backoff = self.create_backoff();
+        let stopwatch = self.operation.start_stopwatch();
+        self.edit_server(index, |server| server.status = Status::Calling(stopwatch));
+        let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
         loop {
             if let Some(response) = self.call_once(index, step.clone()).await {
                 self.edit_server(index, |server| server.status = Status::Answered);

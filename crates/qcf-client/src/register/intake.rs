@@ -9,23 +9,24 @@ use qcf_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{session::Session, state::IntakeStatus};
+use super::{exchange::RETRY_BACKOFF, session::Session, state::IntakeStatus};
+use crate::core::RoundTrips;
 
 /// The interval between polls is a tenth of the wait so far, within these limits.
-const MIN_POLL_ROUND_TRIPS: u32 = 2;
-const MAX_POLL_ROUND_TRIPS: u32 = 20;
+const POLL_INTERVAL_LIMITS: [RoundTrips; 2] = [RoundTrips(2), RoundTrips(20)];
 
 impl Session<'_> {
     /// Polls the server at `index` until it hands over one email, or says that it receives none.
     ///
     /// Its email or refusal may be false. The other intake servers are polled regardless.
     pub async fn poll_intake(&self, index: ServerIndex) {
-        let (start, round_trip) = (Instant::now(), self.operation.get_timing().round_trip);
-        let mut backoff = self.create_backoff();
+        let start = Instant::now();
+        let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
         let mut status = IntakeStatus::Absent;
         loop {
-            let mut delay = (start.elapsed() / 10)
-                .clamp(MIN_POLL_ROUND_TRIPS * round_trip, MAX_POLL_ROUND_TRIPS * round_trip);
+            let [minimum, maximum] =
+                POLL_INTERVAL_LIMITS.map(|limit| self.operation.get_delay(limit));
+            let mut delay = (start.elapsed() / 10).max(minimum).min(maximum);
             match self.call_once(index, Step::CollectEmail).await {
                 None => delay = backoff.draw_delay(&mut rand::rng()),
                 Some(RegistrationResponse::Email(None)) if status == IntakeStatus::Received => {}

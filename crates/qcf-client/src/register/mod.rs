@@ -126,11 +126,13 @@ impl Client {
         if registered_address.is_some_and(|registered| registered != *address) {
             return Err(InputError::OtherAddress.into());
         }
-        let operation = self.get_core().start_operation();
-        let registered =
+        let register = async {
+            let operation = self.get_core().start_operation();
             run::run_registration(&operation, Some(profile), address, proof, options, on_event)
-                .await?;
-        let (network, credential) = (operation.get_network(), registered.credential.clone());
+                .await
+        };
+        let registered = self.store_links_during(register).await?;
+        let (network, credential) = (self.get_core().get_network(), registered.credential.clone());
         profile
             .run_blocking(move |profile| profile.store_credential(&network, &credential))
             .await?;

@@ -10,7 +10,7 @@ use qcf_mail::proof::ProofText;
 use qcf_protocol::Address;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Profile, ProfileError,
-    core::{FreshCheckpoint, Operation, Unanswered},
+    core::{FreshCheckpoint, MAX_CALL_DURATION, Operation, Unanswered},
 };
 
 /// A session ends early only if the epoch changes or the notice expires.
@@ -39,6 +39,8 @@ pub(super) async fn run_registration(
     options: &RegisterOptions,
     mut on_event: impl FnMut(Event) + Send,
 ) -> Result<Registered, RegisterError> {
+    let (start, max_duration) =
+        (Instant::now(), options.proof_timeout.saturating_add(MAX_CALL_DURATION));
     let uses_email = matches!(proof, Proof::Email);
     let (attempt, fresh, early_work) = start_attempt(operation, address, uses_email).await?;
     if uses_email && !is_email_proof_available(fresh.get_network(), address) {
@@ -71,6 +73,9 @@ pub(super) async fn run_registration(
             Err(error) = read_proof => Err(error),
             result = run_sessions(operation, &state, challenges, early_work) => result,
             Err(error) = supervise(operation, &state, options, on_event) => Err(error),
+            () = sleep(max_duration.saturating_sub(start.elapsed())) => {
+                Err(Unanswered { timeout: max_duration, ..operation.describe_timeout("key shares") }.into())
+            }
         };
         state.send_modify(|state| state.is_finished = true);
         Ok::<_, ProfileError>(result)
@@ -168,17 +173,14 @@ async fn supervise(
     options: &RegisterOptions,
     mut on_event: impl FnMut(Event),
 ) -> Result<Infallible, RegisterError> {
-    let (start, mut changes, mut reported) = (Instant::now(), state.subscribe(), None);
+    let (stopwatch, mut changes, mut reported) =
+        (operation.start_stopwatch(), state.subscribe(), None);
     loop {
         let progress = changes.borrow_and_update().get_progress();
         if reported.replace(progress.clone()).as_ref() != Some(&progress) {
             on_event(Event::Progress(progress));
         }
-        state.borrow().check_viability(
-            operation.get_timing(),
-            start.elapsed(),
-            options.proof_timeout,
-        )?;
+        state.borrow().check_viability(operation, stopwatch, options.proof_timeout)?;
         let _ = timeout(CHECK_INTERVAL, changes.changed()).await;
     }
 }

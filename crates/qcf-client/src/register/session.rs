@@ -24,11 +24,11 @@ use super::{
 };
 use crate::{
     Credential, Outcome,
-    core::{Operation, Refusal},
+    core::{Operation, Refusal, RoundTrips},
 };
 
 /// The interval between fresh checkpoints, which reveal a new epoch and the loss of the quorum.
-const REFRESH_ROUND_TRIPS: u32 = 30;
+const REFRESH_INTERVAL: RoundTrips = RoundTrips(30);
 /// The first checkpoint and the notice each go to this many servers at once, which adds little to a
 /// registration's 120 calls. With 13 of 40 servers silent, all five are in 1 draw of 500.
 pub(super) const HEDGE_WIDTH: usize = 5;
@@ -186,7 +186,7 @@ impl<'a> Session<'a> {
 
     async fn wait_until_outdated(&self) -> Result<(), RegisterError> {
         loop {
-            sleep(REFRESH_ROUND_TRIPS * self.operation.get_timing().round_trip).await;
+            sleep(self.operation.get_delay(REFRESH_INTERVAL)).await;
             let fresh = self.operation.get_fresh_checkpoint().await?;
             let epoch = fresh.get_network().get_config().epoch;
             self.state.send_modify(|state| state.fresh = fresh);

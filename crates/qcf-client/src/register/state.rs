@@ -10,10 +10,10 @@ use qcf_protocol::{
     registration::{MAX_CODES_PER_REQUEST, ProofError, Refusal, Step},
     roster::get_quorum,
 };
-use tokio::{sync::watch, time::Instant};
+use tokio::sync::watch;
 
 use super::{Attempt, Code, Progress};
-use crate::core::FreshCheckpoint;
+use crate::core::{FreshCheckpoint, Stopwatch};
 
 /// The candidates that are kept for one server until it has refused them. The true code is lost if
 /// it arrives behind this many false ones, which takes 45 MB of mail.
@@ -54,8 +54,8 @@ pub(super) enum Status {
     /// The client is about to call it.
     #[default]
     Preparing,
-    /// A request has been unanswered since this time, retries included.
-    Calling(Instant),
+    /// A request has been unanswered since this started, retries included.
+    Calling(Stopwatch),
     AwaitingProof,
     /// It has answered every request so far.
     Answered,

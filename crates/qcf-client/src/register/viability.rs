@@ -8,28 +8,28 @@ use super::{
     RegisterError,
     state::{IntakeStatus, Server, State, Status},
 };
-use crate::Timing;
+use crate::core::{Operation, RoundTrips, Stopwatch};
 
 /// A registration that lacks codes still waits this long for a server to accept its challenge.
-const GRACE_ROUND_TRIPS: u32 = 20;
+const GRACE_PERIOD: RoundTrips = RoundTrips(20);
 
 impl State {
-    /// Fails if the registration, which started `elapsed` ago, can no longer reach a quorum of
+    /// Fails if the registration, whose sessions started with `stopwatch`, can no longer reach a quorum of
     /// shares.
     pub fn check_viability(
         &self,
-        timing: &Timing,
-        elapsed: Duration,
+        operation: &Operation,
+        stopwatch: Stopwatch,
         proof_timeout: Duration,
     ) -> Result<(), RegisterError> {
         let fault_limit = get_fault_limit(self.servers.len());
         let has_failed = |server: &Server| {
             server.is_rejected
                 || matches!(server.status, Status::Refused(_))
-                || server.is_unanswered_for(timing.timeout)
+                || server.is_unanswered_for(operation, operation.get_timeout())
         };
         if self.list_servers(|_, server| has_failed(server)).len() > fault_limit {
-            return Err(self.describe_lost_quorum(timing));
+            return Err(self.describe_lost_quorum(operation));
         }
 
         let has_intake_status =
@@ -37,19 +37,22 @@ impl State {
         let may_receive_email = has_intake_status(IntakeStatus::Unknown)
             || has_intake_status(IntakeStatus::AwaitingEmail);
         let has_received_email = has_intake_status(IntakeStatus::Received);
-        if self.uses_email && !may_receive_email && !has_received_email && elapsed > timing.timeout
+        if self.uses_email
+            && !may_receive_email
+            && !has_received_email
+            && operation.has_expired(stopwatch, operation.get_timeout())
         {
-            return Err(RegisterError::NoIntake);
+            return Err(blame_link(operation).unwrap_or(RegisterError::NoIntake));
         }
         let is_proof_final = self.is_source_exhausted
-            || elapsed > proof_timeout
+            || stopwatch.get_elapsed_time() > proof_timeout
             || (has_received_email && !may_receive_email);
         let blocked_servers = self.list_servers(|index, server| {
             has_failed(server) || (server.status == Status::AwaitingProof && !self.has_proof(index))
         });
         if !is_proof_final
             || blocked_servers.len() <= fault_limit
-            || !self.are_calls_settled(timing)
+            || !self.are_calls_settled(operation)
         {
             return Ok(());
         }
@@ -61,18 +64,18 @@ impl State {
     }
 
     /// Returns whether a quorum has answered, and the others have had time to.
-    fn are_calls_settled(&self, timing: &Timing) -> bool {
+    fn are_calls_settled(&self, operation: &Operation) -> bool {
         let busy_servers = self
             .servers
             .iter()
             .filter(|server| matches!(server.status, Status::Preparing | Status::Calling(_)));
         busy_servers.clone().count() <= get_fault_limit(self.servers.len())
-            && busy_servers
-                .into_iter()
-                .all(|server| server.is_unanswered_for(GRACE_ROUND_TRIPS * timing.round_trip))
+            && busy_servers.into_iter().all(|server| {
+                server.is_unanswered_for(operation, operation.get_delay(GRACE_PERIOD))
+            })
     }
 
-    fn describe_lost_quorum(&self, timing: &Timing) -> RegisterError {
+    fn describe_lost_quorum(&self, operation: &Operation) -> RegisterError {
         let fault_limit = get_fault_limit(self.servers.len());
         let common_refusal = self.servers.iter().find_map(|first| match first.status {
             Status::Refused(refusal)
@@ -83,19 +86,28 @@ impl State {
             }
             _ => None,
         });
-        common_refusal.map(RegisterError::Refused).unwrap_or_else(|| RegisterError::NoQuorum {
-            fault_limit,
-            unresponsive_servers: self
-                .list_servers(|_, server| server.is_unanswered_for(timing.timeout)),
-            refusing_servers: self
-                .list_servers(|_, server| matches!(server.status, Status::Refused(_))),
-            rejected_servers: self.list_servers(|_, server| server.is_rejected),
-        })
+        common_refusal.map(RegisterError::Refused).or_else(|| blame_link(operation)).unwrap_or_else(
+            || RegisterError::NoQuorum {
+                fault_limit,
+                unresponsive_servers: self.list_servers(|_, server| {
+                    server.is_unanswered_for(operation, operation.get_timeout())
+                }),
+                refusing_servers: self
+                    .list_servers(|_, server| matches!(server.status, Status::Refused(_))),
+                rejected_servers: self.list_servers(|_, server| server.is_rejected),
+            },
+        )
     }
 }
 
+/// Returns an error if the servers are silent because the link, the proxy or the relays have failed.
+fn blame_link(operation: &Operation) -> Option<RegisterError> {
+    let unanswered = operation.describe_timeout("a response from the servers");
+    unanswered.is_link_failure().then(|| unanswered.into())
+}
+
 impl Server {
-    fn is_unanswered_for(&self, duration: Duration) -> bool {
-        matches!(self.status, Status::Calling(start) if start.elapsed() >= duration)
+    fn is_unanswered_for(&self, operation: &Operation, duration: Duration) -> bool {
+        matches!(self.status, Status::Calling(stopwatch) if operation.has_expired(stopwatch, duration))
     }
 }

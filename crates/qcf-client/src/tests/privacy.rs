@@ -150,5 +150,7 @@ async fn watch_polls_each_mailbox_on_its_own_link_answered_or_not() {
         )
         .collect();
     assert_eq!(BTreeSet::from_iter(&nonces).len(), nonces.len());
-    assert!(calls.iter().map(|call| call.link).collect::<HashSet<_>>().len() > polls.lock().len());
+    assert!(
+        calls.iter().map(|call| call.operation).collect::<HashSet<_>>().len() > polls.lock().len()
+    );
 }

@@ -6,16 +6,18 @@ use async_trait::async_trait;
 use parking_lot::{Mutex, MutexGuard};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Descriptor, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page, PageRequest,
-    Parameters, ReceiptProof, Record, Rejection, Request, Response, ServerIndex, Submission,
-    testing::TestNetwork,
+    Descriptor, EpochRange, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page,
+    PageRequest, Parameters, ReceiptProof, Record, Rejection, Request, Response, ServerIndex,
+    Submission, testing::TestNetwork,
 };
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Core, Timing,
-    transport::{ErrorKind, LinkId, Reply, Transport, TransportError},
+    transport::{
+        ErrorKind, OperationContext, OperationId, Transport, TransportError, TransportResponse,
+    },
 };
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -73,7 +75,7 @@ pub const LIES: [Behavior; 12] = [
 pub struct Call {
     pub time: Instant,
     pub server: ServerIndex,
-    pub link: LinkId,
+    pub operation: OperationId,
     pub request: Request,
 }
 
@@ -89,6 +91,8 @@ pub struct State {
     pub needs_work: bool,
     /// The client's downlink, on which responses queue in order.
     pub bytes_per_s: Option<u64>,
+    /// What the client's link adds to each call, and twice to each connection.
+    pub link_delay: Duration,
     pub calls: Vec<Call>,
     /// Includes responses to calls that the client cancels while they are on the downlink.
     pub response_bytes: u64,
@@ -110,6 +114,7 @@ impl Simulation {
             behaviors: vec![Behavior::Honest; server_count],
             needs_work: false,
             bytes_per_s: None,
+            link_delay: Duration::ZERO,
             calls: Vec::new(),
             response_bytes: 0,
             next_seed: std::env::var("QCF_CLIENT_SEED").map_or(0, |seed| seed.parse().unwrap()),
@@ -179,29 +184,40 @@ impl Simulation {
 
 #[async_trait]
 impl Transport for Simulation {
+    async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
+        if self.lock().behaviors.iter().all(|behavior| *behavior == Behavior::Offline) {
+            return Err(create_offline_error());
+        }
+        let (link_delay, meter) = (self.lock().link_delay, context.get_meter());
+        if meter.get_round_trip().is_zero() && !link_delay.is_zero() {
+            sleep(2 * link_delay).await;
+            meter.record_round_trip(link_delay);
+        }
+        context.record_relay_epoch(self.lock().ledger.network.get_config().epoch);
+        Ok(())
+    }
+
     async fn call(
         &self,
         server: &Descriptor,
         request: &Request,
-        link: LinkId,
-    ) -> Result<Reply, TransportError> {
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
         let server =
             self.initial_network.get_config().roster.find_index(&server.identity_key).unwrap();
         let behavior = self.lock().behaviors[usize::from(server)];
         if behavior == Behavior::Offline {
-            return Err(TransportError {
-                kind: ErrorKind::RelayUnavailable("offline".into()),
-                was_sent: false,
-            });
+            return Err(create_offline_error());
         }
         self.lock().calls.push(Call {
             time: Instant::now(),
             server,
-            link,
+            operation: context.get_id(),
             request: request.clone(),
         });
+        let link_delay = self.lock().link_delay;
         match get_delay(behavior, request) {
-            Some(delay) => sleep(delay).await,
+            Some(delay) => sleep(delay + link_delay).await,
             None => std::future::pending().await,
         }
         if behavior == Behavior::RelayOverloaded {
@@ -210,16 +226,51 @@ impl Transport for Simulation {
         let response = self.lock().answer(behavior, request);
         let response = response
             .ok_or(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true })?;
-        let bytes_received = response.encode().len() as u64;
-        let arrival_time = self.lock().transmit(bytes_received);
-        sleep_until(arrival_time).await;
-        Ok(Reply {
-            response,
+        Ok(TransportResponse {
             bytes_sent: request.encode().len() as u64,
-            bytes_received,
             is_congested: behavior == Behavior::Queued,
+            ..self.receive(response, context).await
         })
     }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        let link_delay = self.lock().link_delay;
+        sleep(ROUND_TRIP / 2 + link_delay).await;
+        let links = epochs.collect_links(&self.lock().ledger.network);
+        Ok(self.receive(Response::Transitions(links), context).await)
+    }
+}
+
+impl Simulation {
+    /// Passes `response` over the downlink. The meter sees its bytes even if the call is cancelled.
+    async fn receive(&self, response: Response, context: &OperationContext) -> TransportResponse {
+        const READ_COUNT: u32 = 16;
+        let size = response.encode().len();
+        let (start, duration) = self.lock().transmit(size as u64);
+        let meter = context.get_meter().clone();
+        let read_response = async move {
+            for read_index in 1..=READ_COUNT {
+                sleep_until(start + duration * read_index / READ_COUNT).await;
+                meter.record_read(size / READ_COUNT as usize);
+            }
+        };
+        if !duration.is_zero() {
+            tokio::spawn(read_response).await.unwrap();
+        }
+        context.get_meter().record_response();
+        TransportResponse {
+            bytes_received: size as u64,
+            ..TransportResponse::from_response(response)
+        }
+    }
+}
+
+fn create_offline_error() -> TransportError {
+    TransportError { kind: ErrorKind::RelayUnavailable("offline".into()), was_sent: false }
 }
 
 fn get_delay(behavior: Behavior, request: &Request) -> Option<Duration> {
@@ -258,10 +309,10 @@ impl State {
                 let (heads, proof) = self.create_heads(nonce, query);
                 Response::Fresh(heads, proof)
             }
-            (_, Request::Page(request)) => Response::Page(self.create_page(request)),
-            (_, Request::Link(epoch)) => {
-                Response::Link(self.ledger.network.get_link(*epoch).map(Box::new))
+            (_, Request::Page(request)) if !self.is_retained(request.log) => {
+                Response::Rejected(Rejection::Unavailable)
             }
+            (_, Request::Page(request)) => Response::Page(self.create_page(request)),
             (_, Request::Submit(submission)) => {
                 self.commit(submission).map_or_else(Response::Rejected, Response::Receipt)
             }
@@ -277,6 +328,14 @@ impl State {
             _ => {}
         }
         Some(response)
+    }
+
+    fn is_retained(&self, log: LogId) -> bool {
+        self.ledger
+            .network
+            .get_schedule()
+            .get_retained_periods(self.ledger.time_ms)
+            .contains(&log.period)
     }
 
     fn commit(&mut self, submission: &Submission) -> Result<Box<ReceiptProof>, Rejection> {
@@ -344,13 +403,14 @@ impl State {
         page.or_insert_with(|| self.ledger.create_page(log, length, start..end)).clone()
     }
 
-    /// Returns when a response of `size` bytes has crossed the downlink.
-    fn transmit(&mut self, size: u64) -> Instant {
+    /// Returns when a response of `size` bytes starts to cross the downlink, and how long it takes.
+    fn transmit(&mut self, size: u64) -> (Instant, Duration) {
         self.response_bytes += size;
         let duration =
             self.bytes_per_s.map(|rate| Duration::from_secs_f64(size as f64 / rate as f64));
-        self.link_free_time =
-            self.link_free_time.max(Instant::now()) + duration.unwrap_or_default();
-        self.link_free_time
+        let (start, duration) =
+            (self.link_free_time.max(Instant::now()), duration.unwrap_or_default());
+        self.link_free_time = start + duration;
+        (start, duration)
     }
 }

@@ -1,48 +1,55 @@
 //! How a request reaches one server without revealing who sent it.
 //!
-//! [`RelayTransport`] goes through the network's relays, and [`Socks5Transport`] through an
-//! anonymity network such as Tor or Nym. Both seal each request to its server.
+//! [`RelayTransport`] seals each request to its server and sends it through one of the network's
+//! relays, directly or through an anonymity network such as Tor or Nym.
 
+mod connector;
+mod context;
 mod pool;
 mod relay;
+mod selection;
 mod socks5;
 
 use async_trait::async_trait;
+pub use context::{OperationContext, OperationId};
 pub use pool::Pooling;
-use qcf_protocol::{Descriptor, Request, Response, oblivious::SealError};
+use qcf_protocol::{Descriptor, EpochRange, Request, Response, oblivious::SealError};
 pub use relay::RelayTransport;
-pub use socks5::Socks5Transport;
+pub use socks5::{Socks5Dialer, Socks5Error};
 
 /// Delivers requests to servers. It verifies nothing in a response but its encryption.
+///
+/// Dropping a method's future cancels it.
 #[async_trait]
 pub trait Transport: Send + Sync {
+    /// Connects the operation unless it is connected, and ends by a timeout of its own. Afterwards
+    /// `context` holds a measurement of the link, and the relay's epoch.
+    async fn connect(&self, context: &OperationContext) -> Result<(), TransportError>;
+
     /// Sends `request` to `server` and returns its response. The request may arrive more than once.
     ///
     /// A dead server is an error at once, but a server that is alive and withholds its response is
-    /// not: the caller sets the timeout. Dropping the future cancels the call.
+    /// not: the caller sets the timeout.
     async fn call(
         &self,
         server: &Descriptor,
         request: &Request,
-        link: LinkId,
-    ) -> Result<Reply, TransportError>;
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError>;
+
+    /// Returns [`Response::Transitions`] with the first links of `epochs`. No server may learn of
+    /// this call.
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError>;
 }
 
-/// Names the calls of one operation. Calls with different values never share a connection, except
-/// under [`Pooling::Shared`]. The value itself is never sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct LinkId(u64);
-
-impl LinkId {
-    pub fn generate() -> Self {
-        Self(rand::random())
-    }
-}
-
-/// A response, with the bytes that its call transferred: sealed messages and gateway keys, without
-/// TLS and HTTP/2 framing.
+/// A response, with the bytes that its call transferred: sealed messages, links and gateway keys,
+/// without TLS and HTTP/2 framing.
 #[derive(Clone, Debug)]
-pub struct Reply {
+pub struct TransportResponse {
     pub response: Response,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -71,7 +78,33 @@ pub enum ErrorKind {
     ProxyUnavailable(String),
     #[error("the server is unreachable or overloaded")]
     ServerUnreachable,
+    /// As [`Self::ServerUnreachable`], and so are more servers than may fail.
+    #[error("the server is unreachable, and the relays reach fewer than a quorum of the servers")]
+    QuorumUnreachable,
     /// The server, or a relay on the way, sent a key or a response that does not verify or decode.
     #[error("invalid response: {0}")]
     InvalidResponse(#[from] SealError),
+}
+
+impl TransportResponse {
+    /// Returns `response` with no bytes counted, for a transport that has no wire.
+    pub fn from_response(response: Response) -> Self {
+        Self { response, bytes_sent: 0, bytes_received: 0, is_congested: false }
+    }
+}
+
+impl ErrorKind {
+    /// Returns whether the failure lies with the link, the proxy or the relays, and not with a
+    /// server.
+    pub fn is_link_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::RelayUnavailable(_) | Self::RelayOverloaded | Self::ProxyUnavailable(_)
+        )
+    }
+
+    /// Returns the error of a call that sent no request.
+    pub(crate) fn into_unsent_error(self) -> TransportError {
+        TransportError { kind: self, was_sent: false }
+    }
 }

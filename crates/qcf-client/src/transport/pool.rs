@@ -2,46 +2,49 @@
 
 use std::{
     collections::HashMap,
+    fmt::Display,
     sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, Shared, WeakShared},
 };
-use hashlink::LruCache;
 use parking_lot::Mutex;
-use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES, connect_tcp};
+use qcf_channel::{
+    Connection, ConnectionOptions, LinkMeter, MAX_GREETING_BYTES, MAX_ROUND_TRIP, connect_tcp,
+};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     RelayEntry, codec,
-    oblivious::{KeyList, MAX_SEALED_SIZE, VerifiedGatewayKey},
+    oblivious::{MAX_SEALED_SIZE, RelayGreeting, VerifiedGatewayKey},
 };
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
-use super::{ErrorKind, LinkId};
+use super::{ErrorKind, OperationContext, Socks5Dialer, Socks5Error};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
-    max_response_bytes: MAX_SEALED_SIZE,
-    silence_timeout: Duration::from_millis(600),
-};
-/// The interval between attempts to use a failed relay again.
+/// The TCP handshake and the TLS handshake each take one round trip, which is not yet measured.
+const HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(2);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+/// The circuits of an anonymity network often pause for a few seconds.
+const PROXY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Under [`Pooling::Shared`], the interval between attempts to use a failed relay again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Under [`Pooling::PerLink`], idle connections beyond this count close before their idle timeout.
-const MAX_CACHED_CONNECTION_COUNT: usize = 128;
-/// The links of the last 2 s of a busy load generator. A forgotten link is only admitted again.
-const MAX_ASSIGNMENT_COUNT: usize = 1 << 16;
+/// Under [`Pooling::PerOperation`], how long a failed relay is tried last. A probe would be a
+/// connection outside any operation.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Which calls may share a connection to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pooling {
-    /// One connection for each [`LinkId`], so that a connection links no two operations.
-    PerLink,
-    /// All links share a fixed set of connections. This saves the two round trips and the key list
-    /// of each handshake (`journal/transport.md`), but lets the relay link every call. It is for
-    /// load generators and cover traffic, which have no user to protect.
+    /// Each [`OperationContext`] owns its connection, so that a connection links no two operations.
+    PerOperation,
+    /// All operations share a fixed set of connections. This saves the two round trips and the key
+    /// list of each handshake (`journal/transport.md`), but lets the relay link every call. It is
+    /// for load generators and cover traffic, which have no user to protect. Their link is not
+    /// measured.
     Shared { connections_per_relay: usize },
 }
 
@@ -49,69 +52,59 @@ pub enum Pooling {
 /// connection, where they could link the two.
 pub struct RelayConnection {
     pub channel: Connection,
-    pub listed_keys: KeyList,
+    pub greeting: RelayGreeting,
     pub verified_keys: Mutex<HashMap<ed25519::PublicKey, VerifiedGatewayKey>>,
-    /// The size of the greeting, until a reply has reported it.
+    /// The size of the greeting, until a response has reported it.
     pub unreported_bytes: AtomicU64,
 }
 
-/// A connection attempt. It runs as a task, so it outlives a canceled call.
-pub type Dial = Shared<BoxFuture<'static, Result<Arc<RelayConnection>, ErrorKind>>>;
+type DialResult = Result<Arc<RelayConnection>, ErrorKind>;
+type Dial = Shared<BoxFuture<'static, DialResult>>;
 
 pub struct Pool {
     relays: Vec<Arc<Relay>>,
-    pooling: Pooling,
-    /// By relay index and connection id.
-    slots: Mutex<HashMap<(usize, u64), Slot>>,
-    assignments: Mutex<LruCache<LinkId, Assignment>>,
+    pub pooling: Pooling,
+    pub proxy_address: Option<String>,
+    /// By relay index and connection index. Each dial runs as a task, so it outlives a call.
+    shared_dials: Mutex<HashMap<(usize, u64), Dial>>,
 }
 
-/// The last word of a relay on the operation of one link, with that relay's index.
-#[derive(Clone, Copy)]
-enum Assignment {
-    Admitted(usize),
-    Refused(usize),
+/// The connections that one operation owns, by relay index.
+#[derive(Default)]
+pub struct Connections(Mutex<HashMap<usize, Slot>>);
+
+enum Slot {
+    /// The dial ends with the last call that waits for it.
+    Dialing(WeakShared<BoxFuture<'static, DialResult>>),
+    Open(Arc<RelayConnection>),
 }
 
 struct Relay {
     entry: RelayEntry,
-    /// Set while the relay counts as failed.
-    next_probe: Mutex<Option<Instant>>,
-}
-
-struct Slot {
-    dial: Dial,
-    last_use: Instant,
+    /// Set while the relay counts as failed: the time of the failure or of the last probe.
+    failure_time: Mutex<Option<Instant>>,
 }
 
 impl Pool {
-    pub fn new(entries: &[RelayEntry], pooling: Pooling) -> Self {
-        let create_relay =
-            |entry: &RelayEntry| Arc::new(Relay { entry: entry.clone(), next_probe: None.into() });
+    pub fn new(entries: &[RelayEntry], pooling: Pooling, proxy_address: Option<String>) -> Self {
+        let create_relay = |entry: &RelayEntry| {
+            Arc::new(Relay { entry: entry.clone(), failure_time: None.into() })
+        };
         Self {
             relays: entries.iter().map(create_relay).collect(),
             pooling,
-            slots: Mutex::default(),
-            assignments: Mutex::new(LruCache::new(MAX_ASSIGNMENT_COUNT)),
+            proxy_address,
+            shared_dials: Mutex::default(),
         }
     }
 
-    /// Returns the relay indexes in the order in which `link` tries them, with failed relays last.
-    pub fn order_relays(&self, link: LinkId) -> Vec<usize> {
-        // The low half of the link selects the connection, and the high half the relay.
-        let first_index = match self.assignments.lock().get(&link) {
-            None => (link.0 >> 33) as usize,
-            Some(Assignment::Admitted(index)) => *index,
-            Some(Assignment::Refused(index)) => index + 1,
-        };
-        let indexes =
-            (0..self.relays.len()).map(|offset| (first_index + offset) % self.relays.len());
-        let (mut order, failed): (Vec<_>, Vec<_>) =
-            indexes.partition(|&index| self.check_health(index, link));
-        // A second rotation spreads the links of a failed relay over all the others.
-        if failed.contains(&(first_index % self.relays.len().max(1))) && !order.is_empty() {
-            let offset = (link.0 >> 33) as usize / self.relays.len() % order.len();
-            order.rotate_left(offset);
+    /// Returns the relay indexes in the order in which an operation tries them, with failed relays
+    /// last.
+    pub fn order_relays(&self, context: &OperationContext) -> Vec<usize> {
+        let (mut order, mut failed): (Vec<_>, Vec<_>) =
+            (0..self.relays.len()).partition(|&index| self.check_health(index, context));
+        for indexes in [&mut order, &mut failed] {
+            indexes.shuffle(&mut rand::rng());
         }
         order.extend(failed);
         order
@@ -121,116 +114,145 @@ impl Pool {
         self.relays[relay_index].record_failure();
     }
 
-    pub fn is_admitted(&self, link: LinkId) -> bool {
-        matches!(self.assignments.lock().get(&link), Some(Assignment::Admitted(_)))
-    }
-
-    pub fn is_refused(&self, link: LinkId) -> bool {
-        matches!(self.assignments.lock().get(&link), Some(Assignment::Refused(_)))
-    }
-
-    /// Makes the later calls of `link` start at the relay that has answered it.
-    pub fn record_admission(&self, relay_index: usize, link: LinkId) {
-        self.assignments.lock().insert(link, Assignment::Admitted(relay_index));
-    }
-
-    /// Makes the next call of `link` start at the next relay, unless one has admitted it. The relay
-    /// does not count as failed: all links would move at once, and overload the others.
-    pub fn record_refusal(&self, relay_index: usize, link: LinkId) {
-        let mut assignments = self.assignments.lock();
-        if !matches!(assignments.get(&link), Some(Assignment::Admitted(_))) {
-            assignments.insert(link, Assignment::Refused(relay_index));
+    /// Returns the operation's connection to a relay, and dials it if there is none.
+    pub async fn connect_relay(
+        &self,
+        relay_index: usize,
+        context: &OperationContext,
+    ) -> DialResult {
+        if let Some(dial) = self.get_shared_dial(relay_index, context) {
+            return dial.await;
         }
-    }
-
-    /// Returns the connection of `link` to a relay, and dials it if there is none.
-    pub fn connect_relay(&self, relay_index: usize, link: LinkId) -> Dial {
-        let connection_id = match self.pooling {
-            Pooling::PerLink => link.0,
-            Pooling::Shared { connections_per_relay } => {
-                u64::from(link.0 as u32) % connections_per_relay.max(1) as u64
-            }
+        let dial = {
+            let mut slots = context.connections.0.lock();
+            let running_dial = match slots.get(&relay_index) {
+                Some(Slot::Open(connection)) if !connection.channel.is_closed() => {
+                    return Ok(connection.clone());
+                }
+                Some(Slot::Dialing(dial)) => dial.upgrade(),
+                _ => None,
+            };
+            running_dial.unwrap_or_else(|| {
+                let proxy = self.proxy_address.as_ref().map(|address| {
+                    context.proxy.get_or_init(|| Socks5Dialer::new(address.clone())).clone()
+                });
+                let relay = self.relays[relay_index].clone();
+                let dial = relay.dial(proxy, context.get_meter().clone()).boxed().shared();
+                slots.extend(dial.downgrade().map(|dial| (relay_index, Slot::Dialing(dial))));
+                dial
+            })
         };
-        let mut slots = self.slots.lock();
-        if let Some(slot) =
-            slots.get_mut(&(relay_index, connection_id)).filter(|slot| !slot.is_closed())
-        {
-            slot.last_use = Instant::now();
-            return slot.dial.clone();
-        }
-        slots.retain(|_, slot| !slot.is_closed());
-        if self.pooling == Pooling::PerLink && slots.len() >= MAX_CACHED_CONNECTION_COUNT {
-            let idle_slots = slots.iter().filter(|(_, slot)| slot.is_idle());
-            if let Some((&oldest_key, _)) = idle_slots.min_by_key(|(_, slot)| slot.last_use) {
-                slots.remove(&oldest_key);
-            }
-        }
-        let dial = self.relays[relay_index].clone().dial().boxed().shared();
-        tokio::spawn(dial.clone());
-        slots.insert(
-            (relay_index, connection_id),
-            Slot { dial: dial.clone(), last_use: Instant::now() },
-        );
-        dial
+        let connection = dial.await?;
+        context.connections.0.lock().insert(relay_index, Slot::Open(connection.clone()));
+        Ok(connection)
+    }
+
+    /// Returns `None` under [`Pooling::PerOperation`].
+    fn get_shared_dial(&self, relay_index: usize, context: &OperationContext) -> Option<Dial> {
+        let Pooling::Shared { connections_per_relay } = self.pooling else { return None };
+        let key = (relay_index, context.get_id().0 % connections_per_relay.max(1) as u64);
+        let is_usable = |dial: &&Dial| match dial.peek() {
+            Some(result) => result.as_ref().is_ok_and(|connection| !connection.channel.is_closed()),
+            None => true,
+        };
+        let mut dials = self.shared_dials.lock();
+        dials.get(&key).filter(is_usable).cloned().or_else(|| {
+            let dial = self.relays[relay_index].clone().dial(None, Arc::default()).boxed().shared();
+            tokio::spawn(dial.clone());
+            dials.insert(key, dial.clone());
+            Some(dial)
+        })
     }
 
     /// Returns whether a relay counts as healthy, and probes a failed one without waiting for it.
-    fn check_health(&self, relay_index: usize, link: LinkId) -> bool {
-        let mut next_probe = self.relays[relay_index].next_probe.lock();
-        if next_probe.is_some_and(|instant| instant <= Instant::now()) {
-            let dial = self.connect_relay(relay_index, link);
-            let has_recovered =
-                matches!(dial.peek(), Some(Ok(connection)) if connection.channel.is_responsive());
-            *next_probe = (!has_recovered).then(|| Instant::now() + PROBE_INTERVAL);
+    fn check_health(&self, relay_index: usize, context: &OperationContext) -> bool {
+        let mut failure_time = self.relays[relay_index].failure_time.lock();
+        let Some(age) = failure_time.map(|time| time.elapsed()) else { return true };
+        if age >= PROBE_INTERVAL {
+            match self.get_shared_dial(relay_index, context) {
+                Some(dial) => {
+                    let has_recovered = matches!(dial.peek(), Some(Ok(connection)) if connection.channel.is_responsive());
+                    *failure_time = (!has_recovered).then(Instant::now);
+                }
+                None => drop(failure_time.take_if(|_| age >= FAILURE_LIFETIME)),
+            }
         }
-        next_probe.is_none()
+        failure_time.is_none()
+    }
+}
+
+impl Connections {
+    pub fn are_all_silent(&self) -> bool {
+        let slots = self.0.lock();
+        let is_silent = slots.values().filter_map(|slot| match slot {
+            Slot::Open(connection) => Some(!connection.channel.is_responsive()),
+            Slot::Dialing(_) => None,
+        });
+        is_silent.reduce(|left, right| left && right).unwrap_or(false)
     }
 }
 
 impl Relay {
     fn record_failure(&self) {
-        self.next_probe.lock().get_or_insert_with(|| Instant::now() + PROBE_INTERVAL);
+        self.failure_time.lock().get_or_insert_with(Instant::now);
     }
 
-    async fn dial(self: Arc<Self>) -> Result<Arc<RelayConnection>, ErrorKind> {
-        match self.establish_connection().await {
-            Ok(connection) => {
-                *self.next_probe.lock() = None;
-                Ok(Arc::new(connection))
-            }
-            Err(error) => {
-                self.record_failure();
-                Err(ErrorKind::RelayUnavailable(format!(
-                    "cannot connect to {}: {error}",
-                    self.entry.address
-                )))
-            }
+    async fn dial(
+        self: Arc<Self>,
+        proxy: Option<Socks5Dialer>,
+        meter: Arc<LinkMeter>,
+    ) -> DialResult {
+        let result = self.establish_connection(proxy, meter).await;
+        match result {
+            Ok(_) => *self.failure_time.lock() = None,
+            Err(ErrorKind::ProxyUnavailable(_)) => {}
+            Err(_) => self.record_failure(),
         }
+        result.map(Arc::new)
     }
 
-    async fn establish_connection(&self) -> Result<RelayConnection, Box<dyn std::error::Error>> {
-        let handshake = async {
-            let stream = connect_tcp(&self.entry.address).await?;
-            Connection::establish(stream, &self.entry.key, CONNECTION_OPTIONS).await
+    async fn establish_connection(
+        &self,
+        proxy: Option<Socks5Dialer>,
+        meter: Arc<LinkMeter>,
+    ) -> Result<RelayConnection, ErrorKind> {
+        let RelayEntry { address, key } = &self.entry;
+        let (stream, silence_timeout) = match proxy {
+            None => (self.run_handshake("TCP", connect_tcp(address)).await?, SILENCE_TIMEOUT),
+            Some(proxy) => {
+                let stream = proxy.connect(address).await.map_err(|error| match error {
+                    Socks5Error::Proxy(cause) => ErrorKind::ProxyUnavailable(cause),
+                    error @ Socks5Error::Target(_) => self.describe_failure(error),
+                })?;
+                (stream, PROXY_SILENCE_TIMEOUT)
+            }
         };
-        let channel = timeout(CONNECT_TIMEOUT, handshake).await??;
+        let options = ConnectionOptions { max_response_bytes: MAX_SEALED_SIZE, silence_timeout };
+        let handshake = Connection::establish_with_meter(stream, key, options, meter);
+        let channel = self.run_handshake("TLS", handshake).await?;
         Ok(RelayConnection {
-            listed_keys: codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)?,
+            greeting: codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)
+                .map_err(|error| self.describe_failure(error))?,
             verified_keys: Mutex::default(),
             unreported_bytes: AtomicU64::new(channel.get_greeting().len() as u64),
             channel,
         })
     }
-}
 
-impl Slot {
-    fn is_closed(&self) -> bool {
-        self.dial.peek().is_some_and(|result| {
-            !result.as_ref().is_ok_and(|connection| !connection.channel.is_closed())
-        })
+    async fn run_handshake<T>(
+        &self,
+        protocol: &str,
+        handshake: impl Future<Output = Result<T, impl Display>>,
+    ) -> Result<T, ErrorKind> {
+        match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+            Ok(result) => result.map_err(|error| self.describe_failure(error)),
+            Err(_) => Err(self.describe_failure(format_args!(
+                "no {protocol} handshake within {HANDSHAKE_TIMEOUT:?}"
+            ))),
+        }
     }
 
-    fn is_idle(&self) -> bool {
-        matches!(self.dial.peek(), Some(Ok(connection)) if Arc::strong_count(connection) == 1)
+    fn describe_failure(&self, cause: impl Display) -> ErrorKind {
+        ErrorKind::RelayUnavailable(format!("cannot connect to {}: {cause}", self.entry.address))
     }
 }

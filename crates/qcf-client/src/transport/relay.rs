@@ -1,35 +1,29 @@
 //! The transport through the network's relays, with failover between them.
 
 use std::{
-    collections::VecDeque,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use async_trait::async_trait;
 use futures::{
-    FutureExt, StreamExt, TryFutureExt,
+    FutureExt,
     future::{BoxFuture, select_ok},
-    stream::FuturesUnordered,
 };
 use qcf_channel::{Answer, CONGESTED_STATUS, StatusCode};
 use qcf_protocol::{
-    Descriptor, RelayEntry, Request, Response,
-    oblivious::{KEY_PATH, RequestClass, Route, VerifiedGatewayKey},
+    Descriptor, EpochRange, RelayEntry, Request, Response, codec,
+    constants::MAX_MESSAGE_SIZE,
+    oblivious::{KEY_PATH, RequestClass, Route, TRANSITIONS_PATH, VerifiedGatewayKey},
 };
-use tokio::time::timeout;
 
 use super::{
-    ErrorKind, LinkId, Reply, Transport, TransportError,
+    ErrorKind, OperationContext, Transport, TransportError, TransportResponse,
+    connector::Connector,
     pool::{Pool, Pooling, RelayConnection},
+    selection::Admission,
 };
 
-/// A handshake takes two round trips. After this long, the next relay is dialed as well.
-const DIAL_STAGGER: Duration = Duration::from_millis(400);
 /// One call is sent on this many connections at most, so that overload is not multiplied.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// The attempts that an overloaded relay uses up: one more relay is tried, and then the caller
@@ -37,7 +31,7 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const REFUSAL_ATTEMPT_COST: usize = 2;
 
 /// Sends each call through one of several relays, and repeats it through another if that relay is
-/// dead, paused, overloaded or cut off from the servers.
+/// dead, paused or overloaded, or reports more than f servers as unreachable.
 pub struct RelayTransport {
     pool: Pool,
 }
@@ -45,26 +39,29 @@ pub struct RelayTransport {
 impl RelayTransport {
     /// Connections are opened on demand.
     pub fn new(relays: &[RelayEntry], pooling: Pooling) -> Self {
-        Self { pool: Pool::new(relays, pooling) }
+        Self { pool: Pool::new(relays, pooling, None) }
     }
-}
 
-#[async_trait]
-impl Transport for RelayTransport {
-    async fn call(
+    /// Makes every connection through the SOCKS5 proxy at `proxy_address`, which has the form
+    /// `host:port`. Each operation has its own connection and its own proxy credentials.
+    pub fn with_proxy(relays: &[RelayEntry], proxy_address: String) -> Self {
+        Self { pool: Pool::new(relays, Pooling::PerOperation, Some(proxy_address)) }
+    }
+
+    async fn run_call(
         &self,
-        server: &Descriptor,
-        request: &Request,
-        link: LinkId,
-    ) -> Result<Reply, TransportError> {
-        let call = Call { pool: &self.pool, server, request, link, traffic: Traffic::default() };
+        target: Target<'_>,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        let connector = Connector::new(&self.pool, context);
+        let call = Call { connector, target, traffic: Traffic::default() };
         // The retry of a refused operation ends at its first refusal.
-        let attempt_count =
-            if self.pool.is_refused(link) { REFUSAL_ATTEMPT_COST } else { MAX_ATTEMPT_COUNT };
-        let result = call.run_attempts(self.pool.order_relays(link).into(), attempt_count).await;
+        let is_refused = context.selection.lock().admission == Admission::Refused;
+        let attempt_count = if is_refused { REFUSAL_ATTEMPT_COST } else { MAX_ATTEMPT_COUNT };
+        let result = call.run_attempts(Vec::new(), attempt_count).await;
         let Traffic { was_sent, bytes_sent, bytes_received, is_congested } = call.traffic;
         match result {
-            Ok(response) => Ok(Reply {
+            Ok(response) => Ok(TransportResponse {
                 response,
                 bytes_sent: bytes_sent.into_inner(),
                 bytes_received: bytes_received.into_inner(),
@@ -75,12 +72,42 @@ impl Transport for RelayTransport {
     }
 }
 
+#[async_trait]
+impl Transport for RelayTransport {
+    async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
+        let result = Connector::new(&self.pool, context).connect(&mut Vec::new()).await;
+        result.map(drop).map_err(ErrorKind::into_unsent_error)
+    }
+
+    async fn call(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.run_call(Target::Server(server, request), context).await
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.run_call(Target::Transitions(epochs), context).await
+    }
+}
+
 struct Call<'a> {
-    pool: &'a Pool,
-    server: &'a Descriptor,
-    request: &'a Request,
-    link: LinkId,
+    connector: Connector<'a>,
+    target: Target<'a>,
     traffic: Traffic,
+}
+
+#[derive(Clone, Copy)]
+enum Target<'a> {
+    Server(&'a Descriptor, &'a Request),
+    /// The relay answers this itself.
+    Transitions(EpochRange),
 }
 
 /// The totals of a call's attempts, which may overlap.
@@ -93,127 +120,144 @@ struct Traffic {
 }
 
 impl Call<'_> {
-    /// Sends the request through the first of `relays` that connects, and through the next one if
-    /// that fails or becomes silent. A silent relay may still answer first.
+    /// Sends the request through the first relay outside `excluded` that connects, and through the
+    /// next one if that fails or becomes silent. A silent relay may still answer first.
     fn run_attempts(
         &self,
-        mut relays: VecDeque<usize>,
+        mut excluded: Vec<usize>,
         attempt_count: usize,
     ) -> BoxFuture<'_, Result<Response, ErrorKind>> {
         async move {
-            let (relay_index, connection) = self.connect_any(&mut relays).await?;
-            let mut exchange = pin!(self.exchange(&connection).inspect_ok(|_| {
-                self.pool.record_admission(relay_index, self.link);
-            }));
+            let selection = &self.connector.context.selection;
+            let has_candidate =
+                |excluded: &[usize]| !selection.lock().list_candidates(excluded).is_empty();
+            let (relay_index, connection) = self.connector.connect(&mut excluded).await?;
+            excluded.push(relay_index);
+            let mut exchange = pin!(self.exchange(relay_index, &connection));
             let result = tokio::select! {
                 result = &mut exchange => result,
-                () = connection.channel.wait_until_silent(), if attempt_count > 1 && !relays.is_empty() => {
-                    self.pool.record_failure(relay_index);
-                    let attempts = [exchange.left_future(), self.run_attempts(relays, attempt_count - 1).right_future()];
+                () = connection.channel.wait_until_silent(), if attempt_count > 1 && has_candidate(&excluded) => {
+                    self.connector.record_failure(relay_index);
+                    let attempts = [exchange.left_future(), self.run_attempts(excluded, attempt_count - 1).right_future()];
                     return select_ok(attempts).await.map(|(response, _)| response);
                 }
             };
-            let attempt_cost = match result {
-                Err(ErrorKind::RelayOverloaded) => {
-                    self.pool.record_refusal(relay_index, self.link);
-                    REFUSAL_ATTEMPT_COST
-                }
-                Err(ErrorKind::RelayUnavailable(_)) => {
-                    self.pool.record_failure(relay_index);
-                    if connection.channel.is_closed() {
-                        // The relay may have restarted, or the device may have changed networks.
-                        relays.push_back(relay_index);
-                    }
-                    1
-                }
-                _ => return result,
+            let Err(error) = &result else { return result };
+            let Some(attempt_cost) = self.handle_failure(relay_index, &connection, error) else {
+                return result;
             };
-            if attempt_count <= attempt_cost || relays.is_empty() {
+            if connection.channel.is_closed() {
+                // The relay may have restarted, or the device may have changed networks.
+                excluded.pop();
+            }
+            if attempt_count <= attempt_cost || !has_candidate(&excluded) {
                 return result;
             }
-            self.run_attempts(relays, attempt_count - attempt_cost).await
+            self.run_attempts(excluded, attempt_count - attempt_cost).await
         }
         .boxed()
     }
 
-    /// Dials `relays` in order, staggered, and returns the first connection. Removes from `relays`
-    /// that relay and those that failed.
-    async fn connect_any(
+    /// Returns the attempts that `error` uses up, or `None` if another relay is no remedy.
+    fn handle_failure(
         &self,
-        relays: &mut VecDeque<usize>,
-    ) -> Result<(usize, Arc<RelayConnection>), ErrorKind> {
-        let mut undialed = relays.clone();
-        let mut dials = FuturesUnordered::new();
-        let mut last_error = ErrorKind::RelayUnavailable("the network file lists no relay".into());
-        loop {
-            let dialed_index = undialed.pop_front();
-            if let Some(index) = dialed_index {
-                dials.push(
-                    self.pool.connect_relay(index, self.link).map(move |result| (index, result)),
-                );
+        relay_index: usize,
+        connection: &RelayConnection,
+        error: &ErrorKind,
+    ) -> Option<usize> {
+        let selection = &self.connector.context.selection;
+        match error {
+            // The relay does not count as failed: all operations would move at once, and overload
+            // the others.
+            ErrorKind::RelayOverloaded => {
+                let mut selection = selection.lock();
+                if selection.admission != Admission::Admitted {
+                    selection.admission = Admission::Refused;
+                    selection.demote_relay(relay_index);
+                }
+                return Some(REFUSAL_ATTEMPT_COST);
             }
-            match timeout(DIAL_STAGGER, dials.next()).await {
-                Ok(Some((index, result))) => {
-                    relays.retain(|&other_index| other_index != index);
-                    match result {
-                        Ok(connection) => return Ok((index, connection)),
-                        Err(error) => last_error = error,
-                    }
-                }
-                Ok(None) => return Err(last_error),
-                Err(_) => {
-                    dialed_index.into_iter().for_each(|index| self.pool.record_failure(index))
-                }
+            ErrorKind::RelayUnavailable(_) | ErrorKind::ProxyUnavailable(_) => {
+                self.connector.record_failure(relay_index)
+            }
+            ErrorKind::QuorumUnreachable => {
+                self.connector.record_failure(relay_index);
+                selection.lock().leave_relay(relay_index);
+            }
+            // A relay can garble a response as well as it can report a server as unreachable.
+            ErrorKind::ServerUnreachable | ErrorKind::InvalidResponse(_) => {
+                let Target::Server(server, _) = self.target else { return None };
+                selection.lock().record_reachability(relay_index, server.identity_key, false);
+                self.connector.leave_if_narrowing(relay_index, connection).then_some(())?;
+            }
+        }
+        Some(1)
+    }
+
+    async fn exchange(
+        &self,
+        relay_index: usize,
+        connection: &RelayConnection,
+    ) -> Result<Response, ErrorKind> {
+        match self.target {
+            Target::Server(server, request) => {
+                let response = self.call_server(connection, server, request).await?;
+                let mut selection = self.connector.context.selection.lock();
+                selection.admission = Admission::Admitted;
+                selection.promote_relay(relay_index);
+                selection.record_reachability(relay_index, server.identity_key, true);
+                Ok(response)
+            }
+            Target::Transitions(epochs) => {
+                let answer =
+                    self.post(connection, TRANSITIONS_PATH, codec::encode(&epochs)).await?;
+                let links = codec::decode(&answer.body, MAX_MESSAGE_SIZE).map_err(blame_relay)?;
+                Ok(Response::Transitions(links))
             }
         }
     }
 
-    async fn exchange(&self, connection: &RelayConnection) -> Result<Response, ErrorKind> {
-        let mut key = self.get_key(connection).await?;
-        let class = RequestClass {
-            is_first: !self.pool.is_admitted(self.link),
-            is_send: self.request.is_send(),
-        };
+    async fn call_server(
+        &self,
+        connection: &RelayConnection,
+        server: &Descriptor,
+        request: &Request,
+    ) -> Result<Response, ErrorKind> {
+        let mut key = self.get_key(connection, server).await?;
+        let is_first = self.connector.context.selection.lock().admission != Admission::Admitted;
+        let class = RequestClass { is_first, is_send: request.is_send() };
         // The relay refuses an outdated key and returns the current one.
         for _ in 0..2 {
-            let (sealed, opener) = key.seal_request(self.request)?;
-            let route = Route { server: self.server.identity_key, key: key.get_signed_key().key };
+            let (sealed, opener) = key.seal_request(request)?;
+            let route = Route { server: server.identity_key, key: key.get_signed_key().key };
             self.traffic.was_sent.store(true, Relaxed);
             let answer = self.post(connection, class.to_path(), route.prepend_to(&sealed)).await?;
             if answer.status.is_success() {
                 self.traffic.is_congested.fetch_or(answer.status == CONGESTED_STATUS, Relaxed);
                 return Ok(opener.open_response(&answer.body)?);
             }
-            key = self.store_key(connection, &answer.body)?;
+            key = store_key(connection, server, &answer.body)?;
         }
         Err(ErrorKind::ServerUnreachable)
     }
 
-    async fn get_key(&self, connection: &RelayConnection) -> Result<VerifiedGatewayKey, ErrorKind> {
-        let identity_key = self.server.identity_key;
+    async fn get_key(
+        &self,
+        connection: &RelayConnection,
+        server: &Descriptor,
+    ) -> Result<VerifiedGatewayKey, ErrorKind> {
+        let identity_key = server.identity_key;
         if let Some(key) = connection.verified_keys.lock().get(&identity_key) {
             return Ok(*key);
         }
-        if let Some(key) = connection.listed_keys.find_key(&identity_key) {
+        if let Some(key) = connection.greeting.keys.find_key(&identity_key) {
             return Ok(*connection.verified_keys.lock().entry(identity_key).or_insert(key));
         }
         let answer = self.post(connection, KEY_PATH, identity_key.0.into()).await?;
-        self.store_key(connection, &answer.body)
+        store_key(connection, server, &answer.body)
     }
 
-    fn store_key(
-        &self,
-        connection: &RelayConnection,
-        bytes: &[u8],
-    ) -> Result<VerifiedGatewayKey, ErrorKind> {
-        // A relay verifies each key before it serves it, so a bad one is the relay's fault.
-        let key = VerifiedGatewayKey::decode(bytes, &self.server.identity_key)
-            .map_err(|error| ErrorKind::RelayUnavailable(error.to_string()))?;
-        connection.verified_keys.lock().insert(self.server.identity_key, key);
-        Ok(key)
-    }
-
-    /// Returns an answer with status 200, 203 or 409.
+    /// Returns a response with status 200, 203 or 409.
     async fn post(
         &self,
         connection: &RelayConnection,
@@ -221,25 +265,40 @@ impl Call<'_> {
         body: Vec<u8>,
     ) -> Result<Answer, ErrorKind> {
         self.traffic.bytes_sent.fetch_add(body.len() as u64, Relaxed);
-        let answer = connection.channel.post(path, body.into()).await;
-        let answer = answer.map_err(|error| ErrorKind::RelayUnavailable(error.to_string()))?;
+        let answer = connection.channel.post(path, body.into()).await.map_err(blame_relay)?;
         self.traffic.bytes_received.fetch_add(answer.body.len() as u64, Relaxed);
-        let cause = match answer.status {
+        match answer.status {
             StatusCode::OK | CONGESTED_STATUS | StatusCode::CONFLICT => {
                 self.traffic
                     .bytes_received
                     .fetch_add(connection.unreported_bytes.swap(0, Relaxed), Relaxed);
-                return Ok(answer);
+                Ok(answer)
             }
-            StatusCode::BAD_GATEWAY | StatusCode::NOT_FOUND => {
-                return Err(ErrorKind::ServerUnreachable);
+            StatusCode::NOT_FOUND => {
+                // The roster may have changed since the greeting.
+                let context = self.connector.context;
+                context.record_relay_epoch(context.get_network().get_config().epoch + 1);
+                Err(ErrorKind::ServerUnreachable)
             }
-            StatusCode::TOO_MANY_REQUESTS => return Err(ErrorKind::RelayOverloaded),
-            StatusCode::SERVICE_UNAVAILABLE => {
-                "the relay cannot reach a quorum of the servers".into()
-            }
-            status => format!("the relay answered with status {status}"),
-        };
-        Err(ErrorKind::RelayUnavailable(cause))
+            StatusCode::BAD_GATEWAY => Err(ErrorKind::ServerUnreachable),
+            StatusCode::TOO_MANY_REQUESTS => Err(ErrorKind::RelayOverloaded),
+            StatusCode::SERVICE_UNAVAILABLE => Err(ErrorKind::QuorumUnreachable),
+            status => Err(blame_relay(format_args!("the relay answered with status {status}"))),
+        }
     }
+}
+
+fn store_key(
+    connection: &RelayConnection,
+    server: &Descriptor,
+    bytes: &[u8],
+) -> Result<VerifiedGatewayKey, ErrorKind> {
+    // A relay verifies each key before it serves it, so a bad one is the relay's fault.
+    let key = VerifiedGatewayKey::decode(bytes, &server.identity_key).map_err(blame_relay)?;
+    connection.verified_keys.lock().insert(server.identity_key, key);
+    Ok(key)
+}
+
+fn blame_relay(cause: impl ToString) -> ErrorKind {
+    ErrorKind::RelayUnavailable(cause.to_string())
 }

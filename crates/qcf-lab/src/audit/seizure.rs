@@ -88,7 +88,7 @@ async fn run_workload(cluster: &TemporaryCluster) -> Result<(Vec<Secret>, String
     let relay = RelayEntry { address: forwarder.to_string(), ..network.get_relays()[0].clone() };
     let core = Core::new(
         network.clone(),
-        Arc::new(RelayTransport::new(&[relay], Pooling::PerLink)),
+        Arc::new(RelayTransport::new(&[relay], Pooling::PerOperation)),
         Timing::default(),
     );
     let note = Note::new(NOTE)?;

@@ -12,8 +12,10 @@ use std::{
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use qcf_client::transport::{LinkId, RelayTransport, Reply, Transport, TransportError};
-use qcf_protocol::{Descriptor, Network, Record, Request, ServerIndex};
+use qcf_client::transport::{
+    OperationContext, RelayTransport, Transport, TransportError, TransportResponse,
+};
+use qcf_protocol::{Descriptor, EpochRange, Network, Record, Request, ServerIndex};
 use tokio::time::Instant;
 
 use crate::temporary_cluster::SERVER_COUNT;
@@ -77,14 +79,26 @@ pub async fn record_calls_after<T>(
 
 #[async_trait]
 impl Transport for Tap {
+    async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
+        self.inner.connect(context).await
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.inner.fetch_transitions(epochs, context).await
+    }
+
     async fn call(
         &self,
         server: &Descriptor,
         request: &Request,
-        link: LinkId,
-    ) -> Result<Reply, TransportError> {
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
         let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
-            return self.inner.call(server, request, link).await;
+            return self.inner.call(server, request, context).await;
         };
         let release_time =
             *recorder.release_time.get_or_init(|| Instant::now() + recorder.idle_time);
@@ -107,7 +121,7 @@ impl Transport for Tap {
             });
             calls.len() - 1
         };
-        let reply = self.inner.call(server, request, link).await?;
+        let reply = self.inner.call(server, request, context).await?;
         if !recorder.lookup_delay.is_zero()
             && matches!(request, Request::Submit(_) | Request::Registration(_))
         {

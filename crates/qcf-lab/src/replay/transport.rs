@@ -5,9 +5,9 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use qcf_client::{
     core::{Core, Timing},
-    transport::{LinkId, RelayTransport, Reply, Transport, TransportError},
+    transport::{OperationContext, RelayTransport, Transport, TransportError, TransportResponse},
 };
-use qcf_protocol::{Descriptor, Network, Request};
+use qcf_protocol::{Descriptor, EpochRange, Network, Request};
 
 use super::Host;
 use crate::transport::{WorkTap, create_relay_transport};
@@ -23,14 +23,26 @@ struct DelayedTransport {
 
 #[async_trait]
 impl Transport for DelayedTransport {
+    async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
+        self.inner.connect(context).await
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.inner.fetch_transitions(epochs, context).await
+    }
+
     async fn call(
         &self,
         server: &Descriptor,
         request: &Request,
-        link: LinkId,
-    ) -> Result<Reply, TransportError> {
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
         tokio::time::sleep(self.one_way_delay).await;
-        let result = self.inner.call(server, request, link).await;
+        let result = self.inner.call(server, request, context).await;
         tokio::time::sleep(self.one_way_delay).await;
         result
     }

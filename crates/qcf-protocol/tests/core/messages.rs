@@ -28,7 +28,7 @@ fn every_send_and_fetch_request_has_one_size() {
         Request::Submit(Box::new(Submission { log, record, work: None })),
         Request::Submit(Box::new(Submission { log, record, work: Some(Work([1; 4])) })),
         Request::Page(head.create_page_request(0..1)),
-        Request::Link(1),
+        Request::Transitions(1),
     ] {
         assert_eq!(request.encode().len(), REQUEST_SIZE);
         assert_eq!(Request::decode(&request.encode()), Ok(request));
@@ -65,7 +65,7 @@ fn pages_have_nine_sizes() {
 
 #[test]
 fn an_oversized_message_is_refused() {
-    let mut bytes = Request::Link(1).encode();
+    let mut bytes = Request::Transitions(1).encode();
     bytes.resize(MAX_MESSAGE_SIZE + 1, 0);
     assert!(Request::decode(&bytes).unwrap_err().to_string().contains("exceed the limit"));
 }

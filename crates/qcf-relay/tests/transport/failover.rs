@@ -3,47 +3,55 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::try_join_all;
-use qcf_client::transport::{ErrorKind, LinkId, Pooling, RelayTransport, Transport};
+use qcf_client::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
 
 use crate::{
     harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until},
     node::Node,
 };
 
-/// Enough links that each of three relays is some link's first choice.
-fn generate_links() -> [LinkId; 48] {
-    [(); 48].map(|()| LinkId::generate())
+/// Enough operations that each of three relays is the first choice of one.
+fn create_contexts(cluster: &Cluster) -> [OperationContext; 48] {
+    [(); 48].map(|()| cluster.create_context())
 }
 
-async fn fetch_on_links(cluster: &Cluster, transport: &RelayTransport, links: &[LinkId]) {
+async fn fetch_in_each(
+    cluster: &Cluster,
+    transport: &RelayTransport,
+    contexts: &[OperationContext],
+) {
     let server = cluster.get_server(0);
-    try_join_all(links.iter().map(|&link| fetch_page(transport, &server, link, 1))).await.unwrap();
+    try_join_all(contexts.iter().map(|context| fetch_page(transport, &server, context, 1)))
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
 async fn dead_and_paused_relays_stop_neither_new_nor_open_connections() {
-    for pooling in [Pooling::PerLink, Pooling::Shared { connections_per_relay: 2 }] {
+    for pooling in [Pooling::PerOperation, Pooling::Shared { connections_per_relay: 2 }] {
         let mut cluster = Cluster::start(3);
-        let (transport, links) = (cluster.create_transport(pooling), generate_links());
-        fetch_on_links(&cluster, &transport, &links).await;
+        let (transport, contexts) = (cluster.create_transport(pooling), create_contexts(&cluster));
+        fetch_in_each(&cluster, &transport, &contexts).await;
         cluster.relays[0].kill();
         let pause = cluster.relays[1].pause().await;
-        fetch_on_links(&cluster, &transport, &links).await;
-        fetch_on_links(&cluster, &cluster.create_transport(pooling), &links).await;
+        fetch_in_each(&cluster, &transport, &contexts).await;
+        fetch_in_each(&cluster, &cluster.create_transport(pooling), &create_contexts(&cluster))
+            .await;
 
         drop(pause);
         cluster.relays[2].kill();
-        fetch_on_links(&cluster, &transport, &links).await;
+        fetch_in_each(&cluster, &transport, &contexts).await;
     }
 }
 
 #[tokio::test]
 async fn only_relay_is_used_again_after_its_restart() {
     let mut cluster = Cluster::start(1);
-    let (transport, links) = (cluster.create_transport(Pooling::PerLink), generate_links());
-    fetch_on_links(&cluster, &transport, &links).await;
+    let (transport, contexts) =
+        (cluster.create_transport(Pooling::PerOperation), create_contexts(&cluster));
+    fetch_in_each(&cluster, &transport, &contexts).await;
     cluster.start_relay(0);
-    fetch_on_links(&cluster, &transport, &links).await;
+    fetch_in_each(&cluster, &transport, &contexts).await;
 }
 
 #[tokio::test]
@@ -52,7 +60,12 @@ async fn relay_that_reaches_no_server_is_passed_over() {
     let closed_port = Node::reserve_port();
     cluster.redirect_gateways(|_| closed_port.get_address());
     cluster.start_all();
-    fetch_on_links(&cluster, &cluster.create_transport(Pooling::PerLink), &generate_links()).await;
+    fetch_in_each(
+        &cluster,
+        &cluster.create_transport(Pooling::PerOperation),
+        &create_contexts(&cluster),
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -61,8 +74,8 @@ async fn request_is_unsent_if_no_relay_connects() {
     cluster.relays[0].kill();
     cluster.relay_entries[1].key = cluster.relay_entries[0].key;
     for entries in [&cluster.relay_entries[..], &[]] {
-        let transport = RelayTransport::new(entries, Pooling::PerLink);
-        let error = fetch_page(&transport, &cluster.get_server(0), LinkId::generate(), 1)
+        let transport = RelayTransport::new(entries, Pooling::PerOperation);
+        let error = fetch_page(&transport, &cluster.get_server(0), &cluster.create_context(), 1)
             .await
             .unwrap_err();
         assert!(
@@ -76,24 +89,27 @@ async fn request_is_unsent_if_no_relay_connects() {
 #[tokio::test]
 async fn request_is_sent_if_the_relay_dies_while_it_waits() {
     let mut cluster = Cluster::start(1);
-    let (transport, server) = (cluster.create_transport(Pooling::PerLink), cluster.get_server(0));
+    let (transport, server) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
+    let context = cluster.create_context();
     let kill_relay = async {
         wait_until("the request arrives", async || cluster.script.get_withheld_count() == 1).await;
         cluster.relays[0].kill();
     };
     let (result, ()) =
-        tokio::join!(transport.call(&server, &WITHHELD_REQUEST, LinkId::generate()), kill_relay);
+        tokio::join!(transport.call(&server, &WITHHELD_REQUEST, &context), kill_relay);
     assert!(result.unwrap_err().was_sent);
 }
 
 #[tokio::test]
 async fn dead_or_paused_server_is_reported_and_used_again_when_it_returns() {
     let mut cluster = Cluster::start(1);
-    let (transport, server) = (cluster.create_transport(Pooling::PerLink), cluster.get_server(0));
-    let link = LinkId::generate();
-    let fetch = async || fetch_page(&transport, &server, link, 1).await;
+    let (transport, server) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
+    let context = cluster.create_context();
+    let fetch = async || fetch_page(&transport, &server, &context, 1).await;
     for index in 0..cluster.gateways.len() {
-        fetch_page(&transport, &cluster.get_server(index), link, 1).await.unwrap();
+        fetch_page(&transport, &cluster.get_server(index), &context, 1).await.unwrap();
     }
 
     let pause = cluster.gateways[0].pause().await;

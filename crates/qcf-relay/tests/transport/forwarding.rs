@@ -1,4 +1,4 @@
-//! A working relay: multiplexing, cancellation, separation of links, and bad input.
+//! A working relay: multiplexing, cancellation, separation of operations, and bad input.
 
 use std::{
     collections::HashSet,
@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use qcf_channel::StatusCode;
-use qcf_client::transport::{ErrorKind, LinkId, Pooling, Transport};
+use qcf_client::transport::{ErrorKind, Pooling, Transport};
 use qcf_protocol::{
     oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH, Route, SignedGatewayKey},
     testing::TestNetwork,
@@ -23,27 +23,30 @@ async fn concurrent_calls_get_their_own_responses() {
     cluster.start_all();
     let transport = cluster.create_transport(Pooling::Shared { connections_per_relay: 2 });
     let servers: Vec<_> = (0..SERVER_COUNT).map(|index| cluster.get_server(index)).collect();
-    let calls = (0..=256).map(|count| {
-        fetch_page(&transport, &servers[count % SERVER_COUNT], LinkId::generate(), count as u64)
+    let calls = (0..=256).map(async |count| {
+        let (server, context) = (&servers[count % SERVER_COUNT], cluster.create_context());
+        fetch_page(&transport, server, &context, count as u64).await
     });
     try_join_all(calls).await.unwrap();
 }
 
 #[tokio::test]
-async fn each_link_has_its_own_connection_unless_pooling_is_shared() {
+async fn each_operation_has_its_own_connection_unless_pooling_is_shared() {
     let cluster = Cluster::start(1);
     let server = cluster.get_server(0);
     for (pooling, expected_count) in
-        [(Pooling::PerLink, 3), (Pooling::Shared { connections_per_relay: 1 }, 1)]
+        [(Pooling::PerOperation, 3), (Pooling::Shared { connections_per_relay: 1 }, 1)]
     {
         let transport = cluster.create_transport(pooling);
         let mut sizes = Vec::new();
-        for link in [(); 3].map(|()| LinkId::generate()) {
+        for context in [(); 3].map(|()| cluster.create_context()) {
             for _ in 0..2 {
-                sizes.push(fetch_page(&transport, &server, link, 1).await.unwrap().bytes_received);
+                sizes.push(
+                    fetch_page(&transport, &server, &context, 1).await.unwrap().bytes_received,
+                );
             }
         }
-        // Only the first reply on a connection includes the greeting.
+        // Only the first response on a connection includes the greeting.
         let greeting_count = sizes.iter().filter(|&size| size > sizes.last().unwrap()).count();
         assert_eq!(greeting_count, expected_count, "{pooling:?}: {sizes:?}");
     }
@@ -52,8 +55,8 @@ async fn each_link_has_its_own_connection_unless_pooling_is_shared() {
 #[tokio::test]
 async fn cancellation_reaches_the_handler_and_spares_other_calls() {
     let cluster = Cluster::start(1);
-    let (server, link) = (cluster.get_server(0), LinkId::generate());
-    let transport = cluster.create_transport(Pooling::PerLink);
+    let (server, context) = (cluster.get_server(0), cluster.create_context());
+    let transport = cluster.create_transport(Pooling::PerOperation);
     let wait_for_withheld = |count| {
         let script = &cluster.script;
         wait_until("the handler holds the expected requests", async move || {
@@ -63,14 +66,14 @@ async fn cancellation_reaches_the_handler_and_spares_other_calls() {
     let cancel_calls = async {
         for _ in 0..3 {
             tokio::select! {
-                _ = join_all((0..1000).map(|_| transport.call(&server, &WITHHELD_REQUEST, link))) => panic!("answered"),
+                _ = join_all((0..1000).map(|_| transport.call(&server, &WITHHELD_REQUEST, &context))) => panic!("answered"),
                 () = wait_for_withheld(1001) => {}
             }
             wait_for_withheld(1).await;
         }
     };
     tokio::select! {
-        result = transport.call(&server, &WITHHELD_REQUEST, link) => panic!("the remaining call ended: {result:?}"),
+        result = transport.call(&server, &WITHHELD_REQUEST, &context) => panic!("the remaining call ended: {result:?}"),
         () = cancel_calls => {}
     }
     wait_for_withheld(0).await;
@@ -79,10 +82,12 @@ async fn cancellation_reaches_the_handler_and_spares_other_calls() {
 #[tokio::test]
 async fn server_outside_the_roster_is_refused() {
     let cluster = Cluster::start(1);
-    let mut stranger = cluster.get_server(0);
-    stranger.identity_key = TestNetwork::new(4, 0, 2).servers[0].identity_key.get_public_key();
-    let transport = cluster.create_transport(Pooling::PerLink);
-    let error = fetch_page(&transport, &stranger, LinkId::generate(), 1).await.unwrap_err();
+    let mut unknown_server = cluster.get_server(0);
+    unknown_server.identity_key =
+        TestNetwork::new(4, 0, 2).servers[0].identity_key.get_public_key();
+    let transport = cluster.create_transport(Pooling::PerOperation);
+    let error =
+        fetch_page(&transport, &unknown_server, &cluster.create_context(), 1).await.unwrap_err();
     assert_eq!((error.kind, error.was_sent), (ErrorKind::ServerUnreachable, false));
 }
 
@@ -117,9 +122,14 @@ async fn malformed_requests_are_refused_and_service_continues() {
         connection.post(REQUEST_PATH, vec![0; MAX_SEALED_SIZE + 1].into()).await.unwrap();
     assert_eq!(oversized.status, StatusCode::PAYLOAD_TOO_LARGE);
     assert_eq!(cluster.script.page_request_count.load(SeqCst), 0);
-    fetch_page(&cluster.create_transport(Pooling::PerLink), &server, LinkId::generate(), 1)
-        .await
-        .unwrap();
+    fetch_page(
+        &cluster.create_transport(Pooling::PerOperation),
+        &server,
+        &cluster.create_context(),
+        1,
+    )
+    .await
+    .unwrap();
 }
 
 #[tokio::test]
@@ -131,9 +141,9 @@ async fn relay_and_gateway_log_no_client_address() {
         .finish();
     tracing::subscriber::set_global_default(subscriber).unwrap();
     let mut cluster = Cluster::start(1);
-    let transport = cluster.create_transport(Pooling::PerLink);
+    let transport = cluster.create_transport(Pooling::PerOperation);
     let server = cluster.get_server(0);
-    fetch_page(&transport, &server, LinkId::generate(), 1).await.unwrap();
+    fetch_page(&transport, &server, &cluster.create_context(), 1).await.unwrap();
     cluster.connect_relay().await.post(REQUEST_PATH, "noise".into()).await.unwrap();
     cluster.relays[0].kill();
 

@@ -13,7 +13,9 @@ use std::{
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions};
-use qcf_client::transport::{LinkId, Pooling, RelayTransport, Reply, Transport, TransportError};
+use qcf_client::transport::{
+    OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
+};
 use qcf_protocol::{
     Descriptor, Link, LogId, Network, Nonce, Page, PageRequest, Record, RelayEntry, Request,
     Response, constants::RECORD_SIZE, oblivious::MAX_SEALED_SIZE, testing::TestNetwork,
@@ -21,14 +23,17 @@ use qcf_protocol::{
 use qcf_relay::{Relay, RelayConfig};
 use qcf_server::{Handler, gateway};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::node::Node;
 
 pub const SERVER_COUNT: usize = 4;
 pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The handler never answers this request.
-pub const WITHHELD_REQUEST: Request = Request::Link(u64::MAX);
+pub const WITHHELD_REQUEST: Request = Request::Transitions(u64::MAX);
 /// Nor does it answer a request with this nonce.
 pub const WITHHELD_NONCE: Nonce = Nonce([0; 32]);
 
@@ -46,7 +51,8 @@ pub struct Cluster {
 /// The handler of every gateway.
 #[derive(Default)]
 pub struct Script {
-    pub link: Mutex<Option<Link>>,
+    /// What every gateway returns for any epoch.
+    pub links: Mutex<Vec<Link>>,
     pub link_request_count: AtomicUsize,
     pub page_request_count: AtomicUsize,
     /// Each withheld request holds a clone until it is canceled.
@@ -133,6 +139,10 @@ impl Cluster {
         RelayTransport::new(&self.relay_entries, pooling)
     }
 
+    pub fn create_context(&self) -> OperationContext {
+        OperationContext::new(watch::channel(Arc::new(self.keys.network.clone())).1)
+    }
+
     /// Opens a connection to relay 0, for requests that the client would not send.
     pub async fn connect_relay(&self) -> Connection {
         let RelayEntry { address, key } = &self.relay_entries[0];
@@ -169,7 +179,7 @@ impl Handler for Script {
             }
             _ => {
                 self.link_request_count.fetch_add(1, SeqCst);
-                Response::Link(self.link.lock().clone().map(Box::new))
+                Response::Transitions(self.links.lock().clone())
             }
         }
     }
@@ -179,14 +189,14 @@ impl Handler for Script {
 pub async fn fetch_page(
     transport: &dyn Transport,
     server: &Descriptor,
-    link: LinkId,
+    context: &OperationContext,
     record_count: u64,
-) -> Result<Reply, TransportError> {
+) -> Result<TransportResponse, TransportError> {
     let log = LogId { period: 0, mailbox: rand::random() };
     let request = PageRequest { log, length: record_count, start: 0, end: record_count };
-    let reply = transport.call(server, &Request::Page(request), link).await?;
-    assert!(reply.response == create_page(&request), "the response is for another request");
-    Ok(reply)
+    let response = transport.call(server, &Request::Page(request), context).await?;
+    assert!(response.response == create_page(&request), "the response is for another request");
+    Ok(response)
 }
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {

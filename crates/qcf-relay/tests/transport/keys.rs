@@ -3,10 +3,10 @@
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use qcf_channel::{MAX_GREETING_BYTES, StatusCode};
-use qcf_client::transport::{LinkId, Pooling};
+use qcf_client::transport::Pooling;
 use qcf_protocol::{
     codec,
-    oblivious::{KEY_PATH, KeyList, REQUEST_PATH, Route, VerifiedGatewayKey},
+    oblivious::{KEY_PATH, REQUEST_PATH, RelayGreeting, Route, VerifiedGatewayKey},
 };
 
 use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_REQUEST, fetch_page, wait_until};
@@ -15,7 +15,7 @@ use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_REQUEST, fetch_page, wait_u
 async fn greeting_lists_the_key_of_every_server() {
     let cluster = Cluster::start(1);
     wait_until("the greeting is complete", async || {
-        let keys: KeyList =
+        let RelayGreeting { keys, .. } =
             codec::decode(cluster.connect_relay().await.get_greeting(), MAX_GREETING_BYTES)
                 .unwrap();
         (0..SERVER_COUNT)
@@ -29,9 +29,9 @@ async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
     let mut cluster = Cluster::prepare(1);
     cluster.key_lifetime = Duration::from_secs(4);
     cluster.start_all();
-    let (server, link) = (cluster.get_server(0), LinkId::generate());
-    let transport = cluster.create_transport(Pooling::PerLink);
-    let first_reply = fetch_page(&transport, &server, link, 1).await.unwrap();
+    let (server, context) = (cluster.get_server(0), cluster.create_context());
+    let transport = cluster.create_transport(Pooling::PerOperation);
+    let first_reply = fetch_page(&transport, &server, &context, 1).await.unwrap();
 
     let connection = cluster.connect_relay().await;
     let fetch_key = async || {
@@ -48,7 +48,7 @@ async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
     let answer = connection.post(REQUEST_PATH, route.prepend_to(&sealed).into()).await.unwrap();
     assert_eq!(answer.status, StatusCode::CONFLICT);
 
-    let second_reply = fetch_page(&transport, &server, link, 1).await.unwrap();
+    let second_reply = fetch_page(&transport, &server, &context, 1).await.unwrap();
     assert!(second_reply.bytes_sent > first_reply.bytes_sent, "the request is sealed twice");
     assert_eq!(cluster.script.page_request_count.load(SeqCst), 2);
 }

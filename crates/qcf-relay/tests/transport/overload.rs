@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use qcf_client::transport::{ErrorKind, LinkId, Pooling, RelayTransport, Transport};
+use qcf_client::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
 use qcf_protocol::{MailboxQuery, Nonce, Request};
 use tokio::task::JoinSet;
 
@@ -21,11 +21,12 @@ async fn create_backlog(cluster: &Cluster, transport: &Arc<RelayTransport>) -> J
     let mut sends = JoinSet::new();
     for index in (0..SERVER_COUNT).cycle().take(SERVER_COUNT * WAITING_SEND_COUNT) {
         let (transport, server) = (transport.clone(), cluster.get_server(index));
+        let context = cluster.create_context();
         sends.spawn(async move {
-            let (request, link) = (create_send_request(WITHHELD_NONCE), LinkId::generate());
+            let request = create_send_request(WITHHELD_NONCE);
             // On a loaded machine, the relay may refuse before the backlog is complete.
-            while fetch_page(&*transport, &server, link, 1).await.is_err() {}
-            while transport.call(&server, &request, link).await.is_err() {}
+            while fetch_page(&*transport, &server, &context, 1).await.is_err() {}
+            while transport.call(&server, &request, &context).await.is_err() {}
         });
     }
     let is_complete = async || cluster.script.get_withheld_count() == sends.len();
@@ -38,26 +39,27 @@ async fn backlog_refuses_new_sends_but_neither_admitted_ones_nor_fetches() {
     let cluster = Cluster::start(1);
     let transport =
         Arc::new(cluster.create_transport(Pooling::Shared { connections_per_relay: 2 }));
-    let (server, admitted_link) = (cluster.get_server(0), LinkId::generate());
+    let (server, admitted_context) = (cluster.get_server(0), cluster.create_context());
     let request = create_send_request(Nonce([1; 32]));
-    let send = async |link| transport.call(&server, &request, link).await;
-    assert!(!send(admitted_link).await.unwrap().is_congested);
+    let send = async |context: &OperationContext| transport.call(&server, &request, context).await;
+    assert!(!send(&admitted_context).await.unwrap().is_congested);
 
     let sends = create_backlog(&cluster, &transport).await;
     let is_refused = async || {
         // Some new sends are always admitted.
-        let results = join_all((0..100).map(|_| send(LinkId::generate()))).await;
+        let results = join_all((0..100).map(async |_| send(&cluster.create_context()).await)).await;
         results
             .into_iter()
             .any(|result| result.is_err_and(|error| error.kind == ErrorKind::RelayOverloaded))
     };
     wait_until("a new send is refused", is_refused).await;
-    send(admitted_link).await.unwrap();
-    let is_served = async || fetch_page(&*transport, &server, LinkId::generate(), 1).await.is_ok();
+    send(&admitted_context).await.unwrap();
+    let is_served =
+        async || fetch_page(&*transport, &server, &cluster.create_context(), 1).await.is_ok();
     wait_until("a new fetch is served", is_served).await;
 
     drop(sends);
     let has_recovered =
-        async || send(LinkId::generate()).await.is_ok_and(|reply| !reply.is_congested);
+        async || send(&cluster.create_context()).await.is_ok_and(|reply| !reply.is_congested);
     wait_until("the limit is lifted", has_recovered).await;
 }

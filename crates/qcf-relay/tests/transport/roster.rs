@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use qcf_client::transport::{LinkId, Pooling};
+use qcf_client::transport::Pooling;
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{Link, MailboxQuery, Nonce};
 use qcf_server::gateway;
@@ -26,15 +26,15 @@ async fn relay_follows_a_replacement_and_remembers_it() {
         gateway::serve(listener, key, cluster.script.clone(), ROUND_TRIP, gateway::KEY_LIFETIME)
     });
 
-    let transport = cluster.create_transport(Pooling::PerLink);
-    let is_served =
-        async |server| fetch_page(&transport, server, LinkId::generate(), 1).await.is_ok();
+    let transport = cluster.create_transport(Pooling::PerOperation);
+    let context = cluster.create_context();
+    let is_served = async |server| fetch_page(&transport, server, &context, 1).await.is_ok();
 
     // This checkpoint is authentic, but commits to the old configuration.
     let query = MailboxQuery(vec![qcf_protocol::LogId { period: 0, mailbox: 0 }]);
     let checkpoint = cluster.keys.create_heads(&Nonce([0; 32]), &query).0.checkpoint;
-    *cluster.script.link.lock() =
-        Some(Link { checkpoint: checkpoint.clone(), config: config.clone() });
+    *cluster.script.links.lock() =
+        vec![Link { checkpoint: checkpoint.clone(), config: config.clone() }];
     let request_count = cluster.script.link_request_count.load(SeqCst);
     wait_until("the relay has judged the link", async || {
         cluster.script.link_request_count.load(SeqCst) >= request_count + 2
@@ -44,7 +44,7 @@ async fn relay_follows_a_replacement_and_remembers_it() {
 
     let mut header = checkpoint.header;
     header.config_digest = config.compute_digest();
-    *cluster.script.link.lock() = Some(Link { checkpoint: cluster.keys.certify(header), config });
+    *cluster.script.links.lock() = vec![Link { checkpoint: cluster.keys.certify(header), config }];
     wait_until("the new server is served", async || is_served(&new_server).await).await;
     assert!(!is_served(&old_server).await);
 
@@ -52,7 +52,7 @@ async fn relay_follows_a_replacement_and_remembers_it() {
         cluster.relay_configs[0].get_state_file().exists()
     })
     .await;
-    *cluster.script.link.lock() = None;
+    cluster.script.links.lock().clear();
     cluster.start_relay(0);
     assert!(is_served(&new_server).await);
 }

@@ -3,21 +3,21 @@
 use std::{collections::HashSet, net::SocketAddr};
 
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
-use qcf_client::transport::{ErrorKind, LinkId, Socks5Transport};
+use qcf_client::transport::RelayTransport;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
 };
 
 use crate::{
-    harness::{Cluster, fetch_page},
+    harness::{Cluster, SERVER_COUNT, fetch_page},
     node::Node,
 };
 
-/// Reports the credentials and target of each connection, and connects it to `gateway`.
+/// Reports the credentials and target of each connection, and connects it to `relay`.
 async fn serve_socks5(
     listener: TcpListener,
-    gateway: SocketAddr,
+    relay: SocketAddr,
     reports: mpsc::UnboundedSender<((String, String), TargetAddr)>,
 ) -> anyhow::Result<()> {
     loop {
@@ -30,34 +30,33 @@ async fn serve_socks5(
         let (session, _, target) = session.read_command().await?;
         reports.send((credentials.unwrap(), target))?;
         tokio::spawn(fast_socks5::server::transfer(
-            session.reply_success(gateway).await?,
-            TcpStream::connect(gateway).await?,
+            session.reply_success(relay).await?,
+            TcpStream::connect(relay).await?,
         ));
     }
 }
 
 #[tokio::test]
-async fn proxy_gets_the_host_name_and_new_credentials_for_each_request() {
-    let cluster = Cluster::start(0);
+async fn proxy_leads_to_a_relay_by_name_with_one_connection_and_credential_for_each_operation() {
+    let mut cluster = Cluster::start(1);
     let (mut proxy, (sender, mut reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
-    proxy.start(|listener| serve_socks5(listener, cluster.gateways[0].get_address(), sender));
-    let mut server = cluster.get_server(0);
-    server.gateway_address = "gateway.invalid:443".into();
+    proxy.start(|listener| serve_socks5(listener, cluster.relays[0].get_address(), sender));
+    cluster.relay_entries[0].address = "relay.invalid:443".into();
 
-    let (transport, link) =
-        (Socks5Transport::new(proxy.get_address().to_string()), LinkId::generate());
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
     let mut credentials = HashSet::new();
     for _ in 0..3 {
-        fetch_page(&transport, &server, link, 256).await.unwrap();
+        let context = cluster.create_context();
+        for index in 0..SERVER_COUNT {
+            fetch_page(&transport, &cluster.get_server(index), &context, 256).await.unwrap();
+        }
         let ((user_name, password), target) = reports.recv().await.unwrap();
-        assert_eq!(target, TargetAddr::Domain("gateway.invalid".into(), 443));
+        assert_eq!(target, TargetAddr::Domain("relay.invalid".into(), 443));
+        assert!(reports.is_empty(), "the operation made a second connection");
         credentials.extend([user_name, password]);
     }
     assert_eq!(credentials.len(), 6);
-
-    // The proxy connects this request to server 0, which cannot prove the identity of server 1.
-    let error = fetch_page(&transport, &cluster.get_server(1), link, 1).await.unwrap_err();
-    assert_eq!((error.kind, error.was_sent), (ErrorKind::ServerUnreachable, false));
 }
 
 #[cfg(feature = "interop-tests")]
@@ -65,14 +64,17 @@ async fn proxy_gets_the_host_name_and_new_credentials_for_each_request() {
 async fn microsocks_carries_requests_and_failures_name_their_party() {
     use std::process::Stdio;
 
+    use qcf_client::transport::ErrorKind;
     use tokio::process::Command;
 
     use crate::harness::wait_until;
 
-    let mut cluster = Cluster::start(0);
+    let mut cluster = Cluster::start(1);
     let (proxy, server) = (Node::reserve_port(), cluster.get_server(0));
-    let transport = Socks5Transport::new(proxy.get_address().to_string());
-    let fetch = async || fetch_page(&transport, &server, LinkId::generate(), 256).await;
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let context = cluster.create_context();
+    let fetch = async || fetch_page(&transport, &server, &context, 256).await;
     let error = fetch().await.unwrap_err();
     assert!(matches!(error.kind, ErrorKind::ProxyUnavailable(_)) && !error.was_sent, "{error:?}");
 
@@ -84,7 +86,7 @@ async fn microsocks_carries_requests_and_failures_name_their_party() {
         .expect("microsocks is on PATH; .ci/install installs it");
     wait_until("microsocks carries a request", async || fetch().await.is_ok()).await;
 
-    cluster.gateways[0].kill();
+    cluster.relays[0].kill();
     let error = fetch().await.unwrap_err();
-    assert_eq!((error.kind, error.was_sent), (ErrorKind::ServerUnreachable, false));
+    assert!(matches!(error.kind, ErrorKind::RelayUnavailable(_)), "{error:?}");
 }

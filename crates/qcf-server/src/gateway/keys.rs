@@ -68,7 +68,7 @@ mod tests {
         let identity_key = ed25519::SigningKey::from_bytes(&[1; 32]);
         let ring = KeyRing::generate(&identity_key).unwrap();
         let first_key = ring.get_signed_key().verify(&identity_key.get_public_key()).unwrap();
-        let (sealed, _) = first_key.seal_request(&Request::Link(1)).unwrap();
+        let (sealed, _) = first_key.seal_request(&Request::Transitions(1)).unwrap();
         let first_secret = Arc::downgrade(&ring.find_secret(&sealed).unwrap());
 
         let check_keys = async {

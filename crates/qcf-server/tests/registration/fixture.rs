@@ -16,14 +16,14 @@ use qcf_client::{
     register::{
         Code, CodeSource, Event, MaildirCodes, Proof, RegisterError, RegisterOptions, Registered,
     },
-    transport::{LinkId, Reply, Transport, TransportError},
+    transport::{OperationContext, Transport, TransportError, TransportResponse},
 };
 use qcf_crypto::ed25519;
 use qcf_mail::read::get_maildir_path;
 use qcf_mailsink::{MailSink, ProviderConfig, SinkConfig};
 use qcf_protocol::{
-    Address, Descriptor, LogId, MailboxQuery, Network, Nonce, Parameters, ReceiptProof, Request,
-    Response, Schedule, ServerIndex, Submission,
+    Address, Descriptor, EpochRange, LogId, MailboxQuery, Network, Nonce, Parameters, ReceiptProof,
+    Request, Response, Schedule, ServerIndex, Submission,
     constants::DEFAULT_PERIOD_MS,
     registration::{Claim, RegistrationRequest, RegistrationResponse, Step, to_seconds},
     testing::{START_MS, TestNetwork},
@@ -288,12 +288,25 @@ impl Fixture {
 
 #[async_trait]
 impl Transport for Fixture {
+    async fn connect(&self, _: &OperationContext) -> Result<(), TransportError> {
+        Ok(())
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        _: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        let links = epochs.collect_links(&self.get_network());
+        Ok(TransportResponse::from_response(Response::Transitions(links)))
+    }
+
     async fn call(
         &self,
         server: &Descriptor,
         request: &Request,
-        _: LinkId,
-    ) -> Result<Reply, TransportError> {
+        _: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
         let index =
             self.get_network().get_config().roster.find_index(&server.identity_key).unwrap();
         let response = match Request::decode(&request.encode()).unwrap() {
@@ -304,17 +317,9 @@ impl Transport for Fixture {
             Request::Submit(submission) => {
                 Response::Receipt(Box::new(self.append_record(&submission)))
             }
-            Request::Link(epoch) => {
-                Response::Link(self.get_network().get_link(epoch).map(Box::new))
-            }
             Request::Registration(request) => self.answer_registration(index, &request).await,
             request => panic!("unexpected {request:?}"),
         };
-        Ok(Reply {
-            is_congested: false,
-            response: Response::decode(&response.encode()).unwrap(),
-            bytes_sent: 0,
-            bytes_received: 0,
-        })
+        Ok(TransportResponse::from_response(Response::decode(&response.encode()).unwrap()))
     }
 }

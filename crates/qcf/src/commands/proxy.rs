@@ -5,7 +5,7 @@ use qcf_protocol::endpoint::is_endpoint;
 
 #[derive(Args)]
 pub struct ProxyArguments {
-    /// Use this SOCKS5 proxy, such as Tor, instead of the network's relays
+    /// Make every connection through this SOCKS5 proxy, such as Tor
     #[arg(long, env = "QCF_SOCKS5", value_name = "HOST:PORT", value_parser = parse_proxy)]
     pub socks5: Option<String>,
 }

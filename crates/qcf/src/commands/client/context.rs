@@ -38,8 +38,8 @@ pub struct ClientArguments {
     pub profile: ProfileArguments,
     #[command(flatten)]
     proxy: ProxyArguments,
-    /// The expected round trip to a server, which sets the hedging delays [default: 100; 600 with
-    /// --socks5]
+    /// The round trip to a server on a fast link, which sets the hedging delays. A slower link is
+    /// measured and needs no setting [default: 100]
     #[arg(long, env = "QCF_ROUND_TRIP_MS", value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=10_000))]
     round_trip_ms: Option<u64>,
     /// The number of threads that decrypt [default: one for each core]

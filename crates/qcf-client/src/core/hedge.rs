@@ -1,8 +1,11 @@
-//! Hedging: one small request goes to more and more servers until an answer verifies.
+//! Hedging: one small request goes to more and more servers until a response verifies.
 //!
 //! Overload has the opposite effect: one server is asked at a time, after a jittered backoff.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -11,21 +14,24 @@ use futures::{
 };
 use qcf_protocol::{Rejection, ServerIndex};
 use rand::{RngExt, rngs::StdRng};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
-use super::{Fault, Operation, Unanswered, picker::ServerPicker};
+use super::{Fault, Operation, RoundTrips, Stopwatch, Unanswered, picker::ServerPicker};
 use crate::retry::Backoff;
 
-/// The hedging delay of a request that a server answers at once, in round trips.
-pub(super) const READ_DELAY_ROUND_TRIPS: u32 = 3;
+/// The hedging delay of a request that a server answers at once.
+pub(super) const READ_DELAY: RoundTrips = RoundTrips(3);
 /// The hedging delay of a request that waits for a block, which takes 3.5 to 5 round trips.
-pub(super) const COMMIT_DELAY_ROUND_TRIPS: u32 = 6;
-/// From the third wave on, the hedging delay doubles up to this: three silent waves in a row mean
+pub(super) const COMMIT_DELAY: RoundTrips = RoundTrips(6);
+/// One of f + 1 servers is honest. If all of them are silent for this long, the relay may be
+/// withholding their responses so that the operation goes to a server of its choice.
+pub(super) const SILENCE_TIMEOUT: RoundTrips = RoundTrips(20);
+/// From the third hedge round on, the hedging delay doubles up to this: three silent rounds in a row mean
 /// congestion far more often than faulty servers. 14 servers are still asked within 11 s.
-const MAX_DELAY_ROUND_TRIPS: u32 = 24;
+const MAX_DELAY: RoundTrips = RoundTrips(24);
 /// The first and the last ceiling of the backoff from overload. Refused clients end up retrying
 /// every 3 s on average, which leaves room for new ones.
-const OVERLOAD_BACKOFF_ROUND_TRIPS: [u32; 2] = [5, 60];
+const OVERLOAD_BACKOFF: [RoundTrips; 2] = [RoundTrips(5), RoundTrips(60)];
 /// This many rejections are replaced at once, since they may be lies. More are rare with a third
 /// lying.
 const IMMEDIATE_REJECTION_COUNT: usize = 4;
@@ -34,14 +40,17 @@ type Attempt<'a, T> =
     Box<dyn Fn(ServerIndex) -> BoxFuture<'a, Result<T, Fault>> + Send + Sync + 'a>;
 
 /// The attempts at one request.
-pub(super) struct Race<'a, T> {
+pub(super) struct HedgedRequest<'a, T> {
     operation: &'a Operation,
     attempt: Attempt<'a, T>,
     in_flight: FuturesUnordered<BoxFuture<'a, (ServerIndex, Result<T, Fault>)>>,
-    busy_servers: BTreeSet<ServerIndex>,
+    /// The servers that are being asked, each with the relay generation of its attempt.
+    busy_servers: BTreeMap<ServerIndex, Option<usize>>,
+    /// Runs from the start of the last attempt.
+    last_attempt: Stopwatch,
     picker: ServerPicker,
-    delay_round_trips: u32,
-    wave_count: usize,
+    delay: RoundTrips,
+    hedge_round_count: usize,
     schedule: Schedule,
     rejection_count: usize,
     overload_backoff: Backoff,
@@ -52,55 +61,55 @@ pub(super) struct Race<'a, T> {
 /// When further servers are asked.
 #[derive(Clone, Copy)]
 enum Schedule {
-    /// A wave follows this many round trips after `start`. The estimate of one may change
-    /// meanwhile.
+    /// A hedge round follows `delay` times `jitter` after `start`. The estimate of a round trip may
+    /// change meanwhile.
     Hedge {
         start: Instant,
-        round_trip_count: f64,
+        delay: RoundTrips,
+        jitter: f64,
     },
-    /// A wave follows at this time, of servers that have been asked before.
+    /// A hedge round follows at this time, of servers that have been asked before.
     Retry(Instant),
     /// One server is asked at this time.
     Backoff(Instant),
     Suspended,
 }
 
-impl<'a, T: Send + 'a> Race<'a, T> {
-    /// Asks `first_width` servers. Nothing is sent before [`Self::wait_for_answer`] is polled.
+impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
+    /// Asks `first_width` servers. Nothing is sent before [`Self::wait_for_response`] is polled.
     pub fn new<F: Future<Output = Result<T, Fault>> + Send + 'a>(
         operation: &'a Operation,
         picker: ServerPicker,
         first_width: usize,
-        delay_round_trips: u32,
+        delay: RoundTrips,
         attempt: impl Fn(ServerIndex) -> F + Send + Sync + 'a,
     ) -> Self {
-        let [initial, cap] =
-            OVERLOAD_BACKOFF_ROUND_TRIPS.map(|count| count * operation.get_timing().round_trip);
-        let mut race = Self {
+        let mut request = Self {
             operation,
             attempt: Box::new(move |server| attempt(server).boxed()),
             in_flight: FuturesUnordered::new(),
-            busy_servers: BTreeSet::new(),
+            busy_servers: BTreeMap::new(),
+            last_attempt: operation.start_stopwatch(),
             picker,
-            delay_round_trips,
-            wave_count: 0,
+            delay,
+            hedge_round_count: 0,
             schedule: Schedule::Suspended,
             rejection_count: 0,
             is_follower: false,
-            overload_backoff: Backoff::new(initial, cap),
+            overload_backoff: operation.create_backoff(OVERLOAD_BACKOFF),
             rng: operation.core.create_schedule_rng(),
         };
-        race.start_wave(first_width);
-        race
+        request.start_hedge_round(first_width);
+        request
     }
 
-    /// Leaves the retries at an overloaded relay to another race, until [`Self::add_server`].
+    /// Leaves the retries at an overloaded relay to another request, until [`Self::add_server`].
     pub fn into_follower(self) -> Self {
         Self { is_follower: true, ..self }
     }
 
-    /// Returns the next verified answer, however long that takes. Cancelling it loses nothing.
-    pub async fn wait_for_answer(&mut self) -> (ServerIndex, T) {
+    /// Returns the next verified response, however long that takes. Cancelling it loses nothing.
+    pub async fn wait_for_response(&mut self) -> (ServerIndex, T) {
         loop {
             let timer = OptionFuture::from(self.get_wake_time().map(measure_timer_lag));
             tokio::select! {
@@ -108,7 +117,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
                 Some((server, result)) = self.in_flight.next() => {
                     self.busy_servers.remove(&server);
                     match result {
-                        Ok(answer) => return (server, answer),
+                        Ok(response) => return (server, response),
                         Err(fault) => self.replace_attempt(server, fault),
                     }
                 }
@@ -127,7 +136,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
         }
     }
 
-    /// Asks no further server until [`Self::start_wave`]. Attempts in flight continue.
+    /// Asks no further server until [`Self::start_hedge_round`]. Attempts in flight continue.
     pub fn suspend(&mut self) {
         self.schedule = Schedule::Suspended;
     }
@@ -136,12 +145,12 @@ impl<'a, T: Send + 'a> Race<'a, T> {
         matches!(self.schedule, Schedule::Backoff(_))
     }
 
-    /// Asks `width` more servers, and schedules the next wave.
-    pub fn start_wave(&mut self, width: usize) {
+    /// Asks `width` more servers, and schedules the next hedge round.
+    pub fn start_hedge_round(&mut self, width: usize) {
         self.start_attempts(width.max(1));
-        self.wave_count += 1;
-        if self.wave_count > 2 {
-            self.delay_round_trips = MAX_DELAY_ROUND_TRIPS.min(2 * self.delay_round_trips);
+        self.hedge_round_count += 1;
+        if self.hedge_round_count > 2 {
+            self.delay = MAX_DELAY.min(RoundTrips(2 * self.delay.0));
         }
         match self.picker.draw_retry_delay() {
             Some(delay) if !self.operation.is_congested() => {
@@ -152,38 +161,62 @@ impl<'a, T: Send + 'a> Race<'a, T> {
     }
 
     fn handle_timer(&mut self, lag: Duration) {
+        if self.get_wake_time().is_none_or(|time| time > Instant::now()) {
+            // The measurement of the link has moved the timer.
+            return;
+        }
         if lag > self.operation.get_timing().round_trip && !self.operation.is_congested() {
-            // This process is overloaded, and the answer may be waiting in its own queues.
-            self.operation.record_congestion();
-        } else if self.is_backing_off() {
+            // This process is overloaded, and the response may be waiting in its own queues.
+            return self.operation.record_congestion();
+        }
+        if self.is_relay_saturated() {
+            self.operation.get_context().leave_relay();
+        }
+        if self.is_backing_off() {
             self.start_attempts(1);
             self.schedule_hedge();
         } else {
-            self.start_wave(self.operation.get_timing().hedge_width);
+            self.start_hedge_round(self.operation.get_timing().hedge_width);
         }
     }
 
     fn schedule_hedge(&mut self) {
-        let round_trip_count = f64::from(self.delay_round_trips) * self.rng.random_range(0.9..1.1);
-        self.schedule = Schedule::Hedge { start: Instant::now(), round_trip_count };
+        let jitter = self.rng.random_range(0.9..1.1);
+        self.schedule = Schedule::Hedge { start: Instant::now(), delay: self.delay, jitter };
     }
 
     fn get_wake_time(&self) -> Option<Instant> {
-        match self.schedule {
-            Schedule::Hedge { start, round_trip_count } => {
-                let max_delay = 2 * MAX_DELAY_ROUND_TRIPS * self.operation.get_timing().round_trip;
-                let delay = self.operation.estimate_round_trip().mul_f64(round_trip_count);
-                Some(start + delay.min(max_delay))
+        let operation = self.operation;
+        let time = match self.schedule {
+            Schedule::Hedge { start, delay, jitter } => {
+                let max_delay = operation.get_delay(RoundTrips(2 * MAX_DELAY.0));
+                start + operation.get_hedge_delay(delay).mul_f64(jitter).min(max_delay)
             }
-            Schedule::Retry(time) | Schedule::Backoff(time) => Some(time),
-            Schedule::Suspended => None,
-        }
+            Schedule::Retry(time) | Schedule::Backoff(time) => time,
+            Schedule::Suspended => return None,
+        };
+        let silence_timeout = operation.get_hedge_delay(SILENCE_TIMEOUT);
+        Some(match self.is_relay_saturated() {
+            true => time.max(operation.get_expiry(self.last_attempt, silence_timeout)),
+            false => time,
+        })
+    }
+
+    /// Returns whether more than f attempts wait at the current relay while another relay exists.
+    /// A further attempt there would only help a relay that lets one server answer.
+    fn is_relay_saturated(&self) -> bool {
+        let generation = self.operation.get_context().get_relay_generation();
+        let waiting_count =
+            self.busy_servers.values().filter(|other| **other == generation).count();
+        generation.is_some() && waiting_count > self.operation.get_fault_limit()
     }
 
     fn start_attempts(&mut self, count: usize) {
         for _ in 0..count {
-            if let Some(server) =
-                self.picker.draw(self.operation, |server| !self.busy_servers.contains(&server))
+            if !self.is_relay_saturated()
+                && let Some(server) = self
+                    .picker
+                    .draw(self.operation, |server| !self.busy_servers.contains_key(&server))
             {
                 self.start_attempt(server);
             }
@@ -191,7 +224,9 @@ impl<'a, T: Send + 'a> Race<'a, T> {
     }
 
     fn start_attempt(&mut self, server: ServerIndex) {
-        if self.busy_servers.insert(server) {
+        if let Entry::Vacant(entry) = self.busy_servers.entry(server) {
+            entry.insert(self.operation.get_context().get_relay_generation());
+            self.last_attempt = self.operation.start_stopwatch();
             self.in_flight.push((self.attempt)(server).map(move |result| (server, result)).boxed());
         }
     }
@@ -212,7 +247,7 @@ impl<'a, T: Send + 'a> Race<'a, T> {
             Fault::Rejected(Rejection::Overloaded) if is_credible => self.back_off(),
             Fault::Rejected(_) if is_credible => {}
             _ => {
-                let is_idle = |server| !self.busy_servers.contains(&server);
+                let is_idle = |server| !self.busy_servers.contains_key(&server);
                 if let Some(server) = self.picker.draw_untried(is_idle) {
                     self.start_attempt(server);
                 }
@@ -239,19 +274,16 @@ impl Operation {
     >(
         &'a self,
         subject: &'static str,
-        delay_round_trips: u32,
+        delay: RoundTrips,
         attempt: impl Fn(ServerIndex) -> F + Send + Sync + 'a,
     ) -> Result<(ServerIndex, T), Unanswered> {
-        let mut race = Race::new(
-            self,
-            ServerPicker::new(self),
-            self.get_timing().hedge_width,
-            delay_round_trips,
-            attempt,
-        );
-        timeout(self.get_timing().timeout, race.wait_for_answer())
+        let stopwatch = self.start_stopwatch();
+        self.connect(subject, stopwatch).await?;
+        let (picker, width) = (ServerPicker::new(self), self.get_timing().hedge_width);
+        let mut request = HedgedRequest::new(self, picker, width, delay, attempt);
+        self.run_with_timeout(stopwatch, || self.get_timeout(), request.wait_for_response())
             .await
-            .map_err(|_| self.describe_timeout(subject))
+            .ok_or_else(|| self.describe_timeout(subject))
     }
 }
 

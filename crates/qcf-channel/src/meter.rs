@@ -1,0 +1,112 @@
+//! The measurement of a dialer's link, from which its timeouts derive.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// The longest round trip that timeouts follow. It bounds what a peer gains by delaying a handshake
+/// or a ping.
+pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(6);
+/// The lowest bandwidth that timeouts follow: 32 kbit/s. It bounds what a peer gains by trickling.
+const MIN_BYTES_PER_S: u32 = 4000;
+/// A smaller read holds only control frames, such as a ping acknowledgement.
+const MIN_DATA_READ_BYTES: usize = 128;
+
+/// The round trip of a link, and the time that its bandwidth has cost. Several connections may
+/// share one.
+///
+/// Both come from the bytes of the next hop alone. A party behind that hop can delay its response,
+/// but neither a ping nor the parts of a response.
+#[derive(Debug, Default)]
+pub struct LinkMeter(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    round_trip: Option<Duration>,
+    transfer_time: Duration,
+    partial_response: Option<PartialResponse>,
+}
+
+#[derive(Debug)]
+struct PartialResponse {
+    last_read_time: Instant,
+    /// The time that its bytes take at [`MIN_BYTES_PER_S`], less the time already counted.
+    allowance: Duration,
+}
+
+impl LinkMeter {
+    /// Returns the smoothed round trip: zero before the first sample, and [`MAX_ROUND_TRIP`] at
+    /// most.
+    pub fn get_round_trip(&self) -> Duration {
+        self.0.lock().round_trip.unwrap_or_default()
+    }
+
+    /// Returns the total time during which a response had arrived in part. A timeout that excludes
+    /// this time follows the link's bandwidth without an estimate of it.
+    pub fn get_transfer_time(&self) -> Duration {
+        self.0.lock().transfer_time
+    }
+
+    pub fn record_round_trip(&self, sample: Duration) {
+        let (sample, mut state) = (sample.min(MAX_ROUND_TRIP), self.0.lock());
+        state.round_trip = Some(state.round_trip.map_or(sample, |last| (last + sample) / 2));
+    }
+
+    /// Records the arrival of `byte_count` bytes.
+    pub fn record_read(&self, byte_count: usize) {
+        if byte_count < MIN_DATA_READ_BYTES {
+            return;
+        }
+        let (now, mut state) = (Instant::now(), self.0.lock());
+        let mut allowance = Duration::from_secs(byte_count as u64) / MIN_BYTES_PER_S;
+        if let Some(partial) = state.partial_response.take() {
+            allowance += partial.allowance;
+            let gap = (now - partial.last_read_time).min(allowance);
+            state.transfer_time += gap;
+            allowance -= gap;
+        }
+        state.partial_response = Some(PartialResponse { last_read_time: now, allowance });
+    }
+
+    /// Records that a response is complete, so the time until the next read is not transfer time.
+    pub fn record_response(&self) {
+        self.0.lock().partial_response = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    async fn read_response(meter: &LinkMeter, read_bytes: usize, gap_ms: u64) {
+        for _ in 0..11 {
+            advance(Duration::from_millis(gap_ms)).await;
+            meter.record_read(read_bytes);
+        }
+        meter.record_response();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_time_excludes_the_wait_for_a_response() {
+        let meter = LinkMeter::default();
+        for expected_ms in [1000, 2000] {
+            advance(Duration::from_secs(5)).await;
+            read_response(&meter, 1400, 100).await;
+            assert_eq!(meter.get_transfer_time().as_millis(), expected_ms);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn peer_cannot_inflate_the_measurement_without_bound() {
+        let meter = LinkMeter::default();
+        meter.record_round_trip(Duration::from_secs(3600));
+        assert_eq!(meter.get_round_trip(), MAX_ROUND_TRIP);
+        read_response(&meter, 39, 10_000).await;
+        assert_eq!(meter.get_transfer_time(), Duration::ZERO);
+        read_response(&meter, 400, 10_000).await;
+        assert_eq!(meter.get_transfer_time().as_millis(), 1100);
+    }
+}

@@ -1,0 +1,184 @@
+//! Connecting, and following the network from any earlier epoch to the relay's.
+//!
+//! Links come from the relay alone. It knows the roster when no server of an old network file is
+//! left, and a server that asked a client for them with a false epoch would measure its link.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::{StreamExt, stream};
+use qcf_protocol::{
+    Checkpoint, EpochRange, Response, ServerIndex, VerifiedCheckpoint, VerifyError, codec,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    Fault, Operation, Unanswered,
+    hedge::SILENCE_TIMEOUT,
+    picker::create_retry_backoff,
+    timing::{MAX_LINK_TIME, Stopwatch},
+};
+use crate::{blocking::run_blocking, transport::ErrorKind};
+
+/// The size of one request's links: 8 s on the slowest link, so every 30 s slice stores some.
+const BATCH_SIZE: usize = 32 << 10;
+/// The batches in flight: 1 MiB for each round trip.
+const BATCH_WINDOW: usize = 32;
+
+/// The servers whose checkpoints are of an epoch that the relay does not supply.
+#[derive(Default)]
+pub(super) struct EpochWitnesses(BTreeSet<ServerIndex>);
+
+impl Operation {
+    /// Connects to a relay, and verifies the links up to that relay's epoch. Every other method
+    /// does so first.
+    pub async fn update_network(&self) -> Result<(), Unanswered> {
+        self.connect("the network's latest configuration", self.start_stopwatch()).await
+    }
+
+    /// Verifies a checkpoint from `server`. If its epoch is new, the relay supplies the links.
+    pub async fn verify_checkpoint(
+        &self,
+        server: ServerIndex,
+        checkpoint: &Checkpoint,
+    ) -> Result<VerifiedCheckpoint, Fault> {
+        let epoch = checkpoint.header.epoch;
+        if epoch > self.get_epoch() {
+            let mut witnesses = self.state.epoch_witnesses.lock().await;
+            // One batch shows whether there is a new epoch at all.
+            let _ = self.download_links(epoch, 1).await;
+            if epoch > self.get_epoch() {
+                witnesses.0.insert(server);
+                if witnesses.0.len() > self.get_fault_limit() {
+                    witnesses.0.clear();
+                    self.get_context().leave_relay();
+                }
+            }
+        }
+        Ok(self.core.0.certificates.verify(&self.get_network(), checkpoint)?)
+    }
+
+    /// Retries until the step timeout has passed on `stopwatch`. An attempt in progress is not cut
+    /// short, because the link is not yet measured.
+    pub(super) async fn connect(
+        &self,
+        subject: &'static str,
+        stopwatch: Stopwatch,
+    ) -> Result<(), Unanswered> {
+        let (mut backoff, mut rng) = (create_retry_backoff(self), None);
+        let retry = async {
+            while let Err(error) = self.try_connect().await {
+                self.record_link_failure(error);
+                let rng = rng.get_or_insert_with(|| self.core.create_schedule_rng());
+                let delay = sleep(backoff.draw_delay(rng));
+                if self.has_expired(stopwatch, self.get_timeout()) {
+                    return None;
+                }
+                self.run_with_timeout(stopwatch, || self.get_timeout(), delay).await?;
+            }
+            Some(())
+        };
+        match timeout(MAX_LINK_TIME, retry).await {
+            Ok(connected) => connected.ok_or_else(|| self.describe_timeout(subject)),
+            Err(_) => Err(self.describe_slow_connection(subject, MAX_LINK_TIME)),
+        }
+    }
+
+    /// Returns the error of a [`Self::connect`] that was cut short after `timeout`.
+    pub(super) fn describe_slow_connection(
+        &self,
+        subject: &'static str,
+        timeout: Duration,
+    ) -> Unanswered {
+        if !self.describe_timeout(subject).is_link_failure() {
+            self.record_link_failure(ErrorKind::RelayUnavailable(format!(
+                "connecting and downloading the links after epoch {} took over {timeout:.0?}",
+                self.get_epoch()
+            )));
+        }
+        Unanswered { timeout, ..self.describe_timeout(subject) }
+    }
+
+    /// Follows the epoch that a relay has claimed, if any, and leaves that relay if it cannot prove
+    /// it.
+    pub(super) async fn follow_relay_epoch(&self) -> Result<(), ErrorKind> {
+        let epoch = self.get_context().take_relay_epoch();
+        if epoch <= self.get_epoch() {
+            return Ok(());
+        }
+        let _witnesses = self.state.epoch_witnesses.lock().await;
+        let result = self.download_links(epoch, BATCH_WINDOW).await;
+        result.inspect_err(|_| self.get_context().leave_relay())
+    }
+
+    pub(super) async fn try_connect(&self) -> Result<(), ErrorKind> {
+        let start = Instant::now();
+        self.core.0.transport.connect(self.get_context()).await.map_err(|error| error.kind)?;
+        self.add_link_time(start.elapsed());
+        self.follow_relay_epoch().await
+    }
+
+    /// Verifies and adopts the links up to `last_epoch`, with `window` batches in flight.
+    async fn download_links(&self, last_epoch: u64, window: usize) -> Result<(), ErrorKind> {
+        while self.get_epoch() < last_epoch {
+            let config_size = codec::encode(self.get_network().get_config()).len();
+            let link_count = (BATCH_SIZE / config_size).max(1);
+            let ranges =
+                (self.get_epoch() + 1..=last_epoch).step_by(link_count).map(|first| EpochRange {
+                    first,
+                    last: last_epoch.min(first.saturating_add(link_count as u64 - 1)),
+                });
+            let fetch_batch = |epochs| async move { (epochs, self.fetch_links(epochs).await) };
+            let mut batches = stream::iter(ranges).map(fetch_batch).buffered(window);
+            loop {
+                let (start, stopwatch) = (Instant::now(), self.start_stopwatch());
+                let get_timeout = || self.get_hedge_delay(SILENCE_TIMEOUT);
+                let Some(batch) =
+                    self.run_with_timeout(stopwatch, get_timeout, batches.next()).await
+                else {
+                    return Err(describe_bad_links(format_args!(
+                        "none within {:.1?}",
+                        get_timeout()
+                    )));
+                };
+                let Some((epochs, response)) = batch else { break };
+                self.adopt_links(epochs.first, response?, start).await?;
+                // The configurations have grown, so the batch was cut short.
+                if self.get_epoch() < epochs.last {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless `first_epoch` is known afterwards.
+    async fn adopt_links(
+        &self,
+        first_epoch: u64,
+        response: Response,
+        start: Instant,
+    ) -> Result<(), ErrorKind> {
+        if let Response::Transitions(links) = response {
+            let core = self.core.clone();
+            run_blocking(move || core.add_links(links)).await.map_err(describe_bad_links)?;
+        }
+        if self.get_epoch() < first_epoch {
+            return Err(describe_bad_links(VerifyError::UnknownEpoch(first_epoch)));
+        }
+        self.add_link_time(start.elapsed());
+        Ok(())
+    }
+
+    async fn fetch_links(&self, epochs: EpochRange) -> Result<Response, ErrorKind> {
+        let fetch = self.core.0.transport.fetch_transitions(epochs, self.get_context());
+        self.count_call(fetch).await.map_err(|error| error.kind)
+    }
+
+    fn get_epoch(&self) -> u64 {
+        self.get_network().get_config().epoch
+    }
+}
+
+fn describe_bad_links(cause: impl std::fmt::Display) -> ErrorKind {
+    ErrorKind::RelayUnavailable(format!("the relay gave no valid link to the next epoch: {cause}"))
+}

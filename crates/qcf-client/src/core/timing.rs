@@ -1,0 +1,147 @@
+//! How every delay and timeout of an operation follows its measured link.
+//!
+//! [`Timing`] describes a fast link. The *excess* is what the measured round trip to the relay adds
+//! to [`Timing::round_trip`]. A wait crosses the client's link once, however many round trips the
+//! servers need, so the excess is added to a delay and does not multiply it. A timeout also does
+//! not count the *link time*: connecting, downloading epoch links, and receiving responses.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use super::Operation;
+use crate::retry::Backoff;
+
+/// The overall deadline of a call whose work has no fixed size: a fetch without a time budget, the
+/// outbox, and a registration beyond its wait for mail.
+pub const MAX_CALL_DURATION: Duration = Duration::from_secs(15 * 60);
+/// Link time extends one timeout by this much at most, whatever a relay sends.
+pub(super) const MAX_LINK_TIME: Duration = Duration::from_secs(5 * 60);
+/// A delay allows for one crossing of the link, and as much again for its jitter.
+const DELAY_EXCESS_FACTOR: u32 = 2;
+/// A timeout allows for four hedging delays.
+const TIMEOUT_EXCESS_FACTOR: u32 = 4 * DELAY_EXCESS_FACTOR;
+/// Under overload, relays keep their queueing delay near two default round trips.
+const CONGESTED_ROUND_TRIP_FACTOR: u32 = 3;
+
+/// How long a client waits on a fast link, and how many servers it asks at once. A slower link
+/// lengthens every wait by itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The round trip to a server on a fast link. Every hedging delay is a multiple of it.
+    pub round_trip: Duration,
+    /// How long one step may go without a verified response. A send has two steps.
+    pub timeout: Duration,
+    /// The number of servers that get a small request at once, and again after each hedging delay.
+    pub hedge_width: usize,
+}
+
+/// A delay of this many [`Timing::round_trip`]s, plus what the measured link adds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RoundTrips(pub u32);
+
+/// The start of a timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Stopwatch {
+    start: Instant,
+    link_time: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            round_trip: Duration::from_millis(100),
+            // Two steps end within the 30 s that a phone gives a background task.
+            timeout: Duration::from_secs(12),
+            // With a third of the servers silent, one pair in ten is; four in a row, one in 130.
+            hedge_width: 2,
+        }
+    }
+}
+
+impl Stopwatch {
+    /// Starts with the operation, which has no link time yet.
+    pub(super) fn start_with_operation() -> Self {
+        Self { start: Instant::now(), link_time: Duration::ZERO }
+    }
+
+    /// Returns the time since the start, link time included.
+    pub fn get_elapsed_time(&self) -> Duration {
+        self.start.elapsed()
+    }
+}
+
+impl Operation {
+    /// Returns how long one step may go without a verified response, link time aside.
+    pub fn get_timeout(&self) -> Duration {
+        self.get_timing().timeout + TIMEOUT_EXCESS_FACTOR * self.get_excess()
+    }
+
+    pub(crate) fn get_delay(&self, round_trips: RoundTrips) -> Duration {
+        round_trips.0 * self.get_timing().round_trip + self.get_link_margin()
+    }
+
+    /// Like [`Self::get_delay`], but longer under congestion: a late response is then in a queue,
+    /// and a second request would only lengthen that queue.
+    pub(super) fn get_hedge_delay(&self, round_trips: RoundTrips) -> Duration {
+        round_trips.0 * self.estimate_server_round_trip() + self.get_link_margin()
+    }
+
+    /// Returns the part of a round trip that does not depend on the client's link.
+    pub(super) fn estimate_server_round_trip(&self) -> Duration {
+        let factor = if self.is_congested() { CONGESTED_ROUND_TRIP_FACTOR } else { 1 };
+        factor * self.get_timing().round_trip
+    }
+
+    pub(crate) fn create_backoff(&self, [initial, cap]: [RoundTrips; 2]) -> Backoff {
+        Backoff::new(self.get_delay(initial), self.get_delay(cap))
+    }
+
+    /// Returns what the measured link adds to a delay.
+    pub(super) fn get_link_margin(&self) -> Duration {
+        DELAY_EXCESS_FACTOR * self.get_excess()
+    }
+
+    pub(super) fn get_excess(&self) -> Duration {
+        let measured = self.get_context().get_meter().get_round_trip();
+        measured.saturating_sub(self.get_timing().round_trip)
+    }
+
+    pub(crate) fn start_stopwatch(&self) -> Stopwatch {
+        Stopwatch { start: Instant::now(), link_time: self.get_link_time() }
+    }
+
+    /// Returns when `duration` will have passed on `stopwatch`, if no more link time accrues.
+    pub(super) fn get_expiry(&self, stopwatch: Stopwatch, duration: Duration) -> Instant {
+        stopwatch.start + duration + MAX_LINK_TIME.min(self.get_link_time() - stopwatch.link_time)
+    }
+
+    pub(crate) fn has_expired(&self, stopwatch: Stopwatch, duration: Duration) -> bool {
+        self.get_expiry(stopwatch, duration) <= Instant::now()
+    }
+
+    /// Returns once `get_duration()` has passed on `stopwatch`. Both may grow meanwhile.
+    pub(super) async fn wait_for_expiry(
+        &self,
+        stopwatch: Stopwatch,
+        get_duration: impl Fn() -> Duration,
+    ) {
+        while !self.has_expired(stopwatch, get_duration()) {
+            sleep_until(self.get_expiry(stopwatch, get_duration())).await;
+        }
+    }
+
+    /// Returns `None` if `get_duration()` passes on `stopwatch` before `future` ends.
+    pub(crate) async fn run_with_timeout<T>(
+        &self,
+        stopwatch: Stopwatch,
+        get_duration: impl Fn() -> Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = self.wait_for_expiry(stopwatch, get_duration) => None,
+        }
+    }
+}

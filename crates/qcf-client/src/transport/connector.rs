@@ -1,0 +1,124 @@
+//! Connecting an operation to the first of its relays that works and hides no servers.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
+
+use super::{
+    ErrorKind, OperationContext,
+    pool::{Pool, Pooling, RelayConnection},
+};
+
+/// A direct connection takes two round trips. After this long, the next relay is dialed as well.
+/// The delay doubles each time, because the link may be the cause.
+const DIAL_STAGGER: Duration = Duration::from_millis(400);
+/// For all relays together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// An operation that has left a relay returns to it if no other connects within this time plus
+/// [`REPLACEMENT_ROUND_TRIP_COUNT`] measured round trips.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+const REPLACEMENT_ROUND_TRIP_COUNT: u32 = 5;
+
+#[derive(Clone, Copy)]
+pub struct Connector<'a> {
+    pub pool: &'a Pool,
+    pub context: &'a OperationContext,
+}
+
+impl<'a> Connector<'a> {
+    pub fn new(pool: &'a Pool, context: &'a OperationContext) -> Self {
+        context.selection.lock().initialize_order(|| pool.order_relays(context));
+        Self { pool, context }
+    }
+
+    /// Returns a connection with its relay's index, which is not in `excluded`. Adds the relays
+    /// that fail to `excluded`.
+    pub async fn connect(
+        self,
+        excluded: &mut Vec<usize>,
+    ) -> Result<(usize, Arc<RelayConnection>), ErrorKind> {
+        let selection = &self.context.selection;
+        loop {
+            let is_replacement = selection.lock().is_avoiding_relays();
+            let round_trip = self.context.get_meter().get_round_trip();
+            let duration = match is_replacement {
+                true => REPLACEMENT_TIMEOUT + REPLACEMENT_ROUND_TRIP_COUNT * round_trip,
+                false => CONNECT_TIMEOUT,
+            };
+            let result = timeout(duration, self.dial_candidates(excluded)).await;
+            let describe_timeout =
+                |_| Err(ErrorKind::RelayUnavailable(format!("no connection within {duration:?}")));
+            let (relay_index, connection) = match result.unwrap_or_else(describe_timeout) {
+                Ok(connected) => connected,
+                Err(_) if is_replacement => {
+                    selection.lock().accept_outage();
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            // A relay of a later epoch rightly lists other servers.
+            let epoch = connection.greeting.epoch;
+            if epoch > self.context.get_network().get_config().epoch
+                || selection.lock().is_outage()
+                || !self.leave_if_narrowing(relay_index, &connection)
+            {
+                self.context.record_relay_epoch(epoch);
+                return Ok((relay_index, connection));
+            }
+        }
+    }
+
+    /// Leaves the relay if its key list and its responses together report more than f servers as
+    /// unreachable, and returns whether they do.
+    pub fn leave_if_narrowing(self, relay_index: usize, connection: &RelayConnection) -> bool {
+        // The key list of a shared connection may be hours old.
+        let is_shared = self.pool.pooling != Pooling::PerOperation;
+        let (network, mut selection) = (self.context.get_network(), self.context.selection.lock());
+        let is_narrowing =
+            selection.is_narrowing(relay_index, &network.get_config().roster, |server| {
+                is_shared || connection.greeting.keys.has_entry(server)
+            });
+        if is_narrowing {
+            selection.leave_relay(relay_index);
+        }
+        is_narrowing
+    }
+
+    /// Makes this and other operations try the relay last.
+    pub fn record_failure(self, relay_index: usize) {
+        self.pool.record_failure(relay_index);
+        self.context.selection.lock().demote_relay(relay_index);
+    }
+
+    /// Dials the candidates in order, and returns the first connection.
+    async fn dial_candidates(
+        self,
+        excluded: &mut Vec<usize>,
+    ) -> Result<(usize, Arc<RelayConnection>), ErrorKind> {
+        let candidates = self.context.selection.lock().list_candidates(excluded);
+        // Through a proxy, a slow handshake is usual, and an operation has one connection.
+        let mut stagger = self.pool.proxy_address.as_ref().map_or(DIAL_STAGGER, |_| Duration::MAX);
+        let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
+        let mut last_error = ErrorKind::RelayUnavailable("the network file lists no relay".into());
+        loop {
+            dials.extend(undialed.next().map(|index| {
+                self.pool.connect_relay(index, self.context).map(move |result| (index, result))
+            }));
+            match timeout(stagger, dials.next()).await {
+                Ok(Some((index, Ok(connection)))) => {
+                    let overtaken = candidates.iter().take_while(|&&other| other != index);
+                    overtaken.for_each(|&other| self.record_failure(other));
+                    return Ok((index, connection));
+                }
+                Ok(Some((_, Err(error @ ErrorKind::ProxyUnavailable(_))))) => return Err(error),
+                Ok(Some((index, Err(error)))) => {
+                    excluded.push(index);
+                    last_error = error;
+                }
+                Ok(None) => return Err(last_error),
+                Err(_) => stagger = stagger.saturating_mul(2),
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Which relay gets the next call of one operation.
+//!
+//! A relay that reports servers as unreachable steers the operation to the others, which may
+//! collude with it. Up to f reports can be true. Beyond that, the operation leaves the relay.
+
+use std::collections::HashMap;
+
+use qcf_crypto::ed25519;
+use qcf_protocol::Roster;
+
+/// Once an operation has left this many relays, or all, it takes their reports for a real outage.
+/// More would multiply the handshakes of every client during one.
+const MAX_LEFT_RELAY_COUNT: usize = 3;
+
+#[derive(Default)]
+pub struct RelaySelection {
+    /// The relay indexes, most preferred first. Empty before the first call.
+    order: Vec<usize>,
+    left_relays: Vec<usize>,
+    /// Whether the relays that were left are used again, for a stale read.
+    is_outage: bool,
+    /// By relay index and server: whether the last call reached that server.
+    reachability: HashMap<(usize, ed25519::PublicKey), bool>,
+    pub admission: Admission,
+}
+
+/// The relays' last word on the operation.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Admission {
+    #[default]
+    Unknown,
+    Admitted,
+    Refused,
+}
+
+impl RelaySelection {
+    pub fn initialize_order(&mut self, order_relays: impl FnOnce() -> Vec<usize>) {
+        if self.order.is_empty() {
+            self.order = order_relays();
+        }
+    }
+
+    /// Returns the relays that a call may use, most preferred first.
+    pub fn list_candidates(&self, excluded: &[usize]) -> Vec<usize> {
+        let is_candidate = |index: &usize| {
+            !excluded.contains(index) && (self.is_outage || !self.left_relays.contains(index))
+        };
+        self.order.iter().copied().filter(is_candidate).collect()
+    }
+
+    /// Returns whether [`Self::list_candidates`] omits a relay because it was left.
+    pub fn is_avoiding_relays(&self) -> bool {
+        !self.is_outage && !self.left_relays.is_empty()
+    }
+
+    pub fn get_generation(&self) -> Option<usize> {
+        let has_alternative =
+            !self.is_outage && self.left_relays.len() + 1 < self.get_leave_limit();
+        has_alternative.then_some(self.left_relays.len())
+    }
+
+    /// Makes later calls start at the relay, unless it was left.
+    pub fn promote_relay(&mut self, relay_index: usize) {
+        self.order.sort_by_key(|&index| index != relay_index);
+    }
+
+    /// Makes later calls try the relay last.
+    pub fn demote_relay(&mut self, relay_index: usize) {
+        self.order.sort_by_key(|&index| index == relay_index);
+    }
+
+    pub fn leave_current_relay(&mut self) {
+        if let Some(&relay_index) = self.list_candidates(&[]).first() {
+            self.leave_relay(relay_index);
+        }
+    }
+
+    pub fn leave_relay(&mut self, relay_index: usize) {
+        self.demote_relay(relay_index);
+        if !self.left_relays.contains(&relay_index) {
+            self.left_relays.push(relay_index);
+        }
+        if self.left_relays.len() >= self.get_leave_limit() {
+            self.accept_outage();
+        }
+    }
+
+    /// Returns to the relays that were left, which are connected.
+    pub fn accept_outage(&mut self) {
+        if !std::mem::replace(&mut self.is_outage, true) {
+            self.order.sort_by_key(|index| !self.left_relays.contains(index));
+        }
+    }
+
+    pub fn is_outage(&self) -> bool {
+        self.is_outage
+    }
+
+    pub fn record_reachability(
+        &mut self,
+        relay_index: usize,
+        server: ed25519::PublicKey,
+        is_reachable: bool,
+    ) {
+        self.reachability.insert((relay_index, server), is_reachable);
+    }
+
+    /// Returns whether the relay reports more than f servers of `roster` as unreachable.
+    /// `is_listed` stands in for the servers that have not been called through it.
+    pub fn is_narrowing(
+        &self,
+        relay_index: usize,
+        roster: &Roster,
+        is_listed: impl Fn(&ed25519::PublicKey) -> bool,
+    ) -> bool {
+        let is_unreachable = |key: &ed25519::PublicKey| {
+            !self.reachability.get(&(relay_index, *key)).copied().unwrap_or_else(|| is_listed(key))
+        };
+        let keys = roster.members.iter().map(|member| member.descriptor.identity_key);
+        keys.filter(is_unreachable).count() > roster.get_fault_limit()
+    }
+
+    fn get_leave_limit(&self) -> usize {
+        self.order.len().min(MAX_LEFT_RELAY_COUNT)
+    }
+}

@@ -1,0 +1,38 @@
+//! The links of many epochs in one message.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Link, Network,
+    constants::{MAX_CHANGE_SIZE, RESPONSE_SIZE},
+};
+
+/// Holds the largest configuration with its checkpoint, and leaves a message room for its padding.
+const MAX_BATCH_SIZE: usize = MAX_CHANGE_SIZE + RESPONSE_SIZE;
+
+/// The epochs from `first` to `last`, inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochRange {
+    pub first: u64,
+    pub last: u64,
+}
+
+impl EpochRange {
+    pub fn starting_at(first: u64) -> Self {
+        Self { first, last: u64::MAX }
+    }
+
+    /// Returns the links that start the first of these epochs: as many as `network` knows and one
+    /// message holds.
+    pub fn collect_links(self, network: &Network) -> Vec<Link> {
+        let mut batch_size = 0;
+        let fits = |link: &Link| {
+            batch_size += borsh::object_length(link).expect("measuring a link cannot fail");
+            batch_size <= MAX_BATCH_SIZE
+        };
+        (self.first..=self.last)
+            .map_while(|epoch| network.get_link(epoch))
+            .take_while(fits)
+            .collect()
+    }
+}
