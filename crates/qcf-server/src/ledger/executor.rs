@@ -43,31 +43,23 @@ pub struct Executor<'a> {
 
 /// Checks `block` against `parent`, in the latest epoch of `network`.
 ///
-/// `is_included` says whether an ancestor holds a record, and `is_work_verified` whether a record's
-/// work needs no second check.
+/// `is_included` says whether an ancestor holds a record. The records' work is costly, and does not
+/// depend on the state, so a voter verifies it afterwards.
 pub fn execute_block(
     network: &Network,
     parent: &Ledger,
     block: &Arc<Block>,
     is_included: impl Fn(&RecordKey, u32) -> bool,
-    is_work_verified: impl Fn(&RecordKey, &Submission) -> bool,
 ) -> Result<Executed, Invalid> {
     let mut executor = Executor::new(network, parent, block.header.view, block.header.time_ms)?;
     for submission in &block.body.submissions {
         let leaf = submission.record.hash_leaf();
-        let id = compute_record_id(submission.log, &leaf);
-        let key = to_record_key(&id);
+        let key = to_record_key(&compute_record_id(submission.log, &leaf));
         require(
             !is_included(&key, submission.record.get_expiry_s()),
             "an earlier block holds the record",
         )?;
         executor.add_record(submission, key, leaf)?;
-        if let Some(work) = submission.work.filter(|_| !is_work_verified(&key, submission)) {
-            require(
-                work.verify(&id, network.get_config().parameters.record_difficulty),
-                "the proof of work is invalid",
-            )?;
-        }
     }
     let (header, next_config) = executor.create_header(&block.body)?;
     require(header == block.header, "the header does not match the state after the block")?;

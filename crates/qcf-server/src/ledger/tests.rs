@@ -65,13 +65,7 @@ impl TestChain {
     }
 
     fn verify_block(&self, block: &Block) -> Result<Executed, Invalid> {
-        execute_block(
-            &self.test.network,
-            &self.ledger,
-            &Arc::new(block.clone()),
-            |_, _| false,
-            |_, _| false,
-        )
+        execute_block(&self.test.network, &self.ledger, &Arc::new(block.clone()), |_, _| false)
     }
 
     fn append_block(
@@ -156,7 +150,7 @@ fn a_record_is_held_once_and_only_up_to_its_expiry() {
     assert_invalid(chain.build_block(expiry_ms, &[submission.clone(), submission]), "twice");
     let block = chain.build_block(expiry_ms, &once).unwrap().block;
     assert_invalid(
-        execute_block(&chain.test.network, &chain.ledger, &block, |_, _| true, |_, _| false),
+        execute_block(&chain.test.network, &chain.ledger, &block, |_, _| true),
         "earlier block",
     );
 }
@@ -166,8 +160,6 @@ fn a_leader_pays_past_the_allowance_like_any_sender() {
     let (mut chain, time_ms) = (TestChain::new(), START_MS + 1);
     let mut submissions: Vec<_> = (0..11).map(|_| chain.create_submission(LOG, time_ms)).collect();
     assert_invalid(chain.build_block(time_ms, &submissions), "allowance");
-    submissions[10].work = Some(Work([0, 1, 2, 3]));
-    assert_invalid(chain.append_block(time_ms, &submissions), "work is invalid");
     submissions[10].work =
         Work::solve(&submissions[10].compute_id(), 64, || std::ops::ControlFlow::Continue(()));
     chain.append_block(time_ms, &submissions).unwrap();

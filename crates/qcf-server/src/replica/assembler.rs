@@ -176,3 +176,80 @@ pub fn create_compact_block(executed: &Executed) -> CompactBlock {
         nonce_roots: body.nonce_roots.clone(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qcf_crypto::meter::Meter;
+
+    use super::*;
+    use crate::replica::testing::{Fixture, TRIVIAL_WORK, verify_submission};
+
+    /// Returns a block of `record_count` records, and an assembler that has received its proposal
+    /// while the mempool held the first `held_count`. The mempool is gone afterwards.
+    fn start_assembly(record_count: usize, held_count: usize) -> (Arc<Block>, ProposalAssembler) {
+        let mut fixture = Fixture::new(4);
+        let submissions = fixture.create_submissions(record_count, Some(TRIVIAL_WORK));
+        let mut mempool = Mempool::default();
+        for submission in &submissions[..held_count] {
+            mempool.insert(verify_submission(Submission { work: None, ..*submission }), None, 0);
+        }
+        let executed = fixture.build_block(fixture.chain.get_committed(), 1, submissions);
+        let mut assembler = ProposalAssembler::default();
+        assembler.claim_view(1);
+        let compact = Box::new(create_compact_block(&executed));
+        assert_eq!(assembler.insert_proposal(compact, &mempool), None);
+        (executed.block.clone(), assembler)
+    }
+
+    fn offer_record(assembler: &mut ProposalAssembler, submission: &Submission) -> Vec<Arc<Block>> {
+        assembler.offer_records(&[Candidate::new(submission.clone())])
+    }
+
+    #[test]
+    fn a_block_is_rebuilt_from_evicted_late_and_fetched_records_and_the_last_do_not_count_as_held()
+    {
+        let (block, mut assembler) = start_assembly(4, 2);
+        let (digest, submissions) = (block.header.compute_digest(), &block.body.submissions);
+        assert_eq!(offer_record(&mut assembler, &submissions[3]), []);
+        assert_eq!(assembler.request_missing_records(&digest), Some(vec![2]));
+        assert_eq!(assembler.request_missing_records(&digest), None);
+        assert_eq!(offer_record(&mut assembler, &submissions[2]), std::slice::from_ref(&block));
+        assert_eq!(
+            assembler.get_held_counts(1),
+            HeldCounts { record_count: 3, paid_record_count: 3 }
+        );
+    }
+
+    #[test]
+    fn the_cost_of_gossip_does_not_depend_on_the_size_of_an_incomplete_proposal() {
+        let measure_offer = |record_count| {
+            let (block, mut assembler) = start_assembly(record_count, record_count - 1);
+            let meter = Meter::start();
+            assert_eq!(assembler.offer_records(&[]), []);
+            assert_eq!(offer_record(&mut assembler, &block.body.submissions[0]), []);
+            meter.get_cost()
+        };
+        assert_eq!(measure_offer(2), measure_offer(1000));
+    }
+
+    #[test]
+    fn each_nearby_view_takes_one_proposal_until_it_is_old() {
+        let (block, mut assembler) = start_assembly(1, 0);
+        assert_eq!(
+            [1, 2, 9, 10].map(|view| assembler.expects_proposal(view, 1)),
+            [false, true, true, false]
+        );
+        assert_eq!(assembler.get_open_view(1), 2);
+        assembler.remove_old_views(2 + LOOKAHEAD_VIEW_COUNT);
+        assert_eq!(offer_record(&mut assembler, &block.body.submissions[0]), []);
+    }
+
+    #[test]
+    fn a_proposal_that_names_a_missing_record_twice_is_dropped() {
+        let (block, mut assembler) = start_assembly(1, 0);
+        let mut compact = assembler.incomplete.remove(&1).unwrap().compact;
+        compact.records.push(compact.records[0]);
+        assert_eq!(assembler.insert_proposal(compact, &Mempool::default()), None);
+        assert_eq!(offer_record(&mut assembler, &block.body.submissions[0]), []);
+    }
+}

@@ -158,3 +158,117 @@ impl BlockBuilder {
         executor.build_block(body)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qcf_consensus::Slot;
+
+    use super::*;
+    use crate::{
+        hooks::NoHooks,
+        replica::testing::{Fixture, TRIVIAL_WORK},
+    };
+
+    struct Scenario {
+        fixture: Fixture,
+        pending: PendingPool,
+        builder: BlockBuilder,
+        request: ProposalRequest,
+    }
+
+    impl Scenario {
+        /// The parent was proposed 100 ms before the request, and arrived after 50 ms.
+        fn new(build_parent: impl FnOnce(&mut Fixture) -> Arc<Executed>) -> Self {
+            let mut fixture = Fixture::new(4);
+            let parent = build_parent(&mut fixture);
+            fixture.chain.insert_executed(parent.clone());
+            fixture.advance_time(100);
+            let slot = Slot { view: 2, leader: fixture.get_key(0), parent: parent.ledger.digest };
+            let request_ms = fixture.time.now_ms;
+            let request = ProposalRequest { slot, request_ms, parent_arrival_ms: request_ms - 50 };
+            Self {
+                fixture,
+                pending: PendingPool::default(),
+                builder: BlockBuilder::new(Arc::new(NoHooks)),
+                request,
+            }
+        }
+
+        fn with_empty_parent() -> Self {
+            Self::new(|fixture| fixture.build_branch(1).remove(0))
+        }
+
+        fn add_records(&mut self, count: usize, work: Option<Work>) {
+            for _ in 0..count {
+                self.pending.mempool.insert(self.fixture.create_candidate(work), None, 0);
+            }
+        }
+
+        fn prepare_proposal(&mut self) -> BuilderAction {
+            let Fixture { epoch, chain, time, .. } = &mut self.fixture;
+            self.builder.prepare_proposal(&self.request, epoch, chain, &mut self.pending, time)
+        }
+
+        fn get_delay_ms(&mut self) -> u64 {
+            let BuilderAction::WaitUntil(due_ms) = self.prepare_proposal() else {
+                panic!("the leader does not wait")
+            };
+            due_ms - self.request.request_ms
+        }
+
+        fn build_block(&mut self) -> Arc<Block> {
+            self.fixture.advance_time(300);
+            let BuilderAction::Propose(executed) = self.prepare_proposal() else {
+                panic!("the leader does not propose")
+            };
+            executed.block.clone()
+        }
+    }
+
+    #[test]
+    fn a_leader_waits_longer_while_idle_and_no_longer_after_its_wall_clock_steps_back() {
+        let mut scenario = Scenario::with_empty_parent();
+        assert_eq!(scenario.get_delay_ms(), 260);
+        scenario.add_records(1, None);
+        assert_eq!(scenario.get_delay_ms(), 50);
+        let parent_ms = scenario.fixture.time.wall_ms - 100;
+        scenario.fixture.time.wall_ms -= 60_000;
+        assert_eq!(scenario.get_delay_ms(), 50);
+        assert_eq!(scenario.build_block().header.time_ms, parent_ms + 1);
+    }
+
+    #[test]
+    fn a_block_omits_the_records_of_its_uncommitted_parent() {
+        let mut repeated = None;
+        let mut scenario = Scenario::new(|fixture| {
+            let submission = repeated.insert(fixture.create_candidate(None)).submission.clone();
+            fixture.build_block(fixture.chain.get_committed(), 1, vec![submission])
+        });
+        scenario.pending.mempool.insert(repeated.unwrap(), None, 0);
+        scenario.add_records(2, None);
+        assert_eq!(scenario.build_block().body.submissions.len(), 2);
+    }
+
+    #[test]
+    fn a_block_holds_only_as_much_work_as_voters_held_before_or_can_verify_in_time() {
+        let mut scenario = Scenario::with_empty_parent();
+        let paid_limit = scenario.builder.paid_record_limiter.get_record_limit(2);
+        assert!(Work::VERIFICATION_COST * paid_limit as u32 <= MIN_WORK_LIMIT);
+        scenario.add_records(paid_limit + 30, Some(TRIVIAL_WORK));
+        scenario.add_records(10, None);
+        assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 10);
+        scenario.builder.record_commit(HeldCounts { record_count: 20, paid_record_count: 20 });
+        assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 25 + 10);
+    }
+
+    #[test]
+    fn a_missing_parent_is_fetched_and_one_that_ends_the_epoch_is_repeated() {
+        let mut scenario =
+            Scenario::new(|fixture| fixture.build_last_block(fixture.get_parameters()));
+        assert!(matches!(scenario.prepare_proposal(), BuilderAction::RepeatParent(_)));
+        scenario.request.slot.parent = Digest([1; 32]);
+        assert!(
+            matches!(scenario.prepare_proposal(), BuilderAction::Fetch(digest) if digest == Digest([1; 32]))
+        );
+    }
+}

@@ -137,3 +137,78 @@ impl Fetch {
         self.holders.iter_mut().filter_map(take_holder).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{
+        ledger::Executed,
+        replica::{assembler::create_compact_block, mempool::Mempool, testing::Fixture},
+    };
+
+    struct Scenario {
+        fixture: Fixture,
+        executed: Arc<Executed>,
+        assembler: ProposalAssembler,
+        fetcher: BlockFetcher,
+    }
+
+    impl Scenario {
+        /// The proposal of a block has arrived, and its one record has not.
+        fn new() -> Self {
+            let (mut fixture, mut assembler) = (Fixture::new(7), ProposalAssembler::default());
+            let submissions = fixture.create_submissions(1, None);
+            let executed = fixture.build_block(fixture.chain.get_committed(), 1, submissions);
+            assembler.claim_view(1);
+            assembler
+                .insert_proposal(Box::new(create_compact_block(&executed)), &Mempool::default());
+            Self { fixture, executed, assembler, fetcher: BlockFetcher::default() }
+        }
+
+        /// Requests the block, and returns the queries that are due `delay_ms` later.
+        fn request_block(&mut self, holders: Holders, delay_ms: u64) -> Vec<(PeerKey, Query)> {
+            self.fetcher.request_block(self.executed.ledger.digest, holders, &self.fixture.time);
+            self.fixture.advance_time(delay_ms);
+            let Fixture { epoch, chain, rng, time, .. } = &mut self.fixture;
+            let list_peers = || epoch.list_peer_keys().split_off(2);
+            self.fetcher.take_due_queries(chain, &mut self.assembler, list_peers, rng, time)
+        }
+    }
+
+    #[test]
+    fn the_proposer_is_asked_for_the_missing_records_and_again_with_others_for_the_block() {
+        let mut scenario = Scenario::new();
+        let (proposer, digest) = (scenario.fixture.get_key(1), scenario.executed.ledger.digest);
+        assert_eq!(scenario.request_block(Holders::Proposer(proposer), 14), []);
+        let expected = [(proposer, Query::Records { digest, indexes: vec![0] })];
+        assert_eq!(scenario.request_block(Holders::Proposer(proposer), 1), expected);
+        assert_eq!(scenario.request_block(Holders::Proposer(proposer), 199), []);
+        let retries = scenario.request_block(Holders::Proposer(proposer), 1);
+        assert_eq!(retries.len(), RETRY_PEER_COUNT + 1);
+        assert!(retries.contains(&(proposer, Query::Blocks { digest, above_height: 0 })));
+    }
+
+    #[test]
+    fn voters_are_asked_for_the_whole_block_once_the_proposer_had_time_to_respond() {
+        let mut scenario = Scenario::new();
+        let [proposer, voter] = [1, 2].map(|index| scenario.fixture.get_key(index));
+        assert_eq!(scenario.request_block(Holders::Proposer(proposer), 15).len(), 1);
+        assert_eq!(scenario.request_block(Holders::Voters(&[voter]), 124), []);
+        let query =
+            Query::Blocks { digest: scenario.executed.ledger.digest, above_height: u64::MAX };
+        assert_eq!(scenario.request_block(Holders::Voters(&[voter]), 1), [(voter, query)]);
+    }
+
+    #[test]
+    fn a_fetch_ends_when_the_block_arrives_or_nobody_requests_it() {
+        let mut scenario = Scenario::new();
+        assert_eq!(scenario.request_block(Holders::Unknown, 201), []);
+        assert_eq!(scenario.fetcher.get_deadline_ms(), None);
+        assert_eq!(scenario.request_block(Holders::Unknown, 15).len(), 1);
+        scenario.fixture.chain.insert_executed(scenario.executed.clone());
+        assert_eq!(scenario.request_block(Holders::Unknown, 200), []);
+        assert_eq!(scenario.fetcher.get_deadline_ms(), None);
+    }
+}

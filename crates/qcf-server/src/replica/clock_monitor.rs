@@ -65,3 +65,65 @@ impl ClockMonitor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    const FAULT_LIMIT: usize = 2;
+
+    /// Peer `index + 1` has a clock that is `offsets_ms[index]` ahead of the fixture's.
+    fn create_monitor(fixture: &Fixture, offsets_ms: [i64; 6]) -> ClockMonitor {
+        let (mut monitor, time) = (ClockMonitor::default(), &fixture.time);
+        for (index, offset_ms) in (1..).zip(offsets_ms) {
+            let peer_wall_ms = (time.wall_ms - 50).saturating_add_signed(offset_ms);
+            monitor.record_sample(fixture.get_key(index), peer_wall_ms, time.now_ms - 100, time);
+        }
+        monitor
+    }
+
+    #[test]
+    fn a_step_of_the_wall_clock_shows_at_once_and_so_does_its_correction() {
+        let mut fixture = Fixture::new(7);
+        let mut monitor = create_monitor(&fixture, [0; 6]);
+        assert!(!monitor.needs_samples(FAULT_LIMIT));
+        fixture.time.wall_ms -= 60_000;
+        let expected = ClockReport { offset_ms: -60_000, is_wrong: true, has_changed: true };
+        assert_eq!(monitor.compare_clocks(FAULT_LIMIT, &fixture.time), expected);
+        assert!(!monitor.compare_clocks(FAULT_LIMIT, &fixture.time).has_changed);
+        fixture.time.wall_ms += 60_000;
+        let expected = ClockReport { offset_ms: 0, is_wrong: false, has_changed: true };
+        assert_eq!(monitor.compare_clocks(FAULT_LIMIT, &fixture.time), expected);
+    }
+
+    #[test]
+    fn faulty_peers_neither_raise_nor_hide_the_warning() {
+        const DAY_MS: i64 = 86_400_000;
+        let fixture = Fixture::new(7);
+        let get_offset_ms = |offsets_ms| {
+            create_monitor(&fixture, offsets_ms)
+                .compare_clocks(FAULT_LIMIT, &fixture.time)
+                .offset_ms
+        };
+        assert_eq!(get_offset_ms([i64::MAX, i64::MAX, 0, 0, 0, 0]), 0);
+        assert_eq!(get_offset_ms([i64::MIN, i64::MIN, 0, 0, 0, 0]), 0);
+        assert_eq!(get_offset_ms([0, i64::MAX, -DAY_MS, -DAY_MS, -DAY_MS, -DAY_MS]), DAY_MS);
+    }
+
+    #[test]
+    fn a_response_that_was_delayed_gives_no_sample() {
+        let (fixture, mut monitor) = (Fixture::new(4), ClockMonitor::default());
+        let time = &fixture.time;
+        for index in 1..4 {
+            monitor.record_sample(
+                fixture.get_key(index),
+                time.wall_ms - 20_000,
+                time.now_ms - 20_000,
+                time,
+            );
+        }
+        assert!(!monitor.compare_clocks(1, time).is_wrong);
+        assert!(monitor.needs_samples(1));
+    }
+}

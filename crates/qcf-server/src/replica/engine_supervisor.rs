@@ -244,3 +244,112 @@ impl EngineSupervisor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Runner, deterministic};
+
+    use super::*;
+    use crate::replica::testing::{Fixture, RecordingSender};
+
+    struct Scenario {
+        context: deterministic::Context,
+        fixture: Fixture,
+        supervisor: EngineSupervisor,
+    }
+
+    impl Scenario {
+        fn run(test: impl FnOnce(&mut Self)) {
+            deterministic::Runner::default().start(|context| async move {
+                let sender = Arc::new(RecordingSender::default());
+                let supervisor = EngineSupervisor::new(VoteRouting::default(), sender);
+                test(&mut Self { context, fixture: Fixture::new(4), supervisor });
+            });
+        }
+
+        /// Returns the number of engines that were started so far.
+        fn reconcile_engine(&mut self, first_signable_view: Option<u64>) -> u64 {
+            let Fixture { epoch, chain, time, .. } = &self.fixture;
+            let floor = Floor { ledger: chain.get_committed(), certificate: None };
+            self.supervisor.reconcile_engine(
+                &self.context,
+                epoch,
+                floor,
+                first_signable_view,
+                time,
+            );
+            self.supervisor.start_count
+        }
+    }
+
+    #[test]
+    fn the_engine_is_replaced_exactly_when_the_fence_lifts_it_lags_or_its_timeouts_change() {
+        Scenario::run(|scenario| {
+            assert_eq!(
+                [None, None, Some(3), Some(3)].map(|view| scenario.reconcile_engine(view)),
+                [1, 1, 2, 2]
+            );
+            scenario.supervisor.check_progress(1 + LOOKAHEAD_VIEW_COUNT, 1);
+            assert_eq!(scenario.reconcile_engine(Some(3)), 2);
+            scenario.supervisor.check_progress(2 + LOOKAHEAD_VIEW_COUNT, 1);
+            assert_eq!(
+                [scenario.reconcile_engine(Some(3)), scenario.reconcile_engine(Some(3))],
+                [3, 3]
+            );
+            for view in 1..=7 {
+                scenario
+                    .supervisor
+                    .handle_event(EngineEvent::Nullified { view }, &scenario.fixture.time);
+            }
+            scenario.supervisor.check_progress(0, 1);
+            assert_eq!(scenario.reconcile_engine(Some(3)), 4);
+            assert_eq!(
+                (scenario.supervisor.get_view(), scenario.supervisor.get_timeout_factor()),
+                (8, 2)
+            );
+        });
+    }
+
+    #[test]
+    fn no_engine_runs_while_the_committed_state_is_of_an_earlier_epoch() {
+        Scenario::run(|scenario| {
+            scenario.reconcile_engine(Some(0));
+            let fixture = &mut scenario.fixture;
+            let last_block = fixture.build_last_block(fixture.get_parameters());
+            fixture.epoch = fixture.create_next_epoch(&last_block);
+            scenario.supervisor.enter_epoch();
+            assert!(scenario.supervisor.get_engine(&scenario.fixture.epoch).is_none());
+            assert_eq!(scenario.reconcile_engine(Some(0)), 1);
+            assert!(scenario.supervisor.engine.is_none());
+
+            scenario.fixture.chain.commit_transfer(last_block.ledger.clone(), Default::default());
+            assert_eq!(scenario.reconcile_engine(Some(0)), 2);
+            assert!(scenario.supervisor.get_engine(&scenario.fixture.epoch).is_some());
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "the signing fence moved")]
+    fn an_engine_never_signs_below_the_fence_of_its_predecessor() {
+        Scenario::run(|scenario| {
+            scenario.reconcile_engine(Some(5));
+            scenario.reconcile_engine(Some(0));
+        });
+    }
+
+    #[test]
+    fn a_verification_request_lapses_when_the_engine_drops_its_receiver() {
+        Scenario::run(|Scenario { fixture, supervisor, .. }| {
+            let executed = fixture.build_branch(1).remove(0);
+            let (reply, receiver) = oneshot::channel();
+            let (slot, block) = (fixture.create_slot(&executed), executed.ledger.digest);
+            supervisor.handle_event(EngineEvent::Verify { slot, block, reply }, &fixture.time);
+            assert_eq!(
+                supervisor.get_verification_request().map(|(_, digest)| digest),
+                Some(block)
+            );
+            drop(receiver);
+            assert!(supervisor.get_verification_request().is_none());
+        });
+    }
+}

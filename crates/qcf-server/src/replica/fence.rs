@@ -109,3 +109,91 @@ impl SigningFence {
             && votes.all(|vote| vote.view <= conditions.committed_view || has_cast(vote))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::{
+        VoteSubject,
+        merkle::{Tree, hash_leaf},
+    };
+
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    const STALLED: FenceConditions =
+        FenceConditions { epoch: 0, quorum: 3, committed_view: 5, is_network_stalled: true };
+    const RUNNING: FenceConditions = FenceConditions { is_network_stalled: false, ..STALLED };
+
+    fn create_vote(view: u64) -> VoteSummary {
+        VoteSummary { epoch: 0, view, subject: VoteSubject::Nullify }
+    }
+
+    /// Polls a new fence, and commits its nonce in view 7 of epoch 0.
+    fn create_fence_with_committed_nonce() -> SigningFence {
+        let (fixture, mut fence) = (Fixture::new(4), SigningFence::default());
+        let Some(FenceAction::CommitNonce(reply)) = fence.poll_fence(&RUNNING, |_| false) else {
+            panic!("the fence drew no nonce");
+        };
+        assert!(fence.poll_fence(&RUNNING, |_| false).is_none());
+        let executed = fixture.build_block(fixture.chain.get_committed(), 7, Vec::new());
+        let tip = Tip {
+            network: fixture.epoch.network.clone(),
+            checkpoint: fixture.test.certify(executed.block.header.clone()),
+            membership: None,
+            ledger: executed.ledger.clone(),
+        };
+        let proof = Tree::new(vec![hash_leaf(&[])]).prove_leaf(0);
+        let _ =
+            reply.send((Arc::new(tip), NonceProof { in_server: proof.clone(), in_block: proof }));
+        fence
+    }
+
+    #[test]
+    fn a_committed_nonce_allows_only_later_views_and_every_view_of_later_epochs() {
+        let mut fence = create_fence_with_committed_nonce();
+        fence.poll_fence(&RUNNING, |_| false);
+        assert_eq!(fence.get_first_signable_view(), Some(8));
+        fence.enter_epoch();
+        assert_eq!(fence.get_first_signable_view(), Some(0));
+
+        let mut fence = create_fence_with_committed_nonce();
+        fence.enter_epoch();
+        assert!(!fence.is_lifted());
+        fence.poll_fence(&FenceConditions { epoch: 1, ..RUNNING }, |_| false);
+        assert_eq!(fence.get_first_signable_view(), Some(0));
+    }
+
+    #[test]
+    fn without_a_nonce_it_takes_a_stall_and_the_responses_of_a_quorum_in_this_epoch() {
+        let mut fence = SigningFence::default();
+        fence.record_response(1, Vec::new(), 5);
+        fence.enter_epoch();
+        fence.record_response(2, Vec::new(), 5);
+        fence.record_response(2, Vec::new(), 5);
+        fence.poll_fence(&STALLED, |_| false);
+        assert!(!fence.is_lifted(), "one peer counted as a quorum");
+        fence.record_response(1, Vec::new(), 5);
+        fence.poll_fence(&RUNNING, |_| false);
+        assert!(!fence.is_lifted(), "the network is not stalled");
+        fence.poll_fence(&STALLED, |_| false);
+        assert_eq!(fence.get_first_signable_view(), Some(0));
+    }
+
+    #[test]
+    fn a_forgotten_vote_holds_the_fence_until_it_is_replayed_or_its_view_is_committed() {
+        for (committed_view, is_replayed, expected) in
+            [(5, false, false), (5, true, true), (6, false, true)]
+        {
+            let mut fence = SigningFence::default();
+            fence.record_response(1, vec![create_vote(6)], 5);
+            fence.record_response(1, Vec::new(), 5);
+            fence.record_response(2, Vec::new(), 5);
+            fence.poll_fence(&FenceConditions { committed_view, ..STALLED }, |_| is_replayed);
+            assert_eq!(
+                fence.is_lifted(),
+                expected,
+                "view {committed_view}, replayed: {is_replayed}"
+            );
+        }
+    }
+}

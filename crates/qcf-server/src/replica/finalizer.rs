@@ -154,3 +154,66 @@ impl Finalizer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qcf_protocol::{Block, Header};
+
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    fn add_finalization(finalizer: &mut Finalizer, fixture: &Fixture, header: &Header) {
+        finalizer.add_checkpoint(&fixture.epoch, fixture.test.certify(header.clone()));
+    }
+
+    fn commit_next_branch(
+        finalizer: &mut Finalizer,
+        fixture: &mut Fixture,
+    ) -> anyhow::Result<Option<FinalizerAction>> {
+        finalizer.commit_next_branch(&fixture.epoch, &mut fixture.chain, &fixture.time)
+    }
+
+    #[test]
+    fn finalized_blocks_are_fetched_and_then_committed_in_order_with_their_ancestors() {
+        let mut fixture = Fixture::new(4);
+        let (mut finalizer, blocks) = (Finalizer::new(&fixture.time), fixture.build_branch(3));
+        add_finalization(&mut finalizer, &fixture, &blocks[2].block.header);
+        add_finalization(&mut finalizer, &fixture, &blocks[1].block.header);
+        fixture.chain.insert_block(blocks[1].block.clone());
+        let Ok(Some(FinalizerAction::Fetch(digests))) =
+            commit_next_branch(&mut finalizer, &mut fixture)
+        else {
+            panic!("no block was fetched");
+        };
+        assert_eq!(digests, [blocks[0].ledger.digest, blocks[2].ledger.digest]);
+        fixture.advance_time(1001);
+        assert!(finalizer.is_stalled(&fixture.time));
+
+        fixture.chain.insert_block(blocks[0].block.clone());
+        fixture.chain.insert_block(blocks[2].block.clone());
+        let mut commits = Vec::new();
+        while let Some(FinalizerAction::Committed(branch, checkpoint)) =
+            commit_next_branch(&mut finalizer, &mut fixture).unwrap()
+        {
+            commits.push((branch.blocks.len(), checkpoint.header.height));
+        }
+        assert_eq!(commits, [(2, 2), (1, 3)]);
+        assert!(!finalizer.is_stalled(&fixture.time));
+        add_finalization(&mut finalizer, &fixture, &blocks[0].block.header);
+        assert!(!finalizer.has_uncommitted_finalization());
+    }
+
+    #[test]
+    fn a_finalized_block_that_is_invalid_here_is_an_error() {
+        let mut fixture = Fixture::new(4);
+        let mut block = Block::clone(&fixture.build_branch(1)[0].block);
+        block.header.control_digest = Digest([1; 32]);
+        let mut finalizer = Finalizer::new(&fixture.time);
+        add_finalization(&mut finalizer, &fixture, &block.header);
+        fixture.chain.insert_block(Arc::new(block));
+        assert!(commit_next_branch(&mut finalizer, &mut fixture).is_err());
+        assert_eq!(fixture.chain.get_committed().height, 0);
+    }
+}

@@ -150,3 +150,84 @@ fn list_next_leaders(
     }
     leaders
 }
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::Nonce;
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    struct Scenario {
+        fixture: Fixture,
+        pending: PendingPool,
+        gossip: Gossip,
+    }
+
+    impl Scenario {
+        fn new(dissemination: Dissemination) -> Self {
+            let fixture = Fixture::new(7);
+            let gossip = Gossip::new(dissemination, &fixture.epoch);
+            Self { fixture, pending: PendingPool::default(), gossip }
+        }
+
+        fn add_record(&mut self, origin: Option<PeerKey>) {
+            self.pending.mempool.insert(self.fixture.create_candidate(None), origin, 0);
+        }
+
+        /// Server `view` leads each view, and server 2 is down.
+        fn flush_pending(&mut self, open_view: u64) -> Option<GossipAction> {
+            let get_leader = |view| Some(Leader { index: view as u16, is_up: view != 2 });
+            let Fixture { epoch, time, .. } = &self.fixture;
+            self.gossip.flush_pending(epoch, &mut self.pending, open_view, get_leader, time)
+        }
+
+        /// Returns each message's recipients, record count and whether it has a nonce root.
+        fn list_messages(&mut self, open_view: u64) -> Vec<(Vec<ServerIndex>, usize, bool)> {
+            let Some(GossipAction::Send(messages)) = self.flush_pending(open_view) else {
+                return Vec::new();
+            };
+            let summarize_message = |(keys, message): (Vec<PeerKey>, PendingMessage)| {
+                let indexes = keys.iter().map(|key| self.fixture.epoch.find_index(key).unwrap());
+                (indexes.collect(), message.submissions.len(), message.nonce_root.is_some())
+            };
+            messages.into_iter().map(summarize_message).collect()
+        }
+    }
+
+    #[test]
+    fn each_own_record_goes_to_every_peer_once_and_flushes_are_paced() {
+        let mut scenario = Scenario::new(Dissemination::Gossip);
+        scenario.add_record(Some(scenario.fixture.get_key(1)));
+        assert_eq!(scenario.list_messages(1), []);
+        scenario.add_record(None);
+        assert_eq!(scenario.list_messages(1), [((1..7).collect(), 1, false)]);
+        scenario.add_record(None);
+        scenario.add_record(None);
+        let due_ms = scenario.fixture.time.add(FLUSH_INTERVAL);
+        assert!(
+            matches!(scenario.flush_pending(1), Some(GossipAction::WaitUntil(time_ms)) if time_ms == due_ms)
+        );
+        scenario.gossip.expedite_flush();
+        assert_eq!(scenario.list_messages(1), [((1..7).collect(), 2, false)]);
+        scenario.fixture.advance_time(20);
+        assert_eq!(scenario.list_messages(2), []);
+    }
+
+    #[test]
+    fn a_nonce_root_goes_to_the_next_three_leaders_that_are_up() {
+        let mut scenario = Scenario::new(Dissemination::Gossip);
+        scenario.pending.nonces.insert(Nonce([0; 32]), oneshot::channel().0);
+        assert_eq!(scenario.list_messages(1), [(vec![1, 2, 3, 4], 0, true)]);
+        scenario.fixture.advance_time(20);
+        assert_eq!(scenario.list_messages(2), [(vec![5], 0, true)]);
+    }
+
+    #[test]
+    fn with_whole_blocks_only_the_next_leaders_get_records() {
+        let mut scenario = Scenario::new(Dissemination::WholeBlocks);
+        scenario.add_record(None);
+        assert_eq!(scenario.list_messages(3), [(vec![3, 4, 5], 1, false)]);
+    }
+}

@@ -272,3 +272,53 @@ impl Mempool {
         Some(entry)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::testing::{Fixture, TRIVIAL_WORK};
+
+    #[test]
+    fn a_flood_from_one_peer_comes_before_one_record_of_each_other_origin_at_most() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
+        let [flooder, peer] = [1, 2].map(|index| Some(fixture.get_key(index)));
+        for origin in [flooder; 100].into_iter().chain([peer, None]) {
+            mempool.insert(fixture.create_candidate(None), origin, 0);
+        }
+        let origins: Vec<_> = mempool.list_entries().iter().map(|entry| entry.origin).collect();
+        assert_eq!(origins[..4], [flooder, peer, None, flooder]);
+        assert_eq!(mempool.get_free_counts(LogId { period: 0, mailbox: 0 }), (102, 4));
+    }
+
+    #[test]
+    fn an_eviction_scan_is_bounded_and_always_covers_the_own_records() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
+        let origins =
+            [Some(fixture.get_key(1)); EVICTION_SCAN_COUNT + 10].into_iter().chain([None]);
+        origins.for_each(|origin| mempool.insert(fixture.create_candidate(None), origin, 0));
+        mempool.evict_entries(|_| Some(Err(Rejection::NoQuorum)));
+        assert_eq!((mempool.get_count(), mempool.get_own_end()), (10, 0));
+        mempool.evict_entries(|_| Some(Err(Rejection::NoQuorum)));
+        assert_eq!(mempool.get_count(), 0);
+    }
+
+    #[test]
+    fn an_evicted_record_can_rebuild_a_proposal_but_its_work_counts_as_unverified() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
+        let candidate = fixture.create_candidate(Some(TRIVIAL_WORK));
+        let (key, submission) = (candidate.get_key(), candidate.submission.clone());
+        mempool.insert(candidate, None, 0);
+        mempool.evict_underpaid_entries(4);
+        assert!(mempool.is_work_verified(&key, &submission));
+        mempool.evict_underpaid_entries(5);
+        assert!(!mempool.is_work_verified(&key, &submission));
+        assert_eq!(mempool.find_submission(&key), Some(&submission));
+    }
+
+    #[test]
+    #[should_panic(expected = "unverified work")]
+    fn a_record_with_unverified_work_cannot_be_inserted() {
+        let submission = Fixture::new(4).create_submissions(1, Some(TRIVIAL_WORK)).remove(0);
+        Mempool::default().insert(Candidate::new(submission), None, 0);
+    }
+}

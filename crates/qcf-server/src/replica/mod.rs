@@ -37,6 +37,8 @@ mod recovery;
 mod responder;
 mod status;
 mod status_poller;
+#[cfg(test)]
+mod testing;
 mod time;
 mod timeout_scaler;
 mod transfer;

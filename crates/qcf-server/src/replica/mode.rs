@@ -39,3 +39,31 @@ impl Mode {
         matches!(self, Self::Following | Self::Fenced | Self::Voting)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_votes_only_with_keys_a_lifted_fence_and_a_current_state() {
+        let voting = ModeConditions {
+            is_transferring: false,
+            is_in_latest_epoch: true,
+            has_keys: true,
+            is_fence_lifted: true,
+        };
+        let modes = [
+            voting,
+            ModeConditions { is_fence_lifted: false, ..voting },
+            ModeConditions { has_keys: false, ..voting },
+            ModeConditions { is_in_latest_epoch: false, ..voting },
+            ModeConditions { is_transferring: true, is_in_latest_epoch: false, ..voting },
+        ]
+        .map(Mode::select);
+        assert_eq!(
+            modes,
+            [Mode::Voting, Mode::Fenced, Mode::Following, Mode::Outdated, Mode::Transferring]
+        );
+        assert_eq!(modes.map(Mode::commits_blocks), [true, true, true, false, false]);
+    }
+}

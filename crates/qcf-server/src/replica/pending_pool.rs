@@ -209,3 +209,102 @@ impl ChainView<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::Parameters;
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::replica::testing::{Fixture, TRIVIAL_WORK, verify_submission};
+
+    type Outcome = oneshot::Receiver<Result<u64, Rejection>>;
+
+    fn submit_record(pool: &mut PendingPool, fixture: &Fixture, submission: Submission) -> Outcome {
+        let (reply, outcome) = oneshot::channel();
+        pool.accept_client_record(verify_submission(submission), reply, fixture.get_view());
+        outcome
+    }
+
+    #[test]
+    fn a_record_that_is_valid_only_by_a_faster_clock_is_taken_from_a_peer_but_not_a_client() {
+        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        fixture.advance_time(3_600_000 - 2000);
+        let mut submission = fixture.create_submissions(1, None).remove(0);
+        submission.log.period = 1;
+        let mut outcome = submit_record(&mut pool, &fixture, submission.clone());
+        assert_eq!(outcome.try_recv(), Ok(Err(Rejection::Unavailable)));
+        let peer = fixture.get_key(1);
+        assert!(pool.admits_peer_record(
+            peer,
+            &Candidate::new(submission.clone()),
+            fixture.get_view()
+        ));
+        submission.log.period = 2;
+        assert!(!pool.admits_peer_record(peer, &Candidate::new(submission), fixture.get_view()));
+    }
+
+    #[test]
+    fn a_client_beyond_the_allowance_is_asked_for_work_and_then_accepted() {
+        let parameters =
+            Parameters { mailbox_allowance_per_s: 1, record_difficulty: 4, ..Parameters::new(2) };
+        let (mut fixture, mut pool) =
+            (Fixture::with_parameters(4, parameters), PendingPool::default());
+        let submissions = fixture.create_submissions(11, None);
+        let submit =
+            |submission: &Submission| submit_record(&mut pool, &fixture, submission.clone());
+        let mut outcomes: Vec<_> = submissions.iter().map(submit).collect();
+        assert!(outcomes[9].try_recv().is_err());
+        assert_eq!(outcomes[10].try_recv(), Ok(Err(Rejection::WorkRequired)));
+        submit_record(
+            &mut pool,
+            &fixture,
+            Submission { work: Some(TRIVIAL_WORK), ..submissions[10] },
+        );
+        assert_eq!(pool.mempool.get_count(), 11);
+
+        fixture.advance_time(10_001);
+        pool.evict_stale_items(fixture.get_view());
+        assert_eq!(outcomes[9].try_recv(), Ok(Err(Rejection::NoQuorum)));
+        assert!(pool.is_empty());
+    }
+
+    #[test]
+    fn work_that_was_verified_before_the_difficulty_rose_enters_no_block() {
+        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        let submissions = fixture.create_submissions(3, Some(TRIVIAL_WORK));
+        let mut earlier = submit_record(&mut pool, &fixture, submissions[0].clone());
+        let last_block = fixture
+            .build_last_block(Parameters { record_difficulty: 2048, ..fixture.get_parameters() });
+        fixture.epoch = fixture.create_next_epoch(&last_block);
+        assert!(fixture.epoch.has_raised_difficulty());
+        pool.enter_epoch(&fixture.epoch);
+        let mut later = submit_record(&mut pool, &fixture, submissions[1].clone());
+        pool.accept_peer_record(
+            fixture.get_key(1),
+            verify_submission(submissions[2].clone()),
+            fixture.get_view(),
+        );
+        assert_eq!(
+            [earlier.try_recv(), later.try_recv()],
+            [const { Ok(Err(Rejection::Unavailable)) }; 2]
+        );
+        assert!(pool.is_empty());
+    }
+
+    #[test]
+    fn a_gossiped_change_replaces_only_one_that_expires_sooner() {
+        let (fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        let now_ms = fixture.time.wall_ms;
+        for expiry_ms in [None, Some(now_ms + 1), Some(now_ms + 3), Some(now_ms + 2)] {
+            pool.accept_peer_change(
+                fixture.create_change(fixture.get_parameters(), expiry_ms),
+                fixture.get_view(),
+            );
+            assert_eq!(pool.is_empty(), expiry_ms.is_none());
+        }
+        assert!(pool.get_timely_change(&fixture.epoch, now_ms + 3).is_some());
+        assert!(pool.get_timely_change(&fixture.epoch, now_ms + 4).is_none());
+        assert!(pool.is_empty());
+    }
+}

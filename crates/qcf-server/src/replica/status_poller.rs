@@ -39,3 +39,22 @@ impl StatusPoller {
         self.last_round_ms = None;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    #[test]
+    fn urgency_sets_the_interval_and_the_number_of_peers() {
+        let (mut fixture, mut poller) = (Fixture::new(4), StatusPoller::default());
+        assert_eq!(poller.poll_round(Urgency::AllPeers, &fixture.time), usize::MAX);
+        fixture.advance_time(299);
+        assert_eq!(poller.poll_round(Urgency::SomePeers, &fixture.time), 0);
+        fixture.advance_time(1);
+        assert_eq!(poller.poll_round(Urgency::Routine, &fixture.time), 0);
+        assert_eq!(poller.poll_round(Urgency::SomePeers, &fixture.time), SAMPLE_PEER_COUNT);
+        poller.request_round();
+        assert_eq!(poller.poll_round(Urgency::Routine, &fixture.time), SAMPLE_PEER_COUNT);
+    }
+}

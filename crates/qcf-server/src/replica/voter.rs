@@ -233,3 +233,191 @@ fn check_header(block: &Block, slot: &Slot, digest: Digest) -> Option<Refusal> {
             .map(|_| Refusal::LegacyChange)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qcf_crypto::{meter::Meter, work::Work};
+    use qcf_protocol::{Body, Submission};
+
+    use super::*;
+    use crate::replica::testing::{Fixture, INVALID_WORK, TRIVIAL_WORK, verify_submission};
+
+    struct Scenario {
+        fixture: Fixture,
+        mempool: Mempool,
+        voter: Voter,
+    }
+
+    impl Scenario {
+        fn new() -> Self {
+            Self { fixture: Fixture::new(4), mempool: Mempool::default(), voter: Voter::default() }
+        }
+
+        /// Stores a block of `submissions` after the committed one, and returns the engine's request.
+        fn propose_block(&mut self, view: u64, submissions: Vec<Submission>) -> (Slot, Digest) {
+            let executed =
+                self.fixture.build_block(self.fixture.chain.get_committed(), view, submissions);
+            self.store_block(&executed)
+        }
+
+        fn store_block(&mut self, executed: &Executed) -> (Slot, Digest) {
+            (
+                self.fixture.create_slot(executed),
+                self.fixture.chain.insert_block(executed.block.clone()).unwrap(),
+            )
+        }
+
+        fn check_proposal(&mut self, request: (Slot, Digest)) -> Option<VoterAction> {
+            let Fixture { epoch, chain, time, .. } = &mut self.fixture;
+            self.voter.check_proposal(request, epoch, chain, &self.mempool, time)
+        }
+
+        /// Runs every work check. Returns the number of records in them, and the verdict.
+        fn decide_vote(&mut self, request: (Slot, Digest)) -> (usize, Result<(), Refusal>) {
+            let mut checked_count = 0;
+            loop {
+                match self.check_proposal(request).expect("the voter waits") {
+                    VoterAction::CheckWork(checks) => {
+                        for check in checks {
+                            checked_count += check.indexes.len();
+                            self.voter.finish_work_check(check.run());
+                        }
+                    }
+                    VoterAction::Accept(_) => return (checked_count, Ok(())),
+                    VoterAction::Refuse(refusal) => return (checked_count, Err(refusal)),
+                    VoterAction::Fetch(_) => panic!("a block is missing"),
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn workers_verify_exactly_the_work_that_the_mempool_has_not() {
+        let mut scenario = Scenario::new();
+        let mut submissions = scenario.fixture.create_submissions(30, Some(TRIVIAL_WORK));
+        submissions.extend(scenario.fixture.create_submissions(5, None));
+        for submission in &submissions[..10] {
+            scenario.mempool.insert(verify_submission(submission.clone()), None, 0);
+        }
+        let request = scenario.propose_block(1, submissions.clone());
+        assert_eq!(scenario.decide_vote(request), (20, Ok(())));
+
+        // The mempool holds this record with other work.
+        submissions[9].work = Some(INVALID_WORK);
+        let request = scenario.propose_block(2, submissions);
+        assert_eq!(scenario.decide_vote(request).1, Err(Refusal::InvalidWork));
+    }
+
+    #[test]
+    fn invalid_work_in_the_last_record_is_found() {
+        let mut scenario = Scenario::new();
+        let mut submissions = scenario.fixture.create_submissions(40, Some(TRIVIAL_WORK));
+        submissions[39].work = Some(INVALID_WORK);
+        let request = scenario.propose_block(1, submissions);
+        assert_eq!(scenario.decide_vote(request), (40, Err(Refusal::InvalidWork)));
+    }
+
+    #[test]
+    fn a_block_with_a_wrong_header_is_refused_before_any_work_is_verified() {
+        let mut scenario = Scenario::new();
+        let submissions = scenario.fixture.create_submissions(1000, Some(TRIVIAL_WORK));
+        let (slot, digest) = scenario.propose_block(1, submissions);
+        let mut twin = Block::clone(scenario.fixture.chain.get_block(&digest).unwrap());
+        twin.header.control_digest = Digest([1; 32]);
+        let twin_digest = scenario.fixture.chain.insert_block(Arc::new(twin)).unwrap();
+        let meter = Meter::start();
+        assert!(matches!(
+            scenario.decide_vote((slot, twin_digest)),
+            (0, Err(Refusal::InvalidBlock(_)))
+        ));
+        assert!(meter.get_cost() < 100 * Work::VERIFICATION_COST);
+    }
+
+    #[test]
+    fn a_block_for_another_view_or_parent_is_refused() {
+        let mut scenario = Scenario::new();
+        let (slot, digest) = scenario.propose_block(2, Vec::new());
+        let (_, sibling) = scenario.propose_block(1, Vec::new());
+        let refusal = Refusal::WrongView { expected: 3, actual: 2 };
+        assert_eq!(scenario.decide_vote((Slot { view: 3, ..slot }, digest)).1, Err(refusal));
+        let refusal = Refusal::WrongParent { expected: sibling, actual: slot.parent };
+        assert_eq!(
+            scenario.decide_vote((Slot { parent: sibling, ..slot }, digest)).1,
+            Err(refusal)
+        );
+    }
+
+    #[test]
+    fn a_record_that_the_parent_holds_is_refused() {
+        let mut scenario = Scenario::new();
+        let submissions = scenario.fixture.create_submissions(1, None);
+        let parent = scenario.fixture.build_block(
+            scenario.fixture.chain.get_committed(),
+            1,
+            submissions.clone(),
+        );
+        let request =
+            scenario.store_block(&scenario.fixture.build_block(&parent.ledger, 2, submissions));
+        let Some(VoterAction::Fetch(digests)) = scenario.check_proposal(request) else {
+            panic!("the parent was not fetched");
+        };
+        assert_eq!(digests, [parent.ledger.digest]);
+        scenario.store_block(&parent);
+        assert!(matches!(scenario.decide_vote(request).1, Err(Refusal::InvalidBlock(_))));
+    }
+
+    #[test]
+    fn only_the_last_block_of_an_epoch_is_proposed_again() {
+        let mut scenario = Scenario::new();
+        let last_block = scenario.fixture.build_last_block(scenario.fixture.get_parameters());
+        let ordinary = scenario.fixture.build_branch(1).remove(0);
+        for (executed, expected) in [(last_block, Ok(())), (ordinary, Err(Refusal::RepeatedParent))]
+        {
+            let (slot, digest) = scenario.store_block(&executed);
+            assert_eq!(
+                scenario.decide_vote((Slot { view: 2, parent: digest, ..slot }, digest)).1,
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn a_change_without_an_expiry_is_refused() {
+        let mut scenario = Scenario::new();
+        let fixture = &scenario.fixture;
+        let change = Some(fixture.create_change(fixture.get_parameters(), None));
+        let executed = fixture.build_block_with_body(
+            fixture.chain.get_committed(),
+            1,
+            Body { change, ..Body::default() },
+        );
+        let request = scenario.store_block(&executed);
+        assert_eq!(scenario.decide_vote(request).1, Err(Refusal::LegacyChange));
+    }
+
+    #[test]
+    fn a_block_from_the_future_waits_for_the_wall_clock() {
+        let mut scenario = Scenario::new();
+        let request = scenario.propose_block(1, Vec::new());
+        scenario.fixture.time.wall_ms -= MAX_CLOCK_LEAD_MS + 1;
+        assert!(scenario.check_proposal(request).is_none());
+        scenario.fixture.time.wall_ms += 1;
+        assert_eq!(scenario.decide_vote(request), (0, Ok(())));
+    }
+
+    #[test]
+    fn the_jobs_of_an_abandoned_proposal_occupy_the_workers_and_decide_nothing() {
+        let mut scenario = Scenario::new();
+        let invalid = scenario.fixture.create_submissions(100, Some(INVALID_WORK));
+        let abandoned = scenario.propose_block(1, invalid);
+        let Some(VoterAction::CheckWork(checks)) = scenario.check_proposal(abandoned) else {
+            panic!("no work was checked");
+        };
+        assert_eq!(checks.len(), WORKER_COUNT);
+        let valid = scenario.fixture.create_submissions(3, Some(TRIVIAL_WORK));
+        let request = scenario.propose_block(2, valid);
+        assert!(scenario.check_proposal(request).is_none());
+        checks.into_iter().for_each(|check| scenario.voter.finish_work_check(check.run()));
+        assert_eq!(scenario.decide_vote(request), (3, Ok(())));
+    }
+}

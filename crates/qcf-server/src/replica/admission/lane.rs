@@ -161,10 +161,6 @@ impl<T> FairQueue<T> {
     pub fn finish_item(&mut self, peer: PeerKey, cost: Duration, now_ms: u64) {
         assert!(self.running_count > 0, "an item finished that was not started");
         self.running_count -= 1;
-        self.charge_peer(peer, cost, now_ms);
-    }
-
-    pub fn charge_peer(&mut self, peer: PeerKey, cost: Duration, now_ms: u64) {
         self.budgets.entry(peer).or_default().charge(self.rate, to_ns(cost), now_ms);
     }
 
@@ -193,4 +189,105 @@ impl<T> PeerQueue<T> {
 
 fn to_ns(duration: Duration) -> u64 {
     duration.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_crypto::ed25519::PublicKey;
+
+    use super::*;
+
+    const SERVER_COUNT: usize = 40;
+    const FAULT_LIMIT: usize = 13;
+
+    fn create_queue<T>(lane: Lane) -> FairQueue<T> {
+        let mut queue = FairQueue::new(lane.get_limits());
+        queue.set_peers(SERVER_COUNT, |_| true);
+        queue
+    }
+
+    fn create_key(index: usize) -> PeerKey {
+        PublicKey([index as u8; 32])
+    }
+
+    /// Runs `lane` on one thread for 100 s. The faulty peers always have items of 20 ms waiting, and
+    /// each honest peer sends one of 1 ms each second.
+    #[test]
+    fn faulty_peers_get_their_part_of_each_lane_and_delay_no_honest_peer_for_long() {
+        const DURATION_MS: u64 = 100_000;
+        const FAULTY_COST_MS: u64 = 20;
+        for lane in Lane::ALL {
+            let LaneLimits { burst: Some(burst), cpu_time_per_s, .. } = lane.get_limits() else {
+                continue;
+            };
+            let mut queue = create_queue(lane);
+            let (mut busy_until_ms, mut faulty_ms, mut longest_wait_ms, mut honest_count) =
+                (0, 0, 0, 0);
+            for now_ms in 0..DURATION_MS {
+                queue.push_item(
+                    create_key(now_ms as usize % FAULT_LIMIT),
+                    (FAULTY_COST_MS, now_ms),
+                    1,
+                );
+                if let index @ FAULT_LIMIT..SERVER_COUNT = now_ms as usize % 1000 {
+                    queue.push_item(create_key(index), (1, now_ms), 1);
+                }
+                if now_ms >= busy_until_ms
+                    && let Some((peer, (cost_ms, arrival_ms))) = queue.start_item(now_ms)
+                {
+                    queue.finish_item(peer, Duration::from_millis(cost_ms), now_ms);
+                    busy_until_ms = now_ms + cost_ms;
+                    if cost_ms == FAULTY_COST_MS {
+                        faulty_ms += cost_ms;
+                    } else {
+                        honest_count += 1;
+                        longest_wait_ms = longest_wait_ms.max(now_ms - arrival_ms);
+                    }
+                }
+            }
+            let part_ms = (cpu_time_per_s * 100 / SERVER_COUNT as u32 + burst).as_millis() as u64;
+            assert!(
+                faulty_ms <= FAULT_LIMIT as u64 * (part_ms + FAULTY_COST_MS),
+                "{lane:?}: {faulty_ms} ms"
+            );
+            assert_eq!(honest_count, 100 * (SERVER_COUNT - FAULT_LIMIT), "{lane:?}");
+            // Each faulty peer's first item may come first.
+            assert!(
+                longest_wait_ms <= FAULT_LIMIT as u64 * FAULTY_COST_MS,
+                "{lane:?}: {longest_wait_ms} ms"
+            );
+        }
+    }
+
+    #[test]
+    fn a_full_queue_drops_its_own_oldest_items_and_none_of_another_peer() {
+        let (mut queue, limits) = (create_queue(Lane::Gossip), Lane::Gossip.get_limits());
+        let (flooder, peer) = (create_key(0), create_key(1));
+        queue.push_item(peer, 0, 1);
+        let dropped_count: usize = (0..1000).map(|item| queue.push_item(flooder, item, 1)).sum();
+        assert_eq!(dropped_count, 1000 - limits.max_item_count);
+        assert_eq!(queue.push_item(flooder, 1000, limits.max_size), limits.max_item_count);
+        assert_eq!(queue.get_queued_size(), limits.max_size + 1);
+        assert_eq!(queue.start_item(0), Some((peer, 0)));
+    }
+
+    #[test]
+    fn a_lane_runs_no_more_items_than_it_has_workers() {
+        let mut queue = create_queue(Lane::Reads);
+        (0..3).for_each(|index| _ = queue.push_item(create_key(index), index, 1));
+        assert_eq!([(); 3].map(|()| queue.start_item(0).is_some()), [true, true, false]);
+        queue.finish_item(create_key(0), Duration::ZERO, 0);
+        assert!(queue.start_item(0).is_some());
+    }
+
+    #[test]
+    fn a_refund_restores_a_budget_at_once() {
+        let (mut queue, peer) = (create_queue(Lane::GossipChecks), create_key(0));
+        (0..2).for_each(|item| _ = queue.push_item(peer, item, 1));
+        queue.start_item(0);
+        queue.finish_item(peer, Duration::from_secs(1), 0);
+        assert_eq!(queue.start_item(0), None);
+        queue.refund_peer(&peer, Duration::from_secs(1));
+        assert_eq!(queue.start_item(0), Some((peer, 1)));
+    }
 }

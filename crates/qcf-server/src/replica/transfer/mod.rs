@@ -80,3 +80,46 @@ impl StateTransfer {
         self.progress_ms = time.now_ms;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    fn create_conditions(committed_height: u64) -> TransferConditions {
+        TransferConditions { committed_height, is_in_latest_epoch: true, can_start: true }
+    }
+
+    #[test]
+    fn a_large_gap_starts_one_transfer_at_a_time() {
+        let (time, mut transfer) = (Fixture::new(4).time, StateTransfer::default());
+        transfer.record_checkpoint(100);
+        let blocked = TransferConditions { can_start: false, ..create_conditions(1) };
+        assert_eq!(transfer.poll_transfer(blocked, &time), None);
+        let expected = Some(StartTransfer { min_height: 100 - HEIGHT_TOLERANCE });
+        assert_eq!(transfer.poll_transfer(create_conditions(1), &time), expected);
+        assert_eq!(transfer.poll_transfer(create_conditions(1), &time), None);
+        transfer.finish_transfer(&time);
+        assert_eq!(transfer.poll_transfer(create_conditions(1), &time), expected);
+    }
+
+    #[test]
+    fn a_small_gap_starts_a_transfer_only_when_fetching_blocks_makes_no_progress() {
+        let (mut fixture, mut transfer) = (Fixture::new(4), StateTransfer::default());
+        transfer.record_checkpoint(10);
+        for height in 1..=5 {
+            fixture.advance_time(900);
+            assert_eq!(transfer.poll_transfer(create_conditions(height), &fixture.time), None);
+        }
+        fixture.advance_time(1001);
+        let action = transfer.poll_transfer(create_conditions(5), &fixture.time);
+        assert_eq!(action, Some(StartTransfer { min_height: 6 }));
+    }
+
+    #[test]
+    fn a_state_of_an_earlier_epoch_starts_a_transfer_without_a_known_gap() {
+        let conditions = TransferConditions { is_in_latest_epoch: false, ..create_conditions(0) };
+        let action = StateTransfer::default().poll_transfer(conditions, &Fixture::new(4).time);
+        assert_eq!(action, Some(StartTransfer { min_height: 1 }));
+    }
+}
