@@ -36,8 +36,8 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, u16, Option<u8>)>)| {
         });
     }
 
-    if let Ok((_, found)) = BlockLog::open(root.join("blocks")) {
-        assert_eq!(found, entries);
+    if let Ok((block_log, found)) = BlockLog::open(root.join("blocks")) {
+        assert!(found == entries || block_log.get_damage_count() > 0);
     }
     let Ok((store, _)) = Store::open(root.join("store")) else { return };
     let length = store.get_length(0, 1);

@@ -11,10 +11,13 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// A storage failure. No variant names a record's content.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Synced data is missing or fails its checksum. The data can be fetched again from peers.
+    /// Synced data is missing, unreadable or fails its checksum. Peers can supply it again.
     #[error("{} is corrupt: {reason}", path.display())]
     Corrupt { path: PathBuf, reason: String },
-    /// The operating system refused an operation, for example because the disk is full.
+    /// A write found no space. Nothing that was synced is affected.
+    #[error("the disk is full: cannot write {}: {cause}; free some space and start the server again", path.display())]
+    DiskFull { path: PathBuf, cause: io::Error },
+    /// The operating system refused an operation for another reason.
     #[error("I/O error on {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     /// An intact file has a format that this release does not read.
@@ -46,6 +49,11 @@ pub(crate) trait WithPath<T> {
 
 impl<T> WithPath<T> for io::Result<T> {
     fn with_path(self, path: &Path) -> Result<T> {
-        self.map_err(|cause| Error::Io { path: path.to_owned(), cause })
+        self.map_err(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Error::DiskFull { path: path.to_owned(), cause }
+            }
+            _ => Error::Io { path: path.to_owned(), cause },
+        })
     }
 }

@@ -5,6 +5,7 @@
 
 mod block_log;
 mod checksum;
+mod damage;
 mod error;
 #[cfg(feature = "fault-injection")]
 pub mod fault_injection;
@@ -12,9 +13,15 @@ mod file;
 mod index;
 mod layout;
 mod os;
+mod owner_tables;
 mod period;
+mod scrubber;
+mod snapshot;
 mod store;
 
 pub use block_log::BlockLog;
+pub use damage::{DamageCounts, ExtentId};
 pub use error::{Error, Result};
+pub use period::MAX_COPY_SIZE;
+pub use scrubber::{ScrubProgress, Scrubber};
 pub use store::Store;

@@ -1,6 +1,8 @@
 //! The operating system's file calls. The feature `fault-injection` intercepts them.
 
-use std::{io, path::Path};
+use std::{fs::OpenOptions, io, path::Path};
+
+use rustix::io::Errno;
 
 #[cfg(not(feature = "fault-injection"))]
 pub(crate) use std::fs::{File, create_dir_all, remove_file, rename};
@@ -13,10 +15,26 @@ pub(crate) const BLOCK_SIZE: u64 = 4096;
 
 /// Opens an existing file for reading and writing.
 pub(crate) fn open_file(path: &Path) -> io::Result<File> {
-    let file = std::fs::File::options().read(true).write(true).open(path)?;
-    #[cfg(feature = "fault-injection")]
-    let file = File::wrap(file, path);
-    Ok(file)
+    open_with(OpenOptions::new().read(true).write(true), path)
+}
+
+/// Opens a file for reads that bypass the page cache. Their offsets, sizes and buffers are
+/// multiples of [`BLOCK_SIZE`].
+#[cfg(target_os = "linux")]
+pub(crate) fn open_uncached(path: &Path) -> io::Result<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let flags = rustix::fs::OFlags::DIRECT.bits().cast_signed();
+    open_with(OpenOptions::new().read(true).custom_flags(flags), path)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn open_uncached(_path: &Path) -> io::Result<File> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+/// Returns whether `error` reports a bad sector, or a bad checksum of the file system.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 /// Returns whether `buffer` was filled from the page cache. If not, the kernel starts the disk
@@ -33,4 +51,11 @@ pub(crate) fn read_if_cached(file: &File, offset: u64, buffer: &mut [u8]) -> boo
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn read_if_cached(_file: &File, _offset: u64, _buffer: &mut [u8]) -> bool {
     false
+}
+
+fn open_with(options: &OpenOptions, path: &Path) -> io::Result<File> {
+    let file = options.open(path)?;
+    #[cfg(feature = "fault-injection")]
+    let file = File::wrap(file, path);
+    Ok(file)
 }

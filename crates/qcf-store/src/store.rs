@@ -1,29 +1,31 @@
 //! The mailbox logs of all retained periods, and the snapshots that make them durable.
 
-use std::{collections::BTreeMap, fs, io, ops::Range, path::Path, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
-use qcf_protocol::{Digest, Frontier, Record, merkle::list_proof_subtrees};
+use qcf_protocol::{Digest, Frontier, Head, Record, merkle::list_proof_subtrees};
 
 use crate::{
-    checksum::Format,
-    error::{Error, Result, WithPath},
+    damage::{DamageCounts, DamageList, ExtentId},
+    error::Result,
     file::Directory,
-    period::{Period, PeriodSnapshot},
+    period::Period,
+    scrubber::SCRUB_NAME,
+    snapshot::{SNAPSHOT_NAMES, Snapshot},
 };
 
-const SNAPSHOT_NAME: &str = "snapshot";
-/// Exists once a read has found corruption.
-const CORRUPTION_MARKER_NAME: &str = "corrupt";
 const PERIOD_PREFIX: &str = "period-";
-/// The version covers the period files too.
-const FORMAT: Format = Format { magic: *b"qcfS", version: 1 };
+/// No log is longer, since extent indexes have 32 bits.
+const MAX_LENGTH: u64 = 1 << 37;
 
 /// Append-only Merkle logs, one for each period and mailbox. A log that was never appended to is
 /// empty. Reads return `None` only if the period is deleted or the log is shorter than requested.
+///
+/// A read that meets damage fails with [`crate::Error::Corrupt`] and lists the extent for
+/// [`Self::repair_extent`]. The rest of the store stays usable.
 pub struct Store {
-    directory: Directory,
+    pub(crate) directory: Directory,
+    pub(crate) damage: Arc<DamageList>,
     /// Never locked during I/O.
     periods: RwLock<Periods>,
     /// Serializes the creation of period files.
@@ -39,38 +41,26 @@ struct Periods {
     files: BTreeMap<u32, Arc<Period>>,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Snapshot {
-    first_period: u32,
-    periods: BTreeMap<u32, PeriodSnapshot>,
-    metadata: Option<Vec<u8>>,
-}
-
 impl Store {
     /// Opens or creates the store in `directory`, as it was at its last snapshot, and returns that
     /// snapshot's metadata. Reads one page for each 32,768 records.
     ///
-    /// Once any read has returned [`Error::Corrupt`], so does this, although it reads no record.
+    /// A damaged snapshot or owner table is restored here, and is an error only if that fails.
     pub fn open(directory: impl AsRef<Path>) -> Result<(Self, Option<Vec<u8>>)> {
-        let directory = Directory::open(directory.as_ref())?;
-        let marker = directory.get_path(CORRUPTION_MARKER_NAME);
-        if marker.exists() {
-            return Err(Error::corrupt(&marker, "an earlier read found a checksum mismatch"));
-        }
-        directory.remove_temporary_files(SNAPSHOT_NAME)?;
-        let snapshot = load_snapshot(&directory)?;
+        let directory = Directory::open(directory.as_ref(), &[SNAPSHOT_NAMES[0], SCRUB_NAME])?;
+        let damage = Arc::<DamageList>::default();
+        let has_periods = !directory.list_numbers(PERIOD_PREFIX)?.is_empty();
+        let snapshot = Snapshot::load(&directory, has_periods, &damage)?;
         let mut files = BTreeMap::new();
         for (&number, period) in &snapshot.periods {
             let path = directory.get_path(&format_name(number));
-            files.insert(number, Arc::new(Period::open(path, number, period)?));
+            files.insert(number, Arc::new(Period::open(path, number, period, damage.clone())?));
         }
         remove_period_files(&directory, |number| !files.contains_key(&number))?;
         let metadata = snapshot.metadata.clone();
         let periods = Periods { first: snapshot.first_period, files }.into();
-        Ok((
-            Self { directory, periods, creation_lock: ().into(), published: snapshot.into() },
-            metadata,
-        ))
+        let (creation_lock, published) = (().into(), snapshot.into());
+        Ok((Self { directory, damage, periods, creation_lock, published }, metadata))
     }
 
     /// Returns the number of records in a log, which is 0 in a deleted period.
@@ -81,7 +71,7 @@ impl Store {
     /// Appends `records`, the first of which has `position`, without an fsync.
     ///
     /// Positions that the log already holds are skipped, and so is a deleted period, so replaying
-    /// blocks after a restart is safe. A `position` past the log's end is [`Error::Gap`].
+    /// blocks after a restart is safe. A `position` past the log's end is [`crate::Error::Gap`].
     pub fn append(
         &self,
         period: u32,
@@ -90,7 +80,7 @@ impl Store {
         records: &[Record],
     ) -> Result<()> {
         match self.get_or_create_period(period)? {
-            Some(period) => self.mark_corruption(period.append(mailbox, position, records)),
+            Some(period) => period.append(mailbox, position, records),
             None => Ok(()),
         }
     }
@@ -149,6 +139,7 @@ impl Store {
             periods.first = periods.first.max(first_period);
             periods.files.retain(|&number, _| number >= first_period);
         }
+        self.damage.remove_deleted_periods(first_period);
         published.metadata = Some(metadata.to_vec());
         self.publish(&mut published)?;
         remove_period_files(&self.directory, |number| number < first_period)
@@ -160,6 +151,46 @@ impl Store {
         self.publish(&mut self.published.lock())
     }
 
+    pub fn list_damaged_extents(&self) -> Vec<ExtentId> {
+        self.damage.list_extents()
+    }
+
+    pub fn get_damage_counts(&self) -> DamageCounts {
+        self.damage.get_counts()
+    }
+
+    /// Returns the bytes that the store's file system has left.
+    pub fn get_available_size(&self) -> Result<u64> {
+        self.directory.get_available_size()
+    }
+
+    /// Returns the unverified bytes with which a peer repairs `extent` against a head of `length`
+    /// records: at most [`crate::MAX_COPY_SIZE`]. Accepts any arguments, and returns `None` if the
+    /// period is absent or `extent` lies outside `length`.
+    pub fn read_copy(&self, extent: ExtentId, length: u64) -> Result<Option<Vec<u8>>> {
+        let period = self.get_period(extent.log.period);
+        let period = period.filter(|_| extent.get_start() < length && length <= MAX_LENGTH);
+        period.map(|period| period.read_copy(extent, length)).transpose()
+    }
+
+    /// Repairs `extent` from this store's bytes and the `copies` that peers read at the length of
+    /// `head`, which is the agreed head of its log. Writes only what verifies against `head`.
+    /// Returns whether the extent needs no more repair. The next snapshot syncs the repair.
+    pub fn repair_extent(&self, extent: ExtentId, head: &Head, copies: &[Vec<u8>]) -> Result<bool> {
+        match self.get_period(extent.log.period) {
+            Some(_) if head.length <= extent.get_start() => Ok(false),
+            Some(period) => period.repair_extent(extent, head, copies),
+            None => {
+                self.damage.remove_deleted_periods(self.periods.read().first);
+                Ok(true)
+            }
+        }
+    }
+
+    pub(crate) fn list_periods(&self) -> BTreeMap<u32, Arc<Period>> {
+        self.periods.read().files.clone()
+    }
+
     fn publish(&self, snapshot: &mut Snapshot) -> Result<()> {
         let Periods { first, files } = self.periods.read().clone();
         let periods = files.iter().map(|(&number, period)| Ok((number, period.sync()?)));
@@ -168,15 +199,7 @@ impl Store {
             self.directory.sync()?;
         }
         (snapshot.first_period, snapshot.periods) = (first, periods);
-        self.directory.replace_file(SNAPSHOT_NAME, &FORMAT.encode(snapshot))
-    }
-
-    /// If the marker cannot be written, the next read of the same frame finds the corruption again.
-    fn mark_corruption<T>(&self, result: Result<T>) -> Result<T> {
-        if result.as_ref().is_err_and(Error::is_corrupt) {
-            let _ = fs::write(self.directory.get_path(CORRUPTION_MARKER_NAME), []);
-        }
-        result
+        snapshot.save(&self.directory)
     }
 
     fn get_period(&self, number: u32) -> Option<Arc<Period>> {
@@ -194,7 +217,7 @@ impl Store {
             return Ok(existing);
         }
         let path = self.directory.get_path(&format_name(number));
-        let period = Arc::new(Period::create(path, number)?);
+        let period = Arc::new(Period::create(path, number, self.damage.clone())?);
         self.periods.write().files.insert(number, period.clone());
         Ok(Some(period))
     }
@@ -208,31 +231,9 @@ impl Store {
         read: impl FnOnce(&Period) -> Result<T>,
     ) -> Result<Option<T>> {
         match self.get_period(period) {
-            Some(log) if length <= log.get_length(mailbox) => {
-                self.mark_corruption(read(&log)).map(Some)
-            }
+            Some(log) if length <= log.get_length(mailbox) => read(&log).map(Some),
             None if length == 0 && !self.is_deleted(period) => Ok(Some(T::default())),
             _ => Ok(None),
-        }
-    }
-}
-
-/// Reads the snapshot file. A new store gets an empty one before any period file, so that a lost
-/// snapshot is not mistaken for a new store.
-fn load_snapshot(directory: &Directory) -> Result<Snapshot> {
-    let path = directory.get_path(SNAPSHOT_NAME);
-    match fs::read(&path) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
-            if !directory.list_numbers(PERIOD_PREFIX)?.is_empty() {
-                return Err(Error::corrupt(&path, "the file is missing"));
-            }
-            directory.replace_file(SNAPSHOT_NAME, &FORMAT.encode(&Snapshot::default()))?;
-            Ok(Snapshot::default())
-        }
-        bytes => {
-            // After a process crash the file's latest rename may exist only in the page cache.
-            directory.sync()?;
-            FORMAT.decode(&path, &bytes.with_path(&path)?)
         }
     }
 }

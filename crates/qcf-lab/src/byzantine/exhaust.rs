@@ -176,7 +176,7 @@ impl Behavior for Exhaust {
             let large = match answer {
                 QueryResponse::Status(_) => Large::StatusAnswer,
                 QueryResponse::Blocks(_) => Large::BlocksAnswer,
-                QueryResponse::Pages(_) => Large::PagesAnswer,
+                QueryResponse::Pages(_) | QueryResponse::Extent(_) => Large::PagesAnswer,
                 QueryResponse::Records(_) => Large::RecordsAnswer,
                 QueryResponse::Summary(_) => Large::SummaryAnswer,
             };

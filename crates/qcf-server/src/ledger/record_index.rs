@@ -23,13 +23,14 @@ pub struct RecordIndex(BTreeMap<u32, HashMap<RecordKey, u64>>);
 
 impl RecordIndex {
     /// Reads the records that `ledger` has beyond `base` and that are unexpired at its time.
+    /// Continues after an error, so that the store lists the damage of every log.
     pub fn collect(
         network: &Network,
         store: &Store,
         base: &Ledger,
         ledger: &Ledger,
     ) -> qcf_store::Result<Self> {
-        let mut index = Self::default();
+        let (mut index, mut result) = (Self::default(), Ok(()));
         // A record that expired this long ago entered its log before every unexpired one.
         let horizon_ms =
             ledger.time_ms.saturating_sub(network.get_schedule().get_max_lifetime_ms());
@@ -40,8 +41,13 @@ impl RecordIndex {
                 while end > first_position {
                     let start =
                         first_position.max((end - 1) / PAGE_RECORD_COUNT * PAGE_RECORD_COUNT);
-                    let records =
-                        store.read_records(log.period, mailbox, start..end)?.unwrap_or_default();
+                    let records = match store.read_records(log.period, mailbox, start..end) {
+                        Ok(records) => records.unwrap_or_default(),
+                        Err(error) => {
+                            result = Err(error);
+                            break;
+                        }
+                    };
                     for (position, record) in (start..)
                         .zip(&records)
                         .filter(|(_, record)| !record.is_expired(ledger.time_ms))
@@ -60,7 +66,7 @@ impl RecordIndex {
                 }
             }
         }
-        Ok(index)
+        result.map(|()| index)
     }
 
     pub fn get_position(&self, key: &RecordKey, expiry_s: u32) -> Option<u64> {

@@ -59,8 +59,14 @@ impl Summary {
         periods.zip(&self.heads).flat_map(list_period)
     }
 
+    pub fn get_head(&self, network: &Network, log: LogId) -> Option<&Head> {
+        let mut periods =
+            network.get_schedule().get_retained_periods(self.checkpoint.header.time_ms);
+        self.heads.get(periods.position(|period| period == log.period)?)?.get(log.mailbox as usize)
+    }
+
     /// Rebuilds the ledger of a verified summary from `store`, which holds every record up to its
-    /// heads.
+    /// heads. Reads all logs of a period before it fails, so that the store lists all their damage.
     pub fn restore_ledger(&self, network: &Network, store: &Store) -> anyhow::Result<Ledger> {
         let header = &self.checkpoint.header;
         let restore_mailbox = |period, mailbox, head: &Head| {
@@ -75,9 +81,12 @@ impl Summary {
         for (period, heads) in
             network.get_schedule().get_retained_periods(header.time_ms).zip(&self.heads)
         {
-            let mailboxes =
-                (0..).zip(heads).map(|(mailbox, head)| restore_mailbox(period, mailbox, head));
-            periods.push(Arc::new(PeriodState::new(period, mailboxes.collect::<Result<_, _>>()?)));
+            let mailboxes: Vec<_> = (0..)
+                .zip(heads)
+                .map(|(mailbox, head)| restore_mailbox(period, mailbox, head))
+                .collect();
+            let mailboxes = mailboxes.into_iter().collect::<Result<_, _>>()?;
+            periods.push(Arc::new(PeriodState::new(period, mailboxes)));
         }
         Ok(Ledger {
             digest: header.compute_digest(),

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use qcf_consensus::Runtime;
 use qcf_protocol::{Block, NonceProof};
 use tokio::sync::{mpsc, watch};
@@ -16,6 +19,9 @@ use crate::ledger::Executed;
 
 /// The agreed time between two snapshots, and so about what a restart replays.
 const SNAPSHOT_INTERVAL_MS: u64 = 10_000;
+/// This many bytes in the block log start a snapshot too. Leaders choose the agreed time and the
+/// size of their blocks, and neither may make the log or a restart's replay longer.
+const SNAPSHOT_LOG_SIZE: u64 = 32 << 20;
 
 /// One checkpoint and what it commits.
 pub struct Commit {
@@ -42,8 +48,18 @@ impl Committer {
     ) -> anyhow::Result<()> {
         let mut snapshot: Option<BoxFuture<'static, anyhow::Result<()>>> = None;
         let mut snapshot_time_ms = 0;
-        while let Some(Commit { tip, blocks, unsaved_blocks, nonce_proofs }) = commits.recv().await
-        {
+        loop {
+            let commit = tokio::select! {
+                biased;
+                Some(result) = OptionFuture::from(snapshot.as_mut()) => {
+                    snapshot = result.map(|()| None)?;
+                    continue;
+                }
+                commit = commits.recv() => commit,
+            };
+            let Some(Commit { tip, blocks, unsaved_blocks, nonce_proofs }) = commit else {
+                return Ok(());
+            };
             // The block log cannot replay a transfer, and retired keys wait for the snapshot after
             // a change.
             let is_urgent = blocks.last().is_none_or(|executed| executed.next_config.is_some());
@@ -61,13 +77,8 @@ impl Committer {
             for (reply, proof) in nonce_proofs {
                 let _ = reply.send((tip.clone(), proof));
             }
-            if let Some(running) = &mut snapshot {
-                let result = if is_urgent { Some(running.await) } else { running.now_or_never() };
-                if result.transpose()?.is_some() {
-                    snapshot = None;
-                }
-            }
             if is_urgent {
+                OptionFuture::from(snapshot.take()).await.transpose()?;
                 self.start_snapshot(&context, tip.clone()).await?;
                 // After the snapshot, so that no restart finds an epoch that its intact data has
                 // not reached.
@@ -76,13 +87,13 @@ impl Committer {
                     run_blocking(&context, move || keys.save_links(&tip.network)).await?;
                 }
             } else if snapshot.is_none()
-                && tip.ledger.time_ms >= snapshot_time_ms + SNAPSHOT_INTERVAL_MS
+                && (tip.ledger.time_ms >= snapshot_time_ms + SNAPSHOT_INTERVAL_MS
+                    || self.disk.get_recent_log_size() >= SNAPSHOT_LOG_SIZE)
             {
                 snapshot_time_ms = tip.ledger.time_ms;
                 snapshot = Some(self.start_snapshot(&context, tip));
             }
         }
-        Ok(())
     }
 
     fn start_snapshot(

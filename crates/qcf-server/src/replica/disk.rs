@@ -8,25 +8,52 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use qcf_consensus::Runtime;
 use qcf_protocol::{Block, Checkpoint, Digest, Link, Network, Page, PageRequest, codec::encode};
-use qcf_store::{BlockLog, Store};
+use qcf_store::{BlockLog, ScrubProgress, Store};
+use serde::{Deserialize, Serialize};
 
 use super::Tip;
 use crate::ledger::{Ledger, RecordIndex, Summary};
 
 /// The first byte of a snapshot's metadata and of each entry of the block log.
 const FORMAT_VERSION: u8 = 1;
-/// The subdirectory that keeps corrupt files until the server has caught up without them.
+/// The subdirectory that keeps a store that cannot be opened, until the server has caught up without
+/// it.
 const QUARANTINE_NAME: &str = "damaged";
 
 #[derive(Clone)]
 pub struct Disk {
     pub store: Arc<Store>,
+    /// The verified summary whose state is being read from `store`. Repairs use its heads.
+    pub unrestored_summary: Arc<Mutex<Option<Arc<Summary>>>>,
     block_log: Arc<BlockLog>,
+    /// Holds the fields that the scrub's task sets.
+    status: Arc<Mutex<StorageStatus>>,
     quarantine: PathBuf,
     /// The height of the snapshot that this run started from.
     opened_height: u64,
+}
+
+/// The health of the data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    /// The extents of 32 records that wait for a repair.
+    pub damaged_extents: u64,
+    /// These two count extents, owner tables and snapshot files.
+    pub damage_found_total: u64,
+    pub repairs_total: u64,
+    /// The damaged entries and headers that the block log had at the start.
+    pub block_log_damage_total: u64,
+    /// The size of the mailbox logs, and how much of that the scrub's current pass has covered.
+    pub log_bytes: u64,
+    pub scrub_position_bytes: u64,
+    pub scrubbed_bytes_total: u64,
+    /// Counted since the data directory was created.
+    pub scrub_passes_total: u64,
+    /// The free space of the file system. Absent until it is first read.
+    pub available_bytes: Option<u64>,
 }
 
 /// What a server knew when it stopped.
@@ -35,6 +62,8 @@ pub struct Recovered {
     pub checkpoint: Option<Checkpoint>,
     pub ledger: Ledger,
     pub index: RecordIndex,
+    /// The snapshot's state, if damage keeps it from being read. `ledger` is then the genesis.
+    pub unrestored_summary: Option<Arc<Summary>>,
     /// What followed the snapshot, among older entries.
     pub entries: Vec<LogEntry>,
 }
@@ -54,22 +83,58 @@ struct Snapshot {
 
 impl Disk {
     /// Opens or creates `directory`, and verifies its logs against its own checkpoint.
-    /// A corrupt store or block log is replaced by an empty one, which the server refills from its
-    /// peers.
     pub fn open(directory: &Path, network: Network) -> anyhow::Result<(Self, Recovered)> {
-        let (store, mut recovered) =
-            open_or_replace(directory, "mailboxes", |path| open_store(path, network.clone()))?;
-        let (block_log, entries) =
-            open_or_replace(directory, "blocks", |path| Ok(BlockLog::open(path)?))?;
-        recovered.entries =
-            entries.into_iter().map(|entry| decode_versioned(&entry)).collect::<Result<_, _>>()?;
+        let (path, quarantine) = (directory.join("mailboxes"), directory.join(QUARANTINE_NAME));
+        let (store, metadata) = open_or_replace_store(&path, &quarantine)?;
+        let (block_log, entries) = BlockLog::open(directory.join("blocks"))?;
+        let mut recovered = recover_snapshot(&store, metadata.as_deref(), network)?;
+        let (entries, damage_count) =
+            (entries.iter().map(|e| decode_versioned(e)), block_log.get_damage_count());
+        recovered.entries = match damage_count {
+            0 => entries.collect::<Result<_, _>>()?,
+            _ => entries.flatten().filter(|entry| entry.is_authentic(&recovered.network)).collect(),
+        };
+        let summary = recovered.unrestored_summary.as_ref();
+        let status = StorageStatus { block_log_damage_total: damage_count, ..Default::default() };
         let disk = Self {
             store: Arc::new(store),
+            unrestored_summary: Arc::default(),
             block_log: Arc::new(block_log),
-            quarantine: directory.join(QUARANTINE_NAME),
-            opened_height: recovered.ledger.height,
+            status: Arc::new(status.into()),
+            quarantine,
+            opened_height: summary.map_or(recovered.ledger.height, |s| s.checkpoint.header.height),
         };
         Ok((disk, recovered))
+    }
+
+    pub fn get_status(&self) -> StorageStatus {
+        let counts = self.store.get_damage_counts();
+        StorageStatus {
+            damaged_extents: counts.pending,
+            damage_found_total: counts.found,
+            repairs_total: counts.repaired,
+            ..*self.status.lock()
+        }
+    }
+
+    /// Also reads the free space, which blocks.
+    pub fn publish_scrub_progress(&self, progress: ScrubProgress) -> qcf_store::Result<()> {
+        let available_bytes = Some(self.store.get_available_size()?);
+        let mut status = self.status.lock();
+        *status = StorageStatus {
+            log_bytes: progress.total_size,
+            scrub_position_bytes: progress.covered_size,
+            scrubbed_bytes_total: progress.scrubbed_size,
+            scrub_passes_total: progress.pass_count,
+            available_bytes,
+            ..*status
+        };
+        Ok(())
+    }
+
+    /// Returns the bytes appended to the block log since the last snapshot.
+    pub fn get_recent_log_size(&self) -> u64 {
+        self.block_log.get_active_size()
     }
 
     /// The entry is durable after the next [`Self::save_block`].
@@ -81,10 +146,22 @@ impl Disk {
         self.block_log.append(height, &encode(&(FORMAT_VERSION, entry)))
     }
 
-    /// Returns once `block` would survive a power loss.
-    pub fn save_block(&self, block: Arc<Block>) -> qcf_store::Result<()> {
-        self.append_entry(&LogEntry::Block(block))?;
-        self.block_log.sync()
+    /// Calls `on_saved` once `block` would survive a power loss.
+    ///
+    /// A vote waits for this, so it has a thread of its own: no work in the runtime's pool of
+    /// blocking threads can queue ahead of it.
+    pub fn save_block<E: Runtime, T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        context: &E,
+        block: Arc<Block>,
+        on_saved: F,
+    ) -> impl Future<Output = anyhow::Result<T>> + Send + use<E, T, F> {
+        let disk = self.clone();
+        run_task(context.child("block_log").dedicated(), move || {
+            disk.append_entry(&LogEntry::Block(block))?;
+            disk.block_log.sync()?;
+            Ok(on_saved())
+        })
     }
 
     /// Makes the logs durable up to `tip`, then deletes the periods and blocks that it no longer
@@ -107,16 +184,44 @@ impl Disk {
     }
 }
 
-/// Returns `None` if the store lacks the log at the requested length. The range is not empty and
-/// lies within that length.
+impl LogEntry {
+    /// A block needs no check here: it is used only once a certificate or a proposal names its
+    /// digest.
+    fn is_authentic(&self, network: &Network) -> bool {
+        match self {
+            Self::Block(_) => true,
+            Self::Checkpoint(checkpoint) => checkpoint.clone().verify(network).is_ok(),
+        }
+    }
+}
+
+/// Returns `None` if the store lacks the log at the requested length, or the page waits for a
+/// repair. The range is not empty and lies within that length.
 pub fn read_page(store: &Store, request: &PageRequest) -> qcf_store::Result<Option<Page>> {
     let PageRequest { log, length, start, end } = *request;
-    let Some(proof) = store.prove_range(log.period, log.mailbox, length, start..end)? else {
-        return Ok(None);
-    };
-    Ok(store
-        .read_records(log.period, log.mailbox, start..end)?
-        .map(|records| Page { proof, records }))
+    // Both reads run before either result is used, so that all of the page's damage is listed.
+    let proof = store.prove_range(log.period, log.mailbox, length, start..end);
+    let records = store.read_records(log.period, log.mailbox, start..end);
+    match proof.and_then(|proof| Ok(proof.zip(records?))) {
+        Err(error) if error.is_corrupt() => Ok(None),
+        parts => Ok(parts?.map(|(proof, records)| Page { proof, records })),
+    }
+}
+
+/// Returns the ledger of the verified `summary`, and the unexpired records that `base` lacks.
+pub fn read_state(
+    network: &Network,
+    store: &Store,
+    base: &Ledger,
+    summary: &Summary,
+) -> anyhow::Result<(Ledger, RecordIndex)> {
+    let ledger = summary.restore_ledger(network, store)?;
+    let index = RecordIndex::collect(network, store, base, &ledger)?;
+    Ok((ledger, index))
+}
+
+pub fn is_corrupt(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(qcf_store::Error::is_corrupt)
 }
 
 /// Starts `operation` on a thread that may block.
@@ -128,46 +233,64 @@ pub fn run_blocking<
     context: &E,
     operation: F,
 ) -> impl Future<Output = anyhow::Result<T>> + Send + use<T, E, F> {
-    let task = context.child("blocking").shared(true).spawn(|_| async move { operation() });
+    run_task(context.child("blocking").shared(true), operation)
+}
+
+fn run_task<T: Send + 'static, E: Runtime, F: FnOnce() -> anyhow::Result<T> + Send + 'static>(
+    context: E,
+    operation: F,
+) -> impl Future<Output = anyhow::Result<T>> + Send + use<T, E, F> {
+    let task = context.spawn(|_| async move { operation() });
     async move { task.await.context("a disk operation was aborted")? }
 }
 
-fn open_store(path: &Path, mut network: Network) -> anyhow::Result<(Store, Recovered)> {
-    let (store, metadata) = Store::open(path)?;
-    let genesis = Ledger::create_genesis(&network);
-    let (mut checkpoint, mut ledger) = (None, genesis.clone());
-    if let Some(metadata) = metadata {
-        let Snapshot { network_id, links, summary } = decode_versioned(&metadata)?;
-        ensure!(network_id == *network.get_id(), "the data belongs to network {network_id}");
-        links.into_iter().try_for_each(|link| network.add_link(link))?;
-        summary.verify(&network)?;
-        ledger = summary.restore_ledger(&network, &store)?;
-        checkpoint = Some(summary.checkpoint);
+fn recover_snapshot(
+    store: &Store,
+    metadata: Option<&[u8]>,
+    network: Network,
+) -> anyhow::Result<Recovered> {
+    let mut recovered = Recovered {
+        checkpoint: None,
+        ledger: Ledger::create_genesis(&network),
+        index: RecordIndex::default(),
+        unrestored_summary: None,
+        entries: Vec::new(),
+        network,
+    };
+    let Some(metadata) = metadata else { return Ok(recovered) };
+    let (Snapshot { network_id, links, summary }, network) =
+        (decode_versioned(metadata)?, &mut recovered.network);
+    ensure!(network_id == *network.get_id(), "the data belongs to network {network_id}");
+    links.into_iter().try_for_each(|link| network.add_link(link))?;
+    summary.verify(network)?;
+    match read_state(network, store, &recovered.ledger, &summary) {
+        Err(error) if is_corrupt(&error) => recovered.unrestored_summary = Some(Arc::new(summary)),
+        state => {
+            (recovered.ledger, recovered.index) = state?;
+            recovered.checkpoint = Some(summary.checkpoint);
+        }
     }
-    let index = RecordIndex::collect(&network, &store, &genesis, &ledger)?;
-    Ok((store, Recovered { network, checkpoint, ledger, index, entries: Vec::new() }))
+    Ok(recovered)
 }
 
-/// Calls `open` on the subdirectory `name`, and again on an empty one if that is corrupt. The
-/// corrupt files are kept, in case no peer has the data either.
-fn open_or_replace<T>(
-    directory: &Path,
-    name: &str,
-    open: impl Fn(&Path) -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
-    let (path, quarantine) = (directory.join(name), directory.join(QUARANTINE_NAME));
-    match open(&path) {
-        Err(error) if error.downcast_ref().is_some_and(qcf_store::Error::is_corrupt) => {
-            tracing::error!(%error, "moving {name} to {}; fetching it again from the peers", quarantine.display());
+/// Replaces a store that cannot be opened, as when a period file is missing, with an empty one that
+/// the server refills from its peers. The old files are kept, in case no peer has the data either.
+fn open_or_replace_store(
+    path: &Path,
+    quarantine: &Path,
+) -> anyhow::Result<(Store, Option<Vec<u8>>)> {
+    match Store::open(path) {
+        Err(error) if error.is_corrupt() => {
+            tracing::error!(%error, "moving the mailbox logs to {}; fetching them again from the peers", quarantine.display());
             // An earlier copy is the fuller one, since the server has not caught up since.
-            let result = match quarantine.join(name) {
-                target if target.exists() => fs::remove_dir_all(&path),
-                target => fs::create_dir_all(&quarantine).and_then(|()| fs::rename(&path, target)),
+            let result = match quarantine.join("mailboxes") {
+                target if target.exists() => fs::remove_dir_all(path),
+                target => fs::create_dir_all(quarantine).and_then(|()| fs::rename(path, target)),
             };
             result.with_context(|| format!("cannot move the corrupt {}", path.display()))?;
-            open(&path)
+            Ok(Store::open(path)?)
         }
-        result => result,
+        result => Ok(result?),
     }
 }
 
@@ -178,5 +301,42 @@ fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> anyhow::Result<T> {
             bail!("data format version {version} is not supported by this release")
         }
         None => bail!("a stored entry is empty"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Barrier, time::Duration};
+
+    use commonware_runtime::{Runner, tokio as runtime};
+    use qcf_protocol::{Body, testing::TestNetwork};
+
+    use super::*;
+    use crate::ledger::Executor;
+
+    #[test]
+    fn a_block_is_synced_while_reads_occupy_every_blocking_thread() {
+        let (directory, network) =
+            (tempfile::tempdir().unwrap(), TestNetwork::new(4, 2, 1).network);
+        let (disk, Recovered { ledger, .. }) =
+            Disk::open(&directory.path().join("data"), network.clone()).unwrap();
+        let executor = Executor::new(&network, &ledger, 1, ledger.time_ms + 1).unwrap();
+        let block = executor.build_block(Body::default()).unwrap().block;
+        let config = runtime::Config::new()
+            .with_storage_directory(directory.path().join("votes"))
+            .with_max_blocking_threads(2);
+        runtime::Runner::new(config).start(|context| async move {
+            let barrier = Arc::new(Barrier::new(3));
+            let start_read = |barrier: Arc<Barrier>| {
+                run_blocking(&context, move || Ok([barrier.wait(), barrier.wait()]))
+            };
+            let reads = [start_read(barrier.clone()), start_read(barrier.clone())];
+            barrier.wait();
+            let save = disk.save_block(&context, block, || ());
+            let result = tokio::time::timeout(Duration::from_secs(20), save).await;
+            barrier.wait();
+            futures::future::try_join_all(reads).await.unwrap();
+            result.expect("the sync waited for a read").unwrap();
+        });
     }
 }

@@ -36,6 +36,9 @@ pub struct ReplicaHandle {
     pub(super) tip: watch::Receiver<Option<Arc<Tip>>>,
     pub(super) status: watch::Receiver<Status>,
     pub(super) store: Arc<Store>,
+    /// Ends the process after a read has failed other than by damage. It is full only if it holds
+    /// such an error already.
+    pub(super) storage_errors: mpsc::Sender<qcf_store::Error>,
     pub(super) round_trip: Duration,
 }
 
@@ -44,8 +47,6 @@ pub(super) enum Command {
     CommitNonce(Nonce, NonceReply),
     /// A verified change.
     ProposeChange(Box<Change>),
-    /// Reading the store failed, which ends the process.
-    Fail(qcf_store::Error),
 }
 
 impl Tip {
@@ -158,7 +159,7 @@ impl ReplicaHandle {
 
     fn read_stored_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
         let page = read_page(&self.store, request).unwrap_or_else(|error| {
-            let _ = self.send_command(Command::Fail(error));
+            let _ = self.storage_errors.try_send(error);
             None
         });
         page.ok_or(Rejection::Unavailable)

@@ -236,7 +236,7 @@ impl<E: Runtime> Replica<E> {
                 list_blocks(&self.chain, &digest, above_height)
             }
             Query::Records { digest, indexes } => list_records(&self.chain, &digest, &indexes),
-            Query::Summary | Query::Pages(_) => {
+            Query::Summary | Query::Pages(_) | Query::Extent { .. } => {
                 let (peers, replica) = (self.peers.clone(), self.handle.clone());
                 return Ok(Dispatch::Run(Job::Read { id, query, peer, peers, replica }));
             }
@@ -318,6 +318,13 @@ impl<E: Runtime> Replica<E> {
                 if !self.chain.insert_ancestry(digest, blocks, self.epoch.number, views) {
                     self.block_peer(peer, Violation::ForgedBlock);
                 }
+            }
+            (_, Query::Extent { extent, length }, response) => {
+                let copy = match response {
+                    Some(QueryResponse::Extent(copy)) => Some(copy),
+                    _ => None,
+                };
+                self.repairer.receive_copy(peer, extent, length, copy);
             }
             (_, Query::Records { indexes, .. }, Some(QueryResponse::Records(submissions))) => {
                 let requested = submissions.into_iter().take(indexes.len());

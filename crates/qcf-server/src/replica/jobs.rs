@@ -15,7 +15,7 @@ use super::{
         PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage, decode_message,
     },
     peers::{Peers, PendingQuery},
-    responder::{create_summary, read_pages},
+    responder::{create_summary, read_extent, read_pages},
 };
 
 pub enum Job {
@@ -34,7 +34,7 @@ pub enum Job {
         sent_ms: u64,
         known_height: u64,
     },
-    /// Answers a query for pages or a summary.
+    /// Answers a query for pages, an extent or a summary.
     Read {
         id: u64,
         query: Query,
@@ -94,6 +94,9 @@ impl Job {
             Self::Read { id, query, peer, peers, replica } => {
                 let response = match query {
                     Query::Pages(requests) => read_pages(&replica.store, &requests)?,
+                    Query::Extent { extent, length } => {
+                        read_extent(&replica.store, extent, length)?
+                    }
                     _ => replica.get_tip().map(|tip| create_summary(&tip)),
                 };
                 Ok(Checked::Responded(peers.send_response(peer, id, response)))

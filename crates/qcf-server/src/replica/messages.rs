@@ -18,6 +18,7 @@ use qcf_protocol::{
     codec,
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
 };
+use qcf_store::{ExtentId, MAX_COPY_SIZE};
 
 pub use super::{
     mempool::MAX_OWN_RECORD_COUNT as MAX_PENDING_RECORD_COUNT,
@@ -83,6 +84,7 @@ pub enum QueryKind {
     Summary,
     Pages,
     Records,
+    Extent,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -106,6 +108,11 @@ pub enum Query {
         #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")]
         indexes: Vec<u32>,
     },
+    /// The stored bytes with which the sender repairs `extent` against a head of `length` records.
+    Extent {
+        extent: ExtentId,
+        length: u64,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -117,6 +124,7 @@ pub enum QueryResponse {
     Records(
         #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")] Vec<Submission>,
     ),
+    Extent(#[borsh(deserialize_with = "read_list::<_, _, MAX_COPY_SIZE>")] Vec<u8>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -140,6 +148,7 @@ impl Query {
             Self::Summary => QueryKind::Summary,
             Self::Pages(_) => QueryKind::Pages,
             Self::Records { .. } => QueryKind::Records,
+            Self::Extent { .. } => QueryKind::Extent,
         }
     }
 }

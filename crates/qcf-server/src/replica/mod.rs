@@ -34,6 +34,7 @@ mod nonces;
 mod peers;
 mod pending_pool;
 mod recovery;
+mod repair;
 mod responder;
 mod status;
 mod status_poller;
@@ -51,8 +52,9 @@ use std::{
 };
 
 pub use admission::{Lane, LaneLimits, MessageKind};
-use anyhow::{Context, bail};
+use anyhow::Context;
 use commonware_runtime::reschedule;
+pub use disk::StorageStatus;
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,
@@ -62,6 +64,7 @@ pub use handle::{ReplicaHandle, Tip};
 pub use key_source::KeySource;
 use qcf_consensus::{EngineEvent, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
 use qcf_protocol::{Digest, Network};
+use qcf_store::ExtentId;
 pub use status::{State, Status};
 use tokio::sync::{mpsc, watch};
 
@@ -84,6 +87,7 @@ use self::{
     mode::{Mode, ModeConditions},
     peers::Peers,
     pending_pool::{ChainView, PendingPool},
+    repair::{Repairer, run_scrub},
     status_poller::StatusPoller,
     time::{RoundTrips, Time, to_unix_ms},
     transfer::{StateTransfer, Transferred},
@@ -148,6 +152,7 @@ pub struct Replica<E: Runtime> {
     fetcher: BlockFetcher,
     status_poller: StatusPoller,
     transfer: StateTransfer,
+    repairer: Repairer,
     fence: SigningFence,
     clock_monitor: ClockMonitor,
 }
@@ -167,6 +172,7 @@ enum Completion {
     WorkChecked(WorkCheckResult),
     Job { lane: Lane, peer: PeerKey, checked: Checked, cost: Duration },
     Transferred(Option<Box<Transferred>>),
+    RepairAttempted { extent: ExtentId, is_repaired: bool },
 }
 
 enum Input {
@@ -207,11 +213,12 @@ impl<E: Runtime> Replica<E> {
         for link in keys.load_links()? {
             network.add_link(link).context("key_directory belongs to another network")?;
         }
-        let (disk, Recovered { network, checkpoint, ledger, index, entries }) =
+        let (disk, Recovered { network, checkpoint, ledger, index, unrestored_summary, entries }) =
             Disk::open(&data_directory, network).with_context(|| {
                 format!("cannot open data_directory {}", data_directory.display())
             })?;
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
+        let (storage_errors, mut error_receiver) = mpsc::channel(1);
         let (commits, commit_receiver) = mpsc::channel(COMMIT_QUEUE_CAPACITY);
         let ((tip_sender, tip), (status_sender, status)) =
             (watch::channel(None), watch::channel(Status::default()));
@@ -225,6 +232,7 @@ impl<E: Runtime> Replica<E> {
                 tip,
                 status,
                 store: disk.store.clone(),
+                storage_errors,
                 round_trip: timeouts.round_trip,
             },
             commands: Some(commands),
@@ -241,7 +249,8 @@ impl<E: Runtime> Replica<E> {
             finalizer: Finalizer::new(&time),
             fetcher: BlockFetcher::default(),
             status_poller: StatusPoller::default(),
-            transfer: StateTransfer::default(),
+            transfer: StateTransfer::new(unrestored_summary),
+            repairer: Repairer::default(),
             fence: SigningFence::default(),
             clock_monitor: ClockMonitor::default(),
             context,
@@ -265,6 +274,13 @@ impl<E: Runtime> Replica<E> {
             .child("committer")
             .spawn(|context| committer.run(context, commit_receiver));
         replica.tasks.push(task.map(|result| result?.map(|()| Completion::Nothing)).boxed());
+        let disk = replica.disk.clone();
+        let task = replica.context.child("scrub").spawn(|context| run_scrub(context, disk));
+        replica.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
+        let read_error = async move {
+            Err(error_receiver.recv().await.context("the replica has stopped")?.into())
+        };
+        replica.tasks.push(read_error.boxed());
         if let Some(checkpoint) = checkpoint {
             replica.finalizer.set_checkpoint(checkpoint.clone(), &replica.chain, &time);
             replica.publish_commit(checkpoint, Vec::new())?;
@@ -285,6 +301,7 @@ impl<E: Runtime> Replica<E> {
             .ready_chunks(INPUT_BATCH_SIZE);
         let (mut next_tick_ms, mut timer_ms, mut has_backlog) = (0, u64::MAX, false);
         let mut timer = Box::pin(self.context.sleep(Duration::ZERO));
+        self.poll_state_transfer();
         self.reconcile_engine();
         loop {
             let event = tokio::select! {
@@ -351,7 +368,7 @@ impl<E: Runtime> Replica<E> {
                 for input in inputs {
                     match input {
                         Input::Peer(message) => self.admit_message(message),
-                        Input::Client(command) => self.handle_command(command)?,
+                        Input::Client(command) => self.handle_command(command),
                     }
                 }
             }
@@ -360,7 +377,7 @@ impl<E: Runtime> Replica<E> {
         Ok(())
     }
 
-    fn handle_command(&mut self, command: Command) -> anyhow::Result<()> {
+    fn handle_command(&mut self, command: Command) {
         match command {
             Command::Submit(candidate, reply) => {
                 let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
@@ -368,9 +385,7 @@ impl<E: Runtime> Replica<E> {
             }
             Command::CommitNonce(nonce, reply) => self.pending.nonces.insert(nonce, reply),
             Command::ProposeChange(change) => self.propose_change(change),
-            Command::Fail(error) => bail!(error),
         }
-        Ok(())
     }
 
     fn handle_completion(&mut self, completion: Completion) -> anyhow::Result<()> {
@@ -382,6 +397,10 @@ impl<E: Runtime> Replica<E> {
                 self.finish_item(lane, peer, checked, cost)?
             }
             Completion::Transferred(transferred) => self.finish_transfer(transferred)?,
+            Completion::RepairAttempted { extent, is_repaired } => {
+                self.repairer.finish_attempt(extent, is_repaired);
+                self.start_repairs();
+            }
         }
         Ok(())
     }
@@ -390,6 +409,7 @@ impl<E: Runtime> Replica<E> {
     fn poll_components(&mut self) -> anyhow::Result<Option<u64>> {
         self.poll_voter();
         self.poll_finalizer()?;
+        self.poll_repairer();
         self.reconcile_engine();
         let deadlines_ms = [
             self.poll_block_builder(),
@@ -408,6 +428,7 @@ impl<E: Runtime> Replica<E> {
         self.peers.remove_expired_queries(&self.time);
         self.poll_peer_status();
         self.poll_state_transfer();
+        self.start_repairs();
         self.poll_fence();
         let committed_view = self.finalizer.get_committed_view(&self.epoch);
         self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit());

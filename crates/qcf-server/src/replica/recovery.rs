@@ -132,10 +132,11 @@ impl<E: Runtime> Replica<E> {
             network: self.epoch.network.clone(),
             peers: self.peers.clone(),
             sources: sources.collect(),
-            store: self.disk.store.clone(),
+            disk: self.disk.clone(),
             timeouts: self.time.timeouts,
             base,
             min_height,
+            stored_summary: self.transfer.get_stored_summary().cloned(),
         };
         let task = self.context.child("transfer").spawn(|context| download.run(context));
         self.tasks
@@ -148,10 +149,20 @@ impl<E: Runtime> Replica<E> {
         transferred: Option<Box<Transferred>>,
     ) -> anyhow::Result<()> {
         self.transfer.finish_transfer(&self.time);
-        let Some(transferred) = transferred else { return Ok(()) };
+        let Some(transferred) = transferred else {
+            if self.transfer.get_stored_summary().is_some() {
+                self.poll_state_transfer();
+            }
+            return Ok(());
+        };
         let Transferred { checkpoint, ledger, index } = *transferred;
-        tracing::info!(height = ledger.height, "transferred the state");
-        self.status.state_transfers_total += 1;
+        let stored_summary = self.transfer.get_stored_summary();
+        if stored_summary.is_some_and(|summary| summary.checkpoint.header == checkpoint.header) {
+            tracing::info!(height = ledger.height, "restored the state after its repair");
+        } else {
+            tracing::info!(height = ledger.height, "transferred the state");
+            self.status.state_transfers_total += 1;
+        }
         self.chain.commit_transfer(Arc::new(ledger), index);
         self.finalizer.set_checkpoint(checkpoint.clone(), &self.chain, &self.time);
         self.publish_commit(checkpoint, Vec::new())

@@ -2,7 +2,7 @@
 
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
 use qcf_protocol::{Digest, PageRequest, constants::RECORD_SIZE};
-use qcf_store::Store;
+use qcf_store::{ExtentId, MAX_COPY_SIZE, Store};
 
 use super::{
     Tip,
@@ -70,4 +70,14 @@ pub fn read_pages(
     costs::record_disk_reads(requests.len(), record_count as usize * RECORD_SIZE);
     let pages = requests.iter().map(|request| read_page(store, request));
     Ok(pages.collect::<Result<Option<_>, _>>()?.map(QueryResponse::Pages))
+}
+
+/// Blocks on the disk. The reads are those of one page and its proof.
+pub fn read_extent(
+    store: &Store,
+    extent: ExtentId,
+    length: u64,
+) -> qcf_store::Result<Option<QueryResponse>> {
+    costs::record_disk_reads(1, MAX_COPY_SIZE);
+    Ok(store.read_copy(extent, length)?.map(QueryResponse::Extent))
 }

@@ -4,7 +4,7 @@ use qcf_consensus::Runtime;
 use qcf_protocol::ServerIndex;
 use serde::{Deserialize, Serialize};
 
-use super::{Mode, Replica, clock_monitor::ClockReport};
+use super::{Mode, Replica, StorageStatus, clock_monitor::ClockReport};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -55,6 +55,8 @@ pub struct Status {
     /// Every message to a peer, once for each recipient.
     pub peer_messages_total: u64,
     pub peer_bytes_total: u64,
+    #[serde(default)]
+    pub storage: StorageStatus,
 }
 
 impl<E: Runtime> Replica<E> {
@@ -84,6 +86,7 @@ impl<E: Runtime> Replica<E> {
             queued_peer_bytes: self.admission.get_queued_size() as u64,
             timeout_factor: self.supervisor.get_timeout_factor(),
             dropped_peer_messages_total: self.admission.get_dropped_message_count(),
+            storage: self.disk.get_status(),
             ..self.status
         };
         self.peers.write_counters(&mut self.status);

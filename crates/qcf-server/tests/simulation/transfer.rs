@@ -1,4 +1,4 @@
-//! State transfer from peers that lie or fall silent, and repair after damage to each kind of file.
+//! State transfer from peers that lie or fall silent.
 
 use std::sync::{
     Arc,
@@ -111,61 +111,6 @@ fn a_wiped_server_transfers_from_a_member_that_its_network_file_lacks() {
     });
 }
 
-#[test]
-fn repairs_each_kind_of_damaged_file() {
-    Setup::new(4).run(async |cluster| {
-        preload_records(cluster, 800).await;
-        // The snapshot, a block, an owner table and a record.
-        let cases = [
-            ("mailboxes/snapshot", 100),
-            ("blocks/segment-0000000000", 40),
-            ("mailboxes/period-0", 0),
-            ("mailboxes/period-0", 4200),
-        ];
-        for (path, offset) in cases {
-            cluster.crash_server(0).await;
-            cluster.servers[0].disk.flip_bit(path, offset);
-            cluster.start_server(0).await;
-            cluster.check_convergence().await;
-            cluster
-                .wait_until("the corrupt files are deleted", 15_000, |cluster| {
-                    !has_quarantine(cluster)
-                })
-                .await;
-        }
-
-        // A running server finds the damage when a client reads the record.
-        cluster.servers[0].disk.flip_bit("mailboxes/period-0", 4200);
-        assert!(!cluster.audit_server(0));
-        cluster.check_convergence().await;
-        assert_eq!(cluster.servers[0].errors.len(), 1);
-    });
-}
-
-#[test]
-fn keeps_corrupt_files_and_answers_nothing_while_no_peer_is_reachable() {
-    Setup::new(4).run(async |cluster| {
-        cluster.run_for(2000).await;
-        cluster.peers.lock().conditions.cut_links = (1..4).map(|peer| (peer, 0)).collect();
-        cluster.crash_server(0).await;
-        cluster.servers[0].disk.flip_bit("mailboxes/snapshot", 20);
-        cluster.servers[0].disk.flip_bit("blocks/segment-0000000000", 40);
-        cluster.start_server(0).await;
-        cluster.run_for(12_000).await;
-        assert!(has_quarantine(cluster));
-        assert!(cluster.get_replica(0).unwrap().get_serving_tip().is_err());
-        cluster.peers.lock().conditions.cut_links.clear();
-        cluster.check_convergence().await;
-        cluster
-            .wait_until("the corrupt files are deleted", 15_000, |cluster| !has_quarantine(cluster))
-            .await;
-    });
-}
-
-fn has_quarantine(cluster: &Cluster) -> bool {
-    cluster.servers[0].disk.data.path().join("damaged").exists()
-}
-
 /// Saves `count` records, and runs until the peers hold no block from the start.
 async fn preload_records(cluster: &mut Cluster, count: usize) {
     cluster.check_convergence().await;
@@ -188,7 +133,7 @@ async fn wipe_server(cluster: &mut Cluster, server: usize) {
 }
 
 /// Passes the sender and content of each answer to a query through `alter`, which may drop it.
-fn alter_answers(
+pub fn alter_answers(
     cluster: &Cluster,
     alter: impl Fn(usize, QueryResponse) -> Option<QueryResponse> + Send + 'static,
 ) {

@@ -62,6 +62,7 @@ struct Device {
     remaining_call_count: Option<u64>,
     has_failed: bool,
     is_full: bool,
+    is_detached: bool,
     /// The path and block index of each unreadable block.
     bad_blocks: BTreeSet<(PathBuf, u64)>,
     counters: Counters,
@@ -106,6 +107,11 @@ impl FaultyDisk {
     /// While `is_full`, creating or extending a file fails with `ENOSPC`.
     pub fn set_full(&self, is_full: bool) {
         self.device.lock().is_full = is_full;
+    }
+
+    /// While `is_detached`, reads and writes fail with `ENXIO`, which is not a sign of damage.
+    pub fn set_detached(&self, is_detached: bool) {
+        self.device.lock().is_detached = is_detached;
     }
 
     /// Makes the 4,096-byte blocks that overlap `offsets` unreadable in the file at `path`, which is
@@ -153,6 +159,9 @@ impl Device {
     }
 
     fn admit_read(&self, path: &Path, offsets: &Range<u64>) -> io::Result<()> {
+        if self.is_detached {
+            return Err(Errno::NXIO.into());
+        }
         let blocks = list_blocks(offsets);
         let keys = (path.to_owned(), blocks.start)..(path.to_owned(), blocks.end);
         if self.bad_blocks.range(keys).next().is_some() { Err(Errno::IO.into()) } else { Ok(()) }

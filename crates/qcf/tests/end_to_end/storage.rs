@@ -1,8 +1,16 @@
 //! Servers whose disk fills up or returns damaged data.
 
-use std::fs;
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
-use qcf::cluster::{Program, ServerState};
+use qcf::{
+    admin_client::fetch_text,
+    cluster::{Program, ServerState},
+};
+use serde_json::Value;
 
 use crate::harness::{TestCluster, wait_until};
 
@@ -31,17 +39,14 @@ fn a_server_stops_on_a_full_disk_and_resumes_with_room() {
 }
 
 #[test]
-fn a_server_refills_a_corrupt_store_from_its_peers() {
+fn a_server_refills_a_store_that_it_cannot_open_from_its_peers() {
     let cluster = TestCluster::launch(4);
     let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
     reporter.register(ADDRESS);
     source.send(ADDRESS, "before the damage");
     cluster.kill_servers(&[3]);
-    let data_directory = cluster.load_server_config(3).unwrap().data_directory;
-    for name in ["mailboxes/snapshot", "blocks/segment-0000000000"] {
-        let mut content = fs::read(data_directory.join(name)).unwrap();
-        content[12] ^= 1;
-        fs::write(data_directory.join(name), content).unwrap();
+    for path in list_files(&cluster, 3, "") {
+        fs::write(path, "damaged").unwrap();
     }
 
     cluster.start_server(3).unwrap();
@@ -51,4 +56,60 @@ fn a_server_refills_a_corrupt_store_from_its_peers() {
     cluster.kill_servers(&[0]);
     source.send(ADDRESS, "with its vote");
     assert_eq!(reporter.fetch_notes(), ["before the damage", "with its vote"]);
+}
+
+#[test]
+fn a_flipped_bit_on_every_server_heals_while_they_run_and_when_they_start() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(ADDRESS);
+    let notes = ["first", "second", "third"];
+    notes.iter().for_each(|note| _ = source.send(ADDRESS, note));
+    let segments: Vec<_> = (0..4).flat_map(|i| list_files(&cluster, i, "segment")).collect();
+    wait_until("the snapshots hold the records", || !segments.iter().any(|path| path.exists()));
+    let get_count = |index: usize, name: &str| {
+        let status = fetch_text(cluster.get_topology().servers[index].admin, "/status").unwrap();
+        serde_json::from_str::<Value>(&status).unwrap()["storage"][name].as_u64().unwrap()
+    };
+
+    // The notice and the three requests fill the first extent, and each server loses another one.
+    let flip_record = |index: usize| {
+        flip_bit(&list_files(&cluster, index, "period")[0], 4096 + 332 * index as u64 + 100);
+    };
+    (0..4).for_each(flip_record);
+    assert_eq!(reporter.fetch_notes(), notes);
+    wait_until("every server is repaired", || (0..4).all(|i| get_count(i, "repairs_total") == 1));
+
+    // With that record, a bit in the snapshot, an owner table or the block log.
+    for (prefix, offset) in [("snapshot", 40), ("period", 0), ("segment", 10)] {
+        cluster.kill_servers(&[0, 1, 2, 3]);
+        for index in 0..4 {
+            flip_bit(&list_files(&cluster, index, prefix)[0], offset + index as u64);
+            flip_record(index);
+            cluster.start_server(index).unwrap();
+        }
+        for index in 0..4 {
+            cluster.wait_for_server(index, ServerState::Active);
+            let names = ["repairs_total", "block_log_damage_total"];
+            assert_eq!(names.map(|name| get_count(index, name)).iter().sum::<u64>(), 2, "{prefix}");
+        }
+        source.send(ADDRESS, prefix);
+        assert_eq!(reporter.fetch_notes(), [prefix]);
+    }
+}
+
+/// Returns the sorted paths of the data files of server `index` whose names start with `prefix`.
+fn list_files(cluster: &TestCluster, index: usize, prefix: &str) -> Vec<PathBuf> {
+    let directory = cluster.load_server_config(index).unwrap().data_directory;
+    let entries = ["blocks", "mailboxes"].map(|name| fs::read_dir(directory.join(name)).unwrap());
+    let mut paths: Vec<_> = entries.into_iter().flatten().map(|e| e.unwrap().path()).collect();
+    paths.retain(|path| path.file_name().unwrap().to_str().unwrap().starts_with(prefix));
+    paths.sort();
+    paths
+}
+
+fn flip_bit(path: &Path, offset: u64) {
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
 }

@@ -110,6 +110,7 @@ impl MessageKind {
                         + MAX_BATCH_PAGE_COUNT * PAGE_PROOF_SIZE
                 }
                 Self::Response(QueryKind::Records) => SUBMISSIONS_SIZE,
+                Self::Response(QueryKind::Extent) => qcf_store::MAX_COPY_SIZE,
             }
     }
 
@@ -118,7 +119,7 @@ impl MessageKind {
         Some(match self {
             Self::Engine => return None,
             Self::CompactProposal
-            | Self::Response(QueryKind::Pages | QueryKind::Records)
+            | Self::Response(QueryKind::Pages | QueryKind::Records | QueryKind::Extent)
             | Self::Refusal => Lane::Blocks,
             Self::CompactProposalWithChange
             | Self::WholeProposal
@@ -126,7 +127,7 @@ impl MessageKind {
             Self::PendingRecords => Lane::Gossip,
             Self::PendingChange => Lane::GossipChecks,
             Self::EpochEnd | Self::Response(QueryKind::Status) => Lane::RecoveryChecks,
-            Self::Query(QueryKind::Pages | QueryKind::Summary) => Lane::Reads,
+            Self::Query(QueryKind::Pages | QueryKind::Summary | QueryKind::Extent) => Lane::Reads,
             Self::Query(_) => Lane::Queries,
         })
     }

@@ -12,15 +12,15 @@ use futures::{
 };
 use qcf_consensus::{PeerKey, Runtime, Timeouts};
 use qcf_protocol::{Checkpoint, Network, Page, PageRequest};
-use qcf_store::Store;
 use rand::seq::SliceRandom;
 
 use super::window::{Batch, Outcome, Window};
 use crate::ledger::{Ledger, RecordIndex, Summary};
 use crate::replica::{
-    disk::run_blocking,
+    disk::{Disk, run_blocking},
     messages::{Query, QueryResponse},
     peers::Peers,
+    repair::restore_state,
     time::RoundTrips,
 };
 
@@ -39,11 +39,13 @@ pub struct Download {
     pub peers: Arc<Peers>,
     /// Every other member of the roster, each with whether it was heard recently.
     pub sources: Vec<(PeerKey, bool)>,
-    pub store: Arc<Store>,
+    pub disk: Disk,
     pub timeouts: Timeouts,
     /// The committed state before the transfer.
     pub base: Arc<Ledger>,
     pub min_height: u64,
+    /// A state that the store holds but for some damage. It is tried before any peer's.
+    pub stored_summary: Option<Arc<Summary>>,
 }
 
 pub struct Transferred {
@@ -57,6 +59,11 @@ impl Download {
     /// Returns `None` if no source supplies the summary or some page, as when the page's period was
     /// deleted meanwhile; the caller tries again.
     pub async fn run(mut self, mut context: impl Runtime) -> anyhow::Result<Option<Transferred>> {
+        if let Some(summary) = self.stored_summary.clone()
+            && let Some(restored) = self.restore_state(&context, summary).await?
+        {
+            return Ok(Some(restored));
+        }
         self.sources.shuffle(&mut context);
         self.sources.sort_by_key(|&(_, is_live)| !is_live);
         let sources: Vec<_> = self.sources.iter().map(|&(key, _)| key).collect();
@@ -64,12 +71,15 @@ impl Download {
         if !self.copy_logs(&context, &sources, &summary).await? {
             return Ok(None);
         }
-        let restore = move || {
-            let ledger = summary.restore_ledger(&self.network, &self.store)?;
-            let index = RecordIndex::collect(&self.network, &self.store, &self.base, &ledger)?;
-            Ok(Some(Transferred { checkpoint: summary.checkpoint, ledger, index }))
-        };
-        run_blocking(&context, restore).await
+        self.restore_state(&context, Arc::new(summary)).await
+    }
+
+    async fn restore_state(
+        &self,
+        context: &impl Runtime,
+        summary: Arc<Summary>,
+    ) -> anyhow::Result<Option<Transferred>> {
+        restore_state(context, &self.disk, &self.network, &self.base, summary, self.timeouts).await
     }
 
     async fn find_summary(
@@ -104,7 +114,7 @@ impl Download {
     ) -> anyhow::Result<bool> {
         let logs = summary
             .list_heads(&self.network)
-            .map(|(log, head)| (log, *head, self.store.get_length(log.period, log.mailbox)));
+            .map(|(log, head)| (log, *head, self.disk.store.get_length(log.period, log.mailbox)));
         let mut window = Window::new(logs, sources, self.timeouts.get_retry_interval());
         let (mut queries, mut syncs) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut progress_time, mut unsynced_count) = (context.current(), 0);
@@ -138,7 +148,7 @@ impl Download {
             }
             unsynced_count += self.store_pages(context, window.take_pages()).await?;
             if unsynced_count >= SYNC_RECORD_COUNT && syncs.is_empty() {
-                let store = self.store.clone();
+                let store = self.disk.store.clone();
                 syncs.push(run_blocking(context, move || Ok(store.sync()?)));
                 unsynced_count = 0;
             }
@@ -175,7 +185,7 @@ impl Download {
         context: &impl Runtime,
         pages: Vec<(PageRequest, Page)>,
     ) -> anyhow::Result<usize> {
-        let store = self.store.clone();
+        let store = self.disk.store.clone();
         let append = move || {
             for (PageRequest { log, start, .. }, page) in &pages {
                 store.append(log.period, log.mailbox, *start, &page.records)?;

@@ -3,11 +3,14 @@
 mod download;
 mod window;
 
+use std::sync::Arc;
+
 pub use self::{
     download::{Download, Transferred},
     window::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
 };
 use super::{chain::RETAINED_BLOCK_COUNT, finalizer::STALL_DURATION, time::Time};
+use crate::ledger::Summary;
 
 /// A server further behind transfers the state, since its peers are about to drop the blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = RETAINED_BLOCK_COUNT * 2 / 3;
@@ -23,6 +26,9 @@ pub struct StateTransfer {
     /// When the committed height last grew or was at `known_height`, or a transfer ended.
     progress_ms: u64,
     is_running: bool,
+    /// The state of this server's snapshot, while damage keeps it from being read. Transfers then
+    /// follow each other without a pause, so that no earlier state is ever committed or served.
+    stored_summary: Option<Arc<Summary>>,
 }
 
 pub struct TransferConditions {
@@ -39,6 +45,15 @@ pub struct StartTransfer {
 }
 
 impl StateTransfer {
+    pub fn new(stored_summary: Option<Arc<Summary>>) -> Self {
+        let known_height = stored_summary.as_ref().map_or(0, |s| s.checkpoint.header.height);
+        Self { known_height, stored_summary, ..Self::default() }
+    }
+
+    pub fn get_stored_summary(&self) -> Option<&Arc<Summary>> {
+        self.stored_summary.as_ref()
+    }
+
     pub fn is_running(&self) -> bool {
         self.is_running
     }
@@ -66,12 +81,15 @@ impl StateTransfer {
         self.committed_height = committed_height;
         let is_stalled = self.progress_ms < time.subtract(STALL_DURATION);
         let is_needed = gap > MAX_FETCHED_BLOCK_COUNT || is_stalled || !is_in_latest_epoch;
-        if self.is_running || !is_needed || !can_start {
+        let stored_height = self.stored_summary.as_ref().map_or(0, |s| s.checkpoint.header.height);
+        let is_restoring = committed_height < stored_height;
+        self.stored_summary.take_if(|_| !is_restoring);
+        if self.is_running || !(is_restoring || (is_needed && can_start)) {
             return None;
         }
         self.is_running = true;
         let min_height = self.known_height.saturating_sub(HEIGHT_TOLERANCE);
-        Some(StartTransfer { min_height: min_height.max(committed_height + 1) })
+        Some(StartTransfer { min_height: min_height.max(committed_height + 1).max(stored_height) })
     }
 
     pub fn finish_transfer(&mut self, time: &Time) {

@@ -80,6 +80,7 @@ fn the_store_opens_at_the_last_confirmed_snapshot_or_the_next() {
     cut_power_at_every_call(workload, |path, confirmed_round| {
         let (store, metadata) = Store::open(path).unwrap();
         let round = metadata.map(|metadata| metadata[0]);
+        assert!(round.is_none() || store.get_damage_counts().found == 0);
         assert!(round >= *confirmed_round, "opened round {round:?} of {confirmed_round:?}");
         let round = round?;
         for period in 0..=u32::from(round / 2) {
@@ -115,12 +116,69 @@ fn the_block_log_keeps_every_synced_entry() {
         Ok(())
     };
     cut_power_at_every_call(workload, |path, &(pruned_count, synced_count)| {
-        let (_, mut entries) = BlockLog::open(path).unwrap();
+        let (log, mut entries) = BlockLog::open(path).unwrap();
+        assert_eq!(log.get_damage_count(), 0);
         entries.retain(|entry| entry[0] >= pruned_count);
         let end = synced_count.max(pruned_count + entries.len() as u8);
         assert!(entries == (pruned_count..end).map(create_entry).collect::<Vec<_>>());
         entries.len()
     });
+}
+
+/// The first process may have created a directory or a segment without syncing its name.
+#[test]
+fn an_entry_that_is_synced_after_a_process_crash_survives_a_power_loss() {
+    for call_count in 0.. {
+        let (directory, image) = (tempdir().unwrap(), tempdir().unwrap());
+        let disk = FaultyDisk::attach(&directory);
+        let save_entry = |entry: &[u8]| {
+            let (log, _) = BlockLog::open(directory.path().join("a/b"))?;
+            log.append(1, entry)?;
+            log.sync().map(|()| log)
+        };
+        disk.fail_after(call_count);
+        let result = save_entry(b"first").and_then(|log| log.prune(0));
+        disk.fail_after(u64::MAX);
+        save_entry(b"second").unwrap();
+        disk.write_image(&image, PowerLoss::DropAll);
+        let (_, entries) = BlockLog::open(image.path().join("a/b")).unwrap();
+        assert!(entries.ends_with(&[b"second".to_vec()]), "after {call_count} calls");
+        if result.is_ok() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_is_named_and_loses_nothing() {
+    let directory = tempdir().unwrap();
+    let disk = FaultyDisk::attach(&directory);
+    let open = || {
+        let (log, entries) = BlockLog::open(directory.path().join("blocks")).unwrap();
+        let (store, metadata) = Store::open(directory.path().join("mailboxes")).unwrap();
+        (log, entries, store, metadata)
+    };
+    let ((log, _, store, _), records) = (open(), create_log(0, 0, 80));
+    log.append(1, b"synced").and_then(|()| log.sync()).unwrap();
+    store.append(0, 0, 0, &records[..40]).and_then(|()| store.snapshot(0, b"synced")).unwrap();
+    disk.set_full(true);
+    let results = [
+        log.append(2, b"lost"),
+        log.prune(1),
+        store.append(0, 0, 0, &records),
+        store.snapshot(1, b"lost"),
+    ];
+    for result in results {
+        assert!(result.unwrap_err().to_string().starts_with("the disk is full: cannot write /"));
+    }
+    drop((log, store));
+
+    let (log, entries, store, metadata) = open();
+    assert_eq!((entries, metadata.unwrap()), (vec![b"synced".to_vec()], b"synced".to_vec()));
+    disk.set_full(false);
+    log.append(2, b"next").and_then(|()| log.sync()).unwrap();
+    store.append(0, 0, 40, &records[40..]).unwrap();
+    assert_eq!(store.read_records(0, 0, 0..80).unwrap(), Some(records));
 }
 
 #[test]

@@ -1,24 +1,36 @@
 //! All mailbox logs of one period, in one file.
 
+mod repair;
+mod scrub;
+
 use std::{
     ops::Range,
     path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use qcf_protocol::{
-    Digest, Record,
-    merkle::{compute_root, hash_leaf, hash_node},
+    Digest, LogId, Record,
+    merkle::{compute_root, hash_node},
 };
 
+pub use self::repair::MAX_COPY_SIZE;
 use crate::{
-    checksum::{compute_checksum, verify_frame, write_frame},
+    checksum::{verify_frame, write_frame},
+    damage::{DamageList, ExtentId},
     error::{Error, Result},
     file::DataFile,
     index::{Index, IndexSnapshot},
-    layout::{EXTENT_RECORD_COUNT, RECORD_FRAME_SIZE, Span, get_owner_offset},
+    layout::{
+        EXTENT_RECORD_COUNT, NODE_FRAME_SIZE, Span, compute_log_seed, get_owner_offset,
+        get_record_seed,
+    },
+    owner_tables::load_owners,
 };
 
 /// A period file with its index. Reads take positions that the caller has checked against
@@ -31,6 +43,7 @@ pub(crate) struct Period {
     append_lock: Mutex<()>,
     /// Set after a write and before the index shows it.
     is_dirty: AtomicBool,
+    damage: Arc<DamageList>,
 }
 
 /// What a snapshot keeps of a [`Period`].
@@ -41,31 +54,43 @@ pub(crate) struct PeriodSnapshot {
 }
 
 impl Period {
-    pub fn create(path: PathBuf, number: u32) -> Result<Self> {
-        Ok(Self::new(number, DataFile::create(path)?, Index::default()))
+    pub fn create(path: PathBuf, number: u32, damage: Arc<DamageList>) -> Result<Self> {
+        Ok(Self::new(number, DataFile::create(path)?, Index::default(), damage))
     }
 
-    /// Opens the file as it was at `snapshot`.
-    pub fn open(path: PathBuf, number: u32, snapshot: &PeriodSnapshot) -> Result<Self> {
+    /// Opens the file as it was at `snapshot`. Reads no record, unless an owner table is damaged.
+    pub fn open(
+        path: PathBuf,
+        number: u32,
+        snapshot: &PeriodSnapshot,
+        damage: Arc<DamageList>,
+    ) -> Result<Self> {
         let file = DataFile::open(path)?;
-        let (size, expected_size) = (file.get_size()?, snapshot.file_size);
-        if size < expected_size {
-            let reason = format!("the file has {size} bytes, and {expected_size} were synced");
-            return Err(Error::corrupt(file.get_path(), reason));
+        let (owners, is_rewritten) = load_owners(&file, number, &snapshot.index)?;
+        if is_rewritten {
+            tracing::error!(path = %file.get_path().display(), "reconstructed a damaged owner table");
+            damage.count_local_repair();
+            file.sync()?;
         }
-        let index = Index::load(&file, &snapshot.index)?;
-        file.set_size(expected_size)?;
-        Ok(Self::new(number, file, index))
+        let index = Index::restore(&snapshot.index, &owners)
+            .ok_or_else(|| Error::corrupt(file.get_path(), "a log's length exceeds its extents"))?;
+        // The frames that a shorter file lacks read as damaged.
+        if file.get_size()? > snapshot.file_size {
+            file.set_size(snapshot.file_size)?;
+        }
+        Ok(Self::new(number, file, index, damage))
     }
 
-    fn new(number: u32, file: DataFile, index: Index) -> Self {
-        Self { number, file, index: index.into(), append_lock: ().into(), is_dirty: false.into() }
+    fn new(number: u32, file: DataFile, index: Index, damage: Arc<DamageList>) -> Self {
+        let (append_lock, is_dirty) = Default::default();
+        Self { number, file, index: index.into(), append_lock, is_dirty, damage }
     }
 
     pub fn get_length(&self, mailbox: u32) -> u64 {
         self.index.read().get_length(mailbox)
     }
 
+    /// Damage to earlier records does not fail an append.
     pub fn append(&self, mailbox: u32, position: u64, records: &[Record]) -> Result<()> {
         let _guard = self.append_lock.lock();
         let length = self.get_length(mailbox);
@@ -73,7 +98,7 @@ impl Period {
             return Err(Error::Gap { position, length });
         }
         let end = position + records.len() as u64;
-        let seed = self.compute_seed(mailbox);
+        let seed = compute_log_seed(self.get_log(mailbox));
         for positions in Span::split_at_extents(length..end) {
             let mut frames = Vec::with_capacity(Span::Records(positions.clone()).get_size());
             for next in positions.clone() {
@@ -134,21 +159,42 @@ impl Period {
     }
 
     /// Writes the root of every complete subtree that ends at `end`, the end of a full extent.
+    /// Roots that depend on damaged frames are erased instead, and the extent's repair writes them.
     fn write_nodes(&self, mailbox: u32, end: u64) -> Result<()> {
-        let mut start = end - EXTENT_RECORD_COUNT;
-        let mut root = self.read_span_roots(mailbox, &[Span::Records(start..end)])?[0];
+        let read_root = |span| match self.read_span_roots(mailbox, &[span]) {
+            Err(error) if error.is_corrupt() => Ok(None),
+            roots => roots.map(|roots| Some(roots[0])),
+        };
+        let records = Span::Records(end - EXTENT_RECORD_COUNT..end);
+        let (mut start, mut root) = (records.get_positions().start, read_root(records.clone())?);
         loop {
-            let mut frame = Vec::new();
-            write_frame(&mut frame, get_node_seed(self.compute_seed(mailbox), start, end), &root.0);
-            self.write_span(mailbox, &Span::Node(start..end), &frame)?;
+            self.write_node(mailbox, start..end, root)?;
             let size = end - start;
             if start.is_multiple_of(2 * size) {
-                return Ok(());
+                break;
             }
-            let sibling = self.read_span_roots(mailbox, &[Span::Node(start - size..start)])?[0];
-            root = hash_node(&sibling, &root);
+            let sibling = read_root(Span::Node(start - size..start))?;
+            root = sibling.zip(root).map(|(left, right)| hash_node(&left, &right));
             start -= size;
         }
+        if root.is_none() {
+            self.report_damage(mailbox, &records);
+        }
+        Ok(())
+    }
+
+    /// Erases the node if `root` is `None`.
+    fn write_node(&self, mailbox: u32, subtree: Range<u64>, root: Option<Digest>) -> Result<()> {
+        let (span, mut frame) = (Span::Node(subtree), Vec::new());
+        if let Some(root) = root {
+            write_frame(
+                &mut frame,
+                span.get_seed(compute_log_seed(self.get_log(mailbox))),
+                &root.0,
+            );
+        }
+        frame.resize(NODE_FRAME_SIZE, 0);
+        self.write_span(mailbox, &span, &frame)
     }
 
     fn write_span(&self, mailbox: u32, span: &Span, frames: &[u8]) -> Result<()> {
@@ -165,22 +211,32 @@ impl Period {
     fn read_span_roots(&self, mailbox: u32, spans: &[Span]) -> Result<Vec<Digest>> {
         let mut digests = vec![Vec::new(); spans.len()];
         self.read_spans(mailbox, spans, |index, content| {
-            digests[index].push(match spans[index] {
-                Span::Records(_) => hash_leaf(content),
-                Span::Node(_) => Digest(content.try_into().expect("a node frame holds one digest")),
-            });
+            digests[index].push(spans[index].hash_frame(content));
         })?;
         Ok(digests.iter().map(|digests| compute_root(digests)).collect())
     }
 
     /// Reads `spans` in one batch, and passes each verified frame's span index and content to
-    /// `visit`.
+    /// `visit`. Reports every damaged span before it fails.
     fn read_spans(
         &self,
         mailbox: u32,
         spans: &[Span],
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<()> {
+        let mut result = Ok(());
+        for (index, (span, frames)) in
+            spans.iter().zip(self.read_unverified(mailbox, spans)?).enumerate()
+        {
+            if !self.verify_span(mailbox, span, &frames, |content| visit(index, content)) {
+                let reason = format!("checksum mismatch in {span:?} of a mailbox");
+                result = Err(Error::corrupt(self.file.get_path(), reason));
+            }
+        }
+        result
+    }
+
+    fn read_unverified(&self, mailbox: u32, spans: &[Span]) -> Result<Vec<Vec<u8>>> {
         let mut buffers: Vec<_> = spans.iter().map(|span| vec![0; span.get_size()]).collect();
         let index = self.index.read();
         let extents = index.get_extents(mailbox);
@@ -188,38 +244,39 @@ impl Period {
         let reads = offsets.zip(buffers.iter_mut().map(Vec::as_mut_slice)).collect();
         drop(index);
         self.file.read_batch(reads)?;
+        Ok(buffers)
+    }
 
-        let seed = self.compute_seed(mailbox);
-        for (index, (span, buffer)) in spans.iter().zip(&buffers).enumerate() {
-            let verify = |seed, frame| {
-                let reason = || format!("checksum mismatch in {span:?} of a mailbox");
-                verify_frame(seed, frame)
-                    .ok_or_else(|| Error::corrupt(self.file.get_path(), reason()))
+    /// Passes the content of each of `frames` to `visit`. Reports `span` and returns `false` at the
+    /// first that is damaged.
+    fn verify_span(
+        &self,
+        mailbox: u32,
+        span: &Span,
+        mut frames: &[u8],
+        mut visit: impl FnMut(&[u8]),
+    ) -> bool {
+        let seed = compute_log_seed(self.get_log(mailbox));
+        for frame in span.list_frames() {
+            let bytes = frames.split_off(..frame.get_size()).expect("frames has the span's size");
+            let Some(content) = verify_frame(frame.get_seed(seed), bytes) else {
+                self.report_damage(mailbox, span);
+                return false;
             };
-            match span {
-                Span::Records(positions) => {
-                    for (position, frame) in positions.clone().zip(buffer.chunks(RECORD_FRAME_SIZE))
-                    {
-                        visit(index, verify(get_record_seed(seed, position), frame)?);
-                    }
-                }
-                Span::Node(subtree) => {
-                    visit(index, verify(get_node_seed(seed, subtree.start, subtree.end), buffer)?);
-                }
-            }
+            visit(content);
         }
-        Ok(())
+        true
     }
 
-    fn compute_seed(&self, mailbox: u32) -> u32 {
-        compute_checksum(0, [self.number, mailbox].map(u32::to_le_bytes).as_flattened())
+    fn report_damage(&self, mailbox: u32, span: &Span) {
+        let (index, _) = span.locate();
+        if self.damage.insert(ExtentId { log: self.get_log(mailbox), index }) {
+            let offset = span.get_offset(self.index.read().get_extents(mailbox));
+            tracing::error!(path = %self.file.get_path().display(), offset, "an extent is damaged; repairing it from the peers");
+        }
     }
-}
 
-fn get_record_seed(mailbox_seed: u32, position: u64) -> u32 {
-    mailbox_seed ^ position as u32
-}
-
-fn get_node_seed(mailbox_seed: u32, start: u64, end: u64) -> u32 {
-    mailbox_seed ^ (start + end) as u32
+    fn get_log(&self, mailbox: u32) -> LogId {
+        LogId { period: self.number, mailbox }
+    }
 }

@@ -1,29 +1,20 @@
-//! The mailbox store against an in-memory model, with power loss and damaged files.
+//! The mailbox store against an in-memory model.
 
 use std::{
     collections::BTreeMap,
     fs,
-    path::Path,
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use qcf_protocol::{
-    Record,
-    merkle::{PartialTree, compute_root},
-};
+use qcf_protocol::Record;
 use qcf_store::{Error, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::tempdir;
 
-const PERIOD: u32 = 7;
-const PERIOD_FILE: &str = "period-7";
+use crate::fixture::{PERIOD, PERIOD_FILE, check_range, create_records};
 
 /// The records of each mailbox of [`PERIOD`].
 type Model = BTreeMap<u32, Vec<Record>>;
-
-fn create_records(rng: &mut StdRng, count: usize) -> Vec<Record> {
-    (0..count).map(|_| Record(rng.random())).collect()
-}
 
 fn append_randomly(store: &Store, model: &mut Model, rng: &mut StdRng, batch_count: usize) {
     for _ in 0..batch_count {
@@ -34,25 +25,6 @@ fn append_randomly(store: &Store, model: &mut Model, rng: &mut StdRng, batch_cou
         store.append(PERIOD, mailbox, log.len() as u64, &records).unwrap();
         log.extend(records);
     }
-}
-
-/// Checks the records, proof and frontier of one range against `log`.
-fn check_range(
-    store: &Store,
-    mailbox: u32,
-    log: &[Record],
-    start: u64,
-    end: u64,
-) -> Result<(), Error> {
-    let size = log.len() as u64;
-    let leaves: Vec<_> = log.iter().map(Record::hash_leaf).collect();
-    let root = compute_root(&leaves);
-    let range = start as usize..end as usize;
-    assert_eq!(store.read_records(PERIOD, mailbox, start..end)?.unwrap(), log[range.clone()]);
-    let proof = store.prove_range(PERIOD, mailbox, size, start..end)?.unwrap();
-    assert_eq!(PartialTree::new(size, start, &leaves[range], &proof).unwrap().compute_root(), root);
-    assert_eq!(store.get_frontier(PERIOD, mailbox, size)?.unwrap().compute_root(), root);
-    Ok(())
 }
 
 fn check_model(store: &Store, model: &Model, rng: &mut StdRng) {
@@ -67,12 +39,6 @@ fn check_model(store: &Store, model: &Model, rng: &mut StdRng) {
             check_range(store, mailbox, &log[..size as usize], start, end).unwrap();
         }
     }
-}
-
-fn flip_bit(path: &Path, offset: usize) {
-    let mut bytes = fs::read(path).unwrap();
-    bytes[offset] ^= 1 << (offset % 8);
-    fs::write(path, bytes).unwrap();
 }
 
 #[test]
@@ -156,7 +122,7 @@ fn power_loss_leaves_the_snapshot_state() {
             let metadata;
             (store, metadata) = Store::open(&directory).unwrap();
             assert_eq!(metadata, Some(vec![round]));
-            assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+            assert_eq!(fs::read_dir(&directory).unwrap().count(), 3);
             assert_eq!(store.get_length(PERIOD + 1, 0), 0);
             check_model(&store, &model, rng);
         }
@@ -239,41 +205,6 @@ fn a_snapshot_deletes_old_periods() {
     assert!(!directory.path().join(PERIOD_FILE).exists());
     assert_eq!(store.get_frontier(PERIOD, 0, 0).unwrap(), None);
     assert_eq!(store.read_records(PERIOD + 1, 0, 0..3).unwrap(), Some(log));
-}
-
-#[test]
-fn every_flipped_bit_in_use_is_corrupt() {
-    let (directory, rng) = (tempdir().unwrap(), &mut StdRng::seed_from_u64(6));
-    let log = create_records(rng, 64);
-    let (store, _) = Store::open(&directory).unwrap();
-    store.append(PERIOD, 5, 0, &log).unwrap();
-    store.snapshot(0, b"metadata").unwrap();
-    drop(store);
-    let read_everything = || {
-        let (store, _) = Store::open(&directory)?;
-        check_range(&store, 5, &log, 0, 32)?;
-        check_range(&store, 5, &log, 32, 64)
-    };
-    for name in ["snapshot", PERIOD_FILE] {
-        let path = directory.path().join(name);
-        let bytes = fs::read(&path).unwrap();
-        // The owner table has only two entries.
-        let is_in_use = |&offset: &usize| name == "snapshot" || !(8..4096).contains(&offset);
-        let step = if name == "snapshot" { 1 } else { 29 };
-        for offset in (0..bytes.len()).step_by(step).filter(is_in_use) {
-            flip_bit(&path, offset);
-            assert!(read_everything().is_err_and(|error| error.is_corrupt()), "{name} at {offset}");
-            assert!(Store::open(&directory).is_err_and(|error| error.is_corrupt()));
-            let _ = fs::remove_file(directory.path().join("corrupt"));
-            flip_bit(&path, offset);
-        }
-        fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
-        assert!(read_everything().is_err_and(|error| error.is_corrupt()), "{name} truncated");
-        fs::remove_file(&path).unwrap();
-        assert!(read_everything().is_err_and(|error| error.is_corrupt()), "{name} missing");
-        fs::write(&path, bytes).unwrap();
-    }
-    read_everything().unwrap();
 }
 
 #[test]

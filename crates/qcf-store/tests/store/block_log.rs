@@ -1,0 +1,186 @@
+//! The block log with torn tails, damaged entries and pruning.
+
+use std::fs;
+
+use qcf_store::{
+    BlockLog,
+    fault_injection::{FaultyDisk, PowerLoss},
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tempfile::{TempDir, tempdir};
+
+use crate::fixture::overwrite;
+
+const FIRST_SEGMENT: &str = "segment-0000000000";
+
+#[test]
+fn drops_a_torn_tail_at_every_offset() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FIRST_SEGMENT);
+    let (log, entries) = BlockLog::open(&directory).unwrap();
+    assert!(entries.is_empty());
+    log.append(1, b"synced").unwrap();
+    log.sync().unwrap();
+    let synced_size = fs::read(&path).unwrap().len();
+    log.append(2, b"torn").unwrap();
+    let torn_end = fs::read(&path).unwrap().len();
+    log.append(3, b"intact, but after the torn entry").unwrap();
+    drop(log);
+    let bytes = fs::read(&path).unwrap();
+
+    for offset in synced_size..torn_end {
+        let mut flipped = bytes.clone();
+        flipped[offset] ^= 0x81;
+        for damaged in [&bytes[..offset], &flipped] {
+            fs::write(&path, damaged).unwrap();
+            let (log, entries) = BlockLog::open(&directory).unwrap();
+            assert_eq!(log.get_damage_count(), 0);
+            assert_eq!(entries, [b"synced"]);
+            log.append(2, b"next").unwrap();
+            drop(log);
+            assert_eq!(BlockLog::open(&directory).unwrap().1, [&b"synced"[..], b"next"]);
+        }
+    }
+}
+
+#[test]
+fn corrects_any_flipped_bit() {
+    let expected = [&b"first"[..], b"", b"third"];
+    let directory = create_block_log(&expected);
+    let bytes = fs::read(directory.path().join(FIRST_SEGMENT)).unwrap();
+    for bit in 0..8 * bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        let (entries, damage_count) = open_segment(&flipped);
+        assert!(entries == expected && damage_count == 1, "bit {bit}: {entries:?}");
+    }
+    // After a power loss, the header may not cover the last entries that were synced.
+    let (log, _) = BlockLog::open(&directory).unwrap();
+    log.append(4, b"fourth").unwrap();
+    let mut flipped = fs::read(directory.path().join(FIRST_SEGMENT)).unwrap();
+    flipped[bytes.len() + 14] ^= 1;
+    assert_eq!(open_segment(&flipped).0[3], b"fourth");
+}
+
+#[test]
+fn loses_only_the_entries_with_more_damage() {
+    let expected = [&b"first"[..], b"other", b"third"];
+    let bytes = fs::read(create_block_log(&expected).path().join(FIRST_SEGMENT)).unwrap();
+    for offset in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 0x81;
+        // The segment's header has 20 bytes, and each entry 21.
+        let index = offset.checked_sub(20).map(|offset| offset / 21);
+        let mut others = expected.to_vec();
+        index.inspect(|&index| _ = others.remove(index));
+        let (entries, damage_count) = open_segment(&damaged);
+        assert!(entries == others && damage_count == 1, "offset {offset}: {entries:?}");
+        let (entries, damage_count) = open_segment(&bytes[..offset]);
+        assert!(entries == expected[..index.unwrap_or(0)] && damage_count > 0, "size {offset}");
+    }
+}
+
+#[test]
+fn finds_the_entry_after_an_unreadable_block() {
+    let mut large = vec![0; 2 << 20];
+    StdRng::seed_from_u64(1).fill_bytes(&mut large);
+    let directory = create_block_log(&[&large, &large, b"last"]);
+    let disk = FaultyDisk::attach(&directory);
+    disk.add_bad_range(FIRST_SEGMENT, 0..1);
+    let (log, entries) = BlockLog::open(&directory).unwrap();
+    assert!(entries == [&large[..], b"last"]);
+    log.append(4, b"next").unwrap();
+    log.sync().unwrap();
+    log.prune(3).unwrap();
+    drop(log);
+    let (log, entries) = BlockLog::open(&directory).unwrap();
+    assert_eq!((entries, log.get_damage_count()), (vec![b"next".to_vec()], 0));
+}
+
+/// Every twelfth offset looks like the start of an entry of 1 MiB.
+#[test]
+fn the_search_after_damage_hashes_a_bounded_size() {
+    let decoy = [&(1u32 << 20).to_le_bytes()[..], &[1, 0, 0, 0, 0, 0, 0, 0]].concat();
+    let directory = create_block_log(&[&decoy.repeat(1 << 18), &vec![7; 2 << 20], b"last"]);
+    let path = directory.path().join(FIRST_SEGMENT);
+    // The entry's stated end needs no search.
+    overwrite(&path, 100, &[0xff; 4]);
+    assert_eq!(open_segment(&fs::read(&path).unwrap()).0.len(), 2);
+    overwrite(&path, 20, &[0xff; 4]);
+    assert!(open_segment(&fs::read(&path).unwrap()).0.len() < 2);
+}
+
+#[test]
+fn a_false_height_does_not_keep_a_damaged_segment() {
+    let directory = create_block_log(&[b"first"]);
+    let (log, _) = BlockLog::open(&directory).unwrap();
+    log.append(u64::MAX, b"false").unwrap();
+    drop(log);
+    overwrite(&directory.path().join(FIRST_SEGMENT), 0, b"x");
+    BlockLog::open(&directory).unwrap().0.prune(1 << 17).unwrap();
+    assert!(!directory.path().join(FIRST_SEGMENT).exists());
+}
+
+/// No sync is needed, as on a server that follows without voting.
+#[test]
+fn prunes_exactly_the_segments_at_or_below_the_height() {
+    let directory = tempdir().unwrap();
+    let (log, _) = BlockLog::open(&directory).unwrap();
+    for heights in [&[1, 2, 4, 3][..], &[5, 6, 8, 7], &[9]] {
+        log.prune(0).unwrap();
+        heights.iter().for_each(|&height| log.append(height.into(), &[height]).unwrap());
+        assert_eq!(log.get_active_size(), 17 * heights.len() as u64);
+    }
+    drop(log);
+    let prune = |height| {
+        BlockLog::open(&directory).unwrap().0.prune(height).unwrap();
+        BlockLog::open(&directory).unwrap().1.concat()
+    };
+    assert_eq!(prune(3), [1, 2, 4, 3, 5, 6, 8, 7, 9]);
+    assert_eq!(prune(7), [5, 6, 8, 7, 9]);
+    assert_eq!(prune(9), []);
+    assert_eq!(prune(9), []);
+    let names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.collect::<Vec<_>>(), ["segment-0000000003"]);
+}
+
+#[test]
+fn a_sync_covers_its_entries_while_another_thread_seals_segments() {
+    let directory = tempdir().unwrap();
+    let disk = FaultyDisk::attach(&directory);
+    let (log, _) = BlockLog::open(&directory).unwrap();
+    let mut expected = Vec::new();
+    std::thread::scope(|scope| {
+        let pruner = scope.spawn(|| {
+            while fs::read_dir(&directory).unwrap().count() < 200 {
+                log.prune(0).unwrap();
+            }
+        });
+        while !pruner.is_finished() {
+            expected.push(expected.len().to_le_bytes());
+            log.append(1, expected.last().unwrap()).unwrap();
+        }
+    });
+    log.sync().unwrap();
+    let image = tempdir().unwrap();
+    disk.write_image(&image, PowerLoss::DropAll);
+    assert!(BlockLog::open(&image).unwrap().1 == expected);
+}
+
+/// Syncs `entries` at the heights from 1.
+fn create_block_log(entries: &[&[u8]]) -> TempDir {
+    let directory = tempdir().unwrap();
+    let (log, _) = BlockLog::open(&directory).unwrap();
+    (1..).zip(entries).for_each(|(height, entry)| log.append(height, entry).unwrap());
+    log.sync().unwrap();
+    directory
+}
+
+/// Returns the entries and the damage count of a log whose only segment is `bytes`.
+fn open_segment(bytes: &[u8]) -> (Vec<Vec<u8>>, u64) {
+    let directory = tempdir().unwrap();
+    let _disk = FaultyDisk::attach(&directory);
+    fs::write(directory.path().join(FIRST_SEGMENT), bytes).unwrap();
+    let (log, entries) = BlockLog::open(&directory).unwrap();
+    (entries, log.get_damage_count())
+}
