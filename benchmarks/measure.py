@@ -78,10 +78,19 @@ def start_cluster(
 
 
 def set_vote_routing(directory: Path, routing: str) -> None:
+    """Only `qcf-lab serve` accepts a routing other than the default."""
     for path in directory.glob("server-*/config.toml"):
-        path.write_text(
-            re.sub("vote_routing = .*", f'vote_routing = "{routing}"', path.read_text())
-        )
+        text = re.sub(r"\[consensus\][^[]*", "", path.read_text())
+        path.write_text(f'{text}[consensus]\nvote_routing = "{routing}"\n')
+
+
+def select_lab_servers(options: argparse.Namespace, directory: Path) -> None:
+    """Makes `qcf cluster up` start the servers with `qcf-lab serve`."""
+    manifest = directory / "cluster.toml"
+    if "[spec.server_program]" not in (text := manifest.read_text()):
+        lab = json.dumps(str((options.binaries / "qcf-lab").resolve()))
+        program = f'[spec.server_program]\npath = {lab}\narguments = ["serve"]\n'
+        manifest.write_text(text + program)
 
 
 def read_cpu_s(processes: list[JsonObject]) -> float:
@@ -185,7 +194,7 @@ def measure_block_cost(options: argparse.Namespace, scratch: Path) -> None:
     directory = options.cluster or scratch / "cluster"
     arguments = ["--servers", options.servers, "--base-port", options.base_port]
     with start_cluster(options, directory, *arguments):
-        pass
+        select_lab_servers(options, directory)
     for routing in options.routings:
         set_vote_routing(directory, routing)
         with start_cluster(options, directory) as (status, _):

@@ -7,6 +7,7 @@
 mod body;
 mod budget;
 mod connection;
+mod descriptors;
 mod listener;
 mod meter;
 mod socket;
@@ -17,6 +18,7 @@ use std::io;
 pub use budget::Reservation;
 use bytes::Bytes;
 pub use connection::{Connection, ConnectionOptions};
+pub use descriptors::{DescriptorLimitError, get_spare_descriptor_count};
 pub use http::StatusCode;
 pub use listener::{Limits, Service, serve};
 pub use meter::{LinkMeter, MAX_ROUND_TRIP};

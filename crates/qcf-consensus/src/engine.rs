@@ -35,6 +35,7 @@ use crate::{
     leaders::Penalties,
     router::Router,
     scheme::Scheme,
+    vote_journal::{PAGE_PAYLOAD_SIZE, get_lost_views_partition, get_partition},
     votes::{
         EngineVote, VoteSummary, get_attestation, split_epoch, summarize_vote, to_finalization,
     },
@@ -198,7 +199,7 @@ impl Engine {
             floor,
             replay_buffer: NZUsize!(64 * 1024),
             write_buffer: NZUsize!(16 * 1024),
-            page_cache: CacheRef::new(NZU16!(4084), NZUsize!(16)),
+            page_cache: CacheRef::new(NZU16!(PAGE_PAYLOAD_SIZE as u16), NZUsize!(16)),
             leader_timeout: timeouts.get_leader_timeout(),
             certification_timeout: timeouts.get_certification_timeout(),
             timeout_retry: timeouts.get_retry_interval(),
@@ -229,9 +230,20 @@ impl Engine {
             // The journal of the epoch before stays until this epoch's start is certainly on disk.
             for old_epoch in epoch.saturating_sub(8)..epoch.saturating_sub(1) {
                 for has_signer in [true, false] {
-                    let _ = context.remove(&get_partition(old_epoch, has_signer), None).await;
+                    let partition = get_partition(old_epoch, has_signer);
+                    let _ = context.remove(&partition, None).await;
+                    let _ = context.remove(&get_lost_views_partition(&partition), None).await;
                 }
             }
+            let names = match context.scan(&get_lost_views_partition(&config.partition)).await {
+                Ok(names) => names,
+                Err(Error::PartitionMissing(_)) => Vec::new(),
+                Err(error) => {
+                    return tracing::error!(%error, "cannot list the views with lost votes");
+                }
+            };
+            let views = names.into_iter().filter_map(|name| name.try_into().ok());
+            config.scheme.set_lost_views(views.map(u64::from_be_bytes).collect());
             let _ = simplex::Engine::new(context.child("simplex"), config)
                 .start(votes, certificates, resolver)
                 .await;
@@ -393,10 +405,4 @@ impl Drop for Engine {
     fn drop(&mut self) {
         self.task.abort();
     }
-}
-
-/// A server that has lost its keys follows on a journal of its own, because the engine panics when
-/// it replays a vote and has no signer.
-fn get_partition(epoch: u64, has_signer: bool) -> String {
-    format!("v1-epoch-{epoch}{}", if has_signer { "" } else { "-follower" })
 }

@@ -17,9 +17,10 @@ mod peers;
 mod router;
 mod scheme;
 mod tuning;
+pub mod vote_journal;
 pub mod votes;
 
-pub use context::MonotonicContext;
+pub use context::ProcessContext;
 pub use engine::{BlockReply, Engine, EngineConfig, EngineEvent, Runtime, Slot};
 pub use peers::{
     BLOCK_DURATION, Channel, Inbound, MAX_ENGINE_MESSAGE_SIZE, MAX_PEER_MESSAGE_SIZE,

@@ -39,6 +39,8 @@ struct Inner {
     signer: Option<(ServerIndex, SigningKey)>,
     /// The fence: no vote is signed for an earlier view, or at all if this is `None`.
     first_signable_view: Option<u64>,
+    /// The views whose votes a damaged journal may have lost. None is signed in them either.
+    lost_views: Mutex<BTreeSet<u64>>,
     certificates: Mutex<CertificateCache>,
     /// The signers of votes that failed verification, until they are blocked.
     forgers: Mutex<BTreeSet<ServerIndex>>,
@@ -64,6 +66,7 @@ impl Scheme {
             indexes,
             signer,
             first_signable_view,
+            lost_views: Mutex::default(),
             certificates: Mutex::default(),
             forgers: Mutex::default(),
         }))
@@ -75,6 +78,11 @@ impl Scheme {
 
     pub(crate) fn can_sign(&self, view: u64) -> bool {
         self.0.first_signable_view.is_some_and(|first_view| view >= first_view)
+            && !self.0.lost_views.lock().contains(&view)
+    }
+
+    pub(crate) fn set_lost_views(&self, views: BTreeSet<u64>) {
+        *self.0.lost_views.lock() = views;
     }
 
     pub(crate) fn get_network(&self) -> &Network {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Message patterns. All servers of a network should use the same ones.
+/// Message patterns. Only the defaults are tested against lying servers, so the others are for
+/// measurements in the lab, and `qcf server run` refuses them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -26,7 +27,8 @@ pub enum VoteRouting {
     LazyCertificates,
     /// Votes go to the next three leaders, who send the certificates. Its messages grow linearly
     /// with the roster. Off: it adds half a round trip to the median receipt, and more at p99.
-    /// Turn it on at about 100 servers, where it halves each server's CPU time per block.
+    /// Three faulty collectors also delay every view of theirs. At about 100 servers it halves
+    /// each server's CPU time per block, and would be worth making an agreed parameter.
     Collectors,
 }
 
@@ -35,8 +37,8 @@ pub enum VoteRouting {
 #[serde(rename_all = "snake_case")]
 pub enum Dissemination {
     /// Records go to the next leaders, who send whole blocks. It needs fewer messages at low rates.
-    /// Off: the leader's uplink limits throughput. Turn it on only for a network that stays near
-    /// idle.
+    /// Off: the leader's uplink limits throughput. It is the baseline's pattern, kept to
+    /// compare.
     WholeBlocks,
     /// The server that takes a record sends it to everyone, and proposals name records by id.
     #[default]

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
 use futures::{StreamExt, stream::BoxStream};
-use qcf_consensus::{Channel, Inbound, MonotonicContext, PeerKey, PeerSender, p2p::start_network};
+use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender, ProcessContext, p2p::start_network};
 use qcf_protocol::{Roster, testing::TestNetwork};
 use tokio::{
     io::AsyncReadExt,
@@ -84,7 +84,7 @@ fn connection_to_a_pending_member_survives_the_change_that_adds_it() {
 }
 
 struct Fixture {
-    context: MonotonicContext,
+    context: ProcessContext,
     keys: TestNetwork,
     addresses: Vec<SocketAddr>,
     /// Bound and not listening, so that no other process gets these ports.
@@ -108,7 +108,7 @@ fn run_test(test: impl AsyncFnOnce(&Fixture)) {
             (socket.local_addr().unwrap(), socket)
         };
         let (addresses, _reservations) = (0..3).map(reserve_port).unzip();
-        let (context, keys) = (MonotonicContext::new(context), TestNetwork::new(4, 2, 1));
+        let (context, keys) = (ProcessContext::new(context).0, TestNetwork::new(4, 2, 1));
         let fixture = Fixture { context, keys, addresses, _reservations };
         timeout(TEST_TIMEOUT, test(&fixture)).await.expect("the test timed out");
     });

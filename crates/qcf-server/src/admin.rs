@@ -2,16 +2,33 @@
 //!
 //! Both render one status value. A metric has no labels, so none can name an address or a mailbox.
 
-use std::{fmt::Write, io, sync::Arc, time::UNIX_EPOCH};
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    fmt::Write,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use qcf_mail::outbound::QueueStatistics;
 use serde::Serialize;
 use serde_json::Value;
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    task::{AbortHandle, JoinSet},
+    time::sleep,
+};
 
 use crate::{ReplicaHandle, Status, Tip, registration::Registrar};
 
+/// A new connection closes the oldest beyond these, so a local user can neither exhaust the file
+/// descriptors nor lock the monitoring out.
+pub(crate) const MAX_CONNECTION_COUNT: usize = 32;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
 #[derive(Serialize)]
@@ -41,7 +58,7 @@ pub async fn serve(
     listener: TcpListener,
     replica: ReplicaHandle,
     registrar: Registrar,
-) -> io::Result<()> {
+) -> Infallible {
     let get_value = Arc::new(move || {
         let status = AdminStatus {
             replica: replica.get_status(),
@@ -62,7 +79,27 @@ pub async fn serve(
     };
     let router =
         Router::new().route("/status", get(render_status)).route("/metrics", get(render_metrics));
-    axum::serve(listener, router).await
+    serve_router(listener, router).await
+}
+
+async fn serve_router(listener: TcpListener, router: Router) -> Infallible {
+    let (mut tasks, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        while tasks.try_join_next().is_some() {}
+        oldest_first.retain(|task| !task.is_finished());
+        if tasks.len() >= MAX_CONNECTION_COUNT {
+            oldest_first.pop_front().inspect(AbortHandle::abort);
+            tasks.join_next().await;
+        }
+        let connection = http1::Builder::new()
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
+        oldest_first.push_back(tasks.spawn(connection));
+    }
 }
 
 fn describe_tip(tip: &Tip) -> TipStatus {

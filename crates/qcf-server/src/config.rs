@@ -39,7 +39,8 @@ pub struct ServerConfig {
     pub round_trip_ms: u64,
     #[serde(default)]
     pub log_level: LogLevel,
-    #[serde(default)]
+    /// Only `qcf-lab serve` runs with other values than the defaults; see [`Self::check_tuning`].
+    #[serde(default, skip_serializing_if = "is_default_tuning")]
     pub consensus: Tuning,
     #[serde(default)]
     pub mail: MailConfig,
@@ -80,6 +81,27 @@ impl ServerConfig {
         let absolute_path = std::path::absolute(path).map_err(read_error)?;
         Self::parse(&text, absolute_path.parent().unwrap_or(Path::new("/")))
             .map_err(|reason| ConfigError::Invalid { path: path.into(), reason })
+    }
+
+    /// Like [`Self::load`], and refuses the settings that are for the lab alone.
+    pub fn load_for_production(path: &Path) -> Result<Self, ConfigError> {
+        let config = Self::load(path)?;
+        config
+            .check_tuning()
+            .map_err(|reason| ConfigError::Invalid { path: path.into(), reason })?;
+        Ok(config)
+    }
+
+    /// The other message patterns are not safe against lying servers, and slow or stop a network
+    /// whose servers disagree on them.
+    pub(crate) fn check_tuning(&self) -> Result<(), String> {
+        if is_default_tuning(&self.consensus) {
+            return Ok(());
+        }
+        Err("consensus.vote_routing must be \"lazy_certificates\" and consensus.dissemination must \
+            be \"gossip\", because other values are only for `qcf-lab serve`; delete the [consensus] \
+            section"
+            .into())
     }
 
     pub fn get_round_trip(&self) -> Duration {
@@ -150,6 +172,10 @@ impl From<LogLevel> for LevelFilter {
     }
 }
 
+fn is_default_tuning(tuning: &Tuning) -> bool {
+    *tuning == Tuning::default()
+}
+
 fn get_default_round_trip_ms() -> u64 {
     DEFAULT_ROUND_TRIP_MS
 }
@@ -198,6 +224,18 @@ mod tests {
     fn relative_paths_start_at_the_file() {
         let table = parse_table(&EXAMPLE.replace("/var/lib/qcf/data", "data"));
         assert_eq!(table["data_directory"].as_str(), Some("/etc/qcf/data"));
+    }
+
+    #[test]
+    fn consensus_section_may_hold_only_the_defaults() {
+        let check = |settings| {
+            let text = format!("{EXAMPLE}\n[consensus]\n{settings}");
+            ServerConfig::parse(&text, Path::new("/")).unwrap().check_tuning()
+        };
+        assert_eq!(check("vote_routing = 'lazy_certificates'\ndissemination = 'gossip'"), Ok(()));
+        for setting in ["vote_routing = 'collectors'", "dissemination = 'whole_blocks'"] {
+            assert!(check(setting).unwrap_err().contains("delete the [consensus] section"));
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod ledger;
 mod process;
 pub mod registration;
 pub mod replica;
+pub mod resources;
 mod service;
 
 pub use gateway::Handler;

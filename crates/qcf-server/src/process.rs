@@ -3,6 +3,7 @@
 
 use std::{
     net::SocketAddr,
+    path::Path,
     sync::Arc,
     thread::available_parallelism,
     time::{Duration, SystemTime},
@@ -11,7 +12,7 @@ use std::{
 use anyhow::Context;
 use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
 use qcf_ceremony::{KeyDirectory, load_network};
-use qcf_consensus::{MonotonicContext, Timeouts, p2p::start_network};
+use qcf_consensus::{ProcessContext, Timeouts, p2p::start_network, vote_journal};
 use qcf_crypto::ed25519::SigningKey;
 use tokio::{
     net::TcpListener,
@@ -25,6 +26,7 @@ use crate::{
     hooks::{Hooks, NoHooks},
     registration::Registrar,
     replica::{Replica, ReplicaConfig},
+    resources::{ConnectionLimits, check_key_disk},
 };
 
 /// Eight threads serve far more than a server's share of the reference load.
@@ -35,6 +37,7 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 /// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at
 /// all times, so stopping needs no further step.
 pub fn run(config: ServerConfig) -> anyhow::Result<()> {
+    config.check_tuning().map_err(anyhow::Error::msg)?;
     run_with_hooks(config, Arc::new(NoHooks))
 }
 
@@ -43,19 +46,27 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     let network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)?;
     let identity = keys.load_identity()?;
+    check_key_disk(&config.key_directory)?;
+    let limits = ConnectionLimits::allocate(&config)?;
+    if limits.is_reduced() {
+        tracing::warn!(?limits, "the limit of open files is low; accepting fewer connections");
+    }
+    let (key_directory, vote_directory) = (config.key_directory.clone(), keys.get_vote_directory());
     let client_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(available_parallelism()?.get().min(MAX_CLIENT_THREAD_COUNT))
         .thread_name("qcf-clients")
         .enable_all()
         .build()?;
     let runtime_config = commonware_runtime::tokio::Config::new()
-        .with_storage_directory(keys.get_vote_directory())
+        .with_storage_directory(&vote_directory)
         .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .with_tcp_nodelay(Some(true));
     let result = Runner::new(runtime_config).start(|context| {
-        let context = MonotonicContext::new(context);
+        let (context, mut journal_failures) = ProcessContext::new(context);
         let client_runtime = client_runtime.handle().clone();
         async move {
+            // The runner has locked the directory against another process.
+            repair_vote_journal(&vote_directory)?;
             // The peer network would panic without naming the address.
             drop(bind_listener("peer_listen", config.peer_listen)?);
             let (peer_sender, inbound) =
@@ -73,7 +84,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
             let replica =
                 Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
             let clients =
-                client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), hooks));
+                client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), limits, hooks));
             // On a worker thread, the replica exchanges messages with the engine without waking
             // another thread.
             let replica = tokio::spawn(replica.run(inbound));
@@ -82,6 +93,10 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
             tokio::select! {
                 result = replica => result?,
                 result = clients => result?,
+                Some(error) = journal_failures.recv() => {
+                    let cause = check_key_disk(&key_directory).err().unwrap_or(error.into());
+                    Err(cause.context(format!("I/O error on the vote journal {}", vote_directory.display())))
+                }
                 _ = terminate.recv() => Ok(()),
                 _ = interrupt.recv() => Ok(()),
             }
@@ -92,15 +107,29 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     result
 }
 
+fn repair_vote_journal(directory: &Path) -> anyhow::Result<()> {
+    for damage in vote_journal::repair_damage(directory)? {
+        let (file, view) = (damage.path.display(), damage.view);
+        match damage.is_correctable {
+            true => tracing::warn!(%file, "corrected damage in the vote journal; check the disk"),
+            false => {
+                tracing::error!(%file, view, "the vote journal may have lost a vote; not signing in that view")
+            }
+        }
+    }
+    Ok(())
+}
+
 async fn serve_clients(
     config: ServerConfig,
     identity: SigningKey,
     replica: ReplicaHandle,
+    limits: ConnectionLimits,
     hooks: Arc<dyn Hooks>,
 ) -> anyhow::Result<()> {
     let gateway_listener = bind_listener("gateway_listen", config.gateway_listen)?;
     let admin_listener = bind_listener("admin_listen", config.admin_listen)?;
-    let registrar = Registrar::new(&config.mail, &identity)?;
+    let registrar = Registrar::with_limits(&config.mail, &identity, limits.registrar)?;
     let get_network = {
         let replica = replica.clone();
         move || replica.get_tip().map(|tip| tip.network.clone())
@@ -113,16 +142,17 @@ async fn serve_clients(
         Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),
         &replica,
     );
-    let gateway = gateway::serve(
+    let gateway = gateway::serve_limited(
         gateway_listener,
         identity,
         handler,
         config.get_round_trip(),
         gateway::KEY_LIFETIME,
+        limits.gateway_connection_count,
     );
     tokio::select! {
         result = gateway => result,
-        result = admin::serve(admin_listener, replica, registrar) => Ok(result?),
+        never = admin::serve(admin_listener, replica, registrar) => match never {},
         never = cover::run(config.cover, get_network) => match never {},
     }
 }

@@ -33,8 +33,8 @@ use qcf_protocol::{Descriptor, Digest, Roster, constants::MAX_SERVER_COUNT};
 pub use self::flow_control::get_peer_byte_rate;
 use self::{flow_control::PeerBudgets, upgrader::LimitedUpgrader};
 use crate::{
-    BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT, MonotonicContext,
-    PeerKey, PeerSender,
+    BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT, PeerKey,
+    PeerSender, ProcessContext,
 };
 
 /// The inbound connections that have not finished their handshake. It exceeds the limit in
@@ -49,7 +49,7 @@ const MIN_COUNTED_SEND_SIZE: usize = 4 << 10;
 /// Listens on `listen_address`. Returns the sending half and the messages of all channels, fairly
 /// merged. A peer is read only while its messages that have not been dropped are within its budget.
 pub fn start_network(
-    context: &MonotonicContext,
+    context: &ProcessContext,
     network_id: &Digest,
     identity: &SigningKey,
     listen_address: SocketAddr,

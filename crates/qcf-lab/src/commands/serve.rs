@@ -7,8 +7,9 @@ use std::{
 
 use qcf::{
     commands::server::prepare_server,
-    outcome::{CommandResult, Report},
+    outcome::{CommandResult, OrBadInput, Report},
 };
+use qcf_server::config::ServerConfig;
 
 use crate::serve::LabHooks;
 
@@ -21,6 +22,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let hooks = LabHooks::new(arguments.config.parent().unwrap_or(Path::new(".")));
-    qcf_server::run_with_hooks(prepare_server(&arguments.config)?, Arc::new(hooks))?;
+    let config = ServerConfig::load(&arguments.config).or_bad_input()?;
+    prepare_server(&config)?;
+    qcf_server::run_with_hooks(config, Arc::new(hooks))?;
     Ok(Report::new(serde_json::json!({ "state": "stopped" }), "The server stopped."))
 }

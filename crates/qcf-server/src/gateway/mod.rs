@@ -3,6 +3,7 @@
 
 mod backlog;
 mod keys;
+mod slow_lane;
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,15 +15,22 @@ use qcf_channel::{Answer, Limits, Reservation, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     Rejection, Request, Response, codec,
-    oblivious::{KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH},
+    constants::REGISTRATION_REQUEST_SIZE,
+    oblivious::{GatewaySecret, KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH},
 };
+use slow_lane::SlowLane;
 use tokio::net::TcpListener;
 
 /// Whoever seizes a running server can open the recorded requests of this long at most.
 pub const KEY_LIFETIME: Duration = Duration::from_secs(3600);
 
+/// Fewer if the limit of open files requires it.
+pub(crate) const MAX_CONNECTION_COUNT: usize = 4096;
+/// Only emails and changes are longer. Decoding this much takes under a millisecond.
+const MAX_FAST_REQUEST_SIZE: usize = 2 * REGISTRATION_REQUEST_SIZE;
+
 const LIMITS: Limits = Limits {
-    max_connections: 4096,
+    max_connections: MAX_CONNECTION_COUNT,
     max_request_bytes: MAX_SEALED_SIZE,
     // 16,000 waiting requests, or 2,500 pages.
     memory_budget_bytes: 256 << 20,
@@ -44,38 +52,86 @@ pub async fn serve(
     round_trip: Duration,
     key_lifetime: Duration,
 ) -> anyhow::Result<()> {
+    serve_limited(listener, identity_key, handler, round_trip, key_lifetime, MAX_CONNECTION_COUNT)
+        .await
+}
+
+/// Like [`serve`], with at most `max_connections`.
+pub(crate) async fn serve_limited(
+    listener: TcpListener,
+    identity_key: ed25519::SigningKey,
+    handler: Arc<dyn Handler>,
+    round_trip: Duration,
+    key_lifetime: Duration,
+    max_connections: usize,
+) -> anyhow::Result<()> {
+    let limits = Limits { max_connections, ..LIMITS };
     let (keys, sends) = (KeyRing::generate(&identity_key)?, WaitingSends::new(round_trip));
-    let gateway = Arc::new(Gateway { keys, sends, handler });
+    let gateway = Arc::new(Gateway {
+        keys,
+        slow_lane: SlowLane::start()?,
+        responder: Responder { sends: Arc::new(sends), handler },
+    });
     tokio::select! {
-        result = qcf_channel::serve(listener, &identity_key, LIMITS, gateway.clone()) => match result? {},
+        result = qcf_channel::serve(listener, &identity_key, limits, gateway.clone()) => match result? {},
         result = gateway.keys.rotate_keys(&identity_key, key_lifetime) => match result? {},
     }
 }
 
 struct Gateway {
     keys: KeyRing,
-    sends: WaitingSends,
+    slow_lane: SlowLane,
+    responder: Responder,
+}
+
+#[derive(Clone)]
+struct Responder {
+    sends: Arc<WaitingSends>,
     handler: Arc<dyn Handler>,
+}
+
+impl Responder {
+    /// Returns the sealed response. A change runs on `slow_lane`, unless this already does.
+    async fn respond(
+        self,
+        secret: Arc<GatewaySecret>,
+        sealed: Bytes,
+        slow_lane: Option<&SlowLane>,
+    ) -> Result<Vec<u8>, StatusCode> {
+        let (request, sealer) =
+            secret.open_request(&sealed).map_err(|_| StatusCode::UNPROCESSABLE_ENTITY)?;
+        // A waiting request must not delay the erasure of a replaced key.
+        drop(secret);
+        let response = match (request, slow_lane) {
+            (Ok(request @ Request::SubmitChange(_)), Some(slow_lane)) => {
+                let response =
+                    slow_lane.run(async move { self.handler.handle(request).await }).await;
+                response.unwrap_or(Response::Rejected(Rejection::Overloaded))
+            }
+            (Ok(request), _) => {
+                let _waiting = request.is_send().then(|| self.sends.track_request());
+                self.handler.handle(request).await
+            }
+            (Err(_), _) => Response::Rejected(Rejection::Invalid),
+        };
+        sealer.seal_response(&response).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+    }
 }
 
 impl Gateway {
     async fn answer_sealed_request(
         &self,
-        sealed: &[u8],
+        sealed: Bytes,
         reservation: &mut Reservation,
     ) -> Result<Answer, StatusCode> {
-        let opened =
-            self.keys.find_secret(sealed).and_then(|secret| secret.open_request(sealed).ok());
-        let (request, sealer) = opened.ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
-        let response = match request {
-            Ok(request) => {
-                let _waiting = request.is_send().then(|| self.sends.track_request());
-                self.handler.handle(request).await
-            }
-            Err(_) => Response::Rejected(Rejection::Invalid),
+        let secret = self.keys.find_secret(&sealed).ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
+        let responder = self.responder.clone();
+        let sealed = if sealed.len() <= MAX_FAST_REQUEST_SIZE {
+            responder.respond(secret, sealed, Some(&self.slow_lane)).await?
+        } else {
+            let response = self.slow_lane.run(responder.respond(secret, sealed, None)).await;
+            response.ok_or(StatusCode::TOO_MANY_REQUESTS)??
         };
-        let sealed =
-            sealer.seal_response(&response).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
         reservation.reserve_bytes(sealed.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
         Ok(Answer::from_body(sealed))
     }
@@ -94,9 +150,9 @@ impl Service for Gateway {
         reservation: &mut Reservation,
     ) -> Result<Answer, StatusCode> {
         match path {
-            REQUEST_PATH => self.answer_sealed_request(&body, reservation).await,
+            REQUEST_PATH => self.answer_sealed_request(body, reservation).await,
             KEY_PATH => Ok(Answer::from_body(self.get_greeting())),
-            PROBE_PATH => Ok(Answer::from_body(codec::encode(&self.sends.get_backlog()))),
+            PROBE_PATH => Ok(Answer::from_body(codec::encode(&self.responder.sends.get_backlog()))),
             _ => Err(StatusCode::BAD_REQUEST),
         }
     }

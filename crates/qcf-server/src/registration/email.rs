@@ -11,19 +11,17 @@ use tokio::sync::Semaphore;
 
 use super::Failure;
 
-/// Verifications wait for DNS, so they have their own limit and cannot hold up the other steps.
-const MAX_VERIFICATION_COUNT: usize = 256;
-
 pub(super) struct EmailVerifier {
     settings: ResolverSettings,
     /// Created on first use: a network that lists no DKIM domain needs no resolver.
     verifier: OnceLock<Option<Verifier>>,
+    /// Verifications wait for DNS, so they have their own limit and cannot hold up other steps.
     slots: Semaphore,
 }
 
 impl EmailVerifier {
-    pub fn new(settings: ResolverSettings) -> Self {
-        Self { settings, verifier: OnceLock::new(), slots: Semaphore::new(MAX_VERIFICATION_COUNT) }
+    pub fn new(settings: ResolverSettings, max_verification_count: usize) -> Self {
+        Self { settings, verifier: OnceLock::new(), slots: Semaphore::new(max_verification_count) }
     }
 
     /// Checks that the address of `claim` sent `message` and named this claim in it.

@@ -53,8 +53,12 @@ impl Registrar {
                 ));
             }
         };
-        let options =
-            ServerOptions { hostname: config.hostname.clone(), tls, ..ServerOptions::default() };
+        let options = ServerOptions {
+            hostname: config.hostname.clone(),
+            tls,
+            max_connections: self.0.limits.intake_connection_count,
+            ..ServerOptions::default()
+        };
         let receiver = Arc::new(IntakeReceiver { registrar: self.clone(), get_network });
         let state = self.0.clone();
         let expire_entries = async move {

@@ -9,13 +9,11 @@ mod email;
 mod expiring_map;
 mod intake;
 mod shares;
+mod step_pool;
 
-use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
 };
 
 use qcf_ceremony::RosterKeys;
@@ -25,15 +23,26 @@ use qcf_protocol::{
     Network, Rejection, Response, ServerIndex,
     registration::{Claim, Refusal, RegistrationRequest, RegistrationResponse, Step, to_seconds},
 };
-use tokio::sync::{Semaphore, oneshot};
 
 pub use self::config::{IntakeConfig, MailConfig};
 use self::{
     challenge::Challenger, checkpoints::CheckpointCache, email::EmailVerifier, intake::ProofStore,
+    step_pool::StepPool,
 };
 
-/// About a second of share requests on two cores. Further requests are shed.
-const MAX_QUEUED_REQUEST_COUNT: usize = 256;
+/// The concurrent operations that hold sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RegistrarLimits {
+    /// One-email proofs from clients, which wait for DNS.
+    pub verification_count: usize,
+    pub intake_connection_count: usize,
+}
+
+impl Default for RegistrarLimits {
+    fn default() -> Self {
+        Self { verification_count: 256, intake_connection_count: 256 }
+    }
+}
 
 /// Answers registration requests. Clones share their state.
 #[derive(Clone)]
@@ -56,7 +65,8 @@ struct State {
     email_verifier: EmailVerifier,
     /// `None` unless this server is an intake server.
     proof_store: Option<ProofStore>,
-    queue_slots: Arc<Semaphore>,
+    limits: RegistrarLimits,
+    step_pool: StepPool,
     registration_count: AtomicU64,
 }
 
@@ -75,14 +85,23 @@ impl Registrar {
         config: &MailConfig,
         identity_key: &ed25519::SigningKey,
     ) -> Result<Self, SmtpConfigError> {
+        Self::with_limits(config, identity_key, RegistrarLimits::default())
+    }
+
+    pub fn with_limits(
+        config: &MailConfig,
+        identity_key: &ed25519::SigningKey,
+        limits: RegistrarLimits,
+    ) -> Result<Self, SmtpConfigError> {
         let queue =
             config.get_outbound()?.map(|(smtp, sender)| MailQueue::new(smtp, sender.clone()));
         Ok(Self(Arc::new(State {
             challenger: Challenger::new(identity_key, queue.transpose()?),
             checkpoints: CheckpointCache::default(),
-            email_verifier: EmailVerifier::new(config.dns.clone()),
+            email_verifier: EmailVerifier::new(config.dns.clone(), limits.verification_count),
             proof_store: config.intake.as_ref().map(|_| ProofStore::default()),
-            queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
+            limits,
+            step_pool: StepPool::default(),
             registration_count: AtomicU64::new(0),
         })))
     }
@@ -145,22 +164,8 @@ impl Registrar {
         self.run_blocking(move || Ok(RegistrationResponse::Token(context.sign_token(&claim)))).await
     }
 
-    /// Runs `step` on a pool with one thread for each core. Its threads take the next step
-    /// themselves, so no core idles while a task of the busy runtime waits to hand one over.
     async fn run_blocking(&self, step: impl FnOnce() -> StepResult + Send + 'static) -> StepResult {
-        let slot =
-            self.0.queue_slots.clone().try_acquire_owned().map_err(|_| Rejection::Overloaded)?;
-        let (reply, receiver) = oneshot::channel();
-        // The closure holds the slot, because it stays queued if the client cancels.
-        rayon::spawn_fifo(move || {
-            let _slot = slot;
-            if !reply.is_closed()
-                && let Ok(result) = catch_unwind(AssertUnwindSafe(step))
-            {
-                let _ = reply.send(result);
-            }
-        });
-        receiver.await.map_err(|_| Rejection::Unavailable)?
+        self.0.step_pool.run(step).await?
     }
 }
 

@@ -17,6 +17,7 @@ mod founding;
 mod operations;
 mod outage;
 mod registration;
+mod resources;
 mod storage;
 mod transport;
 mod ui;

@@ -3,12 +3,17 @@
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::DecimalBytes;
 use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
 use qcf_client::Core;
+use qcf_consensus::vote_journal::find_damage;
 use qcf_protocol::Network;
-use qcf_server::{config::ServerConfig, registration::Registrar};
+use qcf_server::{
+    config::ServerConfig,
+    registration::Registrar,
+    resources::{self, ConnectionLimits},
+};
 use serde::Serialize;
 use serde_json::json;
 
@@ -24,6 +29,7 @@ const MAX_CLOCK_SKEW_MS: u64 = qcf_protocol::constants::MAX_CLOCK_LEAD_MS / 3;
 /// Each block carries one leader's clock, so the check takes the median of several.
 const CLOCK_SAMPLE_COUNT: usize = 5;
 const LOW_DISK_BYTES: u64 = 1 << 30;
+const LOW_KEY_DISK_BYTES: u64 = 8 << 20;
 /// The permission bits that a key, a password and a configuration must not have.
 const KEY_MODE_MASK: u32 = 0o077;
 const PASSWORD_MODE_MASK: u32 = 0o027;
@@ -48,7 +54,7 @@ enum CheckStatus {
 type CheckResult = Result<(CheckStatus, String)>;
 
 pub fn run(config_file: &Path) -> CommandResult {
-    let config = ServerConfig::load(config_file).or_bad_input()?;
+    let config = ServerConfig::load_for_production(config_file).or_bad_input()?;
     let _progress = Progress::start("Checking the server");
     let checks = block_on(async { Ok(run_checks(config_file, &config).await) })?;
 
@@ -68,6 +74,9 @@ async fn run_checks(config_file: &Path, config: &ServerConfig) -> Vec<Check> {
     let mut results = vec![
         ("permissions", check_permissions(config_file, config)),
         ("disk", check_disk(&config.data_directory)),
+        ("key_disk", check_key_disk(&config.key_directory)),
+        ("vote_journal", check_vote_journal(&config.key_directory)),
+        ("open_files", check_open_files(config)),
         ("mail", check_mail(config)),
     ];
     match &config.founding_file {
@@ -155,6 +164,33 @@ fn check_disk(data_directory: &Path) -> CheckResult {
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     let status = if free_bytes < LOW_DISK_BYTES { CheckStatus::Warning } else { CheckStatus::Ok };
     Ok((status, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
+}
+
+fn check_key_disk(key_directory: &Path) -> CheckResult {
+    let free_bytes = resources::check_key_disk(key_directory)?;
+    let status =
+        if free_bytes < LOW_KEY_DISK_BYTES { CheckStatus::Warning } else { CheckStatus::Ok };
+    Ok((status, format!("{} are free for key_directory", DecimalBytes(free_bytes))))
+}
+
+fn check_vote_journal(key_directory: &Path) -> CheckResult {
+    let damaged = find_damage(&KeyDirectory::open(key_directory)?.get_vote_directory())?;
+    let Some(damage) = damaged.iter().min_by_key(|damage| damage.is_correctable) else {
+        return Ok((CheckStatus::Ok, "no file is damaged".into()));
+    };
+    let effect = match damage.is_correctable {
+        true => "the server corrects it at its next start".into(),
+        false => format!("after its next start the server signs nothing in view {}", damage.view),
+    };
+    bail!("{} is damaged, so check the disk; {effect}", damage.path.display())
+}
+
+/// The service manager may give the server another limit than this process has.
+fn check_open_files(config: &ServerConfig) -> CheckResult {
+    let limits = ConnectionLimits::allocate(config)?;
+    let status = if limits.is_reduced() { CheckStatus::Warning } else { CheckStatus::Ok };
+    let count = limits.gateway_connection_count;
+    Ok((status, format!("this shell's limit of open files allows {count} gateway connections")))
 }
 
 /// Reads the password and certificate files. It connects to no mail server.

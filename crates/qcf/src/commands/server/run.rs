@@ -13,14 +13,15 @@ use crate::{
 };
 
 pub fn run(config_file: &Path) -> CommandResult {
-    qcf_server::run(prepare_server(config_file)?)?;
+    let config = ServerConfig::load_for_production(config_file).or_bad_input()?;
+    prepare_server(&config)?;
+    qcf_server::run(config)?;
     Ok(Report::new(json!({ "state": "stopped" }), "The server stopped."))
 }
 
-/// Loads the configuration and starts logging. If the server has no network file yet, it joins the
-/// founding ceremony and blocks until that ends.
-pub fn prepare_server(config_file: &Path) -> Result<ServerConfig, CommandError> {
-    let config = ServerConfig::load(config_file).or_bad_input()?;
+/// Starts logging. If the server has no network file yet, it joins the founding ceremony and blocks
+/// until that ends.
+pub fn prepare_server(config: &ServerConfig) -> Result<(), CommandError> {
     initialize_logging(config.log_level);
     if !config.network_file.try_exists()? {
         let founding_file = config.founding_file.as_ref().ok_or_else(|| {
@@ -29,8 +30,8 @@ pub fn prepare_server(config_file: &Path) -> Result<ServerConfig, CommandError> 
                 "network_file {path} does not exist, and founding_file is not set"
             ))
         })?;
-        let ServerConfig { key_directory, ceremony_listen, network_file, .. } = &config;
+        let ServerConfig { key_directory, ceremony_listen, network_file, .. } = config;
         found_network(founding_file, key_directory, *ceremony_listen, network_file)?;
     }
-    Ok(config)
+    Ok(())
 }

@@ -1,37 +1,44 @@
 //! The tokio runtime of a server, on a clock that never steps.
 
+mod storage;
+
 use std::{
     convert::Infallible,
     fmt::Display,
     net::{IpAddr, SocketAddr},
-    ops::RangeInclusive,
     time::{Duration, Instant, SystemTime},
 };
 
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
-    StreamOf, Supervisor,
+    Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, StreamOf, Supervisor,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
     tokio::Context,
 };
 use rand::{TryCryptoRng, TryRng};
+use tokio::sync::mpsc;
+
+use self::storage::FailureReporter;
 
 /// Its time is the system time at its creation plus the time that has elapsed since. The engine and
 /// the peer network keep their deadlines as `SystemTime`, so on the system clock they would freeze
 /// for as long as that is set back.
-pub struct MonotonicContext {
+pub struct ProcessContext {
     inner: Context,
     origin: (SystemTime, Instant),
+    failures: FailureReporter,
 }
 
-impl MonotonicContext {
-    pub fn new(inner: Context) -> Self {
-        Self { inner, origin: (SystemTime::now(), Instant::now()) }
+impl ProcessContext {
+    /// The receiver gets the first failure of the vote journal's storage, which stops the engine.
+    pub fn new(inner: Context) -> (Self, mpsc::Receiver<Error>) {
+        let (sender, failures) = mpsc::channel(1);
+        let origin = (SystemTime::now(), Instant::now());
+        (Self { inner, origin, failures: FailureReporter(sender) }, failures)
     }
 }
 
-impl Clock for MonotonicContext {
+impl Clock for ProcessContext {
     fn current(&self) -> SystemTime {
         self.origin.0 + self.origin.1.elapsed()
     }
@@ -48,7 +55,7 @@ impl Clock for MonotonicContext {
     }
 }
 
-impl governor::clock::Clock for MonotonicContext {
+impl governor::clock::Clock for ProcessContext {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -56,15 +63,19 @@ impl governor::clock::Clock for MonotonicContext {
     }
 }
 
-impl governor::clock::ReasonablyRealtime for MonotonicContext {}
+impl governor::clock::ReasonablyRealtime for ProcessContext {}
 
-impl Supervisor for MonotonicContext {
+impl Supervisor for ProcessContext {
     fn name(&self) -> Name {
         self.inner.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), origin: self.origin }
+        Self {
+            inner: self.inner.child(label),
+            origin: self.origin,
+            failures: self.failures.clone(),
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -72,7 +83,7 @@ impl Supervisor for MonotonicContext {
     }
 }
 
-impl Spawner for MonotonicContext {
+impl Spawner for ProcessContext {
     fn shared(self, is_blocking: bool) -> Self {
         Self { inner: self.inner.shared(is_blocking), ..self }
     }
@@ -87,8 +98,8 @@ impl Spawner for MonotonicContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let origin = self.origin;
-        self.inner.spawn(move |inner| create_task(Self { inner, origin }))
+        let Self { inner, origin, failures } = self;
+        inner.spawn(move |inner| create_task(Self { inner, origin, failures }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -100,28 +111,7 @@ impl Spawner for MonotonicContext {
     }
 }
 
-impl Storage for MonotonicContext {
-    type Blob = <Context as Storage>::Blob;
-
-    async fn open_versioned(
-        &self,
-        partition: &str,
-        name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
-    }
-
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
-    }
-
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
-    }
-}
-
-impl Network for MonotonicContext {
+impl Network for ProcessContext {
     type Listener = <Context as Network>::Listener;
 
     async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
@@ -133,13 +123,13 @@ impl Network for MonotonicContext {
     }
 }
 
-impl Resolver for MonotonicContext {
+impl Resolver for ProcessContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         self.inner.resolve(host).await
     }
 }
 
-impl Metrics for MonotonicContext {
+impl Metrics for ProcessContext {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -154,7 +144,7 @@ impl Metrics for MonotonicContext {
     }
 }
 
-impl TryRng for MonotonicContext {
+impl TryRng for ProcessContext {
     type Error = Infallible;
 
     fn try_next_u32(&mut self) -> Result<u32, Infallible> {
@@ -170,4 +160,4 @@ impl TryRng for MonotonicContext {
     }
 }
 
-impl TryCryptoRng for MonotonicContext {}
+impl TryCryptoRng for ProcessContext {}

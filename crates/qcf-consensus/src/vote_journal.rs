@@ -1,0 +1,185 @@
+//! Finds and repairs damage in the engine's vote journal before the engine reads it.
+//!
+//! The engine panics on a damaged header, and takes a damaged page for a write that a crash
+//! interrupted: it truncates the page, and could then contradict a vote that it has sent. So a
+//! header is rewritten, one flipped bit in a page is corrected by the page's checksums, and the view
+//! of any other damaged page is recorded as one in which this server never signs again.
+//!
+//! The journal has a directory for each epoch and a file for each view. A file is a constant header
+//! and then pages. A page ends with two (length, CRC-32C of that prefix) slots, which the engine's
+//! writes use in turn.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use commonware_cryptography::Crc32;
+
+/// The size of the header and of each page.
+const PAGE_SIZE: usize = 4096;
+const SLOT_SIZE: usize = 6;
+pub(crate) const PAGE_PAYLOAD_SIZE: usize = PAGE_SIZE - 2 * SLOT_SIZE;
+/// The magic, the layout version and the blob version. Their checksum and zeros follow.
+const HEADER_PREFIX: &[u8; 8] = b"CWIK\x00\x01\x00\x00";
+/// Names the directory beside a partition that has an empty file for each view with lost votes.
+const LOST_VIEWS_SUFFIX: &str = "-lost";
+
+/// A damaged file of the journal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    pub path: PathBuf,
+    pub view: u64,
+    /// If not, the server no longer signs in `view`.
+    pub is_correctable: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum JournalError {
+    #[error("I/O error on {path} in the vote journal")]
+    Io { path: PathBuf, source: io::Error },
+    #[error("{path} is not a file of the vote journal; move it out of that directory")]
+    ForeignFile { path: PathBuf },
+}
+
+/// Returns the damaged files in `directory`. It changes nothing, so it may run beside the server.
+pub fn find_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
+    Ok(inspect_files(directory)?.into_iter().map(|(damage, _)| damage).collect())
+}
+
+/// Repairs the damaged files in `directory`, and returns them. No engine may be using it.
+pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
+    let repair = |(damage, content): (Damage, Vec<u8>)| {
+        let write = || {
+            if !damage.is_correctable {
+                record_lost_view(&damage.path)?;
+            }
+            // Only the damaged bytes change, so an interrupted write makes nothing worse.
+            let file = OpenOptions::new().write(true).open(&damage.path)?;
+            file.write_all_at(&content, 0)?;
+            file.sync_all()
+        };
+        write().map_err(to_io_error(&damage.path)).map(|()| damage)
+    };
+    inspect_files(directory)?.into_iter().map(repair).collect()
+}
+
+/// A server that has lost its keys follows on a journal of its own, because the engine panics when
+/// it replays a vote and has no signer.
+pub(crate) fn get_partition(epoch: u64, has_signer: bool) -> String {
+    format!("v1-epoch-{epoch}{}", if has_signer { "" } else { "-follower" })
+}
+
+/// Returns the partition whose file names are the views of `partition` with lost votes.
+pub(crate) fn get_lost_views_partition(partition: &str) -> String {
+    format!("{partition}{LOST_VIEWS_SUFFIX}")
+}
+
+/// Returns each damaged file with its corrected content.
+fn inspect_files(directory: &Path) -> Result<Vec<(Damage, Vec<u8>)>, JournalError> {
+    let mut damaged = Vec::new();
+    for partition in list_directory(directory)?.into_iter().filter(|path| path.is_dir()) {
+        for path in list_directory(&partition)? {
+            let Some(view) = parse_view(&path).filter(|_| !path.is_dir()) else {
+                return Err(JournalError::ForeignFile { path });
+            };
+            if partition.to_string_lossy().ends_with(LOST_VIEWS_SUFFIX) {
+                continue;
+            }
+            let original = read_file(&path)?;
+            let mut content = original.clone();
+            let is_correctable = correct_file(&mut content);
+            // A running server may have been writing the file.
+            if (!is_correctable || content != original) && read_file(&path)? == original {
+                damaged.push((Damage { path, view, is_correctable }, content));
+            }
+        }
+    }
+    Ok(damaged)
+}
+
+/// Returns whether every page is intact after the corrections.
+fn correct_file(content: &mut Vec<u8>) -> bool {
+    // The engine completes a header whose creation was interrupted, and then holds no vote either.
+    if content.is_empty() {
+        return true;
+    }
+    let mut header = [&HEADER_PREFIX[..], &Crc32::checksum(HEADER_PREFIX).to_be_bytes()].concat();
+    header.resize(PAGE_SIZE, 0);
+    content.splice(..PAGE_SIZE.min(content.len()), header);
+    let (pages, partial_page) = content[PAGE_SIZE..].as_chunks_mut();
+    let lost_count = pages.iter_mut().map(correct_page).filter(|is_intact| !is_intact).count();
+    lost_count == 0 && partial_page.iter().all(|&byte| byte == 0)
+}
+
+/// Returns whether `page` is intact, after flipping one bit if that makes it so. CRC-32C tells any
+/// two such errors in a page apart.
+fn correct_page(page: &mut [u8; PAGE_SIZE]) -> bool {
+    if is_page_intact(page) {
+        return true;
+    }
+    let used_size = list_slots(page).map(|(size, _)| size).max().unwrap_or(0);
+    for offset in (0..used_size.min(PAGE_PAYLOAD_SIZE)).chain(PAGE_PAYLOAD_SIZE..PAGE_SIZE) {
+        for bit in 0..u8::BITS {
+            page[offset] ^= 1 << bit;
+            if is_page_intact(page) {
+                return true;
+            }
+            page[offset] ^= 1 << bit;
+        }
+    }
+    false
+}
+
+/// An unused slot is all zeros, which is also the size and the checksum of an empty prefix. A page
+/// with two unused slots was never written, and so holds only zeros.
+fn is_page_intact(page: &[u8; PAGE_SIZE]) -> bool {
+    let payload = &page[..PAGE_PAYLOAD_SIZE];
+    let is_valid = |(size, checksum)| payload.get(..size).map(Crc32::checksum) == Some(checksum);
+    list_slots(page).all(is_valid)
+        && (list_slots(page).any(|(size, _)| size > 0) || payload.iter().all(|&byte| byte == 0))
+}
+
+fn list_slots(page: &[u8; PAGE_SIZE]) -> impl Iterator<Item = (usize, u32)> {
+    page[PAGE_PAYLOAD_SIZE..].as_chunks::<SLOT_SIZE>().0.iter().map(|[high, low, checksum @ ..]| {
+        (u16::from_be_bytes([*high, *low]).into(), u32::from_be_bytes(*checksum))
+    })
+}
+
+/// The record is durable before the engine truncates the damaged page.
+fn record_lost_view(path: &Path) -> io::Result<()> {
+    let (partition, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::InvalidInput)?;
+    let mut directory = partition.as_os_str().to_owned();
+    directory.push(LOST_VIEWS_SUFFIX);
+    let directory = Path::new(&directory);
+    fs::create_dir_all(directory)?;
+    File::create(directory.join(name))?.sync_all()?;
+    directory.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
+}
+
+fn parse_view(path: &Path) -> Option<u64> {
+    let name = path.file_name()?.to_str()?;
+    u64::from_str_radix(name, 16).ok().filter(|view| format!("{view:016x}") == name)
+}
+
+/// A missing directory is empty.
+fn list_directory(path: &Path) -> Result<Vec<PathBuf>, JournalError> {
+    let list = || fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect();
+    default_if_missing(list()).map_err(to_io_error(path))
+}
+
+/// A missing file is empty.
+fn read_file(path: &Path) -> Result<Vec<u8>, JournalError> {
+    default_if_missing(fs::read(path)).map_err(to_io_error(path))
+}
+
+fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result.or_else(|error| (error.kind() == ErrorKind::NotFound).then(T::default).ok_or(error))
+}
+
+fn to_io_error(path: &Path) -> impl FnOnce(io::Error) -> JournalError + use<> {
+    let path = path.to_owned();
+    |source| JournalError::Io { path, source }
+}

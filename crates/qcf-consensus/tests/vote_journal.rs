@@ -1,0 +1,154 @@
+//! An engine whose journal, in real files, is damaged between two runs.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, Runner as _, Supervisor, tokio::Runner};
+use qcf_consensus::{
+    Channel, Engine, EngineConfig, EngineEvent, PeerKey, PeerSender, ProcessContext, Timeouts,
+    VoteRouting,
+    leaders::{LeaderSchedule, Penalties},
+    vote_journal::{Damage, find_damage, repair_damage},
+    votes::{decode_vote, encode_vote},
+};
+use qcf_protocol::{Digest, Roster, VoteSubject, testing::TestNetwork};
+use tokio::{sync::mpsc, time::timeout};
+
+const PAGE_SIZE: usize = 4096;
+/// The engine nullifies after 4 of these.
+const ROUND_TRIP: Duration = Duration::from_millis(250);
+
+#[test]
+fn flipped_bit_in_any_byte_that_the_engine_reads_is_corrected() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(run_engine(directory.path(), 1), Ok(vec![notarize(1), VoteSubject::Nullify]));
+    assert_eq!(find_damage(directory.path()).unwrap(), []);
+    let path = get_journal_file(directory.path());
+    let original = fs::read(&path).unwrap();
+    let used_size = original[PAGE_SIZE..2 * PAGE_SIZE - 12].iter().rposition(|&byte| byte != 0);
+    let offsets = (0..16).chain(PAGE_SIZE - 1..=PAGE_SIZE + used_size.unwrap());
+    for offset in offsets.chain(2 * PAGE_SIZE - 12..2 * PAGE_SIZE) {
+        let is_slot = offset >= 2 * PAGE_SIZE - 12;
+        for bit in (0..8).filter(|&bit| is_slot || bit == offset % 8) {
+            damage_file(&path, |content| content[offset] ^= 1 << bit);
+            let expected = [Damage { path: path.clone(), view: 1, is_correctable: true }];
+            assert_eq!(repair_damage(directory.path()).unwrap(), expected, "offset {offset}");
+            assert!(fs::read(&path).unwrap() == original, "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn engine_never_contradicts_a_vote_in_a_damaged_page() {
+    // The bits to flip in the first vote, whether the journal is repaired, and the later votes.
+    let cases = [
+        (0b1, false, vec![notarize(2), VoteSubject::Nullify]),
+        (0b1, true, vec![VoteSubject::Nullify]),
+        (0b111, true, vec![]),
+    ];
+    for (mask, is_repaired, expected) in cases {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
+        damage_file(&get_journal_file(directory.path()), |content| content[PAGE_SIZE + 9] ^= mask);
+        // The second start finds the page truncated.
+        for _ in 0..if expected.is_empty() { 2 } else { 1 } {
+            if is_repaired {
+                repair_damage(directory.path()).unwrap();
+            }
+            assert_eq!(run_engine(directory.path(), 2).as_ref(), Ok(&expected), "mask {mask}");
+        }
+    }
+}
+
+#[test]
+fn storage_failure_is_reported_and_no_vote_is_sent() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("v1-epoch-0"), "not a directory").unwrap();
+    assert!(run_engine(directory.path(), 1).is_err());
+}
+
+#[test]
+fn foreign_file_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("v1-epoch-0")).unwrap();
+    fs::write(directory.path().join("v1-epoch-0/notes.txt"), "").unwrap();
+    let message = find_damage(directory.path()).unwrap_err().to_string();
+    assert!(message.contains("notes.txt is not a file of the vote journal"), "{message}");
+}
+
+struct VoteRecorder(mpsc::UnboundedSender<VoteSubject>);
+
+impl PeerSender for VoteRecorder {
+    fn send(&self, channel: Channel, _: &[PeerKey], bytes: Bytes) {
+        if channel == Channel::Votes {
+            let _ = self.0.send(decode_vote(&bytes).unwrap().subject);
+        }
+    }
+
+    fn track_roster(&self, _: &Roster) {}
+
+    fn block_peer(&self, _: &PeerKey) {}
+}
+
+fn notarize(block: u8) -> VoteSubject {
+    VoteSubject::Notarize { parent_view: 0, block: Digest([block; 32]) }
+}
+
+fn get_journal_file(directory: &Path) -> PathBuf {
+    directory.join("v1-epoch-0/0000000000000001")
+}
+
+fn damage_file(path: &Path, damage: impl FnOnce(&mut Vec<u8>)) {
+    let mut content = fs::read(path).unwrap();
+    damage(&mut content);
+    fs::write(path, content).unwrap();
+}
+
+/// Runs a voter to which the leader of view 1 proposes `block`. Returns its votes up to its nullify
+/// vote, or the failure of its storage.
+fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
+    let keys = TestNetwork::new(4, 2, 1);
+    let (network, seed) =
+        (Arc::new(keys.network.clone()), keys.network.get_config().compute_digest());
+    let leader = LeaderSchedule { seed, server_count: 4 }.get_leader(&Penalties::default(), 1);
+    let get_key = |index| keys.servers[usize::from(index)].signing_key.clone();
+    let (voter, (sender, mut sent_votes)) = ((leader + 1) % 4, mpsc::unbounded_channel());
+    let config = EngineConfig {
+        network: network.clone(),
+        signer: Some((voter, get_key(voter))),
+        first_signable_view: Some(0),
+        floor: (Digest([0; 32]), None),
+        penalties: Penalties::default(),
+        routing: VoteRouting::default(),
+        timeouts: Timeouts { round_trip: ROUND_TRIP },
+        peer_sender: Arc::new(VoteRecorder(sender)),
+    };
+    let proposal = encode_vote(network, leader, &get_key(leader), 1, notarize(block));
+    let runtime_config = commonware_runtime::tokio::Config::new().with_storage_directory(directory);
+    Runner::new(runtime_config).start(|context| async move {
+        let (context, mut failures) = ProcessContext::new(context);
+        let mut engine = Engine::start(context.child("engine"), config, None);
+        engine.deliver(Channel::Votes, leader, &proposal, context.current());
+        let mut votes = Vec::new();
+        let collect_votes = async {
+            while votes.last() != Some(&VoteSubject::Nullify) {
+                tokio::select! {
+                    vote = sent_votes.recv() => votes.extend(vote),
+                    failure = failures.recv() => return Err(failure.unwrap().to_string()),
+                    event = engine.receive_event() => {
+                        if let EngineEvent::Verify { reply, .. } = event.unwrap() {
+                            let _ = reply.send(true);
+                        }
+                    }
+                }
+            }
+            Ok(())
+        };
+        timeout(16 * ROUND_TRIP, collect_votes).await.unwrap_or(Ok(())).map(|()| votes)
+    })
+}

@@ -1,0 +1,53 @@
+//! One thread for the requests that can take tens of milliseconds: long ones, whose addresses and
+//! emails must be parsed, and changes, whose signatures must be verified. A flood of them takes one
+//! core at most, and delays no send or fetch.
+
+use std::{io, sync::Arc};
+
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::Semaphore,
+    task::JoinSet,
+};
+
+/// About a second of the costliest requests.
+pub(super) const MAX_QUEUED_COUNT: usize = 32;
+
+pub(super) struct SlowLane {
+    /// `None` only while this is dropped.
+    runtime: Option<Runtime>,
+    slots: Arc<Semaphore>,
+}
+
+impl SlowLane {
+    pub(super) fn start() -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("qcf-slow-requests")
+            .enable_all()
+            .build()?;
+        Ok(Self { runtime: Some(runtime), slots: Arc::new(Semaphore::new(MAX_QUEUED_COUNT)) })
+    }
+
+    /// Returns `None` if [`MAX_QUEUED_COUNT`] requests wait for the thread. A request that waits
+    /// for DNS or a block does not count. Dropping the future cancels `request`.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let slot = self.slots.clone().try_acquire_owned().ok()?;
+        let mut task = JoinSet::new();
+        let request = async move {
+            drop(slot);
+            request.await
+        };
+        task.spawn_on(request, self.runtime.as_ref()?.handle());
+        task.join_next().await?.ok()
+    }
+}
+
+impl Drop for SlowLane {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}

@@ -1,0 +1,83 @@
+//! The gateway under a flood of requests that hold a thread.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use qcf_channel::{Connection, ConnectionOptions, StatusCode, bind_listener};
+use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::{
+    Address, Change, Digest, Parameters, Proposal, Rejection, Request, Response,
+    oblivious::{REQUEST_PATH, VerifiedGatewayKey},
+};
+use qcf_server::{Handler, gateway};
+use tokio::net::TcpStream;
+
+const OPTIONS: ConnectionOptions =
+    ConnectionOptions { max_response_bytes: 1 << 20, silence_timeout: Duration::from_secs(600) };
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Blocks its thread on a change until the sender is dropped, as a costly verification would.
+struct BlockingHandler(Mutex<std::sync::mpsc::Receiver<()>>);
+
+#[async_trait]
+impl Handler for BlockingHandler {
+    async fn handle(&self, request: Request) -> Response {
+        if matches!(request, Request::SubmitChange(_)) {
+            let result = self.0.lock().recv_timeout(BLOCK_TIMEOUT);
+            assert_eq!(result, Err(std::sync::mpsc::RecvTimeoutError::Disconnected));
+        }
+        Response::Link(None)
+    }
+}
+
+/// The test and the gateway share one thread.
+#[tokio::test]
+async fn flood_of_changes_is_shed_and_delays_no_other_request() {
+    for address_count in [0, 1000] {
+        let (release, receiver) = std::sync::mpsc::channel();
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, key) = (listener.local_addr().unwrap(), SigningKey::from_bytes(&[1; 32]));
+        let (public_key, handler) =
+            (key.get_public_key(), Arc::new(BlockingHandler(receiver.into())));
+        let round_trip = Duration::from_millis(100);
+        tokio::spawn(gateway::serve(listener, key, handler, round_trip, gateway::KEY_LIFETIME));
+        let stream = TcpStream::connect(address).await.unwrap();
+        let connection = Connection::establish(stream, &public_key, OPTIONS).await.unwrap();
+        let gateway_key =
+            VerifiedGatewayKey::decode(connection.get_greeting(), &public_key).unwrap();
+        let post = async |request: Request| {
+            let (sealed, opener) = gateway_key.seal_request(&request).unwrap();
+            let response = connection.post(REQUEST_PATH, sealed.into()).await.unwrap();
+            match response.status {
+                StatusCode::TOO_MANY_REQUESTS => Response::Rejected(Rejection::Overloaded),
+                _ => opener.open_response(&response.body).unwrap(),
+            }
+        };
+
+        let mut changes: FuturesUnordered<_> =
+            (0..100).map(|_| post(create_change(address_count))).collect();
+        assert_eq!(changes.next().await, Some(Response::Rejected(Rejection::Overloaded)));
+        assert_eq!(post(Request::Link(1)).await, Response::Link(None));
+        drop(release);
+        assert!(changes.collect::<Vec<_>>().await.contains(&Response::Link(None)));
+    }
+}
+
+fn create_change(address_count: usize) -> Request {
+    let intake_addresses = vec![Address::parse("intake@example.org").unwrap(); address_count];
+    let proposal = Proposal {
+        network_id: Digest([0; 32]),
+        epoch: 1,
+        attempt: Digest([0; 32]),
+        expiry_ms: Some(0),
+        parameters: Parameters { intake_addresses, ..Parameters::new(2) },
+        descriptors: None,
+    };
+    Request::SubmitChange(Box::new(Change {
+        proposal,
+        approvals: Default::default(),
+        handover: None,
+    }))
+}

@@ -1,0 +1,108 @@
+//! Servers and relays with a damaged vote journal, a failing key disk or few file descriptors.
+
+use std::{
+    fs,
+    net::{SocketAddr, TcpStream},
+    path::PathBuf,
+};
+
+use qcf::cluster::{Process, Program, ServerState};
+
+use crate::harness::{Output, QcfCommand, TestCluster, wait_until};
+
+const ADDRESS: &str = "ada@example.org";
+const IDLE_CONNECTION_COUNT: usize = 2000;
+const PAGE_SIZE: usize = 4096;
+
+#[test]
+fn a_flipped_bit_in_every_vote_journal_is_found_and_stops_no_server() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    source.send(ADDRESS, "before the damage");
+    cluster.kill_servers(&[0, 1, 2, 3]);
+    for (index, offset) in [1, 100, PAGE_SIZE + 9, 2 * PAGE_SIZE - 3].into_iter().enumerate() {
+        let files = fs::read_dir(get_journal_directory(&cluster, index)).unwrap();
+        let has_page = |path: &PathBuf| fs::metadata(path).unwrap().len() > PAGE_SIZE as u64;
+        let path = files.map(|entry| entry.unwrap().path()).filter(has_page).max().unwrap();
+        let mut content = fs::read(&path).unwrap();
+        content[offset] ^= 4;
+        fs::write(&path, content).unwrap();
+    }
+    run_server_command(&cluster, 2, "check").expect_error(1, "corrects it at its next start");
+
+    cluster.start_all();
+    source.send(ADDRESS, "after the damage");
+    for server in cluster.list_servers() {
+        assert!(read_log(&server).contains("corrected damage in the vote journal"));
+    }
+    run_server_command(&cluster, 2, "check").expect_json(0);
+}
+
+#[test]
+fn a_server_that_cannot_write_its_vote_journal_exits_with_the_cause() {
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[3]);
+    let directory = get_journal_directory(&cluster, 3);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::write(&directory, "not a directory").unwrap();
+    run_server_command(&cluster, 3, "run").expect_error(1, "I/O error on the vote journal");
+}
+
+#[test]
+fn a_server_refuses_a_message_pattern_of_the_lab() {
+    let cluster = TestCluster::create(4, |_| {});
+    let path = cluster.get_server(0).unwrap().get_config_file();
+    let text = fs::read_to_string(&path).unwrap() + "[consensus]\nvote_routing = 'collectors'\n";
+    fs::write(path, text).unwrap();
+    for command in ["check", "run"] {
+        run_server_command(&cluster, 0, command).expect_error(2, "delete the [consensus] section");
+    }
+}
+
+#[test]
+fn idle_connections_leave_a_server_its_peers_and_its_disk() {
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[3]);
+    let server = cluster.get_server(3).unwrap();
+    start_with_few_descriptors(&server, "server run");
+    cluster.wait_for_server(3, ServerState::Active);
+    let config = cluster.load_server_config(3).unwrap();
+    for address in [config.gateway_listen, config.peer_listen, config.admin_listen] {
+        let _idle = open_idle_connections(address);
+        // Server 1 must reconnect to server 3, and the quorum needs both.
+        cluster.kill_servers(&[1]);
+        cluster.start_server(1).unwrap();
+        cluster.wait_for_server(1, ServerState::Active);
+        cluster.kill_servers(&[0]);
+        cluster.create_client("source").send(ADDRESS, "with its vote");
+        cluster.start_server(0).unwrap();
+        cluster.wait_for_server(0, ServerState::Active);
+    }
+    assert!(!read_log(&server).contains("Too many open files"));
+}
+
+fn run_server_command(cluster: &TestCluster, index: usize, command: &str) -> Output {
+    let config_file = cluster.get_server(index).unwrap().get_config_file();
+    QcfCommand::new(&["server", command]).with_option("--config", config_file).run_json()
+}
+
+fn get_journal_directory(cluster: &TestCluster, index: usize) -> PathBuf {
+    cluster.load_server_config(index).unwrap().key_directory.join("votes/v1-epoch-0")
+}
+
+fn read_log(process: &Process) -> String {
+    fs::read_to_string(process.get_log_file()).unwrap()
+}
+
+fn start_with_few_descriptors(process: &Process, command: &str) {
+    let script = format!(r#"ulimit -n 1024; exec "$0" {command} "$@""#);
+    process.spawn(&Program::new("sh", &["-c", &script, env!("CARGO_BIN_EXE_qcf")])).unwrap();
+}
+
+fn open_idle_connections(address: SocketAddr) -> Vec<TcpStream> {
+    qcf_channel::get_spare_descriptor_count(2 * IDLE_CONNECTION_COUNT).unwrap();
+    wait_until("the port is open", || TcpStream::connect(address).is_ok());
+    // The listener may reset a connection at once.
+    let streams = std::iter::repeat_with(|| TcpStream::connect(address));
+    streams.take(2 * IDLE_CONNECTION_COUNT).flatten().take(IDLE_CONNECTION_COUNT).collect()
+}
