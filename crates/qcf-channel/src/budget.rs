@@ -15,6 +15,8 @@ use crate::ChannelError;
 
 /// Once half of the budget is in use, one connection may hold this fraction of it.
 const CONNECTION_SHARE_DIVISOR: usize = 64;
+/// The frames around a body. With them, unread responses without a body count as a backlog too.
+const RESPONSE_FRAMING_BYTES: u64 = 24;
 
 /// The bytes that all requests in progress may hold.
 pub struct Budget {
@@ -57,7 +59,12 @@ impl Account {
         Reservation { account: self.clone(), byte_count: 0 }
     }
 
-    /// Returns the total size of the response bodies that were handed to HTTP/2.
+    /// Returns whether a request is in progress or a response waits to be written.
+    pub fn is_in_use(&self) -> bool {
+        self.used_bytes.load(Relaxed) > 0 || self.get_enqueued_bytes() > self.get_dequeued_bytes()
+    }
+
+    /// Returns the total size of the responses that were handed to HTTP/2.
     pub fn get_enqueued_bytes(&self) -> u64 {
         self.enqueued_bytes.load(Relaxed)
     }
@@ -115,7 +122,8 @@ pub struct QueuedBody {
 
 impl QueuedBody {
     pub fn new(bytes: Bytes, reservation: Reservation) -> Self {
-        reservation.account.enqueued_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        let size = RESPONSE_FRAMING_BYTES + bytes.len() as u64;
+        reservation.account.enqueued_bytes.fetch_add(size, Relaxed);
         Self { bytes, reservation, enqueue_time: Instant::now() }
     }
 }
@@ -139,6 +147,7 @@ impl Drop for QueuedBody {
     fn drop(&mut self) {
         *self.reservation.account.write_delay.lock() = self.enqueue_time.elapsed();
         self.advance(self.remaining());
+        self.reservation.account.dequeued_bytes.fetch_add(RESPONSE_FRAMING_BYTES, Relaxed);
     }
 }
 

@@ -8,6 +8,7 @@ mod body;
 mod budget;
 mod connection;
 mod descriptors;
+mod idle;
 mod listener;
 mod meter;
 mod socket;

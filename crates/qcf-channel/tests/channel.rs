@@ -179,6 +179,26 @@ async fn connection_beyond_the_limit_is_closed() {
 }
 
 #[tokio::test]
+async fn new_connection_replaces_a_silent_one_and_no_busy_one() {
+    let stall_timeout = Duration::from_secs(5);
+    let (address, _) = start_listener(Limits { max_connections: 2, stall_timeout, ..LIMITS });
+    let busy = connect(address, OPTIONS).await.unwrap();
+    let replace_silent_connection = async {
+        let mut silent = TcpStream::connect(address).await.unwrap();
+        sleep(stall_timeout / 2).await;
+        let new = connect(address, OPTIONS).await.unwrap();
+        assert!(silent.read_u8().await.is_err());
+        for connection in [&new, &busy] {
+            assert_eq!(connection.post("/echo", "text".into()).await.unwrap().body, "text");
+        }
+    };
+    tokio::select! {
+        result = busy.post("/pending", Bytes::new()) => panic!("the request ended: {result:?}"),
+        () = replace_silent_connection => {}
+    }
+}
+
+#[tokio::test]
 async fn responses_of_a_stalled_reader_are_released() {
     let (address, buffer) =
         start_listener(Limits { stall_timeout: Duration::from_secs(2), ..LIMITS });

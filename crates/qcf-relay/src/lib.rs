@@ -20,14 +20,17 @@ pub use config::RelayConfig;
 use forward::Forwarder;
 pub use forward::sample_delay;
 pub use key_file::{create_key_file, load_key_file};
-use qcf_channel::Limits;
+use qcf_channel::{Limits, get_spare_descriptor_count};
 use qcf_crypto::ed25519;
-use qcf_protocol::oblivious::MAX_SEALED_SIZE;
+use qcf_protocol::{constants::MAX_SERVER_COUNT, oblivious::MAX_SEALED_SIZE};
 use roster::RosterFollower;
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
+
+/// For files, name lookups and the runtime.
+const RESERVED_DESCRIPTOR_COUNT: usize = 64;
 
 /// Runs a relay until SIGINT or SIGTERM.
 pub fn run(config: RelayConfig) -> anyhow::Result<()> {
@@ -73,8 +76,18 @@ impl Relay {
 
     /// Serves on `listener` until the future is dropped.
     pub async fn serve(self, listener: TcpListener) -> anyhow::Result<Infallible> {
+        // Clients must not take the descriptors of the connections to the servers.
+        let upstream_count = self.config.connections_per_server * MAX_SERVER_COUNT;
+        let spare_count = get_spare_descriptor_count(RESERVED_DESCRIPTOR_COUNT + upstream_count)?;
+        let max_connections = self.config.max_connections.min(spare_count);
+        if max_connections < self.config.max_connections {
+            tracing::warn!(
+                max_connections,
+                "the limit of open files is low; accepting fewer connections"
+            );
+        }
         let limits = Limits {
-            max_connections: self.config.max_connections,
+            max_connections,
             max_request_bytes: MAX_SEALED_SIZE,
             memory_budget_bytes: self.config.memory_budget_mib << 20,
             stall_timeout: Limits::DEFAULT_STALL_TIMEOUT,

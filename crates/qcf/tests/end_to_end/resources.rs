@@ -7,6 +7,7 @@ use std::{
 };
 
 use qcf::cluster::{Process, Program, ServerState};
+use qcf_relay::RelayConfig;
 
 use crate::harness::{Output, QcfCommand, TestCluster, wait_until};
 
@@ -79,6 +80,22 @@ fn idle_connections_leave_a_server_its_peers_and_its_disk() {
         cluster.wait_for_server(0, ServerState::Active);
     }
     assert!(!read_log(&server).contains("Too many open files"));
+}
+
+#[test]
+fn idle_connections_leave_a_relay_its_servers_and_room_for_clients() {
+    let cluster = TestCluster::launch(4);
+    let relays = cluster.list_relays();
+    relays.iter().for_each(|relay| relay.kill().unwrap());
+    start_with_few_descriptors(&relays[0], "relay");
+    let config = RelayConfig::load(&relays[0].get_config_file()).unwrap();
+    let _idle = open_idle_connections(config.listen);
+    // The relay must connect to the servers again.
+    cluster.kill_servers(&[0, 1, 2, 3]);
+    (0..4).for_each(|index| _ = cluster.start_server(index).unwrap());
+    (0..4).for_each(|index| cluster.wait_for_server(index, ServerState::Active));
+    cluster.create_client("source").send(ADDRESS, "through the full relay");
+    assert!(!read_log(&relays[0]).contains("Too many open files"));
 }
 
 fn run_server_command(cluster: &TestCluster, index: usize, command: &str) -> Output {

@@ -1,6 +1,7 @@
 //! The listening end of a channel.
 
 use std::{
+    collections::HashMap,
     convert::Infallible,
     future::poll_fn,
     io::Write,
@@ -19,7 +20,7 @@ use http::{Method, Request, Response, StatusCode};
 use qcf_crypto::ed25519::SigningKey;
 use tokio::{
     net::{TcpListener, TcpStream},
-    task::JoinSet,
+    task::{AbortHandle, Id, JoinError, JoinSet},
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -29,6 +30,7 @@ use crate::{
     MAX_ROUND_TRIP, MAX_STREAMS_PER_CONNECTION, Reservation,
     body::read_body,
     budget::{Account, Budget, QueuedBody},
+    idle::IdleConnections,
     socket::{self, MeteredStream},
     tls,
 };
@@ -51,6 +53,9 @@ const STALL_TIMEOUTS_PER_HANDSHAKE_TIMEOUT: u32 = 2;
 /// A stall timeout grows by this many times the duration of the connection's handshake, which
 /// counts as [`MAX_ROUND_TRIP`] at most.
 const HANDSHAKES_PER_STALL_TIMEOUT: u32 = 5;
+/// A full listener may close a connection that has sent no request in this fraction of the stall
+/// timeout. After a request, it must have been idle for a whole one.
+const FIRST_REQUEST_DIVISOR: u32 = 5;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The application behind a listener.
@@ -78,6 +83,7 @@ pub trait Service: Send + Sync + 'static {
 /// The resource limits of a listener.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// Beyond this, a new connection replaces an idle one, or is closed if there is none.
     pub max_connections: usize,
     pub max_request_bytes: usize,
     /// The memory of all requests in progress. Requests beyond it get status 429.
@@ -99,16 +105,16 @@ pub async fn serve(
     service: Arc<dyn Service>,
 ) -> Result<Infallible, ChannelError> {
     let budget = Budget::new(limits.memory_budget_bytes);
-    let endpoint =
-        Arc::new(Endpoint { acceptor: tls::create_acceptor(key)?, limits, budget, service });
-    let mut connections = JoinSet::new();
+    let (acceptor, idle) = (tls::create_acceptor(key)?, IdleConnections::default());
+    let endpoint = Arc::new(Endpoint { acceptor, limits, budget, idle, service });
+    let mut connections = Connections::default();
     loop {
         // The remote address is discarded here, so no later code can log or forward it.
         let accepted = listener.accept().await.map(|(stream, _)| stream);
-        while connections.try_join_next().is_some() {}
         match accepted {
-            Ok(stream) if connections.len() < limits.max_connections => {
-                connections.spawn(endpoint.clone().serve_connection(stream));
+            Ok(stream) if connections.make_room(&endpoint).await => {
+                let task = connections.tasks.spawn(endpoint.clone().serve_connection(stream));
+                connections.handles.insert(task.id(), task);
             }
             Ok(_) => {
                 tracing::debug!(limits.max_connections, "closed a connection beyond the limit")
@@ -121,10 +127,39 @@ pub async fn serve(
     }
 }
 
+#[derive(Default)]
+struct Connections {
+    tasks: JoinSet<Result<(), ChannelError>>,
+    handles: HashMap<Id, AbortHandle>,
+}
+
+impl Connections {
+    /// Returns whether another connection fits, after closing an idle one if that is needed.
+    async fn make_room(&mut self, endpoint: &Endpoint) -> bool {
+        while let Some(result) = self.tasks.try_join_next_with_id() {
+            self.remove_handle(result);
+        }
+        if self.tasks.len() < endpoint.limits.max_connections {
+            return true;
+        }
+        let Some(task) = endpoint.idle.pop_oldest().and_then(|id| self.handles.get(&id)) else {
+            return false;
+        };
+        task.abort();
+        let result = self.tasks.join_next_with_id().await;
+        result.map(|result| self.remove_handle(result)).is_some()
+    }
+
+    fn remove_handle<T>(&mut self, result: Result<(Id, T), JoinError>) {
+        self.handles.remove(&result.map_or_else(|error| error.id(), |(id, _)| id));
+    }
+}
+
 struct Endpoint {
     acceptor: TlsAcceptor,
     limits: Limits,
     budget: Arc<Budget>,
+    idle: IdleConnections,
     service: Arc<dyn Service>,
 }
 
@@ -134,11 +169,15 @@ impl Endpoint {
         let handshake = self.accept_handshake(stream, read_bytes.clone());
         let handshake_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_HANDSHAKE_TIMEOUT;
         let start = Instant::now();
-        let mut connection = timeout(handshake_timeout, handshake).await??;
+        let account = Account::new(self.budget.clone());
+        let mut idle_delay = self.limits.stall_timeout / FIRST_REQUEST_DIVISOR;
+        let mut connection = tokio::select! {
+            connection = timeout(handshake_timeout, handshake) => connection??,
+            never = self.idle.mark_idle(idle_delay, &account) => match never {},
+        };
         let stall_timeout = self.limits.stall_timeout
             + HANDSHAKES_PER_STALL_TIMEOUT * start.elapsed().min(MAX_ROUND_TRIP);
         let idle_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT;
-        let account = Account::new(self.budget.clone());
         let mut stalled = pin!(self.wait_until_stalled(&account, stall_timeout));
         loop {
             let accept_request = poll_fn(|context| {
@@ -151,7 +190,9 @@ impl Endpoint {
             let accepted = tokio::select! {
                 accepted = timeout(idle_timeout, accept_request) => accepted?,
                 () = &mut stalled => return Err(ChannelError::TimedOut),
+                never = self.idle.mark_idle(idle_delay, &account) => match never {},
             };
+            idle_delay = stall_timeout;
             let Some((request, mut responder)) = accepted.transpose()? else { return Ok(()) };
             let mut reservation = account.create_reservation();
             if reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
@@ -276,9 +317,10 @@ fn send_answer(
 ) -> Result<(), h2::Error> {
     let mut response = Response::new(());
     *response.status_mut() = answer.status;
-    let mut stream = responder.send_response(response, answer.body.is_empty())?;
-    if answer.body.is_empty() {
-        return Ok(());
-    }
+    // Even an empty body gets a frame, which holds the reservation until the dialer reads.
+    let mut stream = responder.send_response(response, false)?;
     stream.send_data(QueuedBody::new(answer.body, reservation), true)
 }
+
+#[cfg(test)]
+mod tests;
