@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions, StatusCode, bind_listener};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{
-    Address, Change, Digest, Parameters, Proposal, Rejection, Request, Response,
+    Address, Change, Digest, MailboxQuery, Parameters, Proposal, Rejection, Request, Response,
     oblivious::{REQUEST_PATH, VerifiedGatewayKey},
 };
 use qcf_server::{Handler, gateway};
@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 const OPTIONS: ConnectionOptions =
     ConnectionOptions { max_response_bytes: 1 << 20, silence_timeout: Duration::from_secs(600) };
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+const HANDLER_RESPONSE: Response = Response::Rejected(Rejection::Invalid);
 
 /// Blocks its thread on a change until the sender is dropped, as a costly verification would.
 struct BlockingHandler(Mutex<std::sync::mpsc::Receiver<()>>);
@@ -28,7 +29,7 @@ impl Handler for BlockingHandler {
             let result = self.0.lock().recv_timeout(BLOCK_TIMEOUT);
             assert_eq!(result, Err(std::sync::mpsc::RecvTimeoutError::Disconnected));
         }
-        Response::Link(None)
+        HANDLER_RESPONSE
     }
 }
 
@@ -59,9 +60,9 @@ async fn flood_of_changes_is_shed_and_delays_no_other_request() {
         let mut changes: FuturesUnordered<_> =
             (0..100).map(|_| post(create_change(address_count))).collect();
         assert_eq!(changes.next().await, Some(Response::Rejected(Rejection::Overloaded)));
-        assert_eq!(post(Request::Link(1)).await, Response::Link(None));
+        assert_eq!(post(Request::Head(MailboxQuery(Vec::new()))).await, HANDLER_RESPONSE);
         drop(release);
-        assert!(changes.collect::<Vec<_>>().await.contains(&Response::Link(None)));
+        assert!(changes.collect::<Vec<_>>().await.contains(&HANDLER_RESPONSE));
     }
 }
 
