@@ -1,5 +1,7 @@
 //! Borsh and TOML with size limits and versions.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::meter::{self, Operation};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -17,6 +19,33 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8], limit: usize) -> Result<T, Form
     check_size(bytes.len(), limit)?;
     meter::record(Operation::CodecByte, bytes.len());
     borsh::from_slice(bytes).map_err(to_malformed)
+}
+
+/// Reads the length of a list, and refuses one above `max_length`.
+pub fn read_length(reader: &mut impl Read, max_length: usize) -> io::Result<usize> {
+    match u32::deserialize_reader(reader)? as usize {
+        length if length <= max_length => Ok(length),
+        length => Err(io::Error::other(format!("a list of {length} items exceeds {max_length}"))),
+    }
+}
+
+/// Reads a list of `MAX_LENGTH` items at most. For `#[borsh(deserialize_with)]`.
+pub fn read_list<R: Read, T: BorshDeserialize, const MAX_LENGTH: usize>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let length = read_length(reader, MAX_LENGTH)?;
+    let mut items = Vec::with_capacity(length);
+    for _ in 0..length {
+        items.push(T::deserialize_reader(reader)?);
+    }
+    Ok(items)
+}
+
+/// Reads a value of `MAX_SIZE` bytes at most. For `#[borsh(deserialize_with)]`.
+pub fn read_limited<R: Read, T: BorshDeserialize, const MAX_SIZE: usize>(
+    reader: &mut R,
+) -> io::Result<T> {
+    T::deserialize_reader(&mut reader.take(MAX_SIZE as u64))
 }
 
 /// Parses a TOML file whose top-level `version` must be `expected_version`.

@@ -5,17 +5,28 @@ use std::sync::Arc;
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Checkpoint, Head, LogId, Network, VerifyError, error::require, merkle::compute_root,
+    Checkpoint, Head, LogId, Network, VerifyError,
+    codec::{read_limited, read_list},
+    error::require,
+    merkle::compute_root,
 };
 use qcf_store::Store;
 
 use super::{Control, Ledger, Mailbox, PeriodState};
 
+/// Holds a penalty for each server of the largest roster. With the next limit, it keeps a peer's
+/// summary from costing more to decode than an honest one.
+const MAX_CONTROL_SIZE: usize = 4096;
+/// `Schedule::get_retained_periods` returns no more.
+const MAX_PERIOD_COUNT: usize = 3;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub checkpoint: Checkpoint,
+    #[borsh(deserialize_with = "read_limited::<_, _, MAX_CONTROL_SIZE>")]
     control: Control,
     /// The heads of each retained period, by mailbox.
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_PERIOD_COUNT>")]
     heads: Vec<Vec<Head>>,
 }
 

@@ -23,8 +23,9 @@ use crate::{
 
 /// Always allowed in a block: 3,400 records a second at the default block interval.
 const MIN_RECORD_LIMIT: usize = 512;
-/// The CPU time that a voter spends on the work of that many records at most, if it held none.
-const MIN_WORK_LIMIT: Duration = Duration::from_millis(80);
+/// The CPU time for the work that a block may hold beyond what the voters have recently held. A
+/// voter that lacks these records verifies them within the view.
+const UNPROVEN_WORK_COST: Duration = Duration::from_millis(25);
 
 pub struct BlockBuilder {
     hooks: Arc<dyn Hooks>,
@@ -46,11 +47,11 @@ pub enum BuilderAction {
 
 impl BlockBuilder {
     pub fn new(hooks: Arc<dyn Hooks>) -> Self {
-        let min_paid_count = MIN_WORK_LIMIT.div_duration_f64(Work::VERIFICATION_COST) as usize;
+        let paid_count = UNPROVEN_WORK_COST.div_duration_f64(Work::VERIFICATION_COST) as usize;
         Self {
             hooks,
             record_limiter: BlockSizeLimiter::new(MIN_RECORD_LIMIT),
-            paid_record_limiter: BlockSizeLimiter::new(min_paid_count),
+            paid_record_limiter: BlockSizeLimiter::new(paid_count),
         }
     }
 
@@ -131,8 +132,10 @@ impl BlockBuilder {
         let committed = chain.get_committed();
         let committed_view = if committed.epoch == epoch.number { committed.view } else { 0 };
         let view_gap = view.saturating_sub(committed_view);
-        let record_limit = self.record_limiter.get_record_limit(view_gap);
-        let mut paid_capacity = self.paid_record_limiter.get_record_limit(view_gap);
+        let record_limit = self.record_limiter.get_record_limit(view_gap, MIN_RECORD_LIMIT);
+        // The oldest record of each origin always fits.
+        let mut paid_capacity =
+            self.paid_record_limiter.get_record_limit(view_gap, epoch.get_server_count());
         for Entry { candidate, .. } in pending.mempool.list_entries() {
             let (submission, key) = (&candidate.submission, candidate.get_key());
             if body.submissions.len() == record_limit {
@@ -252,13 +255,15 @@ mod tests {
     #[test]
     fn a_block_holds_only_as_much_work_as_voters_held_before_or_can_verify_in_time() {
         let mut scenario = Scenario::with_empty_parent();
-        let paid_limit = scenario.builder.paid_record_limiter.get_record_limit(2);
-        assert!(Work::VERIFICATION_COST * paid_limit as u32 <= MIN_WORK_LIMIT);
+        let paid_limit = scenario.builder.paid_record_limiter.get_record_limit(2, 0);
+        assert!(Work::VERIFICATION_COST * paid_limit as u32 <= UNPROVEN_WORK_COST);
         scenario.add_records(paid_limit + 30, Some(TRIVIAL_WORK));
         scenario.add_records(10, None);
         assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 10);
         scenario.builder.record_commit(HeldCounts { record_count: 20, paid_record_count: 20 });
         assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 25 + 10);
+        scenario.request.slot.view = 20;
+        assert_eq!(scenario.build_block().body.submissions.len(), 4 + 10);
     }
 
     #[test]

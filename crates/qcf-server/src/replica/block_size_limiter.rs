@@ -12,17 +12,16 @@ use qcf_protocol::constants::MAX_BLOCK_RECORD_COUNT;
 pub const USUAL_VIEW_GAP: u64 = 2;
 
 pub struct BlockSizeLimiter {
-    /// Always allowed.
-    min_record_count: usize,
+    /// Allowed beyond what the voters have held, while no view is late.
+    unproven_record_count: usize,
     /// The most records that this server held of a recently committed block. It decays with each
     /// commit.
     proven_record_count: usize,
 }
 
 impl BlockSizeLimiter {
-    pub fn new(min_record_count: usize) -> Self {
-        let min_record_count = min_record_count.min(MAX_BLOCK_RECORD_COUNT);
-        Self { min_record_count, proven_record_count: 0 }
+    pub fn new(unproven_record_count: usize) -> Self {
+        Self { unproven_record_count, proven_record_count: 0 }
     }
 
     /// This server held `held_count` records of a committed block without fetching them.
@@ -30,12 +29,13 @@ impl BlockSizeLimiter {
         self.proven_record_count = held_count.max(self.proven_record_count * 7 / 8);
     }
 
-    /// Returns how many records to propose `view_gap` views after the committed one.
-    pub fn get_record_limit(&self, view_gap: u64) -> usize {
+    /// Returns how many records to propose `view_gap` views after the committed one: `min_count` at
+    /// least.
+    pub fn get_record_limit(&self, view_gap: u64, min_count: usize) -> usize {
         let late_view_count =
             view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
-        let limit = self.proven_record_count * 5 / 4 + self.min_record_count;
-        limit.unbounded_shr(late_view_count).clamp(self.min_record_count, MAX_BLOCK_RECORD_COUNT)
+        let limit = self.proven_record_count * 5 / 4 + self.unproven_record_count;
+        limit.unbounded_shr(late_view_count).clamp(min_count, MAX_BLOCK_RECORD_COUNT)
     }
 }
 
@@ -47,10 +47,10 @@ mod tests {
     fn the_record_limit_grows_with_commits_and_halves_with_each_late_view() {
         let mut limiter = BlockSizeLimiter::new(512);
         for _ in 0..10 {
-            limiter.record_commit(limiter.get_record_limit(2));
+            limiter.record_commit(limiter.get_record_limit(2, 512));
         }
         assert_eq!(
-            [2, 3, 4, 100].map(|gap| limiter.get_record_limit(gap)),
+            [2, 3, 4, 100].map(|gap| limiter.get_record_limit(gap, 512)),
             [8192, 5376, 2688, 512]
         );
     }

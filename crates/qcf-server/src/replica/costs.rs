@@ -1,5 +1,5 @@
 //! The prices of the replica's own work. `qcf_crypto::meter` counts the primitives below it, such
-//! as hashes and signatures. The example `peer_message_costs` compares the totals with real time.
+//! as hashes and signatures. The test `message_costs` prints the totals beside the real time.
 
 use std::time::Duration;
 

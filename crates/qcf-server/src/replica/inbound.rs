@@ -96,6 +96,10 @@ impl<E: Runtime> Replica<E> {
         loop {
             let mut has_served = false;
             for lane in Lane::ALL {
+                // The vote of this view needs the cores more than the records of later blocks do.
+                if lane == Lane::GossipChecks && self.voter.is_checking_work() {
+                    continue;
+                }
                 if let Some((peer, item)) =
                     self.admission.get_lane(lane).start_item(self.time.now_ms)
                 {

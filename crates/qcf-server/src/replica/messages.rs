@@ -15,7 +15,7 @@ use qcf_crypto::work::Work;
 use qcf_protocol::{
     Block, Body, Change, Checkpoint, Digest, Header, Link, Page, PageRequest, Submission,
     change::encoding::read_block_field,
-    codec,
+    codec::{self, read_length, read_limited, read_list},
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
@@ -163,29 +163,11 @@ pub fn decode_message<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
 }
 
 pub(super) fn read_header(reader: &mut impl Read) -> io::Result<Header> {
-    Header::deserialize_reader(&mut reader.take(MAX_HEADER_SIZE as u64))
+    read_limited::<_, _, MAX_HEADER_SIZE>(reader)
 }
 
 fn read_change(reader: &mut impl Read) -> io::Result<Option<Box<Change>>> {
-    Option::deserialize_reader(&mut reader.take(1 + MAX_CHANGE_SIZE as u64))
-}
-
-fn read_length(reader: &mut impl Read, max_length: usize) -> io::Result<usize> {
-    match u32::deserialize_reader(reader)? as usize {
-        length if length <= max_length => Ok(length),
-        length => Err(io::Error::other(format!("a list of {length} items exceeds {max_length}"))),
-    }
-}
-
-fn read_list<R: Read, T: BorshDeserialize, const MAX_LENGTH: usize>(
-    reader: &mut R,
-) -> io::Result<Vec<T>> {
-    let length = read_length(reader, MAX_LENGTH)?;
-    let mut items = Vec::with_capacity(length);
-    for _ in 0..length {
-        items.push(T::deserialize_reader(reader)?);
-    }
-    Ok(items)
+    read_limited::<_, _, { 1 + MAX_CHANGE_SIZE }>(reader)
 }
 
 fn read_block(reader: &mut impl Read, max_change_size: usize) -> io::Result<Arc<Block>> {

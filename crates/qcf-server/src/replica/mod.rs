@@ -40,6 +40,8 @@ mod status;
 mod status_poller;
 #[cfg(test)]
 mod testing;
+#[cfg(test)]
+mod tests;
 mod time;
 mod timeout_scaler;
 mod transfer;

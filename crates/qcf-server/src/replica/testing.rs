@@ -126,7 +126,7 @@ impl Fixture {
     pub fn create_change(&self, parameters: Parameters, expiry_ms: Option<u64>) -> Box<Change> {
         let proposal = Proposal {
             network_id: *self.test.network.get_id(),
-            epoch: 1,
+            epoch: self.epoch.number + 1,
             attempt: Digest([0; 32]),
             expiry_ms,
             parameters,

@@ -120,6 +120,10 @@ impl Voter {
         }
     }
 
+    pub fn is_checking_work(&self) -> bool {
+        self.running_count > 0
+    }
+
     pub fn finish_work_check(&mut self, result: WorkCheckResult) {
         assert!(self.running_count > 0, "a work check finished that was not started");
         self.running_count -= 1;

@@ -75,7 +75,7 @@ impl Lane {
         Self::Reads,
     ];
 
-    /// `docs/peer-messages.md` compares each budget with what an honest server needs.
+    /// A third of the rates' sum is what faulty peers can take: half a core.
     pub const fn get_limits(self) -> LaneLimits {
         let (worker_count, cpu_ms_per_s, burst_ms, max_item_count, max_size) = match self {
             Self::Blocks => (0, 1000, None, 64, 12 * MIB),

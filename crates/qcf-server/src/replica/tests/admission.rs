@@ -1,0 +1,267 @@
+//! What is dropped before it is decoded, who is blocked, and where a budget ends the work.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use qcf_consensus::{BLOCK_DURATION, Channel};
+use qcf_crypto::{ed25519::PublicKey, work::Work};
+use qcf_protocol::{Address, Block, Body, Link, Parameters, Submission};
+
+use super::Harness;
+use crate::replica::{
+    Lane,
+    assembler::LOOKAHEAD_VIEW_COUNT,
+    messages::*,
+    testing::{Fixture, INVALID_WORK, TRIVIAL_WORK},
+    time::to_ms,
+};
+
+/// More than admission costs, and less than decoding any message of these tests.
+const ADMISSION_COST: Duration = Duration::from_micros(20);
+
+fn create_costly_parameters(fixture: &Fixture) -> Parameters {
+    let intake_addresses = vec![Address::parse("a@b.c").unwrap(); 20_000];
+    Parameters { intake_addresses, ..fixture.get_parameters() }
+}
+
+/// Returns a change that is decoded and then ignored, without proving a fault.
+fn encode_costly_change(fixture: &Fixture) -> Bytes {
+    let mut change = fixture.create_change(create_costly_parameters(fixture), Some(u64::MAX));
+    change.proposal.epoch = 1000;
+    encode_message(&PendingMessage { change: Some(change), ..PendingMessage::default() })
+}
+
+/// Returns a response with a forged link.
+fn encode_costly_status(fixture: &Fixture, id: u64) -> Bytes {
+    let mut config = fixture.test.network.get_config().clone();
+    config.parameters = create_costly_parameters(fixture);
+    let checkpoint = fixture.test.certify(fixture.build_branch(1)[0].block.header.clone());
+    let link = Some(Link { checkpoint, config });
+    let status =
+        PeerStatus { epoch: 0, wall_clock_ms: 0, checkpoint: None, link, held_votes: Vec::new() };
+    encode_message(&RecoveryMessage::Response(id, Some(QueryResponse::Status(Box::new(status)))))
+}
+
+fn encode_records(submissions: Vec<Submission>) -> Bytes {
+    encode_message(&PendingMessage { submissions, ..PendingMessage::default() })
+}
+
+#[test]
+fn a_response_is_decoded_only_once_and_from_the_peer_that_was_asked_for_its_kind() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let status_id = harness.send_query(1, Query::Status { epoch: 0 });
+        let summary_id = harness.send_query(1, Query::Summary);
+        let refused_id = harness.send_query(1, Query::Status { epoch: 0 });
+        let refusal = encode_message(&RecoveryMessage::Response(refused_id, None));
+        harness.receive_message(1, Channel::Recovery, refusal).await;
+        for (peer, id) in [(1, refused_id + 1), (2, status_id), (1, summary_id), (1, refused_id)] {
+            let bytes = encode_costly_status(&harness.fixture, id);
+            let cost = harness.receive_message(peer, Channel::Recovery, bytes).await;
+            assert_eq!(cost.get_total(), Duration::ZERO, "peer {peer}");
+        }
+        let bytes = encode_costly_status(&harness.fixture, status_id);
+        let cost = harness.receive_message(1, Channel::Recovery, bytes).await;
+        assert!(cost.on_workers > 100 * cost.on_loop, "{cost:?}");
+        assert_eq!([1, 2].map(|peer| harness.is_blocked(peer)), [true, false]);
+    });
+}
+
+#[test]
+fn a_proposal_is_decoded_only_once_and_from_the_leader_of_a_nearby_view() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let mut views = (1..).filter(|&view| harness.get_leader(view) != 0);
+        let (view, distant_view) =
+            (views.next().unwrap(), views.find(|&view| view > 1 + LOOKAHEAD_VIEW_COUNT).unwrap());
+        let (leader, distant_leader) = (harness.get_leader(view), harness.get_leader(distant_view));
+        let submissions = harness.fixture.create_submissions(200, None);
+        let cases = [
+            (view, leader % 3 + 1, false),
+            (distant_view, distant_leader, false),
+            (view, leader, true),
+            (view, leader, false),
+        ];
+        for (view, peer, expected) in cases {
+            let executed = harness.fixture.build_block(
+                harness.fixture.chain.get_committed(),
+                view,
+                submissions.clone(),
+            );
+            let bytes = encode_message(&ProposalMessage::Whole(executed.block.clone()));
+            let cost = harness.receive_message(peer, Channel::Proposals, bytes).await;
+            assert_eq!(
+                cost.get_total() > ADMISSION_COST,
+                expected,
+                "view {view}, peer {peer}: {cost:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn an_unknown_server_is_ignored_and_a_guest_may_only_query() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let (guest, unknown_server) = (PublicKey([1; 32]), PublicKey([2; 32]));
+        harness.replica.admission.set_peers(&harness.fixture.epoch, [guest]);
+        let query = encode_message(&RecoveryMessage::Query(0, Query::Status { epoch: 0 }));
+        for sender in [guest, unknown_server] {
+            let change = encode_costly_change(&harness.fixture);
+            let cost = harness.receive_messages(sender, Channel::Pending, vec![change]).await;
+            assert_eq!(cost.get_total(), Duration::ZERO);
+            harness.receive_messages(sender, Channel::Recovery, vec![query.clone()]).await;
+        }
+        let recipients: Vec<_> =
+            harness.sender.messages.lock().iter().map(|(_, key, _)| *key).collect();
+        assert_eq!(recipients, [guest]);
+    });
+}
+
+#[test]
+fn a_message_that_no_honest_server_sends_blocks_its_sender_for_a_while() {
+    Harness::run(Fixture::new(7), async |harness| {
+        let fixture = &mut harness.fixture;
+        let mut forged_change = fixture.create_change(fixture.get_parameters(), Some(u64::MAX));
+        forged_change.proposal.expiry_ms = Some(1);
+        let mut forged_checkpoint =
+            fixture.test.certify(fixture.build_branch(1)[0].block.header.clone());
+        forged_checkpoint.certificate.view += 1;
+        let messages = [
+            (Channel::Recovery, encode_message(&u8::MAX)),
+            (Channel::Votes, vec![0; 1000].into()),
+            (
+                Channel::Pending,
+                encode_records(fixture.create_submissions(MAX_PENDING_RECORD_COUNT + 1, None)),
+            ),
+            (
+                Channel::Pending,
+                encode_message(&PendingMessage {
+                    change: Some(forged_change),
+                    ..Default::default()
+                }),
+            ),
+            (
+                Channel::Recovery,
+                encode_message(&RecoveryMessage::EpochEnd(Box::new(forged_checkpoint))),
+            ),
+        ];
+        let records = encode_records(fixture.create_submissions(1, None));
+        for (peer, (channel, bytes)) in (1..).zip(messages) {
+            harness.receive_message(peer, channel, bytes).await;
+            assert!(harness.is_blocked(peer), "peer {peer}");
+            let cost = harness.receive_message(peer, Channel::Pending, records.clone()).await;
+            assert_eq!(cost.get_total(), Duration::ZERO, "peer {peer}");
+        }
+        harness.receive_message(6, Channel::Recovery, vec![u8::MAX; 100].into()).await;
+        assert!(!harness.is_blocked(6), "a message of another version is no violation");
+
+        harness.replica.time.now_ms += to_ms(BLOCK_DURATION);
+        harness.receive_message(1, Channel::Pending, records).await;
+        assert_eq!(harness.replica.pending.mempool.get_count(), 1);
+    });
+}
+
+#[test]
+fn a_response_holds_a_change_only_in_its_first_block() {
+    let fixture = Fixture::new(4);
+    let (last, ordinary) = (
+        fixture.build_last_block(fixture.get_parameters()).block.clone(),
+        fixture.build_branch(1)[0].block.clone(),
+    );
+    let is_decoded = |blocks: [&Arc<Block>; 2]| {
+        let response = QueryResponse::Blocks(blocks.map(Arc::clone).into());
+        decode_message::<QueryResponse>(&encode_message(&response)).is_some()
+    };
+    assert!(is_decoded([&last, &ordinary]));
+    assert!(!is_decoded([&ordinary, &last]));
+    let mut parameters = create_costly_parameters(&fixture);
+    parameters.intake_addresses.extend_from_within(..);
+    let body = Body { change: Some(fixture.create_change(parameters, Some(0))), ..Body::default() };
+    assert!(!is_decoded([&Arc::new(Block { header: last.header.clone(), body }), &ordinary]));
+}
+
+#[test]
+fn invalid_work_ends_the_verification_and_the_gossip_of_its_sender_but_not_its_votes() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let mut submissions = harness.fixture.create_submissions(100, Some(TRIVIAL_WORK));
+        submissions[2].work = Some(INVALID_WORK);
+        let cost = harness.receive_message(1, Channel::Pending, encode_records(submissions)).await;
+        assert_eq!(cost.on_workers, 2 * Work::VERIFICATION_COST);
+        assert_eq!(harness.replica.pending.mempool.get_count(), 2);
+        let change = encode_costly_change(&harness.fixture);
+        assert_eq!(
+            harness.receive_message(1, Channel::Pending, change).await.get_total(),
+            Duration::ZERO
+        );
+        assert!(!harness.is_blocked(1));
+    });
+}
+
+#[test]
+fn a_flood_stops_at_its_senders_budget_and_leaves_that_of_another_peer() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let (change, limits) =
+            (encode_costly_change(&harness.fixture), Lane::GossipChecks.get_limits());
+        let single_cost =
+            harness.receive_message(1, Channel::Pending, change.clone()).await.get_total();
+        let mut flood_cost = single_cost;
+        for _ in 0..100 {
+            flood_cost +=
+                harness.receive_message(1, Channel::Pending, change.clone()).await.get_total();
+        }
+        assert!(flood_cost < limits.burst.unwrap() + single_cost, "{flood_cost:?}");
+        assert!(harness.replica.admission.get_queued_size() <= limits.max_size);
+
+        let records = encode_records(harness.fixture.create_submissions(10, Some(TRIVIAL_WORK)));
+        harness.receive_message(2, Channel::Pending, records).await;
+        assert_eq!(harness.replica.pending.mempool.get_count(), 10);
+    });
+}
+
+/// One origin passes several times its burst in paid records, while no time passes to refill it.
+#[test]
+fn records_that_are_committed_cost_their_sender_nothing() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let burst = Lane::GossipChecks.get_limits().burst.unwrap();
+        let record_count = (burst / 2).div_duration_f64(Work::VERIFICATION_COST) as usize;
+        for view in 1..=4 {
+            let submissions = harness.fixture.create_submissions(record_count, Some(TRIVIAL_WORK));
+            harness.receive_message(1, Channel::Pending, encode_records(submissions.clone())).await;
+            assert_eq!(harness.replica.pending.mempool.get_count(), record_count, "view {view}");
+            let executed = harness.fixture.build_block(
+                harness.replica.chain.get_committed(),
+                view,
+                submissions,
+            );
+            harness.commit_block(&executed).await;
+        }
+    });
+}
+
+#[test]
+fn a_peer_that_has_used_up_its_response_budget_is_refused() {
+    Harness::run(Fixture::new(40), async |harness| {
+        let submissions = harness.fixture.create_submissions(8192, Some(TRIVIAL_WORK));
+        let executed =
+            harness.fixture.build_block(harness.fixture.chain.get_committed(), 1, submissions);
+        harness.replica.chain.insert_executed(executed.clone());
+        let query = Query::Blocks { digest: executed.ledger.digest, above_height: 0 };
+        let mut sent_size = 0;
+        for id in 0..20 {
+            harness.replica.time.now_ms += 1;
+            harness
+                .replica
+                .admission
+                .get_lane(Lane::Queries)
+                .refund_peer(&harness.fixture.get_key(1), Duration::MAX);
+            harness
+                .receive_message(
+                    1,
+                    Channel::Recovery,
+                    encode_message(&RecoveryMessage::Query(id, query.clone())),
+                )
+                .await;
+            sent_size += harness.sender.messages.lock().pop().unwrap().2.len();
+        }
+        // 4 s of a fortieth of 192 MiB/s, and one block.
+        assert!((20_000_000..23_200_000).contains(&sent_size), "{sent_size}");
+    });
+}

@@ -1,0 +1,392 @@
+//! Checks the tables of `docs/peer-messages.md` against the code: every kind of message has a row,
+//! and the costliest message that a peer can build of that kind costs what the row says.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use qcf_consensus::{Channel, EngineEvent};
+use qcf_protocol::{
+    Address, Block, Body, Change, Checkpoint, Config, Digest, Header, Link, LogId, Page,
+    PageRequest, Parameters, ServerIndex, Submission, codec,
+    constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_MAILBOX_BITS},
+};
+use qcf_store::{ExtentId, MAX_COPY_SIZE};
+use tokio::sync::oneshot;
+
+use super::{Cost, Harness};
+use crate::{
+    ledger::Executed,
+    replica::{
+        Lane, MessageKind,
+        assembler::create_compact_block,
+        messages::*,
+        testing::{Fixture, TRIVIAL_WORK, verify_submission},
+    },
+};
+
+const DOCUMENT: &str = include_str!("../../../../../docs/peer-messages.md");
+const SERVER_COUNT: usize = 40;
+/// The log that the committed blocks fill.
+const LOG: LogId = LogId { period: 2, mailbox: 0 };
+
+struct Scenario<'a> {
+    harness: &'a mut Harness,
+    committed: Arc<Executed>,
+    /// The servers that lead none of the next views. Each sends one message, with a full budget.
+    senders: Vec<ServerIndex>,
+    next_view: u64,
+}
+
+#[test]
+fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
+    let parameters = Parameters { record_difficulty: 4, ..Parameters::new(MAX_MAILBOX_BITS) };
+    let mut fixture = Fixture::with_parameters(SERVER_COUNT, parameters);
+    // Three periods of the most mailboxes are the largest state.
+    fixture.advance_time(2 * 3_600_000);
+    Harness::run(fixture, async |harness| {
+        let committed = commit_largest_blocks(harness).await;
+        let leaders: Vec<_> = (3..12).map(|view| harness.get_leader(view)).collect();
+        let senders = (1..SERVER_COUNT as u16).filter(|index| !leaders.contains(index)).collect();
+        let mut scenario = Scenario { harness, committed, senders, next_view: 3 };
+
+        let mut errors = Vec::new();
+        for (name, kind) in list_message_kinds() {
+            let Some(cost) = scenario.measure_worst_message(kind).await else { continue };
+            let lane = kind.get_lane().map(|lane| format!("`{lane:?}`"));
+            let expected = [kind.get_size_limit().div_ceil(1024).to_string(), lane.unwrap()];
+            let row = find_row(&name);
+            let is_listed = row.get(..2) == Some(&expected)
+                && is_tight_bound(&row[2], cost.on_loop)
+                && is_tight_bound(&row[3], cost.on_workers);
+            if !is_listed {
+                errors.push(format!("{name}: {row:?}; expected {expected:?} and {cost:?}"));
+            }
+        }
+        assert!(errors.is_empty(), "{errors:#?}");
+    });
+}
+
+#[test]
+fn each_lane_has_the_limits_that_the_documentation_lists() {
+    for lane in Lane::ALL {
+        let limits = lane.get_limits();
+        let format_ms = |duration: Duration| (duration.as_secs_f64() * 1000.0).to_string();
+        let [rate, burst] = limits.burst.map_or(["none".into(), "none".into()], |burst| {
+            [format_ms(limits.cpu_time_per_s), format_ms(burst)]
+        });
+        let expected = [
+            limits.worker_count.to_string(),
+            rate,
+            burst,
+            limits.max_item_count.to_string(),
+            (limits.max_size / 1024).to_string(),
+        ];
+        assert_eq!(find_row(&format!("{lane:?}")), expected, "{lane:?}");
+    }
+}
+
+#[test]
+fn the_largest_message_of_each_kind_fits_its_lane() {
+    for (name, kind) in list_message_kinds() {
+        let max_size = kind.get_lane().map_or(usize::MAX, |lane| lane.get_limits().max_size);
+        assert!(kind.get_size_limit() <= max_size, "{name}");
+    }
+}
+
+/// Commits a change of the largest size, and then blocks that fill a response. Returns the last.
+async fn commit_largest_blocks(harness: &mut Harness) -> Arc<Executed> {
+    let intake_addresses = vec![Address::parse("a@b.c").unwrap(); (MAX_CHANGE_SIZE - 3000) / 9];
+    let mut executed = harness
+        .fixture
+        .build_last_block(Parameters { intake_addresses, ..harness.fixture.get_parameters() });
+    harness.commit_block(&executed).await;
+    harness.replica.reconcile_engine();
+    harness.fixture.epoch = harness.fixture.create_next_epoch(&executed);
+    for (view, record_count) in [(1, 6500), (2, MAX_BLOCK_RECORD_COUNT)] {
+        let mut submissions = harness.fixture.create_submissions(record_count, Some(TRIVIAL_WORK));
+        submissions.iter_mut().for_each(|submission| submission.log = LOG);
+        executed = harness.fixture.build_block(&executed.ledger, view, submissions);
+        harness.commit_block(&executed).await;
+    }
+    executed
+}
+
+/// Returns parameters with about `size` bytes of addresses.
+fn create_costly_parameters(fixture: &Fixture, size: usize) -> Parameters {
+    let address = Address::parse(&format!("{}@b.c", "é".repeat(32))).unwrap();
+    let intake_addresses = vec![address.clone(); size / codec::encode(&address).len()];
+    Parameters { intake_addresses, ..fixture.get_parameters() }
+}
+
+/// Finds the kinds by trying the tag bytes, so that a new one cannot be left out.
+fn list_message_kinds() -> BTreeMap<String, MessageKind> {
+    // Where a second tag can be: after the first, after a query id, or after an empty header.
+    const TAG_OFFSETS: [usize; 3] = [1, 9, 198];
+    let mut kinds = BTreeMap::new();
+    for (channel, offset) in
+        Channel::ALL.into_iter().flat_map(|channel| TAG_OFFSETS.map(|offset| (channel, offset)))
+    {
+        for tags in 0..1 << 12 {
+            let mut bytes = [0; 256];
+            [bytes[0], bytes[offset], bytes[offset + 1]] =
+                [0, 4, 8].map(|shift| (tags >> shift & 15) as u8);
+            kinds.extend(
+                MessageKind::read(channel, &bytes).map(|(kind, _)| (format!("{kind:?}"), kind)),
+            );
+        }
+    }
+    assert!(kinds.contains_key("CompactProposalWithChange"), "TAG_OFFSETS is out of date");
+    kinds
+}
+
+/// Returns the cells after `name`, in the table row that starts with it.
+fn find_row(name: &str) -> Vec<String> {
+    let cells = DOCUMENT.lines().find_map(|line| line.strip_prefix(&format!("| `{name}` |")));
+    let cells = cells.unwrap_or_default().split_terminator('|');
+    cells.map(|cell| cell.trim().replace(',', "")).collect()
+}
+
+/// Returns whether `listed_ms` is at least `cost`, and not much more.
+fn is_tight_bound(listed_ms: &str, cost: Duration) -> bool {
+    let cost_ms = cost.as_secs_f64() * 1000.0;
+    listed_ms
+        .parse()
+        .is_ok_and(|listed_ms: f64| (cost_ms..=1.5 * cost_ms + 0.1).contains(&listed_ms))
+}
+
+impl Scenario<'_> {
+    /// Returns `None` for the engine's messages, whose costs `qcf-consensus` tests.
+    async fn measure_worst_message(&mut self, kind: MessageKind) -> Option<Cost> {
+        let mut peer = self.senders.pop().unwrap();
+        // The engine's request for a verdict stays open while this lives.
+        let mut _verdict = None;
+        let (channel, bytes) = match kind {
+            MessageKind::Engine => return None,
+            MessageKind::CompactProposal
+            | MessageKind::CompactProposalWithChange
+            | MessageKind::WholeProposal => {
+                let (leader, message, verdict) = self.create_proposal(kind);
+                (peer, _verdict) = (leader, Some(verdict));
+                (Channel::Proposals, encode_message(&message))
+            }
+            MessageKind::PendingRecords => {
+                // Its sender's budget ends the verification; the rest waits.
+                let submissions = self.create_submissions(MAX_PENDING_RECORD_COUNT);
+                (
+                    Channel::Pending,
+                    encode_message(&PendingMessage { submissions, ..Default::default() }),
+                )
+            }
+            MessageKind::PendingChange => {
+                let change = Some(self.create_costly_change());
+                (Channel::Pending, encode_message(&PendingMessage { change, ..Default::default() }))
+            }
+            MessageKind::EpochEnd => {
+                let message = RecoveryMessage::EpochEnd(Box::new(self.forge_checkpoint()));
+                (Channel::Recovery, encode_message(&message))
+            }
+            MessageKind::Query(kind) => (
+                Channel::Recovery,
+                encode_message(&RecoveryMessage::Query(0, self.create_query(kind))),
+            ),
+            MessageKind::Response(kind) => {
+                let (query, response) = self.create_response(kind);
+                let id = self.harness.send_query(peer, query);
+                (Channel::Recovery, encode_message(&RecoveryMessage::Response(id, Some(response))))
+            }
+            MessageKind::Refusal => {
+                let id = self.harness.send_query(peer, Query::Summary);
+                (Channel::Recovery, encode_message(&RecoveryMessage::Response(id, None)))
+            }
+        };
+        Some(self.measure_message(kind, peer, channel, bytes).await)
+    }
+
+    /// Also prints the real time, which shows whether the prices of the meter still hold.
+    async fn measure_message(
+        &mut self,
+        kind: MessageKind,
+        peer: ServerIndex,
+        channel: Channel,
+        bytes: Bytes,
+    ) -> Cost {
+        assert_eq!(MessageKind::read(channel, &bytes[1..]).map(|(kind, _)| kind), Some(kind));
+        let (size, start) = (bytes.len(), Instant::now());
+        let cost = self.harness.receive_message(peer, channel, bytes).await;
+        println!("{kind:?}: {size} bytes, {cost:.2?}, real time {:.2?}", start.elapsed());
+        assert_eq!(
+            self.harness.replica.admission.get_dropped_message_count(),
+            0,
+            "{kind:?} was not admitted"
+        );
+        cost
+    }
+
+    /// Returns paid records, each for another mailbox.
+    fn create_submissions(&mut self, count: usize) -> Vec<Submission> {
+        let mut submissions = self.harness.fixture.create_submissions(count, Some(TRIVIAL_WORK));
+        for (submission, index) in submissions.iter_mut().zip(0..) {
+            submission.log = LogId { mailbox: 4 * index, ..LOG };
+        }
+        submissions
+    }
+
+    /// Returns a change of the largest size, whose last approval is forged.
+    fn create_costly_change(&self) -> Box<Change> {
+        let parameters = create_costly_parameters(&self.harness.fixture, MAX_CHANGE_SIZE - 3000);
+        let mut change = self.harness.fixture.create_change(parameters, Some(u64::MAX));
+        change.approvals.insert(SERVER_COUNT as u16 - 1, change.approvals[&0]);
+        change
+    }
+
+    fn forge_checkpoint(&self) -> Checkpoint {
+        let mut checkpoint = self.harness.fixture.test.certify(self.committed.block.header.clone());
+        checkpoint.header.height += 1;
+        checkpoint.certificate.view += 1;
+        checkpoint
+    }
+
+    /// Returns a full block for the next view that another server leads, and that fails only the
+    /// last check of its execution.
+    fn build_invalid_block(&mut self, has_change: bool) -> Executed {
+        let view = (self.next_view..).find(|&view| self.harness.get_leader(view) != 0).unwrap();
+        self.next_view = view + 1;
+        let submissions = self.create_submissions(MAX_BLOCK_RECORD_COUNT);
+        let valid = self.harness.fixture.build_block(&self.committed.ledger, view, submissions);
+        let body = Body {
+            change: has_change.then(|| self.create_costly_change()),
+            ..valid.block.body.clone()
+        };
+        let header = Header {
+            body_digest: body.compute_digest(),
+            control_digest: Digest([0; 32]),
+            ..valid.block.header.clone()
+        };
+        Executed { block: Arc::new(Block { header, body }), ..Arc::into_inner(valid).unwrap() }
+    }
+
+    /// Also makes the engine ask for a verdict on the proposal. Returns its leader first.
+    fn create_proposal(
+        &mut self,
+        kind: MessageKind,
+    ) -> (ServerIndex, ProposalMessage, oneshot::Receiver<bool>) {
+        let executed = self.build_invalid_block(kind != MessageKind::CompactProposal);
+        let (reply, verdict) = oneshot::channel();
+        let (slot, block) =
+            (self.harness.fixture.create_slot(&executed), executed.block.header.compute_digest());
+        let replica = &mut self.harness.replica;
+        replica.supervisor.handle_event(EngineEvent::Verify { slot, block, reply }, &replica.time);
+        let message = if kind == MessageKind::WholeProposal {
+            ProposalMessage::Whole(executed.block)
+        } else {
+            self.hold_records(&executed.block.body.submissions);
+            ProposalMessage::Compact(Box::new(create_compact_block(&executed)))
+        };
+        (self.harness.get_leader(slot.view), message, verdict)
+    }
+
+    fn hold_records(&mut self, submissions: &[Submission]) {
+        for chunk in submissions.chunks(4 * MAX_PENDING_RECORD_COUNT) {
+            let origin = Some(self.harness.fixture.get_key(self.senders.pop().unwrap()));
+            for submission in chunk {
+                let candidate = verify_submission(Submission { work: None, ..*submission });
+                self.harness.replica.pending.mempool.insert(candidate, origin, 0);
+            }
+        }
+    }
+
+    fn create_query(&self, kind: QueryKind) -> Query {
+        let digest = self.committed.ledger.digest;
+        match kind {
+            QueryKind::Status => Query::Status { epoch: 0 },
+            QueryKind::Blocks => Query::Blocks { digest, above_height: 0 },
+            QueryKind::Summary => Query::Summary,
+            QueryKind::Extent => {
+                Query::Extent { extent: ExtentId { log: LOG, index: 0 }, length: 14_335 }
+            }
+            QueryKind::Pages => {
+                // Neither end of a range, nor the length, is at a stored subtree.
+                let record_count = MAX_BATCH_RECORD_COUNT / MAX_BATCH_PAGE_COUNT as u64;
+                let create_request = |index| {
+                    let start = 64 * index + 29;
+                    PageRequest { log: LOG, length: 14_335, start, end: start + record_count }
+                };
+                Query::Pages((0..MAX_BATCH_PAGE_COUNT as u64).map(create_request).collect())
+            }
+            QueryKind::Records => {
+                Query::Records { digest, indexes: (0..MAX_BLOCK_RECORD_COUNT as u32).collect() }
+            }
+        }
+    }
+
+    /// Returns the query that solicits the response, too.
+    fn create_response(&mut self, kind: QueryKind) -> (Query, QueryResponse) {
+        let query = self.create_query(kind);
+        match kind {
+            QueryKind::Status => {
+                let parameters =
+                    create_costly_parameters(&self.harness.fixture, 2 * MAX_CHANGE_SIZE - 10_000);
+                let config = Config {
+                    epoch: 2,
+                    parameters,
+                    ..self.harness.fixture.test.network.get_config().clone()
+                };
+                let link = Some(Link {
+                    checkpoint: self
+                        .harness
+                        .fixture
+                        .test
+                        .certify(self.committed.block.header.clone()),
+                    config,
+                });
+                let status = PeerStatus {
+                    epoch: 2,
+                    wall_clock_ms: 0,
+                    checkpoint: None,
+                    link,
+                    held_votes: Vec::new(),
+                };
+                (Query::Status { epoch: 1 }, QueryResponse::Status(Box::new(status)))
+            }
+            QueryKind::Blocks => {
+                let mut parent = Block::clone(&self.build_invalid_block(false).block);
+                parent.body.submissions.truncate(6000);
+                parent.header.body_digest = parent.body.compute_digest();
+                let mut block = Block::clone(&self.build_invalid_block(true).block);
+                block.header.parent = parent.header.compute_digest();
+                let query =
+                    Query::Blocks { digest: block.header.compute_digest(), above_height: 0 };
+                (query, QueryResponse::Blocks(vec![Arc::new(block), Arc::new(parent)]))
+            }
+            QueryKind::Extent => (query, QueryResponse::Extent(vec![0; MAX_COPY_SIZE])),
+            QueryKind::Summary => {
+                let summary = self.harness.replica.handle.get_tip().unwrap().create_summary();
+                (query, QueryResponse::Summary(Box::new(summary)))
+            }
+            QueryKind::Pages => {
+                let records = vec![self.committed.block.body.submissions[0].record; 8];
+                let page = Page { proof: vec![Digest([0; 32]); 80], records };
+                (query, QueryResponse::Pages(vec![page; MAX_BATCH_PAGE_COUNT]))
+            }
+            QueryKind::Records => {
+                let executed = self.build_invalid_block(false);
+                let (replica, header) = (&mut self.harness.replica, &executed.block.header);
+                replica.assembler.claim_view(header.view);
+                replica.assembler.insert_proposal(
+                    Box::new(create_compact_block(&executed)),
+                    &replica.pending.mempool,
+                );
+                let digest = header.compute_digest();
+                let indexes = replica.assembler.request_missing_records(&digest).unwrap();
+                (
+                    Query::Records { digest, indexes },
+                    QueryResponse::Records(executed.block.body.submissions.clone()),
+                )
+            }
+        }
+    }
+}
