@@ -9,10 +9,11 @@ use qcf_protocol::{
 use qcf_server::{ReplicaHandle, Tip};
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::cluster::{Cluster, USED_MAILBOX_COUNT};
+use crate::{
+    cluster::{Cluster, USED_MAILBOX_COUNT},
+    history::History,
+};
 
-/// No f faulty servers may keep new records from being saved for longer.
-pub const MAX_STALL_MS: u64 = 3000;
 const SEND_INTERVAL_MS: u64 = 200;
 const REQUEST_TIMEOUT_MS: u64 = 1500;
 
@@ -26,12 +27,22 @@ pub struct Clients {
     requests: Vec<(u64, BoxFuture<'static, Option<Reply>>)>,
     next_send_ms: u64,
     /// When each record got its first receipt.
-    save_times_ms: Vec<u64>,
+    pub save_times_ms: Vec<u64>,
 }
 
 enum Reply {
     Receipt(Box<ReceiptProof>),
     Fresh { nonce: Nonce, min_height: u64, tip: Arc<Tip>, proof: NonceProof },
+}
+
+impl Clients {
+    /// Returns the latest record that has a receipt.
+    pub fn find_saved_submission(&self, history: &History) -> Option<Submission> {
+        self.submissions
+            .iter()
+            .rfind(|submission| history.is_saved(&submission.compute_id()))
+            .cloned()
+    }
 }
 
 impl Cluster {
@@ -73,13 +84,6 @@ impl Cluster {
         }
     }
 
-    /// Returns the longest time since `start_ms` in which no new record got a receipt.
-    pub fn get_longest_stall_ms(&self, start_ms: u64) -> u64 {
-        let save_times_ms = self.clients.save_times_ms.iter().filter(|&&time| time > start_ms);
-        let times_ms = [vec![start_ms], save_times_ms.copied().collect(), vec![self.get_time_ms()]];
-        times_ms.concat().windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
-    }
-
     /// Sends a new record, and returns its id.
     pub fn send_record(&mut self) -> Digest {
         let submission = self.create_submission();
@@ -100,6 +104,10 @@ impl Cluster {
 
     /// Starts submitting a change of the parameters, and of the roster to the servers `members`.
     pub fn propose_change(&mut self, members: Option<Vec<usize>>) {
+        self.clients.change = Some(self.create_change(members));
+    }
+
+    pub fn create_change(&mut self, members: Option<Vec<usize>>) -> Change {
         let (config, keys) = (self.network.get_config(), &self.keys.servers);
         let mut roster = config.roster.clone();
         roster.version += 1;
@@ -124,7 +132,7 @@ impl Cluster {
         if let Some(members) = members {
             change.add_handover(roster, members.into_iter().map(|server| &keys[server]));
         }
-        self.clients.change = Some(change);
+        change
     }
 
     pub fn create_submission(&mut self) -> Submission {

@@ -2,17 +2,24 @@
 
 use std::{
     collections::VecDeque,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
-use qcf_consensus::Channel;
+use qcf_consensus::{Channel, MESSAGE_BURST_COUNT, p2p::get_peer_byte_rate};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{machine::Machine, network::Message};
 
-/// Each of the sender's two queues drops messages beyond this count.
+/// Each of the sender's two queues drops messages beyond this count, or beyond [`BUDGET_SIZE`].
 const SEND_QUEUE_CAPACITY: usize = 1024;
-const MESSAGE_BURST_COUNT: u32 = 64;
+/// The bytes that a peer may send at once, and that the receiver holds of its messages.
+const BUDGET_SIZE: usize = 16 << 20;
+/// The byte rate counts every message as this large at least.
+const MIN_PACED_SIZE: usize = 8 << 10;
+/// A smaller message does not count as held.
+const MIN_HELD_SIZE: usize = 512;
 /// The bytes that TCP takes from the sender before the receiver has read them.
 const WINDOW_SIZE: usize = 4 << 20;
 /// 1 Gbit/s.
@@ -33,6 +40,15 @@ pub struct Connection {
     reader_idle_time: SystemTime,
     send_limiter: RateLimiter,
     read_limiter: RateLimiter,
+    /// When everything that was read is paid for at the peer's byte rate.
+    paid_time: SystemTime,
+    unheld_size: Arc<Semaphore>,
+}
+
+/// Counts as held until the receiver drops it.
+struct HeldBytes {
+    bytes: Vec<u8>,
+    _permits: OwnedSemaphorePermit,
 }
 
 /// For each channel, the time at which its token bucket is full.
@@ -49,6 +65,8 @@ impl Default for Connection {
             reader_idle_time: SystemTime::UNIX_EPOCH,
             send_limiter: create_limiter(),
             read_limiter: create_limiter(),
+            paid_time: SystemTime::UNIX_EPOCH,
+            unheld_size: Arc::new(Semaphore::new(BUDGET_SIZE)),
         }
     }
 }
@@ -62,7 +80,8 @@ impl Connection {
     pub fn send_message(&mut self, message: Message, delay: Duration, now: SystemTime) {
         let is_bulk = matches!(message.channel, Channel::Pending | Channel::Recovery);
         let queue = &mut self.send_queues[usize::from(is_bulk)];
-        if queue.len() < SEND_QUEUE_CAPACITY {
+        let queued_size: usize = queue.iter().map(|(_, message)| message.bytes.len()).sum();
+        if queue.len() < SEND_QUEUE_CAPACITY && queued_size + message.bytes.len() <= BUDGET_SIZE {
             queue.push_back((delay, message));
         }
         self.transmit_messages(now);
@@ -73,17 +92,34 @@ impl Connection {
         self.send_queues = Default::default();
     }
 
-    /// Returns the next message that `reader` has decrypted by `now`. A message over its channel's
-    /// rate holds up the whole connection.
-    pub fn read_message(&mut self, reader: &Machine, now: SystemTime) -> Option<Message> {
+    /// Returns the next message that `reader`, in a roster of `server_count`, has decrypted by
+    /// `now`. A message over a rate or a budget holds up the whole connection.
+    pub fn read_message(
+        &mut self,
+        reader: &Machine,
+        server_count: usize,
+        now: SystemTime,
+    ) -> Option<Message> {
         self.transmit_messages(now);
-        let is_reading = reader.is_running() && self.reader_idle_time <= now + STEP;
-        let (_, message) = self.in_flight.pop_front_if(|(arrival_time, message)| {
-            is_reading && *arrival_time <= now && self.read_limiter.take_token(message.channel, now)
-        })?;
-        self.in_flight_size -= message.bytes.len();
+        let (_, next) = self.in_flight.front().filter(|(arrival_time, _)| *arrival_time <= now)?;
+        let (size, byte_rate) = (next.bytes.len(), get_peer_byte_rate(server_count));
+        let to_duration = |size: usize| Duration::from_secs_f64(size as f64 / byte_rate as f64);
+        let paid_time = self.paid_time.max(now) + to_duration(size.max(MIN_PACED_SIZE));
+        let held_size = if size < MIN_HELD_SIZE { 0 } else { size as u32 };
+        let permits = self.unheld_size.clone().try_acquire_many_owned(held_size).ok()?;
+        let is_read = reader.is_running()
+            && self.reader_idle_time <= now + STEP
+            && paid_time <= now + to_duration(BUDGET_SIZE)
+            && self.read_limiter.take_token(next.channel, now);
+        let (_, message) = self.in_flight.pop_front_if(|_| is_read)?;
+        self.in_flight_size -= size;
+        self.paid_time = paid_time;
         self.reader_idle_time = reader.reserve_core(get_transport_cost(&message.bytes));
-        Some(message)
+        let bytes = reader.heap.track(|| message.bytes.to_vec());
+        Some(Message {
+            bytes: Bytes::from_owner(HeldBytes { bytes, _permits: permits }),
+            ..message
+        })
     }
 
     fn transmit_messages(&mut self, now: SystemTime) {
@@ -103,9 +139,15 @@ impl Connection {
     }
 }
 
+impl AsRef<[u8]> for HeldBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 impl RateLimiter {
     fn take_token(&mut self, channel: Channel, now: SystemTime) -> bool {
-        let interval = Duration::from_secs(1) / get_message_rate_per_s(channel);
+        let interval = Duration::from_secs(1) / channel.get_message_rate_per_s();
         let full_time = self.0[channel as usize].max(now) + interval;
         let has_token = full_time <= now + interval * MESSAGE_BURST_COUNT;
         if has_token {
@@ -118,12 +160,4 @@ impl RateLimiter {
 /// Returns the CPU time that sending or receiving `bytes` takes.
 pub fn get_transport_cost(bytes: &[u8]) -> Duration {
     MESSAGE_COST + BYTE_COST * bytes.len() as u32
-}
-
-pub fn get_message_rate_per_s(channel: Channel) -> u32 {
-    match channel {
-        Channel::Votes | Channel::Certificates | Channel::Pending => 256,
-        Channel::Resolver | Channel::Proposals => 64,
-        Channel::Recovery => 512,
-    }
 }

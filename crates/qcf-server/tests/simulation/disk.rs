@@ -29,6 +29,11 @@ impl DataDirectory {
         self.directory.path()
     }
 
+    /// Returns the size in bytes of the files below the subdirectory `name`.
+    pub fn get_size(&self, name: &str) -> u64 {
+        list_tree(&self.path().join(name)).iter().map(|path| path.metadata().unwrap().len()).sum()
+    }
+
     /// `write_files` fills the directory with files that count as synced.
     fn create(write_files: impl FnOnce(&Path)) -> Self {
         // The disk's latency is simulated, so a file system in memory only saves real time.
@@ -75,5 +80,14 @@ impl DiskImage {
         let index = offset % content.len();
         content[index] ^= 1;
         fs::write(path, content).unwrap();
+    }
+}
+
+/// Returns the files at or below `path`.
+pub fn list_tree(path: &Path) -> Vec<PathBuf> {
+    if path.is_dir() {
+        fs::read_dir(path).unwrap().flat_map(|entry| list_tree(&entry.unwrap().path())).collect()
+    } else {
+        vec![path.to_owned()]
     }
 }

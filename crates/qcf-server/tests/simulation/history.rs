@@ -16,6 +16,8 @@ pub struct History {
     saved: BTreeMap<(LogId, u64), (Record, u64)>,
     positions: BTreeMap<Digest, u64>,
     pub latest_receipt_height: u64,
+    /// The digest of each invalid block that was proposed, with the epoch and view.
+    pub invalid_blocks: BTreeSet<((u64, u64), Digest)>,
 }
 
 impl History {

@@ -13,8 +13,8 @@ use qcf_protocol::{Rejection, VoteSubject, testing::START_MS};
 use qcf_server::replica::messages::{ProposalMessage, decode_message};
 
 use crate::{
-    clients::MAX_STALL_MS,
     cluster::{Cluster, Setup},
+    limits::MAX_STALL_MS,
     network::Filter,
 };
 

@@ -16,9 +16,10 @@ use futures::{
 };
 use parking_lot::Mutex;
 use qcf_consensus::{
-    Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender, votes::decode_vote,
+    BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT, PeerKey,
+    PeerSender, votes::decode_vote,
 };
-use qcf_protocol::{Roster, VoteSubject, constants::MAX_SERVER_COUNT};
+use qcf_protocol::{Digest, Roster, VoteSubject, constants::MAX_SERVER_COUNT};
 use rand::{RngExt, rngs::StdRng};
 use tokio::sync::mpsc;
 
@@ -29,8 +30,7 @@ use crate::{
 };
 
 /// Each channel's queue at the receiver holds one burst of every possible peer, and drops the rest.
-const INBOX_CAPACITY: usize = (MAX_SERVER_COUNT + 1) * 64;
-const BLOCK_DURATION: Duration = Duration::from_secs(30);
+const INBOX_CAPACITY: usize = (MAX_SERVER_COUNT + 1) * MESSAGE_BURST_COUNT as usize;
 /// The clock stands still within a poll, so a task that has worked this long gets no further
 /// message until it has been charged.
 const MAX_POLL_COST: Duration = Duration::from_micros(500);
@@ -59,8 +59,12 @@ pub struct PeerNetwork {
     pub conditions: Conditions,
     /// The distinct votes that were sent, by server, epoch and view.
     pub votes: BTreeMap<(usize, u64, u64), Vec<VoteSubject>>,
-    /// The servers that some peer has blocked for breaking the protocol.
+    /// The servers that some honest peer has blocked for breaking the protocol.
     pub blocked: BTreeSet<usize>,
+    /// What the replicas of these servers send and receive is intercepted.
+    pub byzantine_servers: BTreeSet<usize>,
+    intercepted_sent: Vec<Message>,
+    intercepted_received: Vec<Message>,
     keys: Vec<PeerKey>,
     hosts: BTreeMap<usize, Host>,
     /// By sender and recipient.
@@ -100,6 +104,9 @@ impl PeerNetwork {
             conditions: Conditions::default(),
             votes: BTreeMap::new(),
             blocked: BTreeSet::new(),
+            byzantine_servers: BTreeSet::new(),
+            intercepted_sent: Vec::new(),
+            intercepted_received: Vec::new(),
             keys,
             hosts: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -147,16 +154,27 @@ impl PeerNetwork {
         self.now = now;
         for (&(sender, recipient), connection) in &mut self.connections {
             let Some(host) = self.hosts.get(&recipient) else { continue };
-            while let Some(message) = connection.read_message(&host.machine, now) {
-                host.enqueue_message(self.keys[sender], &message);
+            while let Some(message) =
+                connection.read_message(&host.machine, host.rosters[1].len(), now)
+            {
+                if self.byzantine_servers.contains(&recipient) {
+                    self.intercepted_received.push(message);
+                } else {
+                    host.enqueue_message(self.keys[sender], message);
+                }
             }
         }
+    }
+
+    /// Returns what the replicas of Byzantine servers have sent, and what has arrived for them.
+    pub fn take_intercepted_messages(&mut self) -> (Vec<Message>, Vec<Message>) {
+        (std::mem::take(&mut self.intercepted_sent), std::mem::take(&mut self.intercepted_received))
     }
 
     /// Delivers `message` at once, whatever the conditions and the rate limits.
     pub fn deliver_message(&self, message: Message) {
         if let Some(host) = self.hosts.get(&message.recipient) {
-            host.enqueue_message(self.keys[message.sender], &message);
+            host.enqueue_message(self.keys[message.sender], message);
         }
     }
 
@@ -178,6 +196,20 @@ impl PeerNetwork {
     /// Lets every blocked peer reconnect, as it may after `BLOCK_DURATION`.
     pub fn end_blocks(&mut self) {
         self.hosts.values_mut().for_each(|host| host.blocked_until.clear());
+    }
+
+    /// Returns the honest servers that have voted to notarize `block` in this epoch and view.
+    pub fn list_voters(&self, (epoch, view): (u64, u64), block: Digest) -> BTreeSet<usize> {
+        let is_for_block = |vote: &VoteSubject| matches!(vote, VoteSubject::Notarize { block: digest, .. } if *digest == block);
+        let has_voted = |&server: &usize| {
+            self.votes
+                .get(&(server, epoch, view))
+                .is_some_and(|votes| votes.iter().any(is_for_block))
+        };
+        (0..self.keys.len())
+            .filter(|server| !self.byzantine_servers.contains(server))
+            .filter(has_voted)
+            .collect()
     }
 
     /// Returns a server, epoch and view with two votes that an honest server never both signs.
@@ -212,12 +244,20 @@ impl PeerNetwork {
             let connection = self.connections.entry((sender, recipient)).or_default();
             if connection.take_send_token(channel, self.now) {
                 self.hosts[&sender].machine.reserve_core(get_transport_cost(&bytes));
-                self.send_message(Message { sender, recipient, channel, bytes: bytes.clone() });
+                let message = Message { sender, recipient, channel, bytes: bytes.clone() };
+                if self.byzantine_servers.contains(&sender) {
+                    self.intercepted_sent.push(message);
+                } else {
+                    self.send_message(message);
+                }
             }
         }
     }
 
     fn block_peer(&mut self, server: usize, key: &PeerKey) {
+        if self.byzantine_servers.contains(&server) {
+            return;
+        }
         let peer = self.find_server(key);
         self.blocked.insert(peer);
         self.connections.retain(|&link, _| link != (server, peer) && link != (peer, server));
@@ -237,10 +277,8 @@ impl PeerNetwork {
 }
 
 impl Host {
-    fn enqueue_message(&self, sender: PeerKey, Message { channel, bytes, .. }: &Message) {
-        let bytes = self.machine.heap.track(|| Bytes::copy_from_slice(bytes));
-        let _ =
-            self.inboxes[*channel as usize].try_send(Inbound { channel: *channel, sender, bytes });
+    fn enqueue_message(&self, sender: PeerKey, Message { channel, bytes, .. }: Message) {
+        let _ = self.inboxes[channel as usize].try_send(Inbound { channel, sender, bytes });
     }
 }
 

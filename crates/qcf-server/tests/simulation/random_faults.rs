@@ -54,14 +54,32 @@ struct Injector {
 
 #[test]
 fn keeps_every_promise_under_random_faults() {
-    let seeds = std::env::var("QCF_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, |text| {
-        let (start, end) =
-            text.split_once("..").expect("QCF_SIMULATION_SEEDS has the form START..END");
-        start.parse().unwrap()..end.parse().unwrap()
-    });
-    seeds.for_each(|seed| {
-        create_setup(seed).run(async |cluster| run_faults(cluster, FAULT_COUNT).await)
-    });
+    for seed in list_seeds() {
+        create_setup(seed).run(async |cluster| run_faults(cluster, FAULT_COUNT).await);
+    }
+}
+
+/// The Byzantine servers are present from the start, and count among the f that may lose data.
+#[test]
+fn holds_every_limit_with_byzantine_servers_after_random_faults() {
+    for seed in list_seeds() {
+        // The limits are promised for the default message patterns only.
+        let setup = Setup { tuning: Tuning::default(), ..create_setup(seed) };
+        setup.run(async |cluster| {
+            println!("{:?}", cluster.setup);
+            let fault_limit = cluster.network.get_config().roster.get_fault_limit();
+            // Server 0 may be replaced, and an honest server replaces it.
+            (1..=fault_limit).for_each(|server| cluster.add_random_attacks(server));
+            inject_faults(cluster, FAULT_COUNT / 2).await;
+            cluster.peers.lock().conditions = Conditions::default();
+            start_everywhere(cluster).await;
+            let has_no_change = |cluster: &Cluster| cluster.clients.change.is_none();
+            cluster.wait_until("the last change applies", 30_000, has_no_change).await;
+            cluster.check_convergence().await;
+            cluster.run_within_limits(5000).await;
+            cluster.check_convergence().await;
+        });
+    }
 }
 
 #[test]
@@ -82,6 +100,14 @@ fn a_seed_replays_the_same_run() {
     assert!(run() == run());
 }
 
+fn list_seeds() -> Range<u64> {
+    std::env::var("QCF_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, |text| {
+        let (start, end) =
+            text.split_once("..").expect("QCF_SIMULATION_SEEDS has the form START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    })
+}
+
 fn create_setup(seed: u64) -> Setup {
     let routings = [VoteRouting::AllToAll, VoteRouting::LazyCertificates, VoteRouting::Collectors];
     let disseminations = [Dissemination::Gossip, Dissemination::WholeBlocks];
@@ -94,7 +120,7 @@ fn create_setup(seed: u64) -> Setup {
     Setup { seed, period_ms, tuning, ..Setup::new(roster_size) }
 }
 
-async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
+async fn inject_faults(cluster: &mut Cluster, fault_count: usize) {
     use Fault::*;
     let weights = [
         (Crash, 3),
@@ -114,7 +140,6 @@ async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
         (ChangeParameters, 2),
         (ReplaceServer, 1),
     ];
-    println!("{:?}", cluster.setup);
     let mut injector = Injector::default();
     for _ in 0..fault_count {
         let duration_ms = match cluster.rng.random_range(0..10) {
@@ -134,6 +159,11 @@ async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
         cluster.audit_server(server);
         injector.inject_fault(cluster, *fault, server).await;
     }
+}
+
+async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
+    println!("{:?}", cluster.setup);
+    inject_faults(cluster, fault_count).await;
     let recovery_ms = heal_quorum(cluster).await;
     start_everywhere(cluster).await;
     cluster.check_convergence().await;
@@ -254,6 +284,7 @@ impl Injector {
             Fault::WipeData | Fault::RestoreData | Fault::FlipBit => {
                 self.damage_data(cluster, fault, server).await
             }
+            Fault::RestoreImage if !cluster.attacks.is_empty() => {}
             Fault::RestoreImage => self.restore_image(cluster, server).await,
             Fault::ChangeParameters | Fault::ReplaceServer if cluster.clients.change.is_some() => {}
             Fault::ChangeParameters => cluster.propose_change(None),
@@ -263,7 +294,8 @@ impl Injector {
 
     async fn damage_data(&mut self, cluster: &mut Cluster, fault: Fault, server: usize) {
         self.damaged.retain(|&server, height| cluster.get_status(server).height < *height);
-        if self.damaged.len() >= cluster.network.get_config().roster.get_fault_limit() {
+        let faulty_count = self.damaged.len() + cluster.peers.lock().byzantine_servers.len();
+        if faulty_count >= cluster.network.get_config().roster.get_fault_limit() {
             return;
         }
         cluster.crash_server(server).await;

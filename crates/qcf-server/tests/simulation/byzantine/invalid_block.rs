@@ -1,0 +1,241 @@
+//! Blocks that break one validity rule each.
+//!
+//! Wherever it can, the header is the one that a voter without that rule would compute, so that no
+//! other rule refuses the block in its place.
+
+use std::sync::Arc;
+
+use qcf_crypto::work::Work;
+use qcf_protocol::{
+    Block, Body, Digest, Header, Network, Submission,
+    constants::{ALLOWANCE_BURST_S, MAX_BLOCK_RECORD_COUNT, MAX_CLOCK_LEAD_MS},
+};
+use qcf_server::{Executor, Ledger, replica::messages::to_record_key};
+use rand::RngExt;
+
+use super::flood::create_paid_submission;
+use crate::cluster::Cluster;
+
+/// What a valid block for the leader's view is built from.
+pub struct BlockDraft {
+    network: Network,
+    parent: Ledger,
+    view: u64,
+    time_ms: u64,
+    /// Each with the submission that the executor checks in its place.
+    submissions: Vec<(Submission, Submission)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Violation {
+    LaterView,
+    /// It extends the committed block, while a later one is notarized.
+    OtherParent,
+    /// The parent itself, which ends no epoch.
+    RepeatedParent,
+    TimeOfParent,
+    TimeAheadOfClocks,
+    RecordOfCommittedBlock,
+    RepeatedRecord,
+    ExpiredRecord,
+    DistantExpiry,
+    ExpiryBetweenSteps,
+    UnopenedPeriod,
+    UnknownMailbox,
+    /// It needs the default allowances.
+    ExceededAllowance,
+    /// It needs a difficulty above 4.
+    InvalidWork,
+    TooManyRecords,
+    TooManyNonceRoots,
+    UnapprovedChange,
+    OtherBody,
+    WrongVersion,
+    WrongEpoch,
+    WrongHeight,
+    WrongConfigDigest,
+    WrongNonceRoot,
+    WrongControlDigest,
+    WrongPeriodRoot,
+}
+
+impl BlockDraft {
+    pub fn new(cluster: &Cluster, parent: Arc<Ledger>, proposal: &Header) -> Self {
+        let (network, parent) = (cluster.network.clone(), Ledger::clone(&parent));
+        Self {
+            network,
+            parent,
+            view: proposal.view,
+            time_ms: proposal.time_ms,
+            submissions: vec![],
+        }
+    }
+
+    /// Returns the epoch and the view.
+    pub fn get_round(&self) -> (u64, u64) {
+        (self.network.get_config().epoch, self.view)
+    }
+
+    pub fn add_submission(&mut self, submission: Submission) {
+        self.submissions.push((submission.clone(), submission));
+    }
+
+    /// Fills the block with new records whose work is valid at a difficulty of 4.
+    pub fn fill_with_paid_records(&mut self, cluster: &mut Cluster) {
+        while self.submissions.len() < MAX_BLOCK_RECORD_COUNT {
+            self.add_submission(create_paid_submission(cluster));
+        }
+    }
+
+    /// Returns `None` if the draft belongs to an epoch that has ended.
+    pub fn build_block(self) -> Option<Block> {
+        let mut executor =
+            Executor::new(&self.network, &self.parent, self.view, self.time_ms).ok()?;
+        for (submission, substitute) in &self.submissions {
+            let key = to_record_key(&substitute.compute_id());
+            executor.add_record(substitute, key, submission.record.hash_leaf()).ok()?;
+        }
+        let submissions = self.submissions.into_iter().map(|(submission, _)| submission).collect();
+        let executed = executor.build_block(Body { submissions, ..Body::default() }).ok()?;
+        Some(Block::clone(&executed.block))
+    }
+}
+
+impl Violation {
+    pub const ALL: [Self; 25] = [
+        Self::LaterView,
+        Self::OtherParent,
+        Self::RepeatedParent,
+        Self::TimeOfParent,
+        Self::TimeAheadOfClocks,
+        Self::RecordOfCommittedBlock,
+        Self::RepeatedRecord,
+        Self::ExpiredRecord,
+        Self::DistantExpiry,
+        Self::ExpiryBetweenSteps,
+        Self::UnopenedPeriod,
+        Self::UnknownMailbox,
+        Self::ExceededAllowance,
+        Self::InvalidWork,
+        Self::TooManyRecords,
+        Self::TooManyNonceRoots,
+        Self::UnapprovedChange,
+        Self::OtherBody,
+        Self::WrongVersion,
+        Self::WrongEpoch,
+        Self::WrongHeight,
+        Self::WrongConfigDigest,
+        Self::WrongNonceRoot,
+        Self::WrongControlDigest,
+        Self::WrongPeriodRoot,
+    ];
+
+    /// Returns `None` if this view gives no occasion for the violation.
+    pub fn create_block(self, cluster: &mut Cluster, mut draft: BlockDraft) -> Option<Block> {
+        if self == Self::RepeatedParent {
+            let header = cluster.history.headers.get(&draft.parent.height)?.clone();
+            return Some(Block { header, body: Body::default() });
+        }
+        self.alter_draft(cluster, &mut draft)?;
+        let mut block = draft.build_block()?;
+        self.alter_block(cluster, &mut block);
+        Some(block)
+    }
+
+    fn alter_draft(self, cluster: &mut Cluster, draft: &mut BlockDraft) -> Option<()> {
+        let substitute = cluster.create_submission();
+        let (mut submission, schedule) = (substitute.clone(), *draft.network.get_schedule());
+        let lifetime_ms = schedule.get_max_lifetime_ms();
+        let mut set_expiry_s = |expiry_s: u32| {
+            submission.record.0[..4].copy_from_slice(&expiry_s.to_le_bytes());
+        };
+        match self {
+            Self::LaterView => draft.view += 1,
+            Self::OtherParent => {
+                let tips = cluster.list_honest_members().into_iter();
+                let tips = tips.filter_map(|server| cluster.get_replica(server)?.get_tip());
+                let committed = tips.max_by_key(|tip| tip.checkpoint.header.height)?;
+                (committed.get_ledger().digest != draft.parent.digest).then_some(())?;
+                draft.parent = Ledger::clone(committed.get_ledger());
+            }
+            Self::TimeOfParent => {
+                draft.time_ms = draft.parent.time_ms;
+                draft.parent.time_ms -= 1;
+                return Some(());
+            }
+            Self::TimeAheadOfClocks => {
+                draft.time_ms += MAX_CLOCK_LEAD_MS + 2000;
+                return Some(());
+            }
+            Self::RecordOfCommittedBlock => {
+                draft.add_submission(cluster.clients.find_saved_submission(&cluster.history)?);
+            }
+            Self::RepeatedRecord => {
+                submission = Submission { log: substitute.log, ..cluster.create_submission() };
+                draft.add_submission(submission.clone());
+            }
+            Self::ExpiredRecord => {
+                set_expiry_s(schedule.choose_expiry_s(draft.time_ms - lifetime_ms))
+            }
+            Self::DistantExpiry => {
+                set_expiry_s(schedule.choose_expiry_s(draft.time_ms + lifetime_ms))
+            }
+            Self::ExpiryBetweenSteps => set_expiry_s(substitute.record.get_expiry_s() - 1),
+            Self::UnopenedPeriod => submission.log.period += 1,
+            Self::UnknownMailbox => submission.log.mailbox = u32::MAX,
+            Self::ExceededAllowance => {
+                let rate_per_s = draft.network.get_config().parameters.mailbox_allowance_per_s;
+                let record_count = Some(u64::from(rate_per_s) * ALLOWANCE_BURST_S + 1)
+                    .filter(|&count| count < MAX_BLOCK_RECORD_COUNT as u64)?;
+                for _ in 0..record_count {
+                    let paid =
+                        Submission { log: substitute.log, ..create_paid_submission(cluster) };
+                    draft.submissions.push((Submission { work: None, ..paid }, paid));
+                }
+            }
+            Self::InvalidWork => {
+                let paid = create_paid_submission(cluster);
+                let difficulty = draft.network.get_config().parameters.record_difficulty;
+                let is_valid = |work: Work| work.verify(&paid.compute_id(), difficulty);
+                paid.work.filter(|&work| !is_valid(work))?;
+                draft.add_submission(paid);
+            }
+            Self::TooManyRecords => {
+                while draft.submissions.len() < MAX_BLOCK_RECORD_COUNT - 1 {
+                    draft.add_submission(cluster.create_submission());
+                }
+            }
+            _ => {}
+        }
+        draft.submissions.push((submission, substitute));
+        Some(())
+    }
+
+    fn alter_block(self, cluster: &mut Cluster, Block { header, body }: &mut Block) {
+        let digest = Digest(cluster.rng.random());
+        match self {
+            Self::TooManyRecords => body.submissions.push(cluster.create_submission()),
+            Self::TooManyNonceRoots => {
+                body.nonce_roots = vec![digest; cluster.list_members().len() + 1];
+                header.nonce_root = body.build_nonce_tree().get_root();
+            }
+            Self::UnapprovedChange => {
+                let mut change = cluster.create_change(None);
+                let config = change.verify(&cluster.network);
+                header.config_digest = config.map_or(digest, |config| config.compute_digest());
+                change.approvals.split_off(&1);
+                body.change = Some(Box::new(change));
+            }
+            Self::OtherBody => return body.submissions.clear(),
+            Self::WrongVersion => header.version += 1,
+            Self::WrongEpoch => header.epoch += 1,
+            Self::WrongHeight => header.height += 1,
+            Self::WrongConfigDigest => header.config_digest = digest,
+            Self::WrongNonceRoot => header.nonce_root = digest,
+            Self::WrongControlDigest => header.control_digest = digest,
+            Self::WrongPeriodRoot => header.period_roots[0] = digest,
+            _ => {}
+        }
+        header.body_digest = body.compute_digest();
+    }
+}

@@ -1,0 +1,114 @@
+//! Byzantine servers. Each runs a real replica, so it follows the chain, and its attacks alter what
+//! that replica sends and receives, and add messages of their own.
+
+mod flood;
+mod gossip;
+mod invalid_block;
+mod leader;
+mod random;
+mod responder;
+mod voter;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qcf_consensus::{Channel, votes::encode_vote};
+use qcf_protocol::{Checkpoint, VoteSubject};
+use qcf_server::{Hooks, Ledger};
+
+pub use self::{
+    flood::{Flood, FloodKind},
+    gossip::StaggeredGossip,
+    invalid_block::{BlockDraft, Violation},
+    leader::TwinLeader,
+    responder::CostlyResponses,
+    voter::{Equivocation, WithheldVotes},
+};
+use crate::{cluster::Cluster, network::Message};
+
+pub trait Attack {
+    /// Called in each step of the simulation while `server` runs.
+    fn run_step(&mut self, _cluster: &mut Cluster, _server: usize) {}
+
+    /// Alters or drops a message that the server's replica sends.
+    fn alter_sent(&mut self, _cluster: &mut Cluster, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    /// Alters or drops a message before the server's replica receives it.
+    fn alter_received(&mut self, _cluster: &mut Cluster, message: Message) -> Option<Message> {
+        Some(message)
+    }
+}
+
+/// The state on which a server last built a block.
+#[derive(Default)]
+pub struct ProposalParent(Mutex<Option<Arc<Ledger>>>);
+
+impl Hooks for ProposalParent {
+    fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
+        *self.0.lock() = Some(parent.clone());
+    }
+}
+
+impl Cluster {
+    /// Makes `server` Byzantine for the rest of the run. Its attacks apply in the order of addition.
+    pub fn add_attack(&mut self, server: usize, attack: impl Attack + 'static) {
+        self.peers.lock().byzantine_servers.insert(server);
+        self.attacks.push((server, Box::new(attack)));
+    }
+
+    pub fn is_byzantine(&self, server: usize) -> bool {
+        self.peers.lock().byzantine_servers.contains(&server)
+    }
+
+    pub fn list_honest_members(&self) -> Vec<usize> {
+        self.list_members().into_iter().filter(|&server| !self.is_byzantine(server)).collect()
+    }
+
+    pub fn run_attacks(&mut self) {
+        let mut attacks = std::mem::take(&mut self.attacks);
+        let (sent, received) = self.peers.lock().take_intercepted_messages();
+        for message in sent {
+            let sender = message.sender;
+            let mut own = attacks.iter_mut().filter(|(server, _)| *server == sender);
+            let altered =
+                own.try_fold(message, |message, (_, attack)| attack.alter_sent(self, message));
+            altered.into_iter().for_each(|message| self.peers.lock().send_message(message));
+        }
+        for message in received {
+            let recipient = message.recipient;
+            let mut own = attacks.iter_mut().filter(|(server, _)| *server == recipient);
+            let altered =
+                own.try_fold(message, |message, (_, attack)| attack.alter_received(self, message));
+            altered.into_iter().for_each(|message| self.peers.lock().deliver_message(message));
+        }
+        for (server, attack) in &mut attacks {
+            if self.get_replica(*server).is_some() && self.get_height() > 0 {
+                attack.run_step(self, *server);
+            }
+        }
+        self.attacks = attacks;
+    }
+
+    /// Returns the latest checkpoint of any server that runs.
+    fn find_latest_checkpoint(&self) -> Option<Checkpoint> {
+        let tips = (0..self.servers.len()).filter_map(|server| self.get_replica(server)?.get_tip());
+        tips.max_by_key(|tip| tip.checkpoint.header.height).map(|tip| tip.checkpoint.clone())
+    }
+
+    fn send_to_honest_members(&self, sender: usize, channel: Channel, bytes: &Bytes) {
+        for recipient in self.list_honest_members() {
+            let message = Message { sender, recipient, channel, bytes: bytes.clone() };
+            self.peers.lock().send_message(message);
+        }
+    }
+
+    /// Returns `None` if `server` is not in the latest roster.
+    fn sign_vote(&self, server: usize, view: u64, subject: VoteSubject) -> Option<Bytes> {
+        let index = self.list_members().iter().position(|&member| member == server)?;
+        let (network, key) = (self.network.clone(), &self.keys.servers[server].signing_key);
+        Some(encode_vote(Arc::new(network), index as u16, key, view, subject))
+    }
+}

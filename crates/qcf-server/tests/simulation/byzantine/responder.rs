@@ -1,0 +1,41 @@
+//! Answers every query at once, with the response that costs the most to decode and refuse.
+
+use qcf_consensus::Channel;
+use qcf_protocol::{Block, Body, Header, constants::MAX_BLOCK_RECORD_COUNT};
+use qcf_server::replica::messages::{
+    Query, QueryResponse, RecoveryMessage, decode_message, encode_message,
+};
+
+use super::{Attack, flood::create_costly_status};
+use crate::{cluster::Cluster, network::Message};
+
+pub struct CostlyResponses;
+
+impl Attack for CostlyResponses {
+    fn alter_received(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
+        let content =
+            decode_message(&message.bytes).filter(|_| message.channel == Channel::Recovery);
+        let Some(RecoveryMessage::Query(id, query)) = content else { return Some(message) };
+        let submissions = vec![cluster.create_submission(); MAX_BLOCK_RECORD_COUNT];
+        let response = match query {
+            Query::Blocks { .. } => {
+                let body = Body { submissions, ..Body::default() };
+                let header = cluster.find_latest_checkpoint()?.header;
+                let header = Header { body_digest: body.compute_digest(), ..header };
+                QueryResponse::Blocks(vec![Block { header, body }.into()])
+            }
+            Query::Records { .. } => QueryResponse::Records(submissions),
+            Query::Status { .. } => {
+                QueryResponse::Status(create_costly_status(cluster, 180 << 10)?)
+            }
+            _ => QueryResponse::Status(create_costly_status(cluster, 4 << 20)?),
+        };
+        cluster.peers.lock().send_message(Message {
+            sender: message.recipient,
+            recipient: message.sender,
+            channel: Channel::Recovery,
+            bytes: encode_message(&RecoveryMessage::Response(id, Some(response))),
+        });
+        None
+    }
+}

@@ -1,0 +1,262 @@
+//! f Byzantine servers try to use up the CPU, memory or disk of the others. They also withhold
+//! their votes, so one exhausted server stalls the network.
+
+use std::time::Duration;
+
+use qcf_consensus::{Channel, leaders::LeaderSchedule};
+use qcf_protocol::{Digest, Header, constants::MAX_BLOCK_RECORD_COUNT};
+use qcf_server::replica::messages::{
+    CompactBlock, PendingMessage, ProposalMessage, encode_message, to_record_key,
+};
+
+use crate::{
+    byzantine::{
+        CostlyResponses, Flood,
+        FloodKind::{self, *},
+        StaggeredGossip, TwinLeader, WithheldVotes,
+    },
+    cluster::{Cluster, Setup},
+    network::Message,
+};
+
+const SERVER_COUNT: usize = 7;
+const BYZANTINE_SERVERS: [usize; 2] = [0, 1];
+const ATTACK_DURATION_MS: u64 = 6000;
+
+#[test]
+fn unsolicited_responses_full_of_addresses_stay_within_the_limits() {
+    run_floods(&[AddressesInResponses]);
+}
+
+#[test]
+fn changes_full_of_addresses_stay_within_the_limits() {
+    run_floods(&[AddressesInChanges]);
+}
+
+#[test]
+fn large_proposals_stay_within_the_limits() {
+    run_floods(&[LargeProposals]);
+}
+
+#[test]
+fn paid_records_stay_within_the_limits() {
+    run_floods(&[PaidRecords]);
+}
+
+#[test]
+fn votes_for_distant_views_stay_within_the_limits() {
+    run_floods(&[FutureVotes]);
+}
+
+#[test]
+fn forged_votes_and_changes_stay_within_the_limits() {
+    run_floods(&[ForgedVotes, ForgedChanges]);
+}
+
+#[test]
+fn queries_stay_within_the_limits() {
+    for kind in [SummaryQueries, BlockQueries, StatusQueries] {
+        Setup { mailbox_bits: 11, ..Setup::new(SERVER_COUNT) }.run(async |cluster| {
+            settle_cluster(cluster).await;
+            add_floods(cluster, &[kind]);
+            check_attack(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn page_queries_that_miss_the_page_cache_delay_no_vote() {
+    Setup::new(SERVER_COUNT).run(async |cluster| {
+        cluster
+            .servers
+            .iter_mut()
+            .for_each(|server| server.disk_latency.read = Duration::from_micros(500));
+        restart_everywhere(cluster).await;
+        settle_cluster(cluster).await;
+        cluster.send_bulk_records(2000);
+        cluster.run_for(1500).await;
+        add_floods(cluster, &[OneRecordPageQueries]);
+        check_attack(cluster).await;
+    });
+}
+
+#[test]
+fn a_replaced_server_that_floods_stays_within_the_limits() {
+    Setup::new(4).run(async |cluster| {
+        cluster.start_server(4).await;
+        cluster.propose_change(Some(vec![1, 2, 3, 4]));
+        cluster.wait_until("the roster changes", 10_000, |cluster| cluster.is_active(4)).await;
+        settle_cluster(cluster).await;
+        for kind in [AddressesInResponses, AddressesInChanges] {
+            cluster.add_attack(0, Flood::new(kind));
+        }
+        check_attack(cluster).await;
+    });
+}
+
+#[test]
+fn forged_certificates_after_a_restart_of_all_stay_within_the_limits() {
+    Setup::new(SERVER_COUNT).run(async |cluster| {
+        settle_cluster(cluster).await;
+        restart_everywhere(cluster).await;
+        settle_cluster(cluster).await;
+        add_floods(cluster, &[ForgedCertificates, ForgedEpochEnds]);
+        check_attack(cluster).await;
+    });
+}
+
+#[test]
+fn a_network_restarts_while_servers_forge_certificates_and_responses() {
+    Setup::new(SERVER_COUNT).run(async |cluster| {
+        settle_cluster(cluster).await;
+        restart_everywhere(cluster).await;
+        add_floods(cluster, &[ForgedCertificates, ForgedEpochEnds]);
+        BYZANTINE_SERVERS
+            .into_iter()
+            .for_each(|server| cluster.add_attack(server, CostlyResponses));
+        let saved_count = cluster.history.count_saved_records();
+        let has_saved = |cluster: &Cluster| cluster.history.count_saved_records() > saved_count;
+        cluster.wait_until("a new record is saved", 5000, has_saved).await;
+        cluster.run_within_limits(ATTACK_DURATION_MS).await;
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn staggered_gossip_costs_no_honest_leader_its_turns() {
+    let setup = Setup { mailbox_bits: 6, has_default_allowances: true, ..Setup::new(SERVER_COUNT) };
+    setup.run(async |cluster| {
+        settle_cluster(cluster).await;
+        cluster.add_attack(0, StaggeredGossip::default());
+        add_floods(cluster, &[]);
+        check_attack(cluster).await;
+    });
+}
+
+#[test]
+fn invalid_twins_full_of_paid_records_stay_within_the_limits() {
+    run_paid_twins(|header| header.control_digest = Digest([0; 32]));
+}
+
+/// The twin is never committed, so its work serves again in each of the leader's turns.
+#[test]
+fn valid_twins_full_of_paid_records_stay_within_the_limits() {
+    run_paid_twins(|_| ());
+}
+
+/// The scan of a proposal calls no primitive, so this compares the host's CPU time for two floods.
+#[test]
+fn incomplete_proposals_do_not_raise_the_cost_of_a_pending_message() {
+    const VOTER: usize = 6;
+    Setup::new(SERVER_COUNT).run(async |cluster| {
+        settle_cluster(cluster).await;
+        // The voter stays in its view, and its mempool keeps the record.
+        cluster.peers.lock().conditions.cut_links = (0..VOTER).map(|peer| (peer, VOTER)).collect();
+        cluster.run_for(200).await;
+        let send = |cluster: &Cluster, sender, channel, bytes| {
+            cluster.peers.lock().deliver_message(Message {
+                sender,
+                recipient: VOTER,
+                channel,
+                bytes,
+            })
+        };
+        let measure_flood = async |cluster: &mut Cluster| {
+            let start_time = cluster.get_usage(VOTER).host_cpu_time;
+            for index in 0..1000 {
+                let bytes = encode_message(&PendingMessage::default());
+                send(cluster, index % VOTER, Channel::Pending, bytes);
+                cluster.run_for(1).await;
+            }
+            cluster.get_usage(VOTER).host_cpu_time - start_time
+        };
+        let baseline_time = measure_flood(cluster).await;
+
+        let submission = cluster.create_submission();
+        let mut records =
+            vec![(to_record_key(&submission.compute_id()), None); MAX_BLOCK_RECORD_COUNT];
+        records[MAX_BLOCK_RECORD_COUNT / 2].0 = Default::default();
+        let message = PendingMessage { submissions: vec![submission], ..PendingMessage::default() };
+        send(cluster, 0, Channel::Pending, encode_message(&message));
+        let tip = cluster.get_replica(VOTER).unwrap().get_tip().unwrap();
+        let seed = cluster.network.get_config().compute_digest();
+        let schedule = LeaderSchedule { seed, server_count: SERVER_COUNT };
+        for view in (cluster.get_status(VOTER).view + 1..).take(6) {
+            let header = Header { view, ..tip.checkpoint.header.clone() };
+            let block = CompactBlock {
+                header,
+                records: records.clone(),
+                nonce_roots: Vec::new(),
+                change: None,
+            };
+            let leader = schedule.get_leader(tip.get_penalties(), view).into();
+            send(
+                cluster,
+                leader,
+                Channel::Proposals,
+                encode_message(&ProposalMessage::Compact(block.into())),
+            );
+        }
+        cluster.run_for(100).await;
+        let time = measure_flood(cluster).await;
+        println!("{time:?} with the proposals, {baseline_time:?} without");
+        assert!(time < 4 * baseline_time, "{time:?} with the proposals, {baseline_time:?} without");
+    });
+}
+
+/// Each Byzantine leader shows two honest servers a twin, and gets its real block notarized.
+fn run_paid_twins(alter_header: fn(&mut Header)) {
+    Setup::new(SERVER_COUNT).run(async |cluster| {
+        settle_cluster(cluster).await;
+        for (server, victims) in BYZANTINE_SERVERS.into_iter().zip([[2, 3], [3, 4]]) {
+            let leader = TwinLeader::new(victims.into(), move |cluster, mut draft| {
+                draft.fill_with_paid_records(cluster);
+                let mut block = draft.build_block()?;
+                alter_header(&mut block.header);
+                Some(block)
+            });
+            cluster.add_attack(server, leader);
+        }
+        add_floods(cluster, &[]);
+        check_attack(cluster).await;
+    });
+}
+
+fn run_floods(kinds: &[FloodKind]) {
+    Setup::new(SERVER_COUNT).run(async |cluster| {
+        settle_cluster(cluster).await;
+        add_floods(cluster, kinds);
+        check_attack(cluster).await;
+    });
+}
+
+/// Waits until the views that failed during the start are committed past, and sets nearly the
+/// longest delay that the timeouts allow for.
+async fn settle_cluster(cluster: &mut Cluster) {
+    cluster.check_convergence().await;
+    cluster.run_for(1000).await;
+    cluster.peers.lock().conditions.delay_ms = 35..=45;
+}
+
+fn add_floods(cluster: &mut Cluster, kinds: &[FloodKind]) {
+    for server in BYZANTINE_SERVERS {
+        cluster.add_attack(server, WithheldVotes::default());
+        kinds.iter().for_each(|&kind| cluster.add_attack(server, Flood::new(kind)));
+    }
+}
+
+async fn restart_everywhere(cluster: &mut Cluster) {
+    for server in 0..SERVER_COUNT {
+        cluster.crash_server(server).await;
+    }
+    for server in 0..SERVER_COUNT {
+        cluster.start_server(server).await;
+    }
+}
+
+async fn check_attack(cluster: &mut Cluster) {
+    let earlier_tip = cluster.get_honest_tip();
+    cluster.run_within_limits(ATTACK_DURATION_MS).await;
+    cluster.check_honest_leaders(&earlier_tip);
+    cluster.check_convergence().await;
+}

@@ -1,0 +1,74 @@
+//! What a server's data directory keeps.
+
+use qcf_consensus::Channel;
+
+use crate::{
+    cluster::{Cluster, Setup},
+    disk::list_tree,
+};
+
+const FOLLOWER: usize = 3;
+
+#[test]
+fn a_server_without_keys_prunes_its_block_log() {
+    /// The blocks of two snapshot intervals at this load, and one segment.
+    const MAX_BLOCK_LOG_SIZE: u64 = 12 << 20;
+    Setup::new(4).run(async |cluster| {
+        erase_keys(cluster, FOLLOWER).await;
+        // A block that it must fetch arrives too late for its engine to have it checked and synced.
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            ((message.recipient, message.channel) != (FOLLOWER, Channel::Proposals))
+                .then_some(message)
+        }));
+        // 21 MB of blocks.
+        for _ in 0..120 {
+            cluster.send_bulk_records(500);
+            cluster.run_for(500).await;
+            let size = cluster.servers[FOLLOWER].disk.data.get_size("blocks");
+            assert!(size <= MAX_BLOCK_LOG_SIZE, "the block log has {size} bytes");
+        }
+        assert!(cluster.get_status(FOLLOWER).records_total > 55_000);
+        assert!(!cluster.is_active(FOLLOWER));
+    });
+}
+
+#[test]
+fn no_file_keeps_a_record_of_a_deleted_period() {
+    Setup { period_ms: 6000, ..Setup::new(4) }.run(async |cluster| {
+        erase_keys(cluster, FOLLOWER).await;
+        let saved_submission =
+            |cluster: &Cluster| cluster.clients.find_saved_submission(&cluster.history);
+        cluster.wait_until("a receipt", 5000, |cluster| saved_submission(cluster).is_some()).await;
+        cluster.run_for(1000).await;
+        let submission = saved_submission(cluster).unwrap();
+        let list_holders = |cluster: &Cluster| -> Vec<usize> {
+            let holds_record = |content: &Vec<u8>| {
+                content.windows(32).any(|window| window == &submission.record.0[100..132])
+            };
+            let is_holder = |&server: &usize| {
+                let paths = list_tree(cluster.servers[server].disk.data.path());
+                paths.into_iter().any(|path| holds_record(&std::fs::read(path).unwrap()))
+            };
+            (0..4).filter(is_holder).collect()
+        };
+        cluster.run_for(1000).await;
+        assert_eq!(list_holders(cluster), [0, 1, 2, 3]);
+
+        let is_deleted = |cluster: &Cluster| {
+            let periods =
+                cluster.network.get_schedule().get_retained_periods(cluster.get_time_ms());
+            !periods.contains(&submission.log.period)
+        };
+        cluster.wait_until("the period is deleted", 30_000, is_deleted).await;
+        // The next snapshot deletes the files.
+        cluster.run_for(11_000).await;
+        assert_eq!(list_holders(cluster), [0; 0]);
+    });
+}
+
+async fn erase_keys(cluster: &mut Cluster, server: usize) {
+    cluster.check_convergence().await;
+    cluster.crash_server(server).await;
+    cluster.servers[server].disk.keys.lock().first_version = u32::MAX;
+    cluster.start_server(server).await;
+}
