@@ -1,27 +1,33 @@
 //! Sends every type of message on every channel, each in the form that costs its receiver the most
-//! and proves no fault. Phases alternate between the byte quota and far more than that.
+//! and proves no fault, so that nobody disconnects it. Phases alternate between the byte quota and
+//! four times that.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{
-    Channel, MAX_PEER_MESSAGE_SIZE, PeerKey,
-    votes::{encode_certificate, encode_vote},
+    Channel, PeerKey,
+    p2p::get_peer_byte_rate,
+    votes::{decode_vote, encode_certificate, encode_vote},
 };
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
     Address, Block, Body, Certificate, Change, Digest, Header, Link, LogId, Page, PageRequest,
     Parameters, Submission, VoteSubject,
-    constants::{MAX_BLOCK_RECORD_COUNT, RECORD_SIZE},
+    constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE},
 };
 use qcf_server::{
     Tip,
     replica::messages::{
-        CompactBlock, PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse,
-        RecoveryMessage, encode_message, to_record_key,
+        CompactBlock, MAX_BATCH_PAGE_COUNT, MAX_PENDING_RECORD_COUNT, PeerStatus, PendingMessage,
+        ProposalMessage, Query, QueryResponse, RecoveryMessage, encode_message, to_record_key,
     },
 };
+use qcf_store::{ExtentId, MAX_COPY_SIZE};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
@@ -35,12 +41,22 @@ use super::{
 const PHASE_DURATION: Duration = Duration::from_secs(4);
 /// The share of a channel's messages that have the type of the phase. The rest have any type.
 const FOCUS_PROBABILITY: f64 = 0.75;
-const AT_QUOTA: Volume = Volume { bytes_per_s: 16 << 20, message_size: 160 << 10 };
-const OVER_QUOTA: Volume =
-    Volume { bytes_per_s: 64 << 20, message_size: MAX_PEER_MESSAGE_SIZE - (256 << 10) };
+/// The part of its byte quota that the server sends in even and in odd phases.
+const QUOTA_FACTORS: [f64; 2] = [0.9, 4.0];
+/// The peer network charges any message at least this many bytes.
+const MIN_MESSAGE_COST: f64 = 8192.0;
+/// Leaves room for the parts of a change or a link that are no addresses.
+const ADDRESS_LIST_SIZE: usize = MAX_CHANGE_SIZE - 8192;
+const MAX_REMEMBERED_VIEW_COUNT: usize = 256;
+/// Outlasts the views in which the engine voted before the server got this mode.
+const VOTE_DELAY: Duration = Duration::from_secs(1);
+/// The records that the store keeps together, with their subtree's root.
+const EXTENT_RECORD_COUNT: u64 = 32;
+const PAID_RECORD_COUNT: usize = 8;
+/// The votes that a restarted server verifies in one status.
+const HELD_VOTE_COUNT: usize = 4;
 /// The views ahead in which a voter keeps a proposal.
 const LOOKAHEAD_VIEW_COUNT: u64 = 8;
-const MAX_PAGE_REQUEST_COUNT: usize = 128;
 /// Decoding checks that an address is canonical, which is slowest for each byte with this one.
 const COSTLY_ADDRESS: &str = "a@b.c";
 
@@ -61,11 +77,11 @@ const WORKLOADS: [Workload; 6] = {
         Workload {
             channel: Channel::Proposals,
             small: &[EmptyProposal],
-            large: &[WholeChange, CompactChange, WholeRecords, CompactRecords],
+            large: &[CompactChange, WholeProposal, CompactRecords],
         },
         Workload {
             channel: Channel::Pending,
-            small: &[EmptyPending, OneRecord, NonceRoot],
+            small: &[EmptyPending, PaidRecords, OneRecord, NonceRoot],
             large: &[PendingChange, PendingRecords],
         },
         Workload {
@@ -76,16 +92,28 @@ const WORKLOADS: [Workload; 6] = {
                 BlocksQuery,
                 StatusQuery,
                 RecordsQuery,
+                ExtentQuery,
                 OldEpochEnd,
-                EmptyAnswer,
+                EmptyResponse,
             ],
-            large: &[StatusAnswer, BlocksAnswer, PagesAnswer, RecordsAnswer, SummaryAnswer],
+            large: &[
+                StatusResponse,
+                BlocksResponse,
+                PagesResponse,
+                RecordsResponse,
+                SummaryResponse,
+                ExtentResponse,
+            ],
         },
     ]
 };
 
 #[derive(Default)]
-pub struct Exhaust(Mutex<State>);
+pub struct Exhaust {
+    state: Mutex<State>,
+    /// Whether the engine votes in each recent epoch and view, or this mode. Both would conflict.
+    is_engine_view: Mutex<BTreeMap<(u64, u64), bool>>,
+}
 
 #[derive(Default)]
 struct State {
@@ -96,7 +124,7 @@ struct State {
     large_messages: HashMap<Large, Bytes>,
     /// The record that an incomplete proposal names in all entries but one.
     resident_record: Option<Submission>,
-    /// The epoch and view of the last incomplete proposal.
+    /// The epoch and view of the last proposal for an own view.
     last_proposal: (u64, u64),
 }
 
@@ -106,13 +134,6 @@ struct Workload {
     channel: Channel,
     small: &'static [Small],
     large: &'static [Large],
-}
-
-/// Of the large messages on one channel.
-#[derive(Clone, Copy)]
-struct Volume {
-    bytes_per_s: usize,
-    message_size: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -127,6 +148,8 @@ enum Small {
     CertificateError,
     EmptyProposal,
     EmptyPending,
+    /// Sent only while work is free.
+    PaidRecords,
     OneRecord,
     NonceRoot,
     /// As many one-record pages as a query holds.
@@ -135,25 +158,26 @@ enum Small {
     BlocksQuery,
     StatusQuery,
     RecordsQuery,
+    ExtentQuery,
     OldEpochEnd,
-    EmptyAnswer,
+    EmptyResponse,
 }
 
-/// A change, and the link of a status, are full of addresses.
+/// Each is as large as its receiver accepts. A change, and the link of a status, are full of
+/// addresses.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Large {
-    WholeChange,
     CompactChange,
-    WholeRecords,
+    WholeProposal,
     CompactRecords,
     PendingChange,
     PendingRecords,
-    StatusAnswer,
-    BlocksAnswer,
-    /// Empty pages, which take six times their encoded size in memory.
-    PagesAnswer,
-    RecordsAnswer,
-    SummaryAnswer,
+    StatusResponse,
+    BlocksResponse,
+    PagesResponse,
+    RecordsResponse,
+    SummaryResponse,
+    ExtentResponse,
 }
 
 /// Builds the messages of one tick.
@@ -168,47 +192,66 @@ struct MessageBuilder<'a> {
 impl Behavior for Exhaust {
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
         let Some(tip) = server.replica.get_tip() else { return };
-        if server.is_vote_for_honest_leader(channel, &bytes) {
+        if channel == Channel::Votes
+            && decode_vote(&bytes)
+                .is_some_and(|vote| !self.is_engine_view(server, vote.epoch, vote.view))
+        {
             return;
         }
-        // A receiver may drop an answer to no query before it decodes it, but not this one.
-        server.send_falsified_answer(channel, peers, bytes, |answer| {
-            let large = match answer {
-                QueryResponse::Status(_) => Large::StatusAnswer,
-                QueryResponse::Blocks(_) => Large::BlocksAnswer,
-                QueryResponse::Pages(_) | QueryResponse::Extent(_) => Large::PagesAnswer,
-                QueryResponse::Records(_) => Large::RecordsAnswer,
-                QueryResponse::Summary(_) => Large::SummaryAnswer,
-            };
-            *answer = MessageBuilder::new(server, &tip).create_answer(large, AT_QUOTA.message_size);
+        // A receiver decodes only responses to its queries. Other blocks or a link would prove a fault.
+        server.send_falsified_answer(channel, peers, bytes, |response| {
+            let builder = MessageBuilder::new(server, &tip);
+            match response {
+                QueryResponse::Status(status) => {
+                    status.held_votes = builder.forge_held_votes(peers)
+                }
+                QueryResponse::Pages(_) => {
+                    *response = builder.create_response(Large::PagesResponse)
+                }
+                QueryResponse::Records(_) => {
+                    *response = builder.create_response(Large::RecordsResponse)
+                }
+                QueryResponse::Extent(_) => {
+                    *response = builder.create_response(Large::ExtentResponse)
+                }
+                QueryResponse::Blocks(_) | QueryResponse::Summary(_) => return false,
+            }
             true
         });
     }
 
     fn send_unsolicited(&self, server: &Server) {
         let Some(tip) = server.replica.get_tip() else { return };
-        let (builder, state) = (MessageBuilder::new(server, &tip), &mut *self.0.lock());
+        let (builder, state) = (MessageBuilder::new(server, &tip), &mut *self.state.lock());
         let phase_index = server.count_phases(PHASE_DURATION);
         if std::mem::replace(&mut state.phase_index, phase_index) != phase_index {
             (state.large_messages, state.resident_record) = Default::default();
         }
-        let (volume, focus) = ([AT_QUOTA, OVER_QUOTA][phase_index % 2], phase_index / 2);
+        let (byte_rate, focus) =
+            (get_channel_byte_rate(&tip, QUOTA_FACTORS[phase_index % 2]), phase_index / 2);
         let (peers, targets) = (server.list_honest_peers(), server.list_targets());
-        state.send_incomplete_proposal(&builder, &peers);
+        let may_vote = server.control.get_mode_age() > VOTE_DELAY
+            && !self.is_engine_view(server, builder.epoch, builder.view);
+        let encode_small = |small| match small {
+            Small::CurrentVote if !may_vote => builder.encode_small(Small::DistantVote),
+            _ => builder.encode_small(small),
+        };
+        state.send_own_proposal(&builder, &peers);
         for (workload, (messages, bytes)) in WORKLOADS.iter().zip(&mut state.pacers) {
             messages.refill(Server::get_spare_message_rate(workload.channel));
-            bytes.refill(volume.bytes_per_s as f64);
+            bytes.refill(byte_rate);
             while messages.has_balance() {
                 messages.charge(1.0);
                 if let Some(large) =
                     select_type(workload.large, focus).filter(|_| bytes.has_balance())
                 {
-                    let encode = || builder.encode_large(large, volume.message_size);
+                    let encode =
+                        || builder.encode_large(large, builder.view + 4 * LOOKAHEAD_VIEW_COUNT);
                     let message = state.large_messages.entry(large).or_insert_with(encode).clone();
                     bytes.charge(message.len() as f64);
                     server.send_lie(workload.channel, &targets, message);
                 } else if let Some(message) =
-                    select_type(workload.small, focus).and_then(|small| builder.encode_small(small))
+                    select_type(workload.small, focus).and_then(encode_small)
                 {
                     server.send_lie(workload.channel, &peers, message);
                 }
@@ -217,10 +260,22 @@ impl Behavior for Exhaust {
     }
 }
 
+impl Exhaust {
+    /// The engine votes in the views of Byzantine leaders. A later penalty changes no answer.
+    fn is_engine_view(&self, server: &Server, epoch: u64, view: u64) -> bool {
+        let mut views = self.is_engine_view.lock();
+        if views.len() > MAX_REMEMBERED_VIEW_COUNT {
+            views.pop_first();
+        }
+        *views.entry((epoch, view)).or_insert_with(|| server.has_byzantine_leader(view))
+    }
+}
+
 impl State {
-    /// Sends, for this server's next view, a compact proposal whose first record does not exist. A
-    /// voter that looks for its records from the end finds every other one.
-    fn send_incomplete_proposal(&mut self, builder: &MessageBuilder, peers: &[PeerKey]) {
+    /// Sends a proposal for this server's next view, the only kind that a voter decodes. In turn it
+    /// is the largest whole block, and a compact one whose first record does not exist, so that a
+    /// voter that looks for the records from the end finds every other one.
+    fn send_own_proposal(&mut self, builder: &MessageBuilder, peers: &[PeerKey]) {
         let MessageBuilder { server, epoch, view, .. } = *builder;
         let resident = self.resident_record.get_or_insert_with(|| builder.factory.create_unpaid(0));
         // The other records use up the mailbox's allowance, so that this one stays pending.
@@ -230,6 +285,10 @@ impl State {
         let is_new = |view: &u64| (epoch, *view) > self.last_proposal && server.is_own_view(*view);
         if let Some(view) = (view..view + LOOKAHEAD_VIEW_COUNT).find(is_new) {
             self.last_proposal = (epoch, view);
+            if view % 2 == 0 {
+                let message = builder.encode_large(Large::WholeProposal, view);
+                return server.send_lie(Channel::Proposals, peers, message);
+            }
             let mut block = builder.create_compact_block(view);
             block.records =
                 vec![(to_record_key(&resident.compute_id()), None); MAX_BLOCK_RECORD_COUNT];
@@ -252,7 +311,6 @@ impl<'a> MessageBuilder<'a> {
         let digest = checkpoint.header.compute_digest();
         let encode_query = |query| encode_message(&RecoveryMessage::Query(rand::random(), query));
         Some(match small {
-            Small::CurrentVote if self.server.has_byzantine_leader(self.view) => return None,
             Small::CurrentVote => {
                 let block = hash_labeled("qcf-lab-absent-block", &self.view);
                 let parent_view = self.view.checked_sub(1)?;
@@ -285,6 +343,12 @@ impl<'a> MessageBuilder<'a> {
                 let submissions = vec![self.factory.create_unpaid(0)];
                 encode_message(&PendingMessage { submissions, ..PendingMessage::default() })
             }
+            Small::PaidRecords if !self.factory.is_work_free() => return None,
+            Small::PaidRecords => {
+                let submissions =
+                    (0..PAID_RECORD_COUNT).map(|_| self.factory.create_paid()).collect();
+                encode_message(&PendingMessage { submissions, ..PendingMessage::default() })
+            }
             Small::NonceRoot => {
                 let nonce_root = Some(Digest(rng.random()));
                 encode_message(&PendingMessage { nonce_root, ..PendingMessage::default() })
@@ -292,84 +356,101 @@ impl<'a> MessageBuilder<'a> {
             Small::PagesQuery => encode_query(Query::Pages(self.create_page_requests()?)),
             Small::SummaryQuery => encode_query(Query::Summary),
             Small::BlocksQuery => encode_query(Query::Blocks { digest, above_height: 0 }),
-            // The answer holds the link to the latest epoch.
+            // The response holds the link to the latest epoch.
             Small::StatusQuery => {
                 encode_query(Query::Status { epoch: self.epoch.saturating_sub(1) })
             }
             Small::RecordsQuery => encode_query(Query::Records { digest, indexes: vec![0] }),
+            Small::ExtentQuery => {
+                let PageRequest { log, length, start, .. } = self.create_page_requests()?.pop()?;
+                let extent = ExtentId { log, index: (start / EXTENT_RECORD_COUNT) as u32 };
+                encode_query(Query::Extent { extent, length })
+            }
             Small::OldEpochEnd => {
                 encode_message(&RecoveryMessage::EpochEnd(checkpoint.clone().into()))
             }
-            Small::EmptyAnswer => encode_message(&RecoveryMessage::Response(rng.random(), None)),
+            Small::EmptyResponse => encode_message(&RecoveryMessage::Response(rng.random(), None)),
         })
     }
 
-    /// Returns a message of about `size` bytes, or the largest of its type.
-    fn encode_large(&self, large: Large, size: usize) -> Bytes {
-        let view = self.view + LOOKAHEAD_VIEW_COUNT;
+    /// `view` is that of a proposal.
+    fn encode_large(&self, large: Large, view: u64) -> Bytes {
+        let encode_compact =
+            |block: CompactBlock| encode_message(&ProposalMessage::Compact(block.into()));
         match large {
-            Large::WholeChange | Large::WholeRecords => {
-                let block = self.create_block(large == Large::WholeChange, size);
-                encode_message(&ProposalMessage::Whole(block.into()))
+            Large::WholeProposal => {
+                encode_message(&ProposalMessage::Whole(self.create_block(view).into()))
             }
             Large::CompactChange => {
-                let change = Some(self.create_change(size).into());
-                let block = CompactBlock { change, ..self.create_compact_block(view) };
-                encode_message(&ProposalMessage::Compact(block.into()))
+                let change = Some(self.create_change().into());
+                encode_compact(CompactBlock { change, ..self.create_compact_block(view) })
             }
             Large::CompactRecords => {
-                let records = vec![(rand::random(), None); MAX_BLOCK_RECORD_COUNT];
-                let block = CompactBlock { records, ..self.create_compact_block(view) };
-                encode_message(&ProposalMessage::Compact(block.into()))
+                let records = (0..MAX_BLOCK_RECORD_COUNT).map(|_| (rand::random(), None)).collect();
+                encode_compact(CompactBlock { records, ..self.create_compact_block(view) })
             }
-            Large::PendingChange | Large::PendingRecords => {
-                let Body { submissions, change, .. } =
-                    self.create_block(large == Large::PendingChange, size).body;
-                encode_message(&PendingMessage { submissions, change, nonce_root: None })
+            Large::PendingChange => {
+                let change = Some(self.create_change().into());
+                encode_message(&PendingMessage { change, ..PendingMessage::default() })
+            }
+            Large::PendingRecords => {
+                let submissions = self.factory.create_unpaid_batch(MAX_PENDING_RECORD_COUNT);
+                encode_message(&PendingMessage { submissions, ..PendingMessage::default() })
             }
             _ => {
-                let answer = Some(self.create_answer(large, size));
-                encode_message(&RecoveryMessage::Response(rand::random(), answer))
+                let response = Some(self.create_response(large));
+                encode_message(&RecoveryMessage::Response(rand::random(), response))
             }
         }
     }
 
-    fn create_answer(&self, large: Large, size: usize) -> QueryResponse {
+    fn create_response(&self, large: Large) -> QueryResponse {
         match large {
-            Large::StatusAnswer => {
+            Large::StatusResponse => {
                 let mut config = self.tip.network.get_config().clone();
-                config.parameters = self.create_parameters(size);
+                config.parameters = self.create_parameters();
                 let link = Some(Link { checkpoint: self.tip.checkpoint.clone(), config });
                 let (epoch, held_votes) = (self.epoch, Vec::new());
-                QueryResponse::Status(
-                    PeerStatus { epoch, wall_clock_ms: 0, checkpoint: None, link, held_votes }
-                        .into(),
-                )
+                let status =
+                    PeerStatus { epoch, wall_clock_ms: 0, checkpoint: None, link, held_votes };
+                QueryResponse::Status(status.into())
             }
-            Large::PagesAnswer => {
-                QueryResponse::Pages(vec![
-                    Page { proof: Vec::new(), records: Vec::new() };
-                    size / 8
-                ])
+            Large::PagesResponse => {
+                let records = vec![self.factory.create_unpaid(0).record; 8];
+                let page = Page { proof: vec![Digest(rand::random()); 64], records };
+                QueryResponse::Pages(vec![page; MAX_BATCH_PAGE_COUNT])
             }
-            Large::RecordsAnswer => {
-                QueryResponse::Records(self.create_block(false, size).body.submissions)
+            Large::RecordsResponse => {
+                QueryResponse::Records(self.factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT))
             }
-            Large::SummaryAnswer => QueryResponse::Summary(self.tip.create_summary().into()),
-            _ => QueryResponse::Blocks(vec![self.create_block(true, size).into()]),
+            Large::ExtentResponse => QueryResponse::Extent(vec![0; MAX_COPY_SIZE]),
+            Large::SummaryResponse => QueryResponse::Summary(self.tip.create_summary().into()),
+            _ => QueryResponse::Blocks(vec![self.create_block(self.view).into()]),
         }
     }
 
-    /// Returns a block whose `size` bytes are addresses if `has_change`, and otherwise records.
-    fn create_block(&self, has_change: bool, size: usize) -> Block {
-        let mut body = Body::default();
-        if has_change {
-            body.change = Some(self.create_change(size).into());
-        } else {
-            let record_count = (size / RECORD_SIZE).min(MAX_BLOCK_RECORD_COUNT);
-            body.submissions = self.factory.create_unpaid_batch(record_count);
-        }
-        let header = self.create_compact_block(self.view + LOOKAHEAD_VIEW_COUNT).header;
+    /// Returns votes under the index of the peer in `peers` with this server's signature, which only
+    /// a pairing check rejects.
+    fn forge_held_votes(&self, peers: &[PeerKey]) -> Vec<Vec<u8>> {
+        let roster = &self.tip.network.get_config().roster;
+        let forge = |view| {
+            let (index, (_, keys)) =
+                (roster.find_index(peers.first()?)?, self.tip.membership.as_ref()?);
+            let network = self.tip.network.clone();
+            Some(
+                encode_vote(network, index, &keys.signing_key, view, VoteSubject::Nullify).to_vec(),
+            )
+        };
+        (self.view + 1..).take(HELD_VOTE_COUNT).filter_map(forge).collect()
+    }
+
+    fn create_block(&self, view: u64) -> Block {
+        let body = Body {
+            submissions: self.factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT),
+            nonce_roots: Vec::new(),
+            change: Some(self.create_change().into()),
+        };
+        let header = self.create_compact_block(view).header;
         Block { header: Header { body_digest: body.compute_digest(), ..header }, body }
     }
 
@@ -379,16 +460,16 @@ impl<'a> MessageBuilder<'a> {
     }
 
     /// Returns a change for a distant epoch, which a receiver ignores without blaming its sender.
-    fn create_change(&self, size: usize) -> Change {
+    fn create_change(&self) -> Change {
         let mut change = create_unapproved_change(&self.tip.network);
         change.proposal.epoch += 1000;
-        change.proposal.parameters = self.create_parameters(size);
+        change.proposal.parameters = self.create_parameters();
         change
     }
 
-    fn create_parameters(&self, size: usize) -> Parameters {
+    fn create_parameters(&self) -> Parameters {
         let address = Address::parse(COSTLY_ADDRESS).expect("COSTLY_ADDRESS is valid");
-        let address_count = size / (size_of::<u32>() + address.as_str().len());
+        let address_count = ADDRESS_LIST_SIZE / (size_of::<u32>() + address.as_str().len());
         let parameters = self.tip.network.get_config().parameters.clone();
         Parameters { intake_addresses: vec![address; address_count], ..parameters }
     }
@@ -397,8 +478,9 @@ impl<'a> MessageBuilder<'a> {
     /// multiple of a stored subtree makes each proof hash the records of the last one again.
     fn create_page_requests(&self) -> Option<Vec<PageRequest>> {
         let log = LogId { period: self.tip.get_ledger().list_periods().last()?, mailbox: 0 };
-        let length = (self.tip.get_ledger().get_length(log) / 32 * 32).checked_sub(1)?;
-        let starts = (0..MAX_PAGE_REQUEST_COUNT).map(|_| rand::rng().random_range(0..length));
+        let extent_count = self.tip.get_ledger().get_length(log) / EXTENT_RECORD_COUNT;
+        let length = (extent_count * EXTENT_RECORD_COUNT).checked_sub(1)?;
+        let starts = (0..MAX_BATCH_PAGE_COUNT).map(|_| rand::rng().random_range(0..length));
         Some(starts.map(|start| PageRequest { log, length, start, end: start + 1 }).collect())
     }
 
@@ -419,6 +501,15 @@ impl<'a> MessageBuilder<'a> {
     fn encode_resolver_message(&self, payload: &[u8]) -> Bytes {
         [&self.epoch.to_le_bytes(), &rand::random::<[u8; 8]>(), payload].concat().into()
     }
+}
+
+/// Returns the bytes a second of large messages on one channel, at which all channels together use
+/// `quota_factor` times the byte quota.
+fn get_channel_byte_rate(tip: &Tip, quota_factor: f64) -> f64 {
+    let quota = get_peer_byte_rate(tip.network.get_config().roster.members.len()) as f64;
+    let message_rate: f64 = Channel::ALL.map(Server::get_spare_message_rate).iter().sum();
+    let channel_count = WORKLOADS.iter().filter(|workload| !workload.large.is_empty()).count();
+    (quota * quota_factor - message_rate * MIN_MESSAGE_COST).max(0.0) / channel_count as f64
 }
 
 /// Returns mostly the type at index `focus`, modulo their count.

@@ -29,6 +29,8 @@ use super::{
 };
 use crate::history::{BlockDefect, InvalidBlockEntry};
 
+/// Its counters do not increase, so it is invalid at any difficulty.
+const INVALID_WORK: Work = Work([0; 4]);
 /// A voter waits for a block's time, so this one must lie beyond the end of any trace.
 const FUTURE_LEAD_MS: u64 = 24 * 3600 * 1000;
 /// Unless work is free, solving takes a quarter of a core at the default difficulty.
@@ -96,7 +98,7 @@ impl Behavior for InvalidBlock {
         if stock.committed_record.is_none() {
             stock.committed_record = find_committed_record(server, &tip, time_ms);
         }
-        let missing_count = MAX_BLOCK_RECORD_COUNT - stock.paid_records.len();
+        let missing_count = (MAX_BLOCK_RECORD_COUNT - 1).saturating_sub(stock.paid_records.len());
         if factory.is_work_free() {
             stock.paid_records.extend((0..missing_count).map(|_| factory.create_paid()));
         } else if stock.last_solution.is_none_or(|time| time.elapsed() >= SOLVE_INTERVAL) {
@@ -177,7 +179,7 @@ impl State {
         if (rank + self.turn_count) % 2 == 1 {
             // The valid block still gets a quorum, so the leader gets no penalty.
             voters.truncate(tip.network.get_config().roster.get_fault_limit());
-            return vec![(BlockDefect::WrongStateAfterPaidRecords, voters)];
+            return vec![(BlockDefect::InvalidLastWork, voters)];
         }
         voters.pop();
         let defects = BlockDefect::ALL.into_iter().cycle().skip(rank / 2 + self.defect_count);
@@ -194,7 +196,7 @@ impl Template<'_> {
         let submissions = match defect {
             BlockDefect::ReplayedRecord => vec![stock.committed_record.clone()?],
             BlockDefect::DuplicateRecord => vec![record; 2],
-            BlockDefect::InvalidWork => vec![Submission { work: Some(Work([0; 4])), ..record }],
+            BlockDefect::InvalidWork => vec![Submission { work: Some(INVALID_WORK), ..record }],
             BlockDefect::ExpiredRecord => {
                 let point = record.record.get_point();
                 let expired = Record::create_cover(&point, 0, &mut rand::rng());
@@ -210,7 +212,10 @@ impl Template<'_> {
                 (0..count).map(|_| factory.create_unpaid(0)).collect()
             }
             BlockDefect::TooManyRecords => factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT + 1),
-            BlockDefect::WrongStateAfterPaidRecords => stock.paid_records.clone().into(),
+            BlockDefect::InvalidLastWork => {
+                let last = Submission { work: Some(INVALID_WORK), ..record };
+                stock.paid_records.iter().cloned().chain([last]).collect()
+            }
             _ => Vec::new(),
         };
         let template = match defect {
@@ -226,9 +231,7 @@ impl Template<'_> {
         match defect {
             BlockDefect::PastTime => header.time_ms = parent.time_ms,
             BlockDefect::WrongHeight => header.height += 1,
-            BlockDefect::WrongStateAfterPaidRecords => {
-                *header.period_roots.last_mut()? = header.parent
-            }
+            BlockDefect::WrongState => *header.period_roots.last_mut()? = header.parent,
             BlockDefect::TooManyNonceRoots => {
                 body.nonce_roots = vec![header.parent; config.roster.members.len() + 1];
             }
@@ -250,7 +253,7 @@ impl Template<'_> {
             Executor::new(self.network, self.parent, self.view, self.time_ms).ok()?;
         // The executor checks a submission and a key, and appends a leaf. So an admissible
         // submission under a new key appends the leaf of an inadmissible one.
-        let admissible = Submission { work: Some(Work([0; 4])), ..self.factory.create_unpaid(0) };
+        let admissible = Submission { work: Some(INVALID_WORK), ..self.factory.create_unpaid(0) };
         for submission in &submissions {
             let (key, leaf) =
                 (to_record_key(&submission.compute_id()), submission.record.hash_leaf());

@@ -66,6 +66,9 @@ pub struct StatusSample {
     /// The multiple of `round_trip_ms` that the consensus timeouts derive from.
     #[serde(default)]
     pub timeout_factor: u32,
+    /// How often the server has disconnected a peer that provably broke the protocol.
+    #[serde(default)]
+    pub blocked_peer_count: u64,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
     /// The part of the peer traffic that is votes and certificates.

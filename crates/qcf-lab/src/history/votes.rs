@@ -56,8 +56,10 @@ pub enum BlockDefect {
     WrongHeight,
     /// It is the parent itself, which does not end an epoch.
     RepeatedParent,
-    /// Its records have valid work, and its header does not match the state after them.
-    WrongStateAfterPaidRecords,
+    /// Its header does not match the logs after it.
+    WrongState,
+    /// It is full of records whose work is valid, but for the last.
+    InvalidLastWork,
 }
 
 impl SignedVote {
@@ -69,7 +71,7 @@ impl SignedVote {
 }
 
 impl BlockDefect {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::ReplayedRecord,
         Self::WrongView,
         Self::WrongParent,
@@ -85,6 +87,7 @@ impl BlockDefect {
         Self::TooManyNonceRoots,
         Self::WrongHeight,
         Self::RepeatedParent,
-        Self::WrongStateAfterPaidRecords,
+        Self::WrongState,
+        Self::InvalidLastWork,
     ];
 }

@@ -76,6 +76,7 @@ pub async fn sample_process(
             is_active: status.state == State::Active,
             height: status.height,
             timeout_factor: status.timeout_factor,
+            blocked_peer_count: status.blocked_peers_total,
             peer_messages_sent: status.peer_messages_total,
             peer_bytes_sent: status.peer_bytes_total,
             agreement_messages_sent: status.agreement_messages_total,

@@ -15,12 +15,6 @@ const FIRST_OPERATION_MS: u64 = 300;
 /// 3e-8.
 const CALL_COUNT: u64 = 60;
 
-fn create_mode_fault(mode: Mode, nodes: Value) -> Value {
-    let mut fault = create_fault(0, "byzantine", nodes);
-    fault["mode"] = json!(mode);
-    fault
-}
-
 /// Sends and fetches for two users, for 4 s.
 fn create_traffic() -> Vec<Value> {
     let create_pair = |index| {
@@ -45,7 +39,7 @@ fn replay_with_header(mode: Mode, nodes: Value, header: Value, mut events: Vec<V
         Some("register") => &["P4", "P8"],
         _ => &[],
     }));
-    events.push(create_mode_fault(mode, nodes));
+    events.push(create_mode_fault(0, mode, nodes));
     lab.write_trace("lie", header, events);
     let replayed = lab.replay("lie", "--relay-delay-ms 0");
 

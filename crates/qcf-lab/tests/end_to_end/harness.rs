@@ -6,7 +6,10 @@ use std::{
     process::{Command, Output, Stdio},
 };
 
-use qcf_lab::history::{CommitEntry, Entry, Run, read_history};
+use qcf_lab::{
+    history::{CommitEntry, Entry, Run, read_history},
+    trace::Mode,
+};
 use serde_json::{Value, json};
 
 use crate::slot::acquire_slot;
@@ -76,6 +79,14 @@ impl Replayed {
     pub fn get_verdict(&self, promise: &str) -> &Value {
         let mut verdicts = self.report["verdicts"].as_array().unwrap().iter();
         verdicts.find(|verdict| verdict["promise"] == promise).unwrap()
+    }
+
+    pub fn list_servers_that_lied(&self, mode: Mode) -> Vec<usize> {
+        let servers = self.entries.iter().filter_map(|entry| match entry {
+            Entry::Server(server) if server.lie_counts.contains_key(&mode) => Some(server.server),
+            _ => None,
+        });
+        servers.collect()
     }
 
     /// Returns the commits of each server in turn, in order of height.
@@ -148,4 +159,10 @@ pub fn create_register(at_ms: u64, user: u64) -> Value {
 
 pub fn create_fault(at_ms: u64, action: &str, nodes: Value) -> Value {
     json!({"at_ms": at_ms, "op": "fault", "action": action, "nodes": nodes})
+}
+
+pub fn create_mode_fault(at_ms: u64, mode: Mode, nodes: Value) -> Value {
+    let mut fault = create_fault(at_ms, "byzantine", nodes);
+    fault["mode"] = json!(mode);
+    fault
 }

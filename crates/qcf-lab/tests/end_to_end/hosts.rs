@@ -3,7 +3,7 @@
 use std::process::Output;
 
 use qcf::cluster::PortRange;
-use qcf_lab::replay::plan::Plan;
+use qcf_lab::{replay::plan::Plan, trace::Mode};
 use serde_json::json;
 
 use crate::harness::*;
@@ -70,6 +70,32 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
     // Penalties start empty in each epoch.
     let get_last_epoch = |name| lab.read_results(name).list_commits().last().unwrap().epoch;
     assert_eq!(["crash", "warm", "cold"].map(get_last_epoch), [2, 3, 4]);
+}
+
+#[test]
+fn hosts_restart_all_servers_together_and_keep_their_modes() {
+    let lab = Lab::create();
+    let mut events: Vec<_> = (0..110).map(|user| create_send(user * 100, user)).collect();
+    events.extend([
+        create_fault(1000, "kill", json!([0, 1, 2, 3])),
+        create_mode_fault(1000, Mode::ForgeCertificate, json!([3])),
+        create_fault(1500, "restart", json!([0, 1, 2, 3])),
+    ]);
+    lab.write_trace("restart", json!({"nodes": 4, "users": 2000, "free_work": true}), events);
+    let _ports = prepare_hosts(&lab);
+    std::thread::scope(|scope| {
+        for name in HOST_NAMES {
+            scope.spawn(|| expect_exit(&run_host(&lab, name, "restart.jsonl"), 0));
+        }
+    });
+
+    let replayed = lab.read_results("restart");
+    expect_holds(&replayed, &["P1", "P5", "P6", "Votes"]);
+    assert_eq!(replayed.list_servers_that_lied(Mode::ForgeCertificate), [3]);
+    let report = &replayed.report;
+    assert_eq!(report["setting"]["record_difficulty"], 4);
+    assert!(report["outages"][0]["recovery_ms"].is_i64(), "{}", report["outages"]);
+    assert!(report["in_service"]["submit"]["count"].as_u64() < report["submit"]["count"].as_u64());
 }
 
 #[test]

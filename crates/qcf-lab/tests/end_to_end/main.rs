@@ -5,6 +5,7 @@ mod byzantine;
 mod check;
 mod flood;
 mod harness;
+mod hostile;
 mod hosts;
 mod replay;
 #[path = "../../../qcf/tests/end_to_end/harness/slot.rs"]

@@ -29,6 +29,8 @@ use crate::{
 
 /// How long a server gets to catch up and dump its logs after the faults have ended.
 pub(super) const DUMP_TIMEOUT: Duration = Duration::from_secs(120);
+/// No check needs the logs of a Byzantine server, whose peers may have disconnected it for 30 s.
+const BYZANTINE_DUMP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Supervisor {
@@ -71,6 +73,8 @@ impl Supervisor {
 
     async fn run_job(&self, job: &Job, exchange: &Exchange) -> Result<()> {
         write_json(&self.files.lie_counts, &serde_json::json!({}))?;
+        // A dump that timed out left its request.
+        let _ = std::fs::remove_file(&self.files.dump_request);
         for path in [&self.files.commits, &self.files.votes, &self.files.invalid_blocks] {
             File::create(path)?;
         }
@@ -89,7 +93,11 @@ impl Supervisor {
         commits.for_each(|commit| writer.write_entry(&Entry::Commit(commit)));
         let is_honest = schedule.restore().await?;
 
-        let result = self.dump_logs(exchange.wait_for(Topic::FinalHeight).await?, false).await;
+        // A later trace needs every server connected.
+        let is_last_job = self.host.jobs.last().is_some_and(|last| std::ptr::eq(last, job));
+        let timeout = if !is_honest && is_last_job { BYZANTINE_DUMP_TIMEOUT } else { DUMP_TIMEOUT };
+        let final_height = exchange.wait_for(Topic::FinalHeight).await?;
+        let result = self.dump_logs(final_height, false, timeout).await;
         if result.is_ok() {
             exchange.upload_file(Topic::ServerLogs(self.index), &self.files.dump).await?;
         }
@@ -108,7 +116,7 @@ impl Supervisor {
 
         let reference: Option<Reference> = exchange.wait_for(Topic::Reference).await?;
         if let Some(reference) = reference.filter(|reference| reference.server == self.index) {
-            self.dump_logs(reference.height, true).await?;
+            self.dump_logs(reference.height, true, DUMP_TIMEOUT).await?;
             exchange.upload_file(Topic::ReferenceLogs, &self.files.dump).await?;
             std::fs::remove_file(&self.files.dump)?;
         }
@@ -163,7 +171,7 @@ impl Supervisor {
     }
 
     /// Has the server dump its logs once it is active at `min_height`. Returns the dump's height.
-    async fn dump_logs(&self, min_height: u64, has_leaves: bool) -> Result<u64> {
+    async fn dump_logs(&self, min_height: u64, has_leaves: bool, timeout: Duration) -> Result<u64> {
         let dump = async {
             self.wait_for_height(min_height).await;
             write_json(
@@ -176,8 +184,8 @@ impl Supervisor {
             let result: Option<DumpResult> = read_json(&self.files.dump_result);
             result.ok_or(anyhow!("the dump left no result"))?.map_err(|reason| anyhow!(reason))
         };
-        let result = tokio::time::timeout(DUMP_TIMEOUT, self.watch_process(dump)).await;
-        result.map_err(|_| anyhow!("no dump at height {min_height} within {DUMP_TIMEOUT:?}"))?
+        let result = tokio::time::timeout(timeout, self.watch_process(dump)).await;
+        result.map_err(|_| anyhow!("no dump at height {min_height} within {timeout:?}"))?
     }
 
     async fn wait_for_height(&self, height: u64) {
