@@ -114,9 +114,13 @@ impl Attempt {
         write_private(&self.path.join(TERMS_FILE), terms)
     }
 
-    /// Returns `None` for a founding, and for a reshare of a version 1 proposal.
+    /// Returns `None` for a founding, for a reshare of a version 1 proposal, and for a damaged file.
+    /// Such an attempt is never pending, and is erased at the next handover.
     pub fn load_terms(&self) -> Result<Option<Terms>, Error> {
-        read_private(&self.path.join(TERMS_FILE))
+        match read_private(&self.path.join(TERMS_FILE)) {
+            Err(Error::InvalidFile { .. }) => Ok(None),
+            result => result,
+        }
     }
 
     pub fn store_consent(&self) -> Result<(), Error> {

@@ -188,16 +188,20 @@ impl ChangeFile {
         Ok(linger)
     }
 
-    /// Returns the verified change for `Request::SubmitChange`.
+    /// Returns the verified change. A handover still lacks its members' readiness statements.
     pub fn build_change(&self, trusted: &Network) -> Result<Change, Error> {
         let network = self.verify_proposal(trusted)?;
         let approvals = self.require_quorum(&network)?;
         if self.needs_ceremony() {
             return Err(Error::Invalid("the file holds no result of the reshare ceremony".into()));
         }
-        let change =
-            Change { proposal: self.proposal.clone(), approvals, handover: self.get_handover() };
-        change.verify(&network)?;
+        let change = Change {
+            proposal: self.proposal.clone(),
+            approvals,
+            handover: self.get_handover(),
+            readiness: Default::default(),
+        };
+        change.verify_authorization(&network)?;
         Ok(change)
     }
 

@@ -9,7 +9,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ed25519;
-use qcf_protocol::Network;
+use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, read_text_file};
+use qcf_protocol::{Network, constants::MAX_FILE_SIZE};
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -18,7 +19,6 @@ use crate::Error;
 const FORMAT_VERSION: u8 = 1;
 const MAGIC: &[u8; 4] = b"QCFK";
 const CHECKSUM_BYTES: usize = 32;
-const MAX_FILE_BYTES: u64 = qcf_protocol::constants::MAX_FILE_SIZE as u64;
 
 /// A TOML file that operators exchange. It holds no secret.
 pub trait Document: Serialize + DeserializeOwned {
@@ -104,7 +104,7 @@ pub(crate) fn write_private(path: &Path, value: &impl BorshSerialize) -> Result<
 
 /// Reads a file of [`write_private`]. Returns `None` only if it does not exist.
 pub(crate) fn read_private<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Error> {
-    let bytes = match read_file(path) {
+    let bytes = match File::open(path).and_then(|file| read_bytes(file, MAX_SETTINGS_FILE_SIZE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.map_err(Error::wrap_io(path))?,
     };
@@ -153,21 +153,13 @@ fn erase_existing_path(path: &Path) -> io::Result<()> {
     sync_parent(path)
 }
 
-fn read_text(path: &Path) -> Result<String, Error> {
-    let bytes = read_file(path).map_err(Error::wrap_io(path))?;
-    let text = str::from_utf8(&bytes)
-        .map_err(|error| Error::InvalidFile { path: path.into(), reason: error.to_string() })?;
-    Ok(text.trim_start_matches('\u{feff}').into())
-}
-
-fn read_file(path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {
-    let file = File::open(path)?;
-    let capacity = file.metadata()?.len().min(MAX_FILE_BYTES) as usize;
-    let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
-    if file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
-        return Err(io::Error::other(format!("the file exceeds {MAX_FILE_BYTES} bytes")));
-    }
-    Ok(bytes)
+fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
+    read_text_file(path, MAX_FILE_SIZE).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::FileTooLarge => {
+            Error::InvalidFile { path: path.into(), reason: error.to_string() }
+        }
+        _ => Error::wrap_io(path)(error),
+    })
 }
 
 pub(crate) fn write_atomically(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {

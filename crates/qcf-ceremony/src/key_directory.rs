@@ -8,7 +8,8 @@
 //! ```
 
 use std::{
-    fs, io,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
 };
 
@@ -148,7 +149,15 @@ impl KeyDirectory {
         Ok(load_network(&path)?.list_links())
     }
 
+    /// Does nothing if the saved network has as many links. The server's tasks and `qcf change join`
+    /// may call it at the same time.
     pub fn save_links(&self, network: &Network) -> Result<(), Error> {
+        let lock =
+            File::open(&self.path).and_then(|directory| directory.lock().map(|()| directory));
+        let _lock = lock.map_err(Error::wrap_io(&self.path))?;
+        if self.load_links().is_ok_and(|links| links.len() as u64 >= network.get_config().epoch) {
+            return Ok(());
+        }
         let path = self.path.join(NETWORK_FILE);
         write_atomically(&path, network.to_toml().as_bytes(), 0o600).map_err(Error::wrap_io(&path))
     }

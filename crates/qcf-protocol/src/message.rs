@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Change, Checkpoint, FormatError, HeadProof, Link, MailboxQuery, Nonce, NonceProof, Page,
-    PageRequest, ReceiptProof, Submission,
+    Change, Checkpoint, Digest, FormatError, HeadProof, Link, MailboxQuery, Nonce, NonceProof,
+    Page, PageRequest, ReceiptProof, Submission,
+    change::readiness::ReadinessMap,
     codec::{check_size, encode, to_malformed},
     constants::{
         CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
@@ -29,6 +30,8 @@ pub enum Request {
     Registration(Box<RegistrationRequest>),
     /// Answered with [`Response::Transitions`] once the change's epoch has started.
     SubmitChange(Box<Change>),
+    /// Asks for the statements of the roster that the proposal with this digest would hand over to.
+    Readiness(Digest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +44,8 @@ pub enum Response {
     Transitions(Vec<Link>),
     Registration(RegistrationResponse),
     Rejected(Rejection),
+    /// Not verified, and empty unless the server consents to that handover.
+    Readiness(ReadinessMap),
 }
 
 /// A checkpoint with the queried mailbox's head in each retained period, oldest first.

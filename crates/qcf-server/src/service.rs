@@ -52,6 +52,9 @@ impl Service {
             Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,
             ]),
+            Request::Readiness(digest) => {
+                Response::Readiness(self.replica.list_readiness(digest).await?)
+            }
             Request::Registration(request) => {
                 let (index, keys) = tip.membership.clone().ok_or(Rejection::Unavailable)?;
                 let context = Context {

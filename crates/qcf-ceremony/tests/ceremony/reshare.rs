@@ -24,7 +24,7 @@ pub fn run_reshare(network: &Network, file: &ChangeFile, servers: &[Server]) -> 
     // A remembered success must not cover a change that differs only in a signature.
     let mut forged = change.clone();
     forged.handover.as_mut().unwrap().endorsements.swap(0, 1);
-    assert!(forged.verify(network).is_err() && forged.verify(network).is_err());
+    assert!(forged.verify_authorization(network).is_err());
     change.handover.unwrap().roster
 }
 

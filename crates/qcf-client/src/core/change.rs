@@ -1,8 +1,11 @@
 //! Submitting an operators' change of the roster or the parameters.
 
-use qcf_protocol::{Change, Config, Request, Response};
+use qcf_protocol::{Change, Config, Digest, Request, Response, change::readiness::ReadinessMap};
 
-use super::{Fault, Operation, Unanswered, hedge::COMMIT_DELAY};
+use super::{
+    Fault, Operation, Unanswered,
+    hedge::{COMMIT_DELAY, READ_DELAY},
+};
 
 impl Operation {
     /// Submits `change` until a verified link starts its epoch, and returns that epoch's
@@ -27,5 +30,17 @@ impl Operation {
             Ok(self.get_network().get_config_at(epoch)?.clone())
         };
         Ok(self.run_race("the link to the new epoch", COMMIT_DELAY, attempt).await?.1)
+    }
+
+    /// Returns one server's list of statements on the handover of the proposal `digest`. It is not
+    /// verified and may be incomplete, so the caller merges several.
+    pub async fn fetch_readiness(&self, digest: Digest) -> Result<ReadinessMap, Unanswered> {
+        let attempt = |server| async move {
+            match self.call(server, &Request::Readiness(digest)).await? {
+                Response::Readiness(statements) => Ok(statements),
+                _ => Err(Fault::UNEXPECTED_RESPONSE),
+            }
+        };
+        Ok(self.run_race("the new roster's readiness", READ_DELAY, attempt).await?.1)
     }
 }

@@ -278,7 +278,12 @@ pub fn create_unapproved_change(network: &Network) -> Change {
         parameters: config.parameters.clone(),
         descriptors: None,
     };
-    Change { proposal, approvals: Default::default(), handover: None }
+    Change {
+        proposal,
+        approvals: Default::default(),
+        handover: None,
+        readiness: Default::default(),
+    }
 }
 
 /// Returns the last record of some log, if one is still valid at `time_ms`.

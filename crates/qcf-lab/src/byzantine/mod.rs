@@ -30,7 +30,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey, PeerSender};
-use qcf_protocol::{Request, Response, Roster, Submission};
+use qcf_protocol::{Descriptor, Request, Response, Roster, Submission};
 use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
 
 use self::behavior::{Behavior, Server, TICK_INTERVAL};
@@ -138,6 +138,10 @@ impl PeerSender for Interceptor<Arc<dyn PeerSender>> {
 
     fn track_roster(&self, roster: &Roster) {
         self.inner.track_roster(roster);
+    }
+
+    fn track_pending_members(&self, descriptors: &[Descriptor]) {
+        self.inner.track_pending_members(descriptors);
     }
 
     fn block_peer(&self, peer: &PeerKey) {

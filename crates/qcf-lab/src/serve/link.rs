@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::RwLock;
 use qcf_consensus::{Channel, PeerKey, PeerSender};
-use qcf_protocol::Roster;
+use qcf_protocol::{Descriptor, Roster};
 
 use super::control::Control;
 
@@ -68,6 +68,10 @@ impl PeerSender for SimulatedLinks {
         *self.peer_keys.write() =
             roster.members.iter().map(|member| member.descriptor.identity_key).collect();
         self.inner.track_roster(roster);
+    }
+
+    fn track_pending_members(&self, descriptors: &[Descriptor]) {
+        self.inner.track_pending_members(descriptors);
     }
 
     fn block_peer(&self, peer: &PeerKey) {

@@ -1,7 +1,7 @@
 //! The Borsh encodings of a change, by version.
 //!
 //! Version 1 is frozen: block logs hold it, and its bytes enter their digests. Version 2 is version
-//! 1 with `expiry_ms`. A field that version 1 lacks is read and written here only.
+//! 1 with `expiry_ms` and `readiness`. A field that version 1 lacks is read and written here only.
 
 use std::io::{self, Read, Write};
 
@@ -26,8 +26,9 @@ impl BorshSerialize for Proposal {
 
 impl BorshSerialize for Change {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { proposal, approvals, handover } = self;
-        (proposal.get_version(), proposal, approvals, handover).serialize(writer)
+        let Self { proposal, approvals, handover, readiness } = self;
+        (proposal.get_version(), proposal, approvals, handover).serialize(writer)?;
+        if self.is_legacy() { Ok(()) } else { readiness.serialize(writer) }
     }
 }
 
@@ -69,7 +70,12 @@ fn read_change<R: Read>(version: u8, reader: &mut R) -> io::Result<Change> {
         parameters: read(reader)?,
         descriptors: read(reader)?,
     };
-    Ok(Change { proposal, approvals: read(reader)?, handover: read(reader)? })
+    Ok(Change {
+        proposal,
+        approvals: read(reader)?,
+        handover: read(reader)?,
+        readiness: if version >= 2 { read(reader)? } else { Default::default() },
+    })
 }
 
 fn read<T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<T> {

@@ -1,6 +1,7 @@
 //! Changes of the roster and the parameters, and the signatures that carry them.
 
 pub mod encoding;
+pub mod readiness;
 #[cfg(feature = "testing")]
 mod testing;
 
@@ -10,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, hash::hash_labeled};
 use serde::{Deserialize, Serialize};
 
+use self::readiness::{ReadinessMap, ReadinessSubject, check_coverage};
 use crate::{
     Config, Descriptor, Network, Parameters, Roster, ServerIndex, VerifyError, codec::encode,
     constants::MAX_CHANGE_SIZE, error::require,
@@ -37,6 +39,12 @@ pub enum ChangeError {
     PeriodStarted { period: u32 },
     #[error("the proposal has version 1, which has no expiry, so it is refused; propose it again")]
     Legacy,
+    #[error("member {index} of the new roster is not ready for the handover")]
+    NotReady { index: ServerIndex },
+    #[error("{count} members of the new roster are ready, and the handover needs {required}")]
+    TooFewReady { count: usize, required: usize },
+    #[error("a member was ready until {deadline_ms} ms, and the agreed time is {time_ms} ms")]
+    ReadinessExpired { deadline_ms: u64, time_ms: u64 },
 }
 
 /// What the operators approve.
@@ -71,6 +79,8 @@ pub struct Change {
     /// By index in the current roster.
     pub approvals: BTreeMap<ServerIndex, ed25519::Signature>,
     pub handover: Option<Handover>,
+    /// Empty without a handover, and in version 1.
+    pub readiness: ReadinessMap,
 }
 
 impl Proposal {
@@ -133,11 +143,6 @@ impl Proposal {
             None => Ok(()),
         }
     }
-
-    /// The same as [`Self::check_time`].
-    pub fn check_layouts(&self, network: &Network, time_ms: u64) -> Result<(), VerifyError> {
-        self.check_time(network, time_ms)
-    }
 }
 
 impl Change {
@@ -149,19 +154,41 @@ impl Change {
 
     /// Returns the latest agreed time of a block that holds this change. It is 0 for version 1.
     pub fn get_deadline_ms(&self) -> u64 {
-        self.proposal.expiry_ms.unwrap_or(0)
+        let deadlines = self.readiness.values().filter_map(|readiness| readiness.get_deadline_ms());
+        deadlines.fold(self.proposal.expiry_ms.unwrap_or(0), u64::min)
     }
 
     /// Checks the rules that depend on the time of the block. It verifies no signature.
     pub fn check_time(&self, network: &Network, time_ms: u64) -> Result<(), VerifyError> {
-        self.proposal.check_time(network, time_ms)
+        self.proposal.check_time(network, time_ms)?;
+        let deadline_ms = self.get_deadline_ms();
+        if time_ms > deadline_ms && !self.is_legacy() {
+            return Err(ChangeError::ReadinessExpired { deadline_ms, time_ms }.into());
+        }
+        Ok(())
     }
 
     /// Returns the next configuration. A block must also pass [`Self::check_time`].
     ///
-    /// It verifies one Ed25519 signature for each approval and endorsement. The pairing checks of
-    /// a new roster come last, and `network` remembers their success.
+    /// It verifies one Ed25519 signature for each approval, endorsement and statement. The pairing
+    /// checks of a new roster need all endorsements, and `network` remembers their success.
     pub fn verify(&self, network: &Network) -> Result<Config, VerifyError> {
+        let Some(Handover { roster, .. }) = self.handover.as_ref().filter(|_| !self.is_legacy())
+        else {
+            require(self.readiness.is_empty(), "only a handover has readiness statements")?;
+            return self.verify_authorization(network);
+        };
+        let config = self.verify_authorization(network)?;
+        check_coverage(&self.readiness, &network.get_config().roster, roster)?;
+        let subject = ReadinessSubject::new(self.proposal.compute_digest(), roster);
+        for (&index, readiness) in &self.readiness {
+            subject.verify(roster, index, readiness)?;
+        }
+        Ok(config)
+    }
+
+    /// Verifies what a change file holds: everything but `readiness`.
+    pub fn verify_authorization(&self, network: &Network) -> Result<Config, VerifyError> {
         let size = encode(self).len();
         if size > MAX_CHANGE_SIZE {
             return Err(ChangeError::TooLarge { size }.into());

@@ -2,8 +2,9 @@ use std::collections::BTreeSet;
 
 use qcf_protocol::{
     Body, Change, ChangeError, Digest, Layout, Link, Network, Parameters, Proposal, VerifyError,
+    change::readiness::{MemberState, READINESS_LIFETIME_MS, ReadinessSubject},
     codec::{decode, encode},
-    testing::{START_MS, TestNetwork},
+    testing::{START_MS, TestNetwork, TestServer},
 };
 
 use crate::{create_receipt, get_address};
@@ -23,6 +24,74 @@ fn create_proposal(test: &TestNetwork) -> Proposal {
 
 fn approve_proposal(test: &TestNetwork, proposal: Proposal, approval_count: usize) -> Change {
     Change::create_approved(proposal, &test.servers[..approval_count])
+}
+
+/// Returns a change of 7 servers that replaces server 6, and the servers of the new roster.
+fn create_replacement() -> (Network, Change, Vec<TestServer>) {
+    let (mut test, mut other) = (TestNetwork::new(7, 3, 1), TestNetwork::new(7, 3, 2));
+    let mut roster = test.network.get_config().roster.clone();
+    roster.version = 1;
+    roster.members[6] = other.network.get_config().roster.members[6].clone();
+    let descriptors = roster.members.iter().map(|member| member.descriptor.clone()).collect();
+    let proposal = Proposal { descriptors: Some(descriptors), ..create_proposal(&test) };
+    let mut change = approve_proposal(&test, proposal, 5);
+    test.servers[6] = other.servers.remove(6);
+    change.add_handover(roster, &test.servers);
+    change.add_readiness(START_MS, &test.servers);
+    (test.network, change, test.servers)
+}
+
+#[test]
+fn handover_needs_every_new_member_and_a_quorum_to_be_ready() {
+    let (network, change, servers) = create_replacement();
+    let verify_without = |indexes: &[u16]| {
+        let mut change = change.clone();
+        change.readiness.retain(|index, _| !indexes.contains(index));
+        change.verify(&network).map(drop)
+    };
+    assert_eq!(verify_without(&[0, 1]), Ok(()));
+    assert_eq!(verify_without(&[6]), Err(ChangeError::NotReady { index: 6 }.into()));
+    let expected = ChangeError::TooFewReady { count: 4, required: 5 };
+    assert_eq!(verify_without(&[0, 1, 2]), Err(expected.into()));
+
+    let roster = &change.handover.as_ref().unwrap().roster;
+    let subject = ReadinessSubject::new(change.proposal.compute_digest(), roster);
+    let state = MemberState::CatchingUp { copied_record_count: 1, total_record_count: 2 };
+    for index in [0, 6] {
+        let mut change = change.clone();
+        let readiness = subject.sign(&servers[usize::from(index)].identity_key, state);
+        change.readiness.insert(index, readiness);
+        assert_eq!(change.verify(&network), Err(ChangeError::NotReady { index }.into()));
+    }
+}
+
+#[test]
+fn readiness_covers_its_signer_proposal_and_roster_and_expires() {
+    let (network, mut change, servers) = create_replacement();
+    let (digest, roster) =
+        (change.proposal.compute_digest(), change.handover.clone().unwrap().roster);
+    let mut other_roster = roster.clone();
+    other_roster.polynomial.swap(1, 2);
+    for (subject, signer) in [
+        (ReadinessSubject::new(digest, &roster), 5),
+        (ReadinessSubject::new(Digest([0; 32]), &roster), 6),
+        (ReadinessSubject::new(digest, &other_roster), 6),
+    ] {
+        let mut change = change.clone();
+        let readiness = subject.sign(&servers[signer].identity_key, change.readiness[&6].state);
+        change.readiness.insert(6, readiness);
+        assert!(matches!(change.verify(&network), Err(VerifyError::Crypto(_))));
+    }
+
+    let oldest = change.readiness[&6];
+    change.add_readiness(START_MS + 5000, &servers);
+    change.readiness.insert(6, oldest);
+    let deadline_ms = START_MS + READINESS_LIFETIME_MS;
+    assert_eq!(change.check_time(&network, deadline_ms), Ok(()));
+    let expected = ChangeError::ReadinessExpired { deadline_ms, time_ms: deadline_ms + 1 };
+    assert_eq!(change.check_time(&network, deadline_ms + 1), Err(expected.into()));
+    let bytes = encode(&change);
+    assert_eq!(decode::<Change>(&bytes, bytes.len()), Ok(change));
 }
 
 #[test]

@@ -3,10 +3,12 @@
 //!
 //! The vote journal lives with the keys, so a lost or restored data directory forgets no vote. A
 //! restored image of the whole disk does, and the server cannot tell. So every start is fenced, and
-//! one of two things lifts the fence:
+//! one of three things lifts the fence:
 //!
 //! - A finalized block holds a nonce that this run drew. No later view had begun before this run,
 //!   so the server signs in those views only. This is the normal case, and trusts nobody.
+//! - The block that ends an epoch holds a readiness statement of this run. The next epoch then
+//!   began after this run, so a new member signs from its first view.
 //! - The network makes no progress, as after a power loss everywhere, and a quorum, counting this
 //!   server, has answered without showing a later checkpoint or a vote that the journal lacks.
 
@@ -57,6 +59,11 @@ impl SigningFence {
     pub fn enter_epoch(&mut self) {
         self.first_signable_view = self.first_signable_view.map(|_| 0);
         self.responses.clear();
+    }
+
+    /// The epoch that was just entered provably began after this run did.
+    pub fn lift_for_new_epoch(&mut self) {
+        *self = Self { first_signable_view: Some(0), ..Self::default() };
     }
 
     /// `peer` holds `forgotten_votes` of this server, which are verified and not in its journal.

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
-    Change, Checkpoint, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page,
-    PageRequest, ReceiptProof, Rejection, ServerIndex, Submission,
+    Change, Checkpoint, Digest, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page,
+    PageRequest, ReceiptProof, Rejection, ServerIndex, Submission, change::readiness::ReadinessMap,
 };
 use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -20,6 +20,7 @@ use super::{
 use crate::ledger::{Ledger, Summary};
 
 /// The latest checkpoint whose records are readable from the store.
+#[derive(Clone)]
 pub struct Tip {
     /// Its latest configuration is the one after the checkpoint, or a later one.
     pub network: Arc<Network>,
@@ -47,6 +48,9 @@ pub(super) enum Command {
     CommitNonce(Nonce, NonceReply),
     /// A verified change.
     ProposeChange(Box<Change>),
+    ListReadiness(Digest, oneshot::Sender<ReadinessMap>),
+    /// A verified network, whose latest epoch may be later than the replica's.
+    AdoptNetwork(Box<Network>),
 }
 
 impl Tip {
@@ -142,15 +146,29 @@ impl ReplicaHandle {
     pub async fn submit_change(&self, change: Box<Change>) -> Result<Link, Rejection> {
         let (tip, epoch) = (self.get_serving_tip()?, change.proposal.epoch);
         if tip.network.get_link(epoch).is_none() {
-            change
-                .proposal
-                .check_layouts(&tip.network, tip.ledger.time_ms)
-                .map_err(|_| Rejection::Invalid)?;
-            change.verify(&tip.network).map_err(|_| Rejection::Invalid)?;
+            let is_valid = !change.is_legacy()
+                && change.check_time(&tip.network, tip.ledger.time_ms).is_ok()
+                && change.verify(&tip.network).is_ok();
+            if !is_valid {
+                return Err(Rejection::Invalid);
+            }
             self.send_command(Command::ProposeChange(change))?;
         }
         let tip = self.wait_for_tip(|tip| tip.network.get_config().epoch >= epoch).await?;
         tip.network.get_link(epoch).ok_or(Rejection::Invalid)
+    }
+
+    /// Returns the latest statement, not verified, of each member of the roster that the proposal
+    /// `digest` would hand over to. It is empty unless this server consents to that handover.
+    pub async fn list_readiness(&self, digest: Digest) -> Result<ReadinessMap, Rejection> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(Command::ListReadiness(digest, reply))?;
+        receiver.await.map_err(|_| Rejection::Overloaded)
+    }
+
+    /// Passes on links that did not come from a peer. `network` has this server's genesis.
+    pub async fn adopt_network(&self, network: Network) {
+        let _ = self.commands.send(Command::AdoptNetwork(Box::new(network))).await;
     }
 
     fn send_command(&self, command: Command) -> Result<(), Rejection> {

@@ -16,7 +16,7 @@ use super::{
     chain::Chain,
     costs,
     disk::run_blocking,
-    jobs::{Checked, Job, decode_pending, decode_query},
+    jobs::{Checked, Job, decode_pending, decode_query, decode_readiness},
     mempool::Candidate,
     messages::{PeerStatus, ProposalMessage, Query, QueryKind, QueryResponse},
     peers::{Peers, PendingQuery, Requester},
@@ -174,6 +174,11 @@ impl<E: Runtime> Replica<E> {
             Item::Message(MessageKind::EpochEnd, bytes) => {
                 let finalized_view = self.finalizer.get_finalized_view(&self.epoch);
                 Some(Job::VerifyEpochEnd { bytes, finalized_view })
+            }
+            Item::Message(MessageKind::Readiness, bytes) => {
+                let (proposal_digest, readiness) = decode_readiness(&bytes)?;
+                self.handover.record_statement(&peer, &proposal_digest, readiness);
+                None
             }
             Item::Message(MessageKind::Query(_), bytes) => return self.answer_query(peer, bytes),
             Item::Message(_, bytes) => Some(Job::DecodeProposal(bytes)),

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey};
-use qcf_protocol::{Change, Checkpoint, Link, Network, VerifyError};
+use qcf_protocol::{
+    Change, Checkpoint, Digest, Link, Network, VerifyError, change::readiness::Readiness,
+};
 
 use super::{
     ReplicaHandle,
@@ -71,8 +73,8 @@ pub struct VerifiedStatus {
     pub wall_clock_ms: u64,
     /// `None` unless it is above the known height.
     pub checkpoint: Option<Checkpoint>,
-    /// The network with the link that follows `checked_epoch`, and that link's checkpoint.
-    pub next_epoch: Option<(Network, Checkpoint)>,
+    /// The network with the link that follows `checked_epoch`.
+    pub next_epoch: Option<Network>,
     /// Not verified.
     pub held_votes: Vec<Vec<u8>>,
 }
@@ -109,6 +111,13 @@ impl Job {
 pub fn decode_query(bytes: &[u8]) -> Result<(u64, Query), Violation> {
     match decode_message(bytes) {
         Some(RecoveryMessage::Query(id, query)) => Ok((id, query)),
+        _ => Err(Violation::Malformed(Channel::Recovery)),
+    }
+}
+
+pub fn decode_readiness(bytes: &[u8]) -> Result<(Digest, Readiness), Violation> {
+    match decode_message(bytes) {
+        Some(RecoveryMessage::Readiness(digest, readiness)) => Ok((digest, readiness)),
         _ => Err(Violation::Malformed(Channel::Recovery)),
     }
 }
@@ -211,10 +220,10 @@ fn verify_status(
     })))
 }
 
-fn extend_network(network: &Network, link: Link) -> Result<(Network, Checkpoint), Violation> {
-    let (mut next, checkpoint) = (network.clone(), link.checkpoint.clone());
+fn extend_network(network: &Network, link: Link) -> Result<Network, Violation> {
+    let mut next = network.clone();
     if link.config.epoch != network.get_config().epoch + 1 || next.add_link(link).is_err() {
         return Err(Violation::ForgedLink);
     }
-    Ok((next, checkpoint))
+    Ok(next)
 }

@@ -1,7 +1,8 @@
 //! The replica's view of the key directory, which a simulation replaces.
 
-use qcf_ceremony::{KeyDirectory, RosterKeys};
-use qcf_protocol::{Link, Network, Roster};
+use qcf_ceremony::{KeyDirectory, PendingHandover, RosterKeys};
+use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::{Config, Link, Network, Roster};
 
 /// Where a server keeps the keys of its roster versions.
 pub trait KeySource: Send + Sync + 'static {
@@ -10,9 +11,18 @@ pub trait KeySource: Send + Sync + 'static {
     /// Erases the keys of every roster before `current`.
     fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()>;
 
+    /// Erases the keys of the reshares that can no longer apply after `config` at agreed time
+    /// `time_ms`. Returns the one to which the operator consents, with this server's identity key.
+    fn refresh_handover(
+        &self,
+        config: &Config,
+        time_ms: u64,
+    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>>;
+
     fn load_links(&self) -> anyhow::Result<Vec<Link>>;
 
     /// Keeps the links of `network`, so that a server that loses its data still knows its peers.
+    /// It never replaces more links with fewer.
     fn save_links(&self, network: &Network) -> anyhow::Result<()>;
 }
 
@@ -30,6 +40,18 @@ impl KeySource for KeyDirectory {
 
     fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()> {
         Ok(Self::erase_retired_keys(self, current)?)
+    }
+
+    fn refresh_handover(
+        &self,
+        config: &Config,
+        time_ms: u64,
+    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
+        self.erase_abandoned_keys(config, time_ms)?;
+        match self.load_pending_handover(config)? {
+            Some(pending) => Ok(Some((pending, self.load_identity()?))),
+            None => Ok(None),
+        }
     }
 
     fn load_links(&self) -> anyhow::Result<Vec<Link>> {

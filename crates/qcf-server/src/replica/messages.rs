@@ -14,7 +14,7 @@ use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
 use qcf_crypto::work::Work;
 use qcf_protocol::{
     Block, Body, Change, Checkpoint, Digest, Header, Link, Page, PageRequest, Submission,
-    change::encoding::read_block_field,
+    change::{encoding::read_block_field, readiness::Readiness},
     codec::{self, read_length, read_limited, read_list},
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
 };
@@ -74,6 +74,8 @@ pub enum RecoveryMessage {
     Response(u64, Option<QueryResponse>),
     /// The checkpoint of the last block of an epoch.
     EpochEnd(Box<Checkpoint>),
+    /// The sender's statement on the handover of the proposal with this digest.
+    Readiness(Digest, Readiness),
 }
 
 /// The variants of [`Query`] and of [`QueryResponse`], in the order of both.

@@ -1,9 +1,9 @@
 //! The replica: one event loop that connects the engine, the peers, the disk and the clients.
 //!
 //! Each decision belongs to a component that owns its state, takes the [`Time`] from its caller and
-//! returns an action. The loop, here and in `inbound`, `agreement` and `recovery`, passes events to
-//! the components and runs their actions. It takes timers, randomness and tasks only from its
-//! runtime, so a simulation runs the same code.
+//! returns an action. The loop, here and in `inbound`, `agreement`, `recovery` and `membership`,
+//! passes events to the components and runs their actions. It takes timers, randomness and tasks
+//! only from its runtime, so a simulation runs the same code.
 //!
 //! A failed assertion ends the process. None depends on what a peer sends.
 
@@ -24,9 +24,11 @@ mod fence;
 mod finalizer;
 mod gossip;
 mod handle;
+mod handover;
 mod inbound;
 mod jobs;
 mod key_source;
+mod membership;
 mod mempool;
 pub mod messages;
 mod mode;
@@ -65,8 +67,9 @@ use futures::{
 pub use handle::{ReplicaHandle, Tip};
 pub use key_source::KeySource;
 use qcf_consensus::{EngineEvent, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
-use qcf_protocol::{Digest, Network};
+use qcf_protocol::{Digest, Network, Nonce};
 use qcf_store::ExtentId;
+use rand::RngExt;
 pub use status::{State, Status};
 use tokio::sync::{mpsc, watch};
 
@@ -85,7 +88,9 @@ use self::{
     finalizer::Finalizer,
     gossip::Gossip,
     handle::Command,
+    handover::HandoverTracker,
     jobs::Checked,
+    membership::HandoverRefresh,
     mode::{Mode, ModeConditions},
     peers::Peers,
     pending_pool::{ChainView, PendingPool},
@@ -136,6 +141,7 @@ pub struct Replica<E: Runtime> {
     tasks: FuturesUnordered<BoxFuture<'static, anyhow::Result<Completion>>>,
     status: Status,
     status_sender: watch::Sender<Status>,
+    tip_sender: watch::Sender<Option<Arc<Tip>>>,
 
     // The state that several components read.
     time: Time,
@@ -157,6 +163,7 @@ pub struct Replica<E: Runtime> {
     repairer: Repairer,
     fence: SigningFence,
     clock_monitor: ClockMonitor,
+    handover: HandoverTracker,
 }
 
 enum Event {
@@ -175,6 +182,7 @@ enum Completion {
     Job { lane: Lane, peer: PeerKey, checked: Checked, cost: Duration },
     Transferred(Option<Box<Transferred>>),
     RepairAttempted { extent: ExtentId, is_repaired: bool },
+    HandoverRefreshed(Box<HandoverRefresh>),
 }
 
 enum Input {
@@ -255,6 +263,8 @@ impl<E: Runtime> Replica<E> {
             repairer: Repairer::default(),
             fence: SigningFence::default(),
             clock_monitor: ClockMonitor::default(),
+            handover: HandoverTracker::new(Nonce(context.random())),
+            tip_sender: tip_sender.clone(),
             context,
             identity_key,
             keys,
@@ -268,7 +278,8 @@ impl<E: Runtime> Replica<E> {
             time,
             epoch,
         };
-        replica.update_admitted_peers();
+        replica.update_peers();
+        replica.erase_keys_if_removed();
         let committer =
             Committer { disk: replica.disk.clone(), keys: replica.keys.clone(), tip: tip_sender };
         let task = replica
@@ -370,7 +381,7 @@ impl<E: Runtime> Replica<E> {
                 for input in inputs {
                     match input {
                         Input::Peer(message) => self.admit_message(message),
-                        Input::Client(command) => self.handle_command(command),
+                        Input::Client(command) => self.handle_command(command)?,
                     }
                 }
             }
@@ -379,7 +390,7 @@ impl<E: Runtime> Replica<E> {
         Ok(())
     }
 
-    fn handle_command(&mut self, command: Command) {
+    fn handle_command(&mut self, command: Command) -> anyhow::Result<()> {
         match command {
             Command::Submit(candidate, reply) => {
                 let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
@@ -387,7 +398,12 @@ impl<E: Runtime> Replica<E> {
             }
             Command::CommitNonce(nonce, reply) => self.pending.nonces.insert(nonce, reply),
             Command::ProposeChange(change) => self.propose_change(change),
+            Command::ListReadiness(digest, reply) => {
+                let _ = reply.send(self.handover.list_statements(&digest));
+            }
+            Command::AdoptNetwork(network) => self.adopt_network(*network)?,
         }
+        Ok(())
     }
 
     fn handle_completion(&mut self, completion: Completion) -> anyhow::Result<()> {
@@ -403,6 +419,7 @@ impl<E: Runtime> Replica<E> {
                 self.repairer.finish_attempt(extent, is_repaired);
                 self.start_repairs();
             }
+            Completion::HandoverRefreshed(result) => self.finish_handover_refresh(*result),
         }
         Ok(())
     }
@@ -432,6 +449,7 @@ impl<E: Runtime> Replica<E> {
         self.poll_state_transfer();
         self.start_repairs();
         self.poll_fence();
+        self.poll_handover();
         let committed_view = self.finalizer.get_committed_view(&self.epoch);
         self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit());
         self.publish_status();
@@ -467,14 +485,11 @@ impl<E: Runtime> Replica<E> {
         self.finalizer.enter_epoch(&epoch);
         self.fence.enter_epoch();
         self.clock_monitor.enter_epoch(&epoch);
+        self.handover.enter_epoch();
         self.epoch = epoch;
-        self.update_admitted_peers();
+        self.update_peers();
+        self.erase_keys_if_removed();
         Ok(())
-    }
-
-    /// A replaced server may still query, to learn that it was replaced.
-    fn update_admitted_peers(&mut self) {
-        self.admission.set_peers(&self.epoch, self.epoch.list_replaced_servers());
     }
 
     fn replay_entry(&mut self, entry: LogEntry) {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender};
-use qcf_protocol::Roster;
+use qcf_protocol::{Descriptor, Roster};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
@@ -170,6 +170,10 @@ impl PeerSender for Peers {
 
     fn track_roster(&self, roster: &Roster) {
         self.peer_sender.track_roster(roster);
+    }
+
+    fn track_pending_members(&self, descriptors: &[Descriptor]) {
+        self.peer_sender.track_pending_members(descriptors);
     }
 
     fn block_peer(&self, peer: &PeerKey) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use qcf_consensus::{PeerKey, Runtime};
-use qcf_protocol::{Checkpoint, Network, Nonce};
+use qcf_protocol::{Checkpoint, Nonce};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
@@ -61,8 +61,8 @@ impl<E: Runtime> Replica<E> {
         if status.checked_epoch != self.epoch.number {
             return Ok(());
         }
-        if let Some((network, checkpoint)) = status.next_epoch {
-            return self.adopt_next_epoch(network, checkpoint);
+        if let Some(network) = status.next_epoch {
+            return self.adopt_network(network);
         }
         if let Some(checkpoint) = status.checkpoint {
             self.adopt_checkpoint(peer, checkpoint);
@@ -95,23 +95,6 @@ impl<E: Runtime> Replica<E> {
         self.finalizer.add_checkpoint(&self.epoch, checkpoint);
     }
 
-    /// `network` has one verified link more than the current one, with `checkpoint`.
-    pub(super) fn adopt_next_epoch(
-        &mut self,
-        network: Network,
-        checkpoint: Checkpoint,
-    ) -> anyhow::Result<()> {
-        self.transfer.record_checkpoint(checkpoint.header.height);
-        self.status_poller.request_round();
-        // If the epoch's last blocks are here, committing them avoids a state transfer.
-        self.finalizer.add_checkpoint(&self.epoch, checkpoint);
-        self.poll_finalizer()?;
-        if self.epoch.number < network.get_config().epoch {
-            self.enter_epoch(network)?;
-        }
-        Ok(())
-    }
-
     pub(super) fn poll_state_transfer(&mut self) {
         let (base, connected_peers) = (
             self.chain.get_committed().clone(),
@@ -137,6 +120,7 @@ impl<E: Runtime> Replica<E> {
             base,
             min_height,
             stored_summary: self.transfer.get_stored_summary().cloned(),
+            progress: self.transfer.get_progress(),
         };
         let task = self.context.child("transfer").spawn(|context| download.run(context));
         self.tasks

@@ -36,6 +36,13 @@ pub struct Status {
     pub is_clock_wrong: bool,
     /// The peers that sent a message in the last 20 round trips.
     pub peers_heard: u64,
+    /// Whether this server reports its readiness for a reshare that its operator has joined.
+    pub is_handover_pending: bool,
+    /// Whether the key directory's reshares are unreadable. The log names the cause.
+    pub has_handover_error: bool,
+    /// Of the running state transfer, or 0. Both include what the logs held before it.
+    pub transfer_copied_records: u64,
+    pub transfer_target_records: u64,
     pub pending_records: u64,
     /// The size of the admitted peer messages that wait in their lanes.
     pub queued_peer_bytes: u64,
@@ -69,6 +76,7 @@ impl<E: Runtime> Replica<E> {
             self.get_mode() == Mode::Voting && self.finalizer.get_checkpoint().is_some();
         let (committed, view) = (self.chain.get_committed(), self.supervisor.get_view());
         let engine = self.supervisor.get_engine(&self.epoch);
+        let (transfer_copied_records, transfer_target_records) = self.transfer.get_record_counts();
         self.status = Status {
             state: if is_voting && !clock.is_wrong { State::Active } else { State::Recovering },
             // Without a quorum the fence may stand for long, and stale reads are better than none.
@@ -82,6 +90,8 @@ impl<E: Runtime> Replica<E> {
             clock_offset_ms: clock.offset_ms,
             is_clock_wrong: clock.is_wrong,
             peers_heard: self.admission.list_connected_peers(&self.epoch, &self.time).len() as u64,
+            transfer_copied_records,
+            transfer_target_records,
             pending_records: self.pending.mempool.get_count() as u64,
             queued_peer_bytes: self.admission.get_queued_size() as u64,
             timeout_factor: self.supervisor.get_timeout_factor(),

@@ -11,6 +11,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
     cluster::{Cluster, USED_MAILBOX_COUNT},
+    handover::set_readiness,
     history::History,
 };
 
@@ -77,8 +78,12 @@ impl Cluster {
         self.clients
             .change
             .take_if(|change| change.proposal.epoch <= self.network.get_config().epoch);
-        if let Some(change) = self.clients.change.clone() {
+        if let Some(mut change) = self.clients.change.clone() {
+            self.give_consents(&change);
+            let current = self.network.get_config().roster.clone();
             self.send_request(async move |replica| {
+                let statements = replica.list_readiness(change.proposal.compute_digest()).await;
+                set_readiness(&mut change, &current, statements.ok()?).then_some(())?;
                 replica.submit_change(Box::new(change)).await.ok().and(None)
             });
         }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qcf_ceremony::RosterKeys;
-use qcf_protocol::{Link, Network, Roster, testing::TestServer};
+use qcf_ceremony::{PendingHandover, RosterKeys};
+use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::{Config, Link, Network, Roster, testing::TestServer};
 use qcf_server::replica::KeySource;
 
 #[derive(Clone, Default)]
@@ -12,18 +13,24 @@ pub struct KeyFiles {
     pub links: Vec<Link>,
     /// The keys of the roster versions below this one have been erased.
     pub first_version: u32,
+    pub pending: Option<PendingHandover>,
 }
 
 /// A server has equal keys in every roster, but each version's copy is erased by itself.
 pub struct SimulatedKeys {
     keys: RosterKeys,
+    identity: SigningKey,
     files: Arc<Mutex<KeyFiles>>,
 }
 
 impl SimulatedKeys {
     pub fn new(server: &TestServer, files: Arc<Mutex<KeyFiles>>) -> Self {
         let signing_key = server.signing_key.clone();
-        Self { keys: RosterKeys { signing_key, share: server.share.into() }, files }
+        Self {
+            keys: RosterKeys { signing_key, share: server.share.into() },
+            identity: server.identity_key.clone(),
+            files,
+        }
     }
 }
 
@@ -41,12 +48,21 @@ impl KeySource for SimulatedKeys {
         Ok(())
     }
 
+    fn refresh_handover(
+        &self,
+        _: &Config,
+        _: u64,
+    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
+        Ok(self.files.lock().pending.clone().zip(Some(self.identity.clone())))
+    }
+
     fn load_links(&self) -> anyhow::Result<Vec<Link>> {
         Ok(self.files.lock().links.clone())
     }
 
     fn save_links(&self, network: &Network) -> anyhow::Result<()> {
-        self.files.lock().links = network.list_links();
+        let links = &mut self.files.lock().links;
+        links.extend(network.list_links().into_iter().skip(links.len()));
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ use qcf_consensus::{
     BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT, PeerKey,
     PeerSender, votes::decode_vote,
 };
-use qcf_protocol::{Digest, Roster, VoteSubject, constants::MAX_SERVER_COUNT};
+use qcf_protocol::{Descriptor, Digest, Roster, VoteSubject, constants::MAX_SERVER_COUNT};
 use rand::{RngExt, rngs::StdRng};
 use tokio::sync::mpsc;
 
@@ -78,8 +78,8 @@ struct Host {
     machine: Arc<Machine>,
     /// By channel.
     inboxes: Vec<mpsc::Sender<Inbound>>,
-    /// The members of the last two rosters that the server tracked.
-    rosters: [Vec<PeerKey>; 2],
+    /// The members of the last two rosters that the server tracked, and of the pending one.
+    rosters: [Vec<PeerKey>; 3],
     /// Each peer that the server has blocked, with the end of the block.
     blocked_until: BTreeMap<usize, SystemTime>,
 }
@@ -314,6 +314,13 @@ impl PeerSender for Endpoint {
             let rosters = &mut network.hosts.get_mut(&server).unwrap().rosters;
             rosters.swap(0, 1);
             rosters[1] = keys;
+        });
+    }
+
+    fn track_pending_members(&self, descriptors: &[Descriptor]) {
+        let keys = descriptors.iter().map(|descriptor| descriptor.identity_key).collect();
+        self.change_network(move |network, server| {
+            network.hosts.get_mut(&server).unwrap().rosters[2] = keys;
         });
     }
 

@@ -112,7 +112,7 @@ fn a_wiped_server_transfers_from_a_member_that_its_network_file_lacks() {
 }
 
 /// Saves `count` records, and runs until the peers hold no block from the start.
-async fn preload_records(cluster: &mut Cluster, count: usize) {
+pub async fn preload_records(cluster: &mut Cluster, count: usize) {
     cluster.check_convergence().await;
     for _ in 0..count / 800 {
         cluster.send_bulk_records(800);

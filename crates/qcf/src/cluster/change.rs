@@ -8,27 +8,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use qcf_ceremony::{
-    ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, KeyDirectory, OperatorKey, load_network,
-    save_network,
-};
+use qcf_ceremony::{ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, OperatorKey, load_network};
 use qcf_protocol::{Config, Network, Parameters};
 
-use super::{
-    Cluster,
-    files::{create_server_keys, write_toml},
-    layout::{KEY_DIRECTORY, NETWORK_FILE, OPERATOR_KEY_FILE},
-    poll_until,
-};
+use super::{Cluster, Process, poll_until};
 use crate::{
-    operator::{connect_to_network, submit_change},
+    operator::{SubmitError, connect_to_network, submit_change},
     runtime::get_unix_time_ms,
 };
 
 /// Allows for 128 servers on 2 cores.
 const CEREMONY_TIMEOUT_S: u64 = 120;
-/// Inside a server's directory, the keys and configuration of the server that will replace it.
-const REPLACEMENT_DIRECTORY: &str = "replacement";
 
 /// A `qcf change join` process, which is killed on drop.
 struct CeremonyProcess {
@@ -42,17 +32,18 @@ impl Cluster {
     /// It blocks, so async code calls it through `spawn_blocking`.
     pub fn change_parameters(&self, edit: impl FnOnce(&mut Parameters)) -> Result<Config> {
         let _lock = self.lock_changes()?;
-        let network = self.finish_pending_change()?;
+        let network = self.finish_pending_change(&mut |_| Ok(()))?;
         let mut parameters = network.get_config().parameters.clone();
         edit(&mut parameters);
         let mut file =
             ChangeFile::propose(&network, choose_expiry_ms(), parameters, None, Vec::new())?;
         self.add_approvals(&mut file, &network)?;
-        Ok(self.submit_file(&file, network)?.get_config().clone())
+        Ok(submit_file(&file, &network, |_| Ok(()))?.get_config().clone())
     }
 
     /// Gives the servers at `indexes` new keys and empty disks, by a reshare with one process for
-    /// each member, and returns when they are active. With no index, it refreshes every share.
+    /// each member. They copy the logs while the old servers run, and it returns when they have
+    /// taken over and are active. With no index, it refreshes every share.
     ///
     /// If it is killed, the old or the new roster keeps working, and the next call finishes or
     /// discards its work. `observe` is as in [`Self::start`].
@@ -64,18 +55,16 @@ impl Cluster {
         self.check_replacement(indexes)?;
         let _lock = self.lock_changes()?;
         observe("Reading the current roster")?;
-        let network = self.finish_pending_change()?;
+        let network = self.finish_pending_change(&mut observe)?;
         let Config { parameters, roster, .. } = network.get_config().clone();
         let mut descriptors: Vec<_> =
-            roster.members.into_iter().map(|member| member.descriptor).collect();
+            roster.members.iter().map(|member| member.descriptor.clone()).collect();
         let mut config_files: Vec<_> =
             self.list_servers().iter().map(|server| server.get_config_file()).collect();
         let mut new_servers = Vec::new();
         for &index in indexes {
-            let directory = self.get_replacement_directory(index);
-            let signed =
-                create_server_keys(&directory, &self.get_topology().servers[index], index)?;
-            config_files[index] = self.write_replacement_config(index, &network)?;
+            let (signed, config_file) = self.create_replacement(index, &network)?;
+            config_files[index] = config_file;
             descriptors[index] = signed.descriptor.clone();
             new_servers.push(signed);
         }
@@ -91,7 +80,9 @@ impl Cluster {
         self.run_reshare(&config_files, &mut observe)?;
 
         observe("Handing over to the new roster")?;
-        let network = self.finish_pending_change()?;
+        let network = self.finish_pending_change(&mut observe)?;
+        let has_roster = network.get_config().roster.version > roster.version;
+        ensure!(has_roster, "the reshare expired, or another change took its epoch");
         self.wait_for_servers(indexes, observe)?;
         Ok(network.get_config().clone())
     }
@@ -120,21 +111,6 @@ impl Cluster {
 
     fn get_change_file(&self) -> PathBuf {
         self.layout.get_root().join("change.toml")
-    }
-
-    fn get_replacement_directory(&self, index: usize) -> PathBuf {
-        self.layout.get_server(index).get_directory().join(REPLACEMENT_DIRECTORY)
-    }
-
-    fn write_replacement_config(&self, index: usize, network: &Network) -> Result<PathBuf> {
-        let directory = self.get_replacement_directory(index);
-        let mut config = self.load_server_config(index)?;
-        config.key_directory = directory.join(KEY_DIRECTORY);
-        config.network_file = directory.join(NETWORK_FILE);
-        save_network(&config.network_file, network)?;
-        let path = directory.join("config.toml");
-        write_toml(&path, &config)?;
-        Ok(path)
     }
 
     /// Uses every operator key that still exists, since a test may have deleted some.
@@ -189,50 +165,41 @@ impl Cluster {
 
     /// Submits the change file if its ceremony completed, installs the replacements that the
     /// current roster lists, discards the others, and returns the current network.
-    fn finish_pending_change(&self) -> Result<Network> {
-        let core = connect_to_network(load_network(&self.layout.get_network_file())?, None)?;
-        run_to_completion(core.start_operation().get_fresh_checkpoint())?
-            .context("a change needs a quorum of running servers")?;
-        let mut network = Network::clone(&core.get_network());
+    fn finish_pending_change(
+        &self,
+        observe: &mut impl FnMut(&str) -> Result<()>,
+    ) -> Result<Network> {
+        let mut network = self.fetch_network()?;
         let change_file = self.get_change_file();
         if change_file.exists() {
             let file = ChangeFile::load(&change_file)?;
             if !file.needs_ceremony() && file.get_proposal().epoch > network.get_config().epoch {
-                network = self.submit_file(&file, network)?;
+                let replacements = self.start_replacements()?;
+                let result = submit_file(&file, &network, |line| {
+                    replacements.iter().try_for_each(Process::ensure_running)?;
+                    observe(line)
+                });
+                let is_final = |error: &anyhow::Error| {
+                    let error = error.downcast_ref();
+                    matches!(error, Some(SubmitError::Refused(_) | SubmitError::Superseded(_)))
+                };
+                network = match result {
+                    Err(error) if is_final(&error) => self.fetch_network()?,
+                    result => result?,
+                };
+                observe(&format!("Roster version {} serves", network.get_config().roster.version))?;
             }
             fs::remove_file(change_file)?;
         }
-        (0..self.get_server_count())
-            .try_for_each(|index| self.install_replacement(index, &network))?;
+        self.install_replacements(&network, observe)?;
         Ok(network)
     }
 
-    fn submit_file(&self, file: &ChangeFile, network: Network) -> Result<Network> {
-        let change = file.build_change(&network)?;
-        let core = connect_to_network(network, None)?;
-        run_to_completion(submit_change(&core, &change))??;
+    fn fetch_network(&self) -> Result<Network> {
+        let core = connect_to_network(load_network(&self.layout.get_network_file())?, None)?;
+        run_to_completion(core.start_operation().get_fresh_checkpoint())?
+            .context("a change needs a quorum of running servers")?;
         Ok(Network::clone(&core.get_network()))
-    }
-
-    /// Every step can be repeated, and the new keys move last.
-    fn install_replacement(&self, index: usize, network: &Network) -> Result<()> {
-        let directory = self.get_replacement_directory(index);
-        let (new_keys, roster) = (directory.join(KEY_DIRECTORY), &network.get_config().roster);
-        let identity = KeyDirectory::open(&new_keys).and_then(|keys| keys.load_identity());
-        if identity.is_ok_and(|identity| roster.find_index(&identity.get_public_key()).is_some()) {
-            let config = self.load_server_config(index)?;
-            self.get_server(index)?.kill()?;
-            if let Ok(old_keys) = KeyDirectory::open(&config.key_directory) {
-                old_keys.erase_retired_keys(roster)?;
-            }
-            remove_directory(&config.key_directory)?;
-            remove_directory(&config.data_directory)?;
-            fs::copy(directory.join(OPERATOR_KEY_FILE), self.layout.get_operator_key_file(index))?;
-            save_network(&config.network_file, network)?;
-            fs::rename(new_keys, &config.key_directory)?;
-            self.start_server(index)?;
-        }
-        remove_directory(&directory)
     }
 }
 
@@ -255,6 +222,18 @@ impl Drop for CeremonyProcess {
     }
 }
 
+/// Returns `network` with the epoch that `file` starts.
+fn submit_file(
+    file: &ChangeFile,
+    network: &Network,
+    observe: impl FnMut(&str) -> Result<()>,
+) -> Result<Network> {
+    let change = file.build_change(network)?;
+    let core = connect_to_network(network.clone(), None)?;
+    run_to_completion(submit_change(&core, change, observe))??;
+    Ok(Network::clone(&core.get_network()))
+}
+
 /// The servers share this machine's clock.
 fn choose_expiry_ms() -> u64 {
     get_unix_time_ms() + DEFAULT_PROPOSAL_LIFETIME.as_millis() as u64
@@ -262,11 +241,4 @@ fn choose_expiry_ms() -> u64 {
 
 fn run_to_completion<T>(future: impl Future<Output = T>) -> Result<T> {
     Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future))
-}
-
-fn remove_directory(path: &Path) -> Result<()> {
-    if path.exists() {
-        fs::remove_dir_all(path).with_context(|| format!("cannot remove {}", path.display()))?;
-    }
-    Ok(())
 }

@@ -46,6 +46,12 @@ impl Layout {
         Process::new(format!("server {index}"), self.root.join(format!("server-{index}")))
     }
 
+    /// The server that will replace server `index`. Its directory exists only during a change.
+    pub fn get_replacement(&self, index: usize) -> Process {
+        let directory = self.root.join(format!("server-{index}/replacement"));
+        Process::new(format!("the replacement of server {index}"), directory)
+    }
+
     pub fn get_operator_key_file(&self, index: usize) -> PathBuf {
         self.get_server(index).get_directory().join(OPERATOR_KEY_FILE)
     }
@@ -76,15 +82,21 @@ impl Layout {
         self.root.join("cluster.toml")
     }
 
-    /// Returns every process that has a directory. It reads no file, so that a cluster with a
-    /// damaged manifest can still be stopped.
+    /// Returns every process that has a directory, except stopped replacements. It does not read the
+    /// manifest, so that a cluster with a damaged one can still be stopped.
     pub fn list_processes(&self) -> Vec<Process> {
         let entries = std::fs::read_dir(&self.root).into_iter().flatten().flatten();
         let find_process = |name: &str| match name.split_once('-') {
-            Some(("server", index)) => Some(self.get_server(index.parse().ok()?)),
-            Some(("relay", index)) => Some(self.get_relay(index.parse().ok()?)),
-            _ => (name == "mailsink").then(|| self.get_mail_sink()),
+            Some(("server", index)) => {
+                let index = index.parse().ok()?;
+                let replacement = self.get_replacement(index);
+                let is_running = replacement.is_running().unwrap_or(true);
+                Some([Some(self.get_server(index)), is_running.then_some(replacement)])
+            }
+            Some(("relay", index)) => Some([Some(self.get_relay(index.parse().ok()?)), None]),
+            _ => (name == "mailsink").then(|| [Some(self.get_mail_sink()), None]),
         };
-        entries.filter_map(|entry| find_process(entry.file_name().to_str()?)).collect()
+        let processes = entries.filter_map(|entry| find_process(entry.file_name().to_str()?));
+        processes.flatten().flatten().collect()
     }
 }

@@ -20,14 +20,16 @@ mod mail;
 mod poll;
 mod ports;
 mod process;
+mod replacement;
 mod spec;
 mod startup;
 mod status;
 mod topology;
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
 use qcf_protocol::codec::parse_versioned_toml;
 use qcf_server::config::ServerConfig;
 use serde::{Deserialize, Serialize};
@@ -80,7 +82,10 @@ impl Cluster {
         let path = layout.get_manifest_file();
         ensure!(layout.has_manifest(), "{} holds no cluster", directory.display());
         let read_manifest = || -> Result<Manifest> {
-            Ok(parse_versioned_toml(&fs::read_to_string(&path)?, MANIFEST_VERSION)?)
+            Ok(parse_versioned_toml(
+                &read_text_file(&path, MAX_SETTINGS_FILE_SIZE)?,
+                MANIFEST_VERSION,
+            )?)
         };
         let manifest =
             read_manifest().with_context(|| format!("cannot read {}", path.display()))?;
@@ -130,7 +135,7 @@ impl Cluster {
         edit: impl FnOnce(&mut ServerConfig),
     ) -> Result<()> {
         let path = self.get_server(index)?.get_config_file();
-        let mut config = toml::from_str(&fs::read_to_string(&path)?)?;
+        let mut config = toml::from_str(&read_text_file(&path, MAX_SETTINGS_FILE_SIZE)?)?;
         edit(&mut config);
         files::write_toml(&path, &config)
     }

@@ -25,6 +25,7 @@ impl Cluster {
     /// `observe` is called several times a second with a progress message. Its error aborts the
     /// wait and leaves the processes running.
     pub fn start(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        self.move_finished_replacements()?;
         self.check_all_ports()?;
         self.start_mail_sink()?;
         for index in 0..self.get_server_count() {
@@ -52,11 +53,7 @@ impl Cluster {
         if self.query_server(index)?.0.pid.is_some() {
             return Ok(false);
         }
-        let program = match &self.get_spec().server_program {
-            Some(program) => program.clone(),
-            None => self.get_qcf_program()?.with_arguments(&["server", "run"]),
-        };
-        self.start_process(&self.get_server(index)?, &program)
+        self.start_process(&self.get_server(index)?, &self.get_server_program()?)
     }
 
     /// Spawns relay `index` and returns `true`, unless it is running.
@@ -123,6 +120,13 @@ impl Cluster {
         Ok(count_running(&processes)? == processes.len())
     }
 
+    pub(super) fn get_server_program(&self) -> Result<Program> {
+        match &self.get_spec().server_program {
+            Some(program) => Ok(program.clone()),
+            None => Ok(self.get_qcf_program()?.with_arguments(&["server", "run"])),
+        }
+    }
+
     fn start_relays(&self) -> Result<()> {
         (0..self.get_topology().relays.len())
             .try_for_each(|index| self.start_relay(index).map(drop))
@@ -133,7 +137,7 @@ impl Cluster {
         self.start_process(&self.layout.get_mail_sink(), &program)
     }
 
-    fn start_process(&self, process: &Process, program: &Program) -> Result<bool> {
+    pub(super) fn start_process(&self, process: &Process, program: &Program) -> Result<bool> {
         if process.is_running()? {
             return Ok(false);
         }

@@ -3,8 +3,9 @@
 use std::{fs, ops::Range, process::Stdio, thread};
 
 use qcf::cluster::ServerState;
-use qcf_ceremony::{KeyDirectory, load_network};
-use qcf_protocol::{Layout, Roster};
+use qcf_ceremony::{ChangeFile, Document, KeyDirectory, load_network};
+use qcf_client::core::{Core, Fault};
+use qcf_protocol::{Layout, Rejection, Request, Roster};
 use serde_json::{Value, json};
 
 use crate::{
@@ -138,6 +139,8 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
     cluster.start_server(0).unwrap();
     cluster.wait_for_server(0, ServerState::Active);
     source.send(ADDRESS, "pending");
+    run_in_cluster(&cluster, "change submit result-0.toml --timeout-s 2")
+        .expect_error(1, "successor (3) has not reported");
     cluster.start_server(3).unwrap();
     for file in ["result-3.toml", "result-0.toml"] {
         let submitted = run_in_cluster(&cluster, &format!("change submit {file}")).expect_json(0);
@@ -220,7 +223,7 @@ fn mailbox_bits_change_at_a_period_boundary() {
 fn interrupted_replacement_leaves_a_working_roster() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
-    for step in ["Resharing", "Handing over", "Servers active"] {
+    for step in ["Resharing", "Handing over", "Ready for", "Moving", "Servers active"] {
         let interrupt = |message: &str| {
             anyhow::ensure!(!message.starts_with(step), "interrupted");
             Ok(())
@@ -289,4 +292,61 @@ fn late_changes_are_refused_with_the_cause() {
         .expect_error(3, &format!("period {first_period}, which started at"));
     run_in_cluster(&cluster, "change submit expired.toml").expect_error(3, "expired at");
     assert_eq!(run_in_cluster(&cluster, "status").expect_json(0)["epoch"], 0);
+}
+
+#[test]
+fn abandoned_reshare_cannot_be_submitted_and_its_keys_are_erased() {
+    let cluster = TestCluster::launch(4);
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let proposal = run_in_cluster(&cluster, "change propose --output proposal.toml --reshare");
+    approve_proposal(&cluster, &proposal.expect_json(0), &[0, 1, 2]);
+    // Stopped servers sign no statement between the ceremony and the withdrawal.
+    cluster.kill_servers(&[0, 1]);
+    join_reshare_concurrently(&cluster, 0..4);
+    let abandon =
+        |index| format!("change abandon proposal.toml --config server-{index}/config.toml");
+    for index in [0, 1] {
+        run_in_cluster(&cluster, &abandon(index)).expect_json(0);
+    }
+    run_in_cluster(&cluster, &abandon(0)).expect_error(2, "does not consent");
+    cluster.start_all();
+
+    wait_until("only the two consenting servers are ready", || {
+        let output = run_in_cluster(&cluster, "change submit result-3.toml --timeout-s 1");
+        output.expect_json(1)["error"].as_str().unwrap().contains("2/4, and 3 are needed")
+    });
+    let file = ChangeFile::load(&cluster.get_path("result-3.toml")).unwrap();
+    let change = file.build_change(&network).unwrap();
+    let abandoned = change.handover.clone().unwrap().roster;
+    let operation = Core::with_standard_transport(network.clone(), None, None).start_operation();
+    let request = Request::SubmitChange(Box::new(change));
+    let response = tokio::runtime::Runtime::new().unwrap().block_on(operation.call(2, &request));
+    assert!(matches!(response, Err(Fault::Rejected(Rejection::Invalid))), "{response:?}");
+
+    let config = cluster.change_parameters(|parameters| parameters.record_difficulty = 6).unwrap();
+    assert_eq!((config.epoch, &config.roster), (1, &network.get_config().roster));
+    for index in 0..4 {
+        wait_for_erasure(&cluster, index, &abandoned);
+        assert!(open_keys(&cluster, index).load_roster_keys(&config.roster).unwrap().is_some());
+    }
+}
+
+#[test]
+fn new_servers_vote_from_the_handover_while_another_server_is_paused() {
+    let cluster = TestCluster::launch(7);
+    let source = cluster.create_client("source");
+    source.send(ADDRESS, "before");
+    cluster.get_server(2).unwrap().pause().unwrap();
+    let mut signers = None;
+    let send_after_handover = |message: &str| {
+        if message.starts_with("Roster version 1") && signers.is_none() {
+            signers = Some(source.send(ADDRESS, "after")["signers"].clone());
+        }
+        Ok(())
+    };
+    cluster.replace_servers(&[0, 1], send_after_handover).unwrap();
+    // Neither new server had restarted yet.
+    let signers = signers.unwrap();
+    assert!(signers.as_array().unwrap().iter().any(|index| index.as_u64() < Some(2)), "{signers}");
+    assert_eq!(source.send(ADDRESS, "moved")["signers"].as_array().unwrap().len(), 5);
 }

@@ -32,6 +32,7 @@ pub enum MessageKind {
     PendingRecords,
     PendingChange,
     EpochEnd,
+    Readiness,
     Query(QueryKind),
     Response(QueryKind),
     /// A response without content.
@@ -79,6 +80,7 @@ impl MessageKind {
                     Some((kind.map_or(Self::Refusal, Self::Response), Subject::QueryId(id)))
                 }
                 2 => Some((Self::EpochEnd, Subject::None)),
+                3 => Some((Self::Readiness, Subject::None)),
                 _ => None,
             },
         }
@@ -99,7 +101,7 @@ impl MessageKind {
                 Self::PendingChange => MAX_CHANGE_SIZE,
                 Self::Query(QueryKind::Pages) => MAX_BATCH_PAGE_COUNT * 32,
                 Self::Query(QueryKind::Records) => MAX_BLOCK_RECORD_COUNT * 4,
-                Self::EpochEnd | Self::Query(_) | Self::Refusal => 0,
+                Self::EpochEnd | Self::Readiness | Self::Query(_) | Self::Refusal => 0,
                 // A link holds the parameters of one change and the roster of another.
                 Self::Response(QueryKind::Status) => 2 * MAX_CHANGE_SIZE + 2 * FRAMING_SIZE,
                 Self::Response(QueryKind::Blocks | QueryKind::Summary) => {
@@ -128,12 +130,12 @@ impl MessageKind {
             Self::PendingChange => Lane::GossipChecks,
             Self::EpochEnd | Self::Response(QueryKind::Status) => Lane::RecoveryChecks,
             Self::Query(QueryKind::Pages | QueryKind::Summary | QueryKind::Extent) => Lane::Reads,
-            Self::Query(_) => Lane::Queries,
+            Self::Query(_) | Self::Readiness => Lane::Queries,
         })
     }
 
     /// Returns whether a server outside the roster may send it.
     pub fn is_open_to_guests(self) -> bool {
-        matches!(self, Self::Query(_) | Self::Response(_) | Self::Refusal)
+        matches!(self, Self::Readiness | Self::Query(_) | Self::Response(_) | Self::Refusal)
     }
 }

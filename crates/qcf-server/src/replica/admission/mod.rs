@@ -105,7 +105,7 @@ pub struct Admission {
 
 #[derive(Clone, Copy, Default)]
 struct Account {
-    /// `None` for a guest, which may only send queries and respond to them.
+    /// `None` for a guest, which may only send queries, responses and readiness statements.
     index: Option<ServerIndex>,
     last_received_ms: u64,
     /// Every message is dropped until then.

@@ -4,7 +4,13 @@
 //! whatever an interrupted transfer has stored is still right for the next one, even at another
 //! checkpoint.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -46,6 +52,14 @@ pub struct Download {
     pub min_height: u64,
     /// A state that the store holds but for some damage. It is tried before any peer's.
     pub stored_summary: Option<Arc<Summary>>,
+    pub progress: Arc<Progress>,
+}
+
+/// The records that the logs hold, and those that they hold at the transfer's checkpoint.
+#[derive(Debug, Default)]
+pub struct Progress {
+    pub copied_record_count: AtomicU64,
+    pub total_record_count: AtomicU64,
 }
 
 pub struct Transferred {
@@ -115,6 +129,13 @@ impl Download {
         let logs = summary
             .list_heads(&self.network)
             .map(|(log, head)| (log, *head, self.disk.store.get_length(log.period, log.mailbox)));
+        let Progress { copied_record_count, total_record_count } = &*self.progress;
+        copied_record_count.store(0, Relaxed);
+        total_record_count.store(0, Relaxed);
+        let logs = logs.inspect(|(_, head, stored_length)| {
+            copied_record_count.fetch_add(head.length.min(*stored_length), Relaxed);
+            total_record_count.fetch_add(head.length, Relaxed);
+        });
         let mut window = Window::new(logs, sources, self.timeouts.get_retry_interval());
         let (mut queries, mut syncs) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut progress_time, mut unsynced_count) = (context.current(), 0);
@@ -146,7 +167,9 @@ impl Download {
             if context.current() > progress_time + self.timeouts.scale(PROGRESS_TIMEOUT.0) {
                 return Ok(false);
             }
-            unsynced_count += self.store_pages(context, window.take_pages()).await?;
+            let stored_count = self.store_pages(context, window.take_pages()).await?;
+            copied_record_count.fetch_add(stored_count as u64, Relaxed);
+            unsynced_count += stored_count;
             if unsynced_count >= SYNC_RECORD_COUNT && syncs.is_empty() {
                 let store = self.disk.store.clone();
                 syncs.push(run_blocking(context, move || Ok(store.sync()?)));

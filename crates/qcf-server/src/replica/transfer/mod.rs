@@ -3,8 +3,9 @@
 mod download;
 mod window;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use self::download::Progress;
 pub use self::{
     download::{Download, Transferred},
     window::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
@@ -13,7 +14,7 @@ use super::{chain::RETAINED_BLOCK_COUNT, finalizer::STALL_DURATION, time::Time};
 use crate::ledger::Summary;
 
 /// A server further behind transfers the state, since its peers are about to drop the blocks.
-const MAX_FETCHED_BLOCK_COUNT: u64 = RETAINED_BLOCK_COUNT * 2 / 3;
+pub const MAX_FETCHED_BLOCK_COUNT: u64 = RETAINED_BLOCK_COUNT * 2 / 3;
 /// The peer that showed `known_height` may be this many blocks ahead of the others.
 const HEIGHT_TOLERANCE: u64 = 8;
 
@@ -29,6 +30,8 @@ pub struct StateTransfer {
     /// The state of this server's snapshot, while damage keeps it from being read. Transfers then
     /// follow each other without a pause, so that no earlier state is ever committed or served.
     stored_summary: Option<Arc<Summary>>,
+    /// Of the running transfer, or zero.
+    progress: Arc<Progress>,
 }
 
 pub struct TransferConditions {
@@ -56,6 +59,17 @@ impl StateTransfer {
 
     pub fn is_running(&self) -> bool {
         self.is_running
+    }
+
+    /// Returns the counters for the [`Download`] that was just requested.
+    pub fn get_progress(&self) -> Arc<Progress> {
+        self.progress.clone()
+    }
+
+    /// Returns the copied and the total records of the running transfer.
+    pub fn get_record_counts(&self) -> (u64, u64) {
+        let Progress { copied_record_count, total_record_count } = &*self.progress;
+        (copied_record_count.load(Relaxed), total_record_count.load(Relaxed))
     }
 
     pub fn get_known_height(&self) -> u64 {
@@ -95,6 +109,7 @@ impl StateTransfer {
     pub fn finish_transfer(&mut self, time: &Time) {
         assert!(self.is_running, "a transfer finished that was not started");
         self.is_running = false;
+        self.progress = Arc::default();
         self.progress_ms = time.now_ms;
     }
 }

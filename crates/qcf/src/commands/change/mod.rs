@@ -3,13 +3,19 @@
 mod inspect;
 mod propose;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand};
-use qcf_ceremony::{Approval, ChangeFile, Document, OperatorKey, ShortDigest, load_network};
+use qcf_ceremony::{
+    Approval, ChangeFile, Document, KeyDirectory, OperatorKey, ShortDigest, load_network,
+};
 use qcf_client::core::Core;
-use qcf_protocol::Network;
+use qcf_protocol::{Network, change::readiness::READINESS_LIFETIME_MS};
+use qcf_server::config::ServerConfig;
 use serde_json::json;
 
 use self::inspect::describe_change;
@@ -19,7 +25,7 @@ use super::{
 };
 use crate::{
     operator::{SubmitError, connect_to_network, submit_change},
-    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report},
+    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
     progress::Progress,
     runtime::block_on,
 };
@@ -62,10 +68,21 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
     },
-    /// Submit a complete change, and return when its epoch has started
+    /// Withdraw this server's consent to a reshare that it has completed (offline)
+    Abandon {
+        /// The change file
+        file: PathBuf,
+        /// The server's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Wait until the new roster is ready, submit the change, and return when its epoch has started
     Submit {
         /// The change file
         file: PathBuf,
+        /// Fail if the new roster is not ready after this long [default: when the proposal expires]
+        #[arg(long, value_name = "SECONDS")]
+        timeout_s: Option<u64>,
         #[command(flatten)]
         connection: ConnectionArguments,
     },
@@ -103,7 +120,10 @@ pub fn run(command: Command) -> CommandResult {
         Command::Join { file, member, output } => {
             join_reshare(&file, &member, output.as_ref().unwrap_or(&file))
         }
-        Command::Submit { file, connection } => submit_file(&file, &connection),
+        Command::Abandon { file, config } => abandon_reshare(&file, &config),
+        Command::Submit { file, timeout_s, connection } => {
+            submit_file(&file, timeout_s.map(Duration::from_secs), &connection)
+        }
     }
 }
 
@@ -158,25 +178,59 @@ fn join_reshare(path: &Path, arguments: &MemberArguments, output: &Path) -> Comm
     file.save(output)?;
     member.finish(linger);
     let text = format!(
-        "Every member has stored its new keys. Anyone can now run: qcf change submit {}",
+        "Every member has stored its new keys. New servers now start `qcf server run`, and copy \
+        the logs.\nAnyone can then run: qcf change submit {}",
         output.display()
     );
     let digest = file.compute_short_digest().to_string();
     Ok(Report::new(json!({ "digest": digest, "change_file": output }), text))
 }
 
-fn submit_file(path: &Path, connection: &ConnectionArguments) -> CommandResult {
+fn abandon_reshare(path: &Path, config_file: &Path) -> CommandResult {
+    let file = ChangeFile::load(path).or_bad_input()?;
+    let config = ServerConfig::load(config_file).or_bad_input()?;
+    let keys = KeyDirectory::open(&config.key_directory).or_bad_input()?;
+    let digest = file.compute_short_digest().to_string();
+    if !keys.withdraw_consent(&file.get_proposal().compute_digest())? {
+        return Err(CommandError::bad_input(anyhow!(
+            "this server does not consent to {digest}: it has not completed that reshare, has \
+            joined another since, or has abandoned it already"
+        )));
+    }
+    let text = format!(
+        "This server no longer consents to {digest}. Its earlier statements expire in {} s.",
+        READINESS_LIFETIME_MS / 1000
+    );
+    Ok(Report::new(json!({ "digest": digest }), text))
+}
+
+fn submit_file(
+    path: &Path,
+    timeout: Option<Duration>,
+    connection: &ConnectionArguments,
+) -> CommandResult {
     let file = ChangeFile::load(path).or_bad_input()?;
     let core = connection.connect()?;
     let network = file.verify_proposal(&core.get_network()).or_bad_input()?;
     let change = file.build_change(&network).or_bad_input()?;
     network.list_links().into_iter().try_for_each(|link| core.add_link(link))?;
-    let _progress = Progress::start("Submitting the change");
-    let classify_error = |error| match error {
-        SubmitError::Refused(_) => CommandError::new(Exit::Refused, error),
+    let progress = Progress::start("Submitting the change");
+    let (start_time, mut last_line) = (Instant::now(), String::new());
+    let observe = |line: &str| {
+        if line != last_line {
+            progress.suspend(|| print_diagnostic(line));
+            last_line = line.into();
+        }
+        let is_late = timeout.is_some_and(|timeout| start_time.elapsed() > timeout);
+        ensure!(!is_late, "timed out, and nothing was submitted. {line}");
+        Ok(())
+    };
+    let classify_error = |error: anyhow::Error| match error.downcast_ref() {
+        Some(SubmitError::Refused(_)) => CommandError::new(Exit::Refused, error),
         _ => error.into(),
     };
-    let config = block_on(async { submit_change(&core, &change).await.map_err(classify_error) })?;
+    let submission = submit_change(&core, change, observe);
+    let config = block_on(async { submission.await.map_err(classify_error) })?;
     let (epoch, version) = (config.epoch, config.roster.version);
     let text = format!("Epoch {epoch} has started, with roster version {version}.");
     Ok(Report::new(json!({ "epoch": epoch, "roster_version": version }), text))

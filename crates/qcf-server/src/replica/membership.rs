@@ -1,0 +1,136 @@
+//! The event loop's steps for changes of the roster: preparing a handover, adopting a verified
+//! link, and erasing the keys of a removed server.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use qcf_ceremony::PendingHandover;
+use qcf_consensus::{Channel, PeerKey, PeerSender, Runtime};
+use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::Network;
+
+use super::{
+    Completion, Replica, Tip,
+    disk::run_blocking,
+    handover::{CopyConditions, Report},
+    messages::{RecoveryMessage, encode_message},
+    transfer::MAX_FETCHED_BLOCK_COUNT,
+};
+
+/// The result of [`super::KeySource::refresh_handover`].
+pub type HandoverRefresh = anyhow::Result<Option<(PendingHandover, SigningKey)>>;
+
+impl<E: Runtime> Replica<E> {
+    pub(super) fn poll_handover(&mut self) {
+        if self.handover.poll_refresh(&self.time) {
+            let (keys, network) = (self.keys.clone(), self.epoch.network.clone());
+            let time_ms = self.chain.get_committed().time_ms;
+            let refresh = move || {
+                let result = keys.refresh_handover(network.get_config(), time_ms);
+                Ok(Completion::HandoverRefreshed(Box::new(result)))
+            };
+            self.tasks.push(run_blocking(&self.context, refresh).boxed());
+        }
+    }
+
+    /// An error of the key directory prevents a handover, and does not stop the server.
+    pub(super) fn finish_handover_refresh(&mut self, result: HandoverRefresh) {
+        let has_error = result.is_err();
+        if let Err(error) = &result
+            && !self.status.has_handover_error
+        {
+            tracing::error!("cannot prepare a handover: {error:#}");
+        }
+        let (pending, identity) = result.ok().flatten().unzip();
+        if self.handover.finish_refresh(pending, &self.epoch, &self.time) {
+            let member_count = self.handover.list_members().count();
+            tracing::info!(member_count, "the roster that this server would hand over to changed");
+            self.update_peers();
+        }
+        let conditions = self.get_copy_conditions();
+        let report = identity.and_then(|key| self.handover.create_report(&key, conditions));
+        self.status.has_handover_error = has_error;
+        self.status.is_handover_pending = report.is_some();
+        if let Some(Report { recipients, proposal_digest, readiness }) = report {
+            let message = RecoveryMessage::Readiness(proposal_digest, readiness);
+            self.peers.send(Channel::Recovery, &recipients, encode_message(&message));
+        }
+        self.remove_retired_keys_from_tip();
+    }
+
+    /// Connects to and admits the servers outside the roster: a pending member copies the logs, and
+    /// a replaced server learns that it was replaced.
+    pub(super) fn update_peers(&mut self) {
+        let pending_members: Vec<_> = self.handover.list_members().cloned().collect();
+        self.peers.track_pending_members(&pending_members);
+        let guests = [self.epoch.list_replaced_servers(), self.list_new_members()].concat();
+        self.admission.set_peers(&self.epoch, guests);
+    }
+
+    /// Returns the other members of the pending roster that the current one lacks.
+    pub(super) fn list_new_members(&self) -> Vec<PeerKey> {
+        let keys = self.handover.list_members().map(|member| member.identity_key);
+        keys.filter(|key| *key != self.identity_key && self.epoch.find_index(key).is_none())
+            .collect()
+    }
+
+    /// `network` is verified. It is ignored unless it has a later epoch than the current one.
+    pub(super) fn adopt_network(&mut self, network: Network) -> anyhow::Result<()> {
+        let number = network.get_config().epoch;
+        let Some(link) = network.get_link(number).filter(|_| number > self.epoch.number) else {
+            return Ok(());
+        };
+        let height = link.checkpoint.header.height;
+        self.transfer.record_checkpoint(height);
+        self.finalizer.add_checkpoint(&self.epoch, link.checkpoint);
+        self.poll_finalizer()?;
+        // Fetching the epoch's last blocks avoids a state transfer. If that stalls, the next status
+        // brings the link again.
+        let is_fetching = number == self.epoch.number + 1
+            && height <= self.chain.get_committed().height + MAX_FETCHED_BLOCK_COUNT
+            && self.get_mode().commits_blocks()
+            && !self.finalizer.is_stalled(&self.time);
+        if number > self.epoch.number && !is_fetching {
+            self.enter_epoch(network)?;
+            self.status_poller.request_round();
+        }
+        Ok(())
+    }
+
+    /// A member erases its old keys after the snapshot of the new epoch. A server outside the roster
+    /// may never get that state, and has no use for it, so the stored links suffice.
+    pub(super) fn erase_keys_if_removed(&mut self) {
+        if self.epoch.index.is_none() && self.epoch.number > 0 {
+            let (keys, network) = (self.keys.clone(), self.epoch.network.clone());
+            let erase = move || {
+                keys.save_links(&network)?;
+                keys.erase_retired_keys(&network.get_config().roster)?;
+                Ok(Completion::Nothing)
+            };
+            self.tasks.push(run_blocking(&self.context, erase).boxed());
+        }
+    }
+
+    /// The tip holds the keys in memory, and a removed server may never commit another.
+    fn remove_retired_keys_from_tip(&self) {
+        self.tip_sender.send_if_modified(|tip| {
+            let has_retired_keys =
+                |tip: &&mut Arc<Tip>| tip.membership.is_some() && self.epoch.index.is_none();
+            let replace_tip =
+                |tip: &mut Arc<Tip>| *tip = Arc::new(Tip { membership: None, ..Tip::clone(tip) });
+            tip.as_mut().filter(has_retired_keys).map(replace_tip).is_some()
+        });
+    }
+
+    fn get_copy_conditions(&self) -> CopyConditions {
+        let tip = self.handle.get_tip().filter(|_| self.get_mode().commits_blocks());
+        let stored_height = tip.as_ref().map_or(0, |tip| tip.ledger.height);
+        let (copied_record_count, total_record_count) = self.transfer.get_record_counts();
+        CopyConditions {
+            stored_time_ms: tip.map(|tip| tip.ledger.time_ms),
+            missing_block_count: self.get_known_height() - stored_height,
+            copied_record_count,
+            total_record_count,
+        }
+    }
+}

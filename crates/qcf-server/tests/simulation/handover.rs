@@ -1,0 +1,157 @@
+//! Changes of the roster: the operators' part, and handovers while servers lie or are stopped.
+
+use std::collections::BTreeSet;
+
+use qcf_ceremony::{PendingHandover, Terms};
+use qcf_protocol::{
+    Change, Roster,
+    change::readiness::{MemberState, ReadinessMap, check_coverage},
+};
+use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
+
+use crate::{
+    clients::MAX_STALL_MS,
+    cluster::{Cluster, Setup},
+    transfer::preload_records,
+};
+
+impl Cluster {
+    /// Gives the consent of each member of the new roster, as `qcf change join` does.
+    pub fn give_consents(&self, change: &Change) {
+        let Some(handover) = &change.handover else { return };
+        let terms = Terms {
+            proposal_digest: change.proposal.compute_digest(),
+            epoch: change.proposal.epoch,
+            expiry_ms: u64::MAX,
+        };
+        for member in &handover.roster.members {
+            let server = self.all_members.find_index(&member.descriptor.identity_key).unwrap();
+            let pending = PendingHandover { terms, roster: handover.roster.clone() };
+            self.servers[usize::from(server)].disk.keys.lock().pending = Some(pending);
+        }
+    }
+
+    async fn list_statements(&mut self, server: usize) -> ReadinessMap {
+        let digest = self.clients.change.as_ref().unwrap().proposal.compute_digest();
+        self.get_replica(server).unwrap().list_readiness(digest).await.unwrap()
+    }
+}
+
+/// Keeps the statements that say ready, and returns whether they permit the handover of `change`.
+pub fn set_readiness(change: &mut Change, current: &Roster, mut statements: ReadinessMap) -> bool {
+    statements.retain(|_, readiness| readiness.get_deadline_ms().is_some());
+    change.readiness = statements;
+    let next = change.handover.as_ref().map(|handover| &handover.roster);
+    next.is_none_or(|next| check_coverage(&change.readiness, current, next).is_ok())
+}
+
+/// Replaces the first f servers while one more sends nothing, so that the new roster has no quorum
+/// without a new server. No page arrives for 5 s, as if the logs were large.
+fn replace_servers_during_a_slow_copy(roster_size: usize, seed: u64) {
+    let spare_count = (roster_size - 1) / 3;
+    Setup { spare_count, seed, ..Setup::new(roster_size) }.run(async |cluster| {
+        preload_records(cluster, 800).await;
+        let (silent_server, observer) = (spare_count, spare_count + 1);
+        let new_servers = roster_size..roster_size + spare_count;
+        cluster.crash_server(silent_server).await;
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            let is_pages = matches!(
+                decode_message(&message.bytes),
+                Some(RecoveryMessage::Response(_, Some(QueryResponse::Pages(_))))
+            );
+            (!is_pages).then_some(message)
+        }));
+        let start_ms = cluster.get_time_ms();
+        for server in new_servers.clone() {
+            cluster.start_server(server).await;
+        }
+        cluster.propose_change(Some(new_servers.clone().chain(spare_count..roster_size).collect()));
+        cluster.run_for(2500).await;
+        let state = cluster.list_statements(observer).await[&0].state;
+        let MemberState::CatchingUp { copied_record_count: 0, total_record_count: 800.. } = state
+        else {
+            panic!("a new server without pages reports {state:?}");
+        };
+        cluster.run_for(2500).await;
+        assert_eq!(cluster.network.get_config().epoch, 0);
+
+        cluster.peers.lock().conditions.filter = None;
+        let has_started = |cluster: &Cluster| cluster.network.get_config().epoch == 1;
+        cluster.wait_until("the handover", 20_000, has_started).await;
+        let handover_height = cluster.get_height();
+        let are_active = |cluster: &Cluster| new_servers.clone().all(|new| cluster.is_active(new));
+        // The fence of an ordinary start lifts only after a stall of 1 s.
+        cluster.wait_until("the new servers vote", 900, are_active).await;
+        let has_progressed = |cluster: &Cluster| cluster.get_height() > handover_height + 10;
+        cluster.wait_until("the new roster commits", 10_000, has_progressed).await;
+        let stall_ms = cluster.get_longest_stall_ms(start_ms);
+        assert!(stall_ms <= MAX_STALL_MS, "no receipt for {stall_ms} ms");
+        cluster.start_server(silent_server).await;
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn replacing_f_servers_while_another_is_silent_causes_no_stall() {
+    replace_servers_during_a_slow_copy(4, 1);
+    replace_servers_during_a_slow_copy(7, 2);
+}
+
+#[test]
+#[ignore = "simulates 53 servers, which takes minutes"]
+fn replacing_13_of_40_servers_while_another_is_silent_causes_no_stall() {
+    replace_servers_during_a_slow_copy(40, 1);
+}
+
+#[test]
+fn removed_server_erases_its_keys_without_getting_the_state() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.crash_server(0).await;
+        cluster.start_server(4).await;
+        cluster.propose_change(Some(vec![4, 1, 2, 3]));
+        cluster.wait_until("the handover", 10_000, |cluster| cluster.is_active(4)).await;
+        cluster.run_for(1000).await;
+
+        // Server 0 gets the link from a status, and neither blocks nor a summary.
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            let is_status = matches!(
+                decode_message(&message.bytes),
+                Some(RecoveryMessage::Response(_, Some(QueryResponse::Status(_))))
+            );
+            (message.recipient != 0 || is_status).then_some(message)
+        }));
+        cluster.start_server(0).await;
+        wait_for_erasure(cluster, 1).await;
+    });
+}
+
+#[test]
+fn removed_server_that_no_peer_accepts_erases_its_keys_on_links_from_elsewhere() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.peers.lock().conditions.cut_links =
+            BTreeSet::from_iter((1..5).map(|peer| (peer, 0)));
+        cluster.start_server(4).await;
+        for epoch in 1..=2 {
+            cluster.propose_change(Some(vec![4, 1, 2, 3]));
+            let has_started = |cluster: &Cluster| cluster.get_status(4).epoch == epoch;
+            cluster.wait_until("the handover", 10_000, has_started).await;
+            cluster.check_convergence().await;
+        }
+        let replica = cluster.get_replica(0).unwrap().clone();
+        assert!(replica.get_tip().unwrap().membership.is_some());
+        replica.adopt_network(cluster.network.clone()).await;
+        wait_for_erasure(cluster, 2).await;
+    });
+}
+
+async fn wait_for_erasure(cluster: &mut Cluster, version: u32) {
+    let is_erased = |cluster: &Cluster| {
+        let tip = cluster.get_replica(0).unwrap().get_tip();
+        cluster.servers[0].disk.keys.lock().first_version == version
+            && tip.is_none_or(|tip| tip.membership.is_none())
+    };
+    cluster.wait_until("server 0 has no keys on disk or in memory", 3000, is_erased).await;
+    assert_eq!(cluster.servers[0].disk.keys.lock().links.len(), version as usize);
+}

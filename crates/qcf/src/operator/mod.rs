@@ -1,0 +1,136 @@
+//! An operator's connection to a running network.
+
+mod readiness;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use qcf_client::{
+    core::{Core, FreshCheckpoint, Timing, Unanswered},
+    transport::{Pooling, RelayTransport},
+};
+use qcf_protocol::{Change, ChangeError, Config, Network, VerifyError};
+use tokio::time::sleep;
+
+use self::readiness::ReadinessCollector;
+use crate::describe::format_time;
+
+/// Longer than a phone's, because every server first verifies all the keys of a new roster.
+const TIMEOUT: Duration = Duration::from_secs(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Why a change has not started its epoch.
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitError {
+    /// A fresh checkpoint proves that no block will take it.
+    #[error("the change is refused: {0}")]
+    Refused(String),
+    #[error("another change started epoch {0}, so this one can never apply; propose it again")]
+    Superseded(u64),
+    #[error("the change is unconfirmed and may still apply; submitting it again is safe: {0}")]
+    Unconfirmed(#[from] Unanswered),
+}
+
+/// Uses the relays of `network`, through `socks5_proxy` if it is given. Does no I/O.
+pub fn connect_to_network(network: Network, socks5_proxy: Option<String>) -> Result<Core> {
+    ensure!(!network.get_relays().is_empty(), "the network file lists no relay");
+    let transport = Arc::new(match socks5_proxy {
+        Some(address) => RelayTransport::with_proxy(network.get_relays(), address),
+        None => RelayTransport::new(network.get_relays(), Pooling::PerOperation),
+    });
+    Ok(Core::new(network, transport, Timing { timeout: TIMEOUT, ..Timing::default() }))
+}
+
+/// Returns the configuration that `change` starts, once a verified checkpoint commits to it.
+/// Repeating it is safe. `core` must know the epoch that `change` ends.
+///
+/// A handover first waits for the new roster's members, and calls `observe` with a progress line
+/// twice a second. An error is that of `observe`, or a [`SubmitError`].
+pub async fn submit_change(
+    core: &Core,
+    mut change: Change,
+    observe: impl FnMut(&str) -> Result<()>,
+) -> Result<Config> {
+    ensure!(!change.is_legacy(), SubmitError::Refused(ChangeError::Legacy.to_string()));
+    let operation = core.start_operation();
+    let config = match collect_readiness(core, &mut change, observe).await? {
+        Some(config) => config,
+        None => tokio::select! {
+            config = operation.submit_change(&change) => config.map_err(SubmitError::from)?,
+            config = wait_for_outcome(core, &change) => config?,
+        },
+    };
+    let has_roster =
+        change.handover.as_ref().is_none_or(|handover| handover.roster == config.roster);
+    let is_applied = has_roster && config.parameters == change.proposal.parameters;
+    ensure!(is_applied, SubmitError::Superseded(config.epoch));
+    Ok(config)
+}
+
+/// Fills in `change.readiness`, unless the epoch of `change` starts first. Returns its
+/// configuration in that case.
+async fn collect_readiness(
+    core: &Core,
+    change: &mut Change,
+    mut observe: impl FnMut(&str) -> Result<()>,
+) -> Result<Option<Config>> {
+    let Some(handover) = &change.handover else { return Ok(None) };
+    let (operation, digest) = (core.start_operation(), change.proposal.compute_digest());
+    let current = core.get_network().get_config().roster.clone();
+    let mut collector = ReadinessCollector::new(digest, current, &handover.roster);
+    loop {
+        let (checkpoint, statements) =
+            tokio::join!(operation.get_fresh_checkpoint(), operation.fetch_readiness(digest));
+        let checkpoint = checkpoint.map_err(SubmitError::from)?;
+        if let Some(config) = check_outcome(&checkpoint, change)? {
+            return Ok(Some(config));
+        }
+        collector.add_statements(statements.map_err(SubmitError::from)?, checkpoint.get_time_ms());
+        observe(&collector.to_string())?;
+        if let Some(statements) = collector.get_complete_statements() {
+            change.readiness = statements;
+            return Ok(None);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn wait_for_outcome(core: &Core, change: &Change) -> Result<Config, SubmitError> {
+    let operation = core.start_operation();
+    loop {
+        if let Ok(checkpoint) = operation.get_fresh_checkpoint().await
+            && let Some(config) = check_outcome(&checkpoint, change)?
+        {
+            return Ok(config);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the configuration of the epoch of `change` if that has started, and fails if it is too
+/// late for `change`. A fresh checkpoint proves both, and a server's rejection would prove neither.
+fn check_outcome(
+    checkpoint: &FreshCheckpoint,
+    change: &Change,
+) -> Result<Option<Config>, SubmitError> {
+    let network = checkpoint.get_network();
+    if let Ok(config) = network.get_config_at(change.proposal.epoch) {
+        return Ok(Some(config.clone()));
+    }
+    let result = change.proposal.check_time(network, checkpoint.get_time_ms());
+    result.map(|()| None).map_err(|error| SubmitError::Refused(describe_lateness(network, &error)))
+}
+
+fn describe_lateness(network: &Network, error: &VerifyError) -> String {
+    match error {
+        VerifyError::Change(ChangeError::Expired { expiry_ms, .. }) => {
+            format!("the proposal expired at {}; propose it again", format_time(*expiry_ms))
+        }
+        VerifyError::Change(ChangeError::PeriodStarted { period }) => format!(
+            "it changes mailbox_bits or desks of period {period}, which started at {}; \
+            propose it again for a later period",
+            format_time(network.get_schedule().get_period_start_ms(*period))
+        ),
+        _ => error.to_string(),
+    }
+}
