@@ -6,6 +6,7 @@ pub mod cover;
 pub mod gateway;
 mod hooks;
 mod ledger;
+mod link_fetcher;
 mod process;
 pub mod registration;
 pub mod replica;

@@ -24,6 +24,7 @@ use crate::{
     config::ServerConfig,
     cover, gateway,
     hooks::{Hooks, NoHooks},
+    link_fetcher,
     registration::Registrar,
     replica::{Replica, ReplicaConfig},
     resources::{ConnectionLimits, check_key_disk},
@@ -52,6 +53,10 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         tracing::warn!(?limits, "the limit of open files is low; accepting fewer connections");
     }
     let (key_directory, vote_directory) = (config.key_directory.clone(), keys.get_vote_directory());
+    let mut known_network = network.clone();
+    for link in keys.load_links()? {
+        known_network.add_link(link).context("key_directory belongs to another network")?;
+    }
     let client_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(available_parallelism()?.get().min(MAX_CLIENT_THREAD_COUNT))
         .thread_name("qcf-clients")
@@ -83,6 +88,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
             };
             let replica =
                 Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
+            client_runtime.spawn(link_fetcher::run(known_network, replica.get_handle()));
             let clients =
                 client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), limits, hooks));
             // On a worker thread, the replica exchanges messages with the engine without waking

@@ -2,7 +2,7 @@
 
 use std::{fs, ops::Range, process::Stdio, thread};
 
-use qcf::cluster::ServerState;
+use qcf::cluster::{ServerState, kill_processes};
 use qcf_ceremony::{ChangeFile, Document, KeyDirectory, load_network};
 use qcf_client::core::{Core, Fault};
 use qcf_protocol::{Layout, Rejection, Request, Roster};
@@ -349,4 +349,36 @@ fn new_servers_vote_from_the_handover_while_another_server_is_paused() {
     let signers = signers.unwrap();
     assert!(signers.as_array().unwrap().iter().any(|index| index.as_u64() < Some(2)), "{signers}");
     assert_eq!(source.send(ADDRESS, "moved")["signers"].as_array().unwrap().len(), 5);
+}
+
+#[test]
+fn servers_that_were_stopped_through_two_reshares_erase_their_shares() {
+    let cluster = TestCluster::launch(7);
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let old_roster = &network.get_config().roster;
+    cluster.kill_servers(&[5, 6]);
+    for options in ["--remove 5 --remove 6", "--reshare"] {
+        let propose = format!("change propose --output proposal.toml {options}");
+        let proposal = run_in_cluster(&cluster, &propose).expect_json(0);
+        approve_proposal(&cluster, &proposal, &[0, 1, 2, 3, 4]);
+        join_reshare_concurrently(&cluster, 0..5);
+        run_in_cluster(&cluster, "change submit result-0.toml").expect_json(0);
+    }
+    let restart_removed_server = |index| {
+        assert!(open_keys(&cluster, index).load_roster_keys(old_roster).unwrap().is_some());
+        cluster.start_server(index).unwrap();
+        wait_for_erasure(&cluster, index, old_roster);
+        cluster.kill_servers(&[index]);
+    };
+    let relay_state = cluster.list_relays()[0].get_config_file();
+    let relay_state = qcf_relay::RelayConfig::load(&relay_state).unwrap().get_state_file();
+    wait_until("relay 0 has stored both links", || {
+        load_network(&relay_state).is_ok_and(|network| network.get_config().epoch == 2)
+    });
+
+    kill_processes(&cluster.list_relays()).unwrap();
+    restart_removed_server(5);
+    cluster.kill_servers(&[0, 1, 2, 3, 4]);
+    cluster.start_relay(0).unwrap();
+    restart_removed_server(6);
 }

@@ -1,0 +1,97 @@
+//! Fetches the chain of changes as a client does, for a server that its peers no longer accept.
+//!
+//! Servers connect only to the last two rosters. One that was stopped through later reshares would
+//! never learn that it was removed, and would keep its share. Relays and gateways answer anyone, and
+//! links verify themselves.
+
+use std::{convert::Infallible, time::Duration};
+
+use futures::future::join_all;
+use qcf_channel::{Connection, ConnectionOptions, connect_tcp};
+use qcf_client::core::Core;
+use qcf_protocol::{
+    Descriptor, Network, Request, Response,
+    oblivious::{MAX_SEALED_SIZE, REQUEST_PATH, VerifiedGatewayKey},
+};
+use rand::seq::IndexedRandom;
+use tokio::time::{sleep, timeout};
+
+use crate::ReplicaHandle;
+
+/// A server that commits nothing for this long asks for links. The interval then doubles while
+/// nobody has any.
+const MIN_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_INTERVAL: Duration = Duration::from_secs(60);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
+/// The gateways asked in one round. With a third of them faulty, 1% of the rounds fail.
+const GATEWAY_COUNT: usize = 4;
+
+/// Runs until the future is dropped. `network` is what the server knew at its start.
+pub async fn run(network: Network, replica: ReplicaHandle) -> Infallible {
+    let core = Core::with_standard_transport(network, None, None);
+    let mut interval = MIN_INTERVAL;
+    loop {
+        let height = replica.get_status().height;
+        sleep(interval).await;
+        if replica.get_status().height > height {
+            interval = MIN_INTERVAL;
+            continue;
+        }
+        if let Some(tip) = replica.get_tip() {
+            let _ = core.add_links(tip.network.list_links());
+        }
+        // Links are kept as they arrive, so a silent source only delays the end of the round.
+        let _ = timeout(ROUND_TIMEOUT, fetch_links(&core, &replica)).await;
+        interval = match pass_links(&core, &replica).await {
+            true => MIN_INTERVAL,
+            false => (2 * interval).min(MAX_INTERVAL),
+        };
+    }
+}
+
+/// Asks one relay and some gateways. The relays may have been replaced, and so may the servers.
+async fn fetch_links(core: &Core, replica: &ReplicaHandle) {
+    let network = core.get_network();
+    let config = network.get_config();
+    let gateways: Vec<_> = config.roster.members.sample(&mut rand::rng(), GATEWAY_COUNT).collect();
+    let ask_gateway = async |server| {
+        let _ = fetch_from_gateway(core, server, config.epoch + 1).await;
+        pass_links(core, replica).await;
+    };
+    let ask_relay = async {
+        let _ = core.start_operation().update_network().await;
+        pass_links(core, replica).await;
+    };
+    tokio::join!(
+        join_all(gateways.iter().map(|member| ask_gateway(&member.descriptor))),
+        ask_relay
+    );
+}
+
+async fn fetch_from_gateway(
+    core: &Core,
+    server: &Descriptor,
+    first_epoch: u64,
+) -> anyhow::Result<()> {
+    let options =
+        ConnectionOptions { max_response_bytes: MAX_SEALED_SIZE, silence_timeout: ROUND_TIMEOUT };
+    let stream = connect_tcp(&server.gateway_address).await?;
+    let connection = Connection::establish(stream, &server.identity_key, options).await?;
+    let key = VerifiedGatewayKey::decode(connection.get_greeting(), &server.identity_key)?;
+    let (sealed, opener) = key.seal_request(&Request::Transitions(first_epoch))?;
+    let answer = connection.post(REQUEST_PATH, sealed.into()).await?;
+    if let Response::Transitions(links) = opener.open_response(&answer.body)? {
+        core.add_links(links)?;
+    }
+    Ok(())
+}
+
+/// Returns whether `core` knows a later epoch than the replica does.
+async fn pass_links(core: &Core, replica: &ReplicaHandle) -> bool {
+    let network = core.get_network();
+    let is_later = network.get_config().epoch > replica.get_status().epoch;
+    if is_later {
+        replica.adopt_network(Network::clone(&network)).await;
+    }
+    is_later
+}
