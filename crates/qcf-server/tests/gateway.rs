@@ -80,5 +80,6 @@ fn create_change(address_count: usize) -> Request {
         proposal,
         approvals: Default::default(),
         handover: None,
+        readiness: Default::default(),
     }))
 }
