@@ -10,8 +10,8 @@ use qcf_protocol::{
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
 
 use crate::{
-    clients::MAX_STALL_MS,
     cluster::{Cluster, Setup},
+    limits::MAX_STALL_MS,
     transfer::preload_records,
 };
 

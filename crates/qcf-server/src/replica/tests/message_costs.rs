@@ -9,9 +9,12 @@ use std::{
 
 use bytes::Bytes;
 use qcf_consensus::{Channel, EngineEvent};
+use qcf_crypto::ed25519::Signature;
 use qcf_protocol::{
-    Address, Block, Body, Change, Checkpoint, Config, Digest, Header, Link, LogId, Page,
-    PageRequest, Parameters, ServerIndex, Submission, codec,
+    Address, Block, Body, Change, Checkpoint, Config, Digest, Header, Link, LogId, Nonce, Page,
+    PageRequest, Parameters, ServerIndex, Submission,
+    change::readiness::{MemberState, Readiness},
+    codec,
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_MAILBOX_BITS},
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
@@ -187,6 +190,12 @@ impl Scenario<'_> {
             }
             MessageKind::EpochEnd => {
                 let message = RecoveryMessage::EpochEnd(Box::new(self.forge_checkpoint()));
+                (Channel::Recovery, encode_message(&message))
+            }
+            MessageKind::Readiness => {
+                let state = MemberState::Ready { time_ms: 0, run_nonce: Nonce([0; 32]) };
+                let readiness = Readiness { state, signature: Signature([0; 64]) };
+                let message = RecoveryMessage::Readiness(Digest([0; 32]), readiness);
                 (Channel::Recovery, encode_message(&message))
             }
             MessageKind::Query(kind) => (

@@ -12,10 +12,13 @@ use std::{
 use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use futures::StreamExt;
-use qcf_ceremony::RosterKeys;
+use qcf_ceremony::{PendingHandover, RosterKeys};
 use qcf_consensus::{Channel, Inbound, PeerKey, Tuning};
-use qcf_crypto::meter::{self, Meter};
-use qcf_protocol::{Link, Network, Roster, ServerIndex};
+use qcf_crypto::{
+    ed25519::SigningKey,
+    meter::{self, Meter},
+};
+use qcf_protocol::{Config, Link, Network, Roster, ServerIndex};
 use tempfile::TempDir;
 
 use super::{
@@ -141,6 +144,14 @@ impl KeySource for FixedKeys {
 
     fn erase_retired_keys(&self, _current: &Roster) -> anyhow::Result<()> {
         Ok(())
+    }
+
+    fn refresh_handover(
+        &self,
+        _config: &Config,
+        _time_ms: u64,
+    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
+        Ok(None)
     }
 
     fn load_links(&self) -> anyhow::Result<Vec<Link>> {
