@@ -1,6 +1,6 @@
 //! A small cluster of unmodified processes in a temporary directory.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use qcf::cluster::{Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, Topology};
@@ -21,6 +21,8 @@ pub const SERVER_COUNT: usize = 4;
 pub struct TemporaryCluster {
     pub cluster: Cluster,
     pub network: Network,
+    /// Runs `qcf`.
+    pub program: Program,
     _guard: Guard,
     _ports: Option<PortRange>,
     directory: TempDir,
@@ -45,7 +47,7 @@ impl TemporaryCluster {
         let spec = ClusterSpec {
             parameters,
             relay_delay_ms: 0,
-            qcf_program: Some(program),
+            qcf_program: Some(program.clone()),
             ..ClusterSpec::default()
         };
         let cluster = Cluster::create(
@@ -55,7 +57,7 @@ impl TemporaryCluster {
         )?;
         cluster.start(|_| Ok(()))?;
         let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file())?;
-        Ok(Self { cluster, network, _guard: guard, _ports: ports, directory })
+        Ok(Self { cluster, network, program, _guard: guard, _ports: ports, directory })
     }
 
     /// Returns a transport whose operations share their connections.
@@ -65,8 +67,12 @@ impl TemporaryCluster {
 
     /// Returns a client with a new profile in the cluster's `profiles` directory.
     pub fn create_client(&self, core: &Core, name: &str) -> Result<Client> {
-        let profile = Profile::open(self.directory.path().join("profiles").join(name), None)?;
+        let profile = Profile::open(self.get_profile_directory(name), None)?;
         Ok(Client::new(core.clone(), profile)?.with_thread_count(1))
+    }
+
+    pub fn get_profile_directory(&self, name: &str) -> PathBuf {
+        self.directory.path().join("profiles").join(name)
     }
 
     pub fn watch_maildir(&self, address: &Address) -> MaildirCodes {

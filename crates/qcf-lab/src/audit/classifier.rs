@@ -64,6 +64,16 @@ impl Auc {
     }
 }
 
+/// Returns the count, minimum, maximum and sum.
+pub fn summarize(values: impl Iterator<Item = f32>) -> [f32; 4] {
+    values
+        .map(|value| [1.0, value, value, value])
+        .reduce(|left, right| {
+            [left[0] + 1.0, left[1].min(right[1]), left[2].max(right[2]), left[3] + right[3]]
+        })
+        .unwrap_or([0.0, -1.0, -1.0, -1.0])
+}
+
 /// Returns each value's quantile bin. Equal values share a bin.
 fn bin_values(values: Vec<f32>) -> Vec<u8> {
     let mut sorted = values.clone();

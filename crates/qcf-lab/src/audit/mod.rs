@@ -2,8 +2,10 @@
 //! method.
 
 mod classifier;
+mod crafted;
 mod cursors;
 mod experiment;
+mod link_tap;
 mod linkability;
 mod plot;
 mod registration;
@@ -44,6 +46,8 @@ const MIN_CONTROL_PAIR_COUNT: usize = 50;
 pub struct AuditOptions {
     pub pair_count: usize,
     pub registration_pair_count: usize,
+    pub crafted_pair_count: usize,
+    pub crafted_record_count: usize,
     pub base_port: Option<u16>,
 }
 
@@ -58,6 +62,7 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
     // Proof of work depends on nothing secret, and would only add noise to the times.
     let parameters = Parameters {
         overall_allowance_per_s: 1_000_000,
+        mailbox_allowance_per_s: 1_000_000,
         challenge_difficulty: 4,
         ..Parameters::new(reference::MAILBOX_BITS)
     };
@@ -105,10 +110,15 @@ async fn run_experiments(
     let leaky = Experiment { pair_count: control_pair_count, is_leaky: true, ..real.clone() };
 
     let phones = real.create_phones((options.pair_count / 25).clamp(16, 400)).await?;
-    let (results, has_identical_sizes) =
+    let (mut results, has_identical_sizes) =
         run_variant(&real, &phones, options.registration_pair_count, report_progress).await?;
-    let (controls, _) =
+    let (mut controls, _) =
         run_variant(&leaky, &phones, MIN_CONTROL_PAIR_COUNT, report_progress).await?;
+    report_progress("Recording fetches of crafted records");
+    let crafted = Experiment { pair_count: options.crafted_pair_count, ..real };
+    let [result, control] = crafted.observe_crafted_records(options.crafted_record_count).await?;
+    results.0.extend(result.0);
+    controls.0.extend(control.0);
     let questions = results
         .0
         .into_iter()

@@ -18,6 +18,7 @@ use qcf_client::transport::{
 use qcf_protocol::{Descriptor, EpochRange, Network, Record, Request, ServerIndex};
 use tokio::time::Instant;
 
+use super::classifier::summarize;
 use crate::temporary_cluster::SERVER_COUNT;
 
 const KIND_COUNT: usize = 5;
@@ -200,14 +201,4 @@ impl Call {
             _ => 4,
         }
     }
-}
-
-/// Returns the count, minimum, maximum and sum.
-fn summarize(values: impl Iterator<Item = f32>) -> [f32; 4] {
-    values
-        .map(|value| [1.0, value, value, value])
-        .reduce(|left, right| {
-            [left[0] + 1.0, left[1].min(right[1]), left[2].max(right[2]), left[3] + right[3]]
-        })
-        .unwrap_or([0.0, -1.0, -1.0, -1.0])
 }

@@ -16,6 +16,12 @@ pub struct Arguments {
     /// 10]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
     registration_pairs: Option<u32>,
+    /// The pairs of fetches after crafted records, each a process of its own [default: PAIRS / 10]
+    #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
+    crafted_pairs: Option<u32>,
+    /// The records that are crafted for one address
+    #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(3..=10_000))]
+    crafted_records: u32,
     /// Write the plot of linkability against relay delay and load
     #[arg(long, value_name = "FILE.svg")]
     plot: Option<PathBuf>,
@@ -25,12 +31,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    let get_costly_pair_count =
+        |count: Option<u32>| count.unwrap_or(arguments.pairs / 10).max(50) as usize;
     let audit = run_audit(&AuditOptions {
         pair_count: arguments.pairs as usize,
-        registration_pair_count: arguments
-            .registration_pairs
-            .unwrap_or(arguments.pairs / 10)
-            .max(50) as usize,
+        registration_pair_count: get_costly_pair_count(arguments.registration_pairs),
+        crafted_pair_count: get_costly_pair_count(arguments.crafted_pairs),
+        crafted_record_count: arguments.crafted_records as usize,
         base_port: arguments.base_port,
     })?;
     if let Some(path) = &arguments.plot {
