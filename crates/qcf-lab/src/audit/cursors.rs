@@ -9,10 +9,7 @@ use qcf_protocol::{Address, LogId, PageRequest, Request, constants::CURSOR_ALIGN
 use rand::rngs::StdRng;
 use serde::Serialize;
 
-use super::{
-    experiment::{Experiment, Results, TrialQueue},
-    tap::record_calls,
-};
+use super::experiment::{Experiment, Results, TrialQueue};
 
 /// The reference mailbox: its phones, and the mean time between the fetches of each.
 const PHONE_COUNT: u32 = 977;
@@ -61,9 +58,8 @@ impl Experiment<'_> {
                     cursors: [(log.period, cursor)].into(),
                     ..FetchPlan::new(selector.clone())
                 };
-                let (result, view) =
-                    record_calls(Duration::ZERO, self.fetch_from(&plan, log, length)).await;
-                result?;
+                let fetch = self.fetch_from(&plan, log, length);
+                let view = self.tap.record_operation(Duration::ZERO, Duration::ZERO, fetch).await?;
                 trials.push((is_second_phone, view.extract_features()));
             }
             Ok(trials)

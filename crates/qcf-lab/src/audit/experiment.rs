@@ -1,13 +1,16 @@
 //! What the experiments share: the variant under test, the order of trials, and the results.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use qcf_client::Core;
 use rand::seq::SliceRandom;
 
-use super::classifier::{Auc, REFERENCE_PAIR_COUNT, Samples};
+use super::{
+    classifier::{Auc, REFERENCE_PAIR_COUNT, Samples},
+    tap::Tap,
+};
 use crate::temporary_cluster::TemporaryCluster;
 
 /// The delay of a control's directory lookup at 10,000 pairs. Fewer pairs need a longer one.
@@ -16,7 +19,8 @@ const LOOKUP_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Experiment<'a> {
     pub cluster: &'a TemporaryCluster,
-    /// Its transport is a [`Tap`](super::tap::Tap).
+    pub tap: Arc<Tap>,
+    /// Its transport is `tap`.
     pub core: Core,
     pub pair_count: usize,
     /// Selects the positive controls: variants of the client or server with a deliberate leak.

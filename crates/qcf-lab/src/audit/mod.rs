@@ -96,15 +96,15 @@ async fn run_experiments(
     options: &AuditOptions,
     report_progress: &impl Fn(&str),
 ) -> Result<(Vec<Question>, bool)> {
-    let tap = Tap { inner: cluster.create_transport(), network: cluster.network.clone() };
+    let tap = Arc::new(Tap::new(cluster.create_transport(), cluster.network.clone()));
     // The cluster is saturated, and an operation that times out would end the audit.
     let timing = Timing {
         round_trip: Duration::from_millis(300),
         timeout: Duration::from_secs(60),
         ..Timing::default()
     };
-    let core = Core::new(cluster.network.clone(), Arc::new(tap), timing);
-    let real = Experiment { cluster, core, pair_count: options.pair_count, is_leaky: false };
+    let core = Core::new(cluster.network.clone(), tap.clone(), timing);
+    let real = Experiment { cluster, tap, core, pair_count: options.pair_count, is_leaky: false };
     let control_pair_count =
         (options.pair_count / PAIRS_PER_CONTROL_PAIR).max(MIN_CONTROL_PAIR_COUNT);
     let leaky = Experiment { pair_count: control_pair_count, is_leaky: true, ..real.clone() };

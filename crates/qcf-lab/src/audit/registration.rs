@@ -1,6 +1,6 @@
 //! The experiments on registration: has this address been registered before?
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use qcf_client::register::{Proof, RegisterOptions};
@@ -14,7 +14,6 @@ use qcf_protocol::{
 
 use super::{
     experiment::{Experiment, Results, TrialQueue},
-    tap::record_calls,
     traffic::{Phone, list_addresses},
 };
 use crate::temporary_cluster::SERVER_COUNT;
@@ -34,12 +33,9 @@ impl Experiment<'_> {
                 if !is_repeated {
                     address = addresses.next().expect("the list is infinite");
                 }
-                let (result, view) = record_calls(
-                    self.get_lookup_delay(is_repeated),
-                    self.register_address(&address),
-                )
-                .await;
-                result?;
+                let (delay, registration) =
+                    (self.get_lookup_delay(is_repeated), self.register_address(&address));
+                let view = self.tap.record_operation(Duration::ZERO, delay, registration).await?;
                 trials.push((is_repeated, view.extract_features()));
             }
             Ok(trials)
@@ -57,20 +53,17 @@ impl Experiment<'_> {
             while let Some(is_registered) = queue.pop() {
                 let request =
                     self.create_challenge(&phone.addresses[usize::from(!is_registered)], time_s)?;
-                let (operation, server) = (
-                    self.core.start_operation(),
-                    rand::random_range(0..SERVER_COUNT as ServerIndex),
-                );
-                let (response, view) = record_calls(
-                    self.get_lookup_delay(is_registered),
-                    operation.call(server, &request),
-                )
-                .await;
-                let response = response?;
-                ensure!(
-                    response == Response::Registration(RegistrationResponse::Accepted),
-                    "a challenge was answered with {response:?}"
-                );
+                let server = rand::random_range(0..SERVER_COUNT as ServerIndex);
+                let call = async {
+                    let response = self.core.start_operation().call(server, &request).await?;
+                    ensure!(
+                        response == Response::Registration(RegistrationResponse::Accepted),
+                        "a challenge was answered with {response:?}"
+                    );
+                    Ok(())
+                };
+                let delay = self.get_lookup_delay(is_registered);
+                let view = self.tap.record_operation(Duration::ZERO, delay, call).await?;
                 trials.push((is_registered, view.extract_features()));
             }
             Ok(trials)

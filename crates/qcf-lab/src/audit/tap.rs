@@ -1,8 +1,8 @@
-//! Records every call of an operation, between the real client and the real transport.
+//! Records one operation of the real client twice: its TCP connections, and its calls in the clear.
 //!
-//! The recording holds more than any one party sees: the opened requests to all servers, grouped by
-//! operation, with times that no relay delay has blurred. A distinguisher that fails on it fails on
-//! the view of f servers, of a relay and of a source.
+//! The recording holds more than any one party sees: the link with its closes, and the opened
+//! requests to all servers, with times that no relay delay has blurred. A distinguisher that fails
+//! on it fails on the view of a provider, of f servers, of a relay and of a source.
 
 use std::{
     collections::BTreeSet,
@@ -10,15 +10,19 @@ use std::{
     time::Duration,
 };
 
+use anyhow::{Result, ensure};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use qcf_client::transport::{
-    OperationContext, RelayTransport, Transport, TransportError, TransportResponse,
+    OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
 };
 use qcf_protocol::{Descriptor, EpochRange, Network, Record, Request, ServerIndex};
 use tokio::time::Instant;
 
-use super::classifier::summarize;
+use super::{
+    classifier::summarize,
+    link_tap::{LinkTap, LinkView},
+};
 use crate::temporary_cluster::SERVER_COUNT;
 
 const KIND_COUNT: usize = 5;
@@ -27,19 +31,26 @@ tokio::task_local! {
     static RECORDER: Arc<Recorder>;
 }
 
+/// A transport on which [`Self::record_operation`] sees everything.
 pub struct Tap {
-    pub inner: Arc<RelayTransport>,
-    pub network: Network,
+    /// Carries the calls that are not recorded.
+    shared_transport: Arc<RelayTransport>,
+    network: Network,
+    idle_link_taps: Mutex<Vec<LinkTap>>,
 }
 
-/// The calls of one operation, in the order of their starts.
-#[derive(Default)]
-pub struct View(Vec<Call>);
+pub struct View {
+    /// In the order of their starts.
+    calls: Vec<Call>,
+    link: LinkView,
+}
 
 struct Recorder {
+    /// Connects through a [`LinkTap`], as the shipped client connects to a relay.
+    transport: Arc<RelayTransport>,
     calls: Mutex<Vec<Call>>,
     idle_time: Duration,
-    /// `idle_time` after the first call.
+    /// `idle_time` after the first use of the transport.
     release_time: OnceLock<Instant>,
     lookup_delay: Duration,
 }
@@ -53,35 +64,63 @@ struct Call {
     response: Option<(Instant, usize)>,
 }
 
-/// Runs `future` and returns the calls that it made through a [`Tap`].
-///
-/// A nonzero `lookup_delay` is a positive control: a server that is slower for an address that it
-/// finds in a directory.
-pub async fn record_calls<T>(lookup_delay: Duration, future: impl Future<Output = T>) -> (T, View) {
-    record_calls_after(Duration::ZERO, lookup_delay, future).await
-}
+impl Tap {
+    pub fn new(shared_transport: Arc<RelayTransport>, network: Network) -> Self {
+        Self { shared_transport, network, idle_link_taps: Mutex::default() }
+    }
 
-/// Like [`record_calls`], with the first calls held for `idle_time`, as if the user had started
-/// later.
-pub async fn record_calls_after<T>(
-    idle_time: Duration,
-    lookup_delay: Duration,
-    future: impl Future<Output = T>,
-) -> (T, View) {
-    let recorder = Arc::new(Recorder {
-        calls: Mutex::default(),
-        idle_time,
-        release_time: OnceLock::new(),
-        lookup_delay,
-    });
-    let output = RECORDER.scope(recorder.clone(), future).await;
-    (output, View(std::mem::take(&mut recorder.calls.lock())))
+    /// Runs `operation`, and returns what it did on this transport.
+    ///
+    /// Its start is held for `idle_time`, as if the user had started later. A nonzero
+    /// `lookup_delay` is a positive control: a server that is slower for an address that it finds
+    /// in a directory.
+    pub async fn record_operation(
+        &self,
+        idle_time: Duration,
+        lookup_delay: Duration,
+        operation: impl Future<Output = Result<()>>,
+    ) -> Result<View> {
+        let idle_link_tap = self.idle_link_taps.lock().pop();
+        let link_tap = match idle_link_tap {
+            Some(link_tap) => link_tap,
+            None => LinkTap::start(&self.network).await?,
+        };
+        let recorder = Arc::new(Recorder {
+            transport: Arc::new(RelayTransport::new(
+                link_tap.network.get_relays(),
+                Pooling::PerOperation,
+            )),
+            calls: Mutex::default(),
+            idle_time,
+            release_time: OnceLock::new(),
+            lookup_delay,
+        });
+        RECORDER.scope(recorder.clone(), operation).await?;
+        let link = link_tap.take_view().await;
+        ensure!(!link.is_empty(), "an operation did not pass the tap");
+        self.idle_link_taps.lock().push(link_tap);
+        let calls = std::mem::take(&mut *recorder.calls.lock());
+        Ok(View { calls, link })
+    }
+
+    /// Waits until the current operation may start.
+    async fn acquire_transport(&self) -> Arc<RelayTransport> {
+        let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
+            return self.shared_transport.clone();
+        };
+        let release_time =
+            *recorder.release_time.get_or_init(|| Instant::now() + recorder.idle_time);
+        if Instant::now() < release_time {
+            tokio::time::sleep_until(release_time).await;
+        }
+        recorder.transport.clone()
+    }
 }
 
 #[async_trait]
 impl Transport for Tap {
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
-        self.inner.connect(context).await
+        self.acquire_transport().await.connect(context).await
     }
 
     async fn fetch_transitions(
@@ -89,7 +128,7 @@ impl Transport for Tap {
         epochs: EpochRange,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        self.inner.fetch_transitions(epochs, context).await
+        self.acquire_transport().await.fetch_transitions(epochs, context).await
     }
 
     async fn call(
@@ -98,14 +137,10 @@ impl Transport for Tap {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
+        let transport = self.acquire_transport().await;
         let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
-            return self.inner.call(server, request, context).await;
+            return transport.call(server, request, context).await;
         };
-        let release_time =
-            *recorder.release_time.get_or_init(|| Instant::now() + recorder.idle_time);
-        if Instant::now() < release_time {
-            tokio::time::sleep_until(release_time).await;
-        }
         let index = {
             let mut calls = recorder.calls.lock();
             calls.push(Call {
@@ -122,7 +157,7 @@ impl Transport for Tap {
             });
             calls.len() - 1
         };
-        let reply = self.inner.call(server, request, context).await?;
+        let reply = transport.call(server, request, context).await?;
         if !recorder.lookup_delay.is_zero()
             && matches!(request, Request::Submit(_) | Request::Registration(_))
         {
@@ -135,14 +170,16 @@ impl Transport for Tap {
 }
 
 impl View {
-    /// Returns the counts, sizes, times, servers and positions of the calls. Every view gives the
+    /// Returns the link's features, and the counts, sizes, times, servers and positions of the
+    /// calls. Every view gives the
     /// same number of features, with -1 for an absent one.
     pub fn extract_features(&self) -> Vec<f32> {
-        let origin = self.0.first().map_or_else(Instant::now, |call| call.start);
+        let origin = self.calls.first().map_or_else(Instant::now, |call| call.start);
         let to_seconds = |time: Instant| (time - origin).as_secs_f32();
-        let mut features = vec![self.0.len() as f32];
+        let mut features = self.link.extract_features();
+        features.push(self.calls.len() as f32);
         for kind in 0..KIND_COUNT {
-            let calls = || self.0.iter().filter(move |call| call.get_kind() == kind);
+            let calls = || self.calls.iter().filter(move |call| call.get_kind() == kind);
             let responses = || calls().filter_map(|call| Some((call, call.response?)));
             features.extend(summarize(calls().map(|call| to_seconds(call.start))));
             features.extend(summarize(calls().map(|call| call.request_size as f32)));
@@ -159,7 +196,7 @@ impl View {
             );
         }
         let pages = || {
-            self.0.iter().filter_map(|call| match call.request {
+            self.calls.iter().filter_map(|call| match call.request {
                 Request::Page(page) => Some(page),
                 _ => None,
             })
@@ -171,11 +208,11 @@ impl View {
 
     /// Returns each distinct pair of request and response size.
     pub fn list_sizes(&self) -> BTreeSet<(usize, usize)> {
-        self.0.iter().filter_map(|call| Some((call.request_size, call.response?.1))).collect()
+        self.calls.iter().filter_map(|call| Some((call.request_size, call.response?.1))).collect()
     }
 
     pub fn find_record(&self) -> Option<Record> {
-        self.0.iter().find_map(|call| match &call.request {
+        self.calls.iter().find_map(|call| match &call.request {
             Request::Submit(submission) => Some(submission.record),
             _ => None,
         })
@@ -184,7 +221,7 @@ impl View {
     /// Returns the seconds from the latest earlier response to `call`, which is the client's own
     /// time.
     fn measure_reaction_time(&self, call: &Call) -> f32 {
-        let ends = self.0.iter().filter_map(|other| Some(other.response?.0));
+        let ends = self.calls.iter().filter_map(|other| Some(other.response?.0));
         ends.filter(|end| *end <= call.start)
             .max()
             .map_or(-1.0, |end| (call.start - end).as_secs_f32())

@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use super::{
     classifier::Samples,
     experiment::{Experiment, Results, TrialQueue},
-    tap::{View, record_calls, record_calls_after},
+    tap::View,
 };
 
 /// The phones share a processor that is busiest after each block. Without a random pause of about
@@ -141,9 +141,8 @@ impl Experiment<'_> {
         while let Some(kind) = queue.pop() {
             let idle_time = MAX_IDLE_TIME.mul_f64(rand::random());
             let delay = self.get_lookup_delay(kind == Kind::ToRegistered);
-            let (result, view) =
-                record_calls_after(idle_time, delay, self.send_record(phone, kind)).await;
-            result?;
+            let view =
+                self.tap.record_operation(idle_time, delay, self.send_record(phone, kind)).await?;
             let mut fetches = Vec::new();
             if matches!(kind, Kind::ToRegistered | Kind::ToUnregistered) {
                 fetches = self
@@ -202,8 +201,7 @@ impl Experiment<'_> {
             }
             Ok(())
         };
-        let (result, view) = record_calls(self.get_lookup_delay(false), fetch).await;
-        result.map(|()| view)
+        self.tap.record_operation(Duration::ZERO, Duration::ZERO, fetch).await
     }
 
     /// Returns one notice for each cover record, with that record's expiry.
