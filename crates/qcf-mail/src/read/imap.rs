@@ -21,7 +21,8 @@ use crate::{
     tls::{Stream, TlsClient},
 };
 
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A login through a proxy takes about 10 round trips, and a round trip up to 6 s.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(90);
 /// Newest matching messages that one poll reads from a folder.
 const MAX_MESSAGES_PER_POLL: usize = 1000;
 /// Bytes fetched of each message. A challenge mail with its transit headers has about 10 kB.
@@ -83,8 +84,14 @@ pub struct ImapReader {
 }
 
 impl ImapReader {
-    pub async fn connect(config: &ImapConfig) -> Result<Self, ImapError> {
-        timeout(OPERATION_TIMEOUT, Self::log_in(config)).await.map_err(|_| ImapError::Timeout)?
+    /// Logs in on the connection that `dial` makes to the server, directly or through a proxy.
+    pub async fn connect(
+        config: &ImapConfig,
+        dial: impl Future<Output = io::Result<TcpStream>>,
+    ) -> Result<Self, ImapError> {
+        timeout(OPERATION_TIMEOUT, Self::log_in(config, dial))
+            .await
+            .map_err(|_| ImapError::Timeout)?
     }
 
     /// Returns the codes of the challenge mails that arrived since the last call. After an error,
@@ -98,8 +105,14 @@ impl ImapReader {
         Ok(codes)
     }
 
-    async fn log_in(config: &ImapConfig) -> Result<Self, ImapError> {
-        let client = open_connection(config).await?;
+    async fn log_in(
+        config: &ImapConfig,
+        dial: impl Future<Output = io::Result<TcpStream>>,
+    ) -> Result<Self, ImapError> {
+        if config.tls == TlsMode::None && !is_loopback_host(&config.host) {
+            return Err(ImapError::TlsRequired);
+        }
+        let client = open_connection(config, dial.await?).await?;
         let mut session =
             client.login(&config.username, &*config.password).await.map_err(|e| match e.0 {
                 Error::No(_) | Error::Validate(_) => ImapError::LoginRefused,
@@ -143,14 +156,16 @@ impl ImapReader {
     }
 }
 
-async fn open_connection(config: &ImapConfig) -> Result<Client<Box<dyn Stream>>, ImapError> {
-    let is_loopback =
-        config.host == "localhost" || config.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-    if config.tls == TlsMode::None && !is_loopback {
-        return Err(ImapError::TlsRequired);
-    }
-    let mut stream: Box<dyn Stream> =
-        Box::new(TcpStream::connect((config.host.as_str(), config.port)).await?);
+/// Returns whether `host`, a name or an IP address, is this machine.
+pub fn is_loopback_host(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+async fn open_connection(
+    config: &ImapConfig,
+    socket: TcpStream,
+) -> Result<Client<Box<dyn Stream>>, ImapError> {
+    let mut stream: Box<dyn Stream> = Box::new(socket);
     if config.tls == TlsMode::Implicit {
         stream = start_tls(config, stream).await?;
     }

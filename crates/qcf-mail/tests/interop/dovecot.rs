@@ -87,7 +87,7 @@ async fn codes_are_read_from_dovecot() {
         (TlsMode::Starttls, plain_port),
         (TlsMode::None, plain_port),
     ] {
-        let mut reader = ImapReader::connect(&build_config(tls, port)).await.unwrap();
+        let mut reader = connect(&build_config(tls, port)).await.unwrap();
         assert_eq!(reader.read_new_codes().await.unwrap(), [build_code(0), build_code(1)].into());
         assert!(reader.read_new_codes().await.unwrap().is_empty());
         readers.push(reader);
@@ -98,10 +98,15 @@ async fn codes_are_read_from_dovecot() {
 
     let build_default = || build_config(TlsMode::Implicit, tls_port);
     let config = ImapConfig { folders: vec!["Absent".into()], ..build_default() };
-    let result = ImapReader::connect(&config).await.unwrap().read_new_codes().await;
+    let result = connect(&config).await.unwrap().read_new_codes().await;
     assert!(matches!(result, Err(ImapError::UnknownFolder(_))));
     let config = ImapConfig { ca_file: None, ..build_default() };
-    assert!(matches!(ImapReader::connect(&config).await, Err(ImapError::Tls(_))));
+    assert!(matches!(connect(&config).await, Err(ImapError::Tls(_))));
     let config = ImapConfig { password: "wrong".to_owned().into(), ..build_default() };
-    assert!(matches!(ImapReader::connect(&config).await, Err(ImapError::LoginRefused)));
+    assert!(matches!(connect(&config).await, Err(ImapError::LoginRefused)));
+}
+
+async fn connect(config: &ImapConfig) -> Result<ImapReader, ImapError> {
+    ImapReader::connect(config, tokio::net::TcpStream::connect((config.host.as_str(), config.port)))
+        .await
 }

@@ -1,6 +1,13 @@
 //! Output and exit codes that all commands share, and the commands that need no network.
 
+use std::{
+    io::{Read, Write},
+    net::TcpListener,
+};
+
 use crate::harness::{QcfCommand, run_qcf};
+
+const NETWORK_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/network.toml");
 
 #[test]
 fn argument_errors_are_one_json_object() {
@@ -46,10 +53,7 @@ fn utf16_note_and_new_passphrase_are_refused() {
     let utf16: Vec<u8> = "open sesame".encode_utf16().flat_map(u16::to_le_bytes).collect();
     std::fs::write(&file, &utf16).unwrap();
     let build_command = |arguments| QcfCommand::new(arguments).with_option("--profile", &profile);
-    let send = build_command(&["send", "ada@news.example"]).with_option(
-        "--network",
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/network.toml"),
-    );
+    let send = build_command(&["send", "ada@news.example"]).with_option("--network", NETWORK_FILE);
     send.with_stdin(&utf16).run_json().expect_error(2, "UTF-16");
     let _ = std::fs::remove_dir_all(&profile);
     for (arguments, option) in
@@ -77,4 +81,31 @@ fn huge_configuration_file_is_refused_unread() {
         let command = QcfCommand::new(arguments).with_option("--config", file.path());
         command.run_json().expect_error(2, "more than 1048576 bytes");
     }
+}
+
+#[test]
+fn imap_is_reached_only_through_the_proxy() {
+    let directory = tempfile::tempdir().unwrap();
+    let [proxy, imap] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let imap_port = imap.local_addr().unwrap().port();
+    let command = QcfCommand::new(&["register", "ada@news.example", "--imap", "localhost"])
+        .with_option("--imap-port", imap_port.to_string())
+        .with_option("--socks5", proxy.local_addr().unwrap().to_string())
+        .with_option("--network", NETWORK_FILE)
+        .with_option("--profile", directory.path())
+        .with_variable("QCF_IMAP_PASSWORD", "secret");
+    let proxy_thread = std::thread::spawn(move || {
+        let (mut stream, _) = proxy.accept().unwrap();
+        let mut message = [0; 512];
+        assert!(stream.read(&mut message).unwrap() > 0);
+        // Selects no authentication.
+        stream.write_all(&[5, 0]).unwrap();
+        let size = stream.read(&mut message).unwrap();
+        message[..size].to_vec()
+    });
+    command.run_json().expect_error(1, "SOCKS5 proxy");
+    let connect_by_name = [&[5, 1, 0, 3, 9][..], b"localhost", &imap_port.to_be_bytes()].concat();
+    assert_eq!(proxy_thread.join().unwrap(), connect_by_name);
+    imap.set_nonblocking(true).unwrap();
+    assert!(imap.accept().is_err());
 }

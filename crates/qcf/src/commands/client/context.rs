@@ -37,7 +37,7 @@ pub struct ClientArguments {
     #[command(flatten)]
     pub profile: ProfileArguments,
     #[command(flatten)]
-    proxy: ProxyArguments,
+    pub proxy: ProxyArguments,
     /// The round trip to a server on a fast link, which sets the hedging delays. A slower link is
     /// measured and needs no setting [default: 100]
     #[arg(long, env = "QCF_ROUND_TRIP_MS", value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=10_000))]

@@ -1,18 +1,20 @@
 //! Challenge codes from an IMAP account.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use async_trait::async_trait;
 use clap::{Args, ValueEnum};
 use qcf_client::{
     Address,
     register::{Code, CodeSource, SourceError},
+    transport::Socks5Dialer,
 };
 use qcf_mail::{
     TlsMode,
-    read::imap::{ImapConfig, ImapError, ImapReader},
+    read::imap::{ImapConfig, ImapError, ImapReader, is_loopback_host},
 };
+use tokio::net::TcpStream;
 
 use crate::{
     commands::client::input::{prompt_passphrase, read_passphrase},
@@ -55,12 +57,26 @@ enum Tls {
 
 pub struct ImapCodes {
     config: ImapConfig,
+    proxy: Option<Socks5Dialer>,
     reader: ImapReader,
 }
 
 impl ImapArguments {
     /// Logs in to `host`, so that a wrong password is reported before any mail is requested.
-    pub async fn connect(&self, host: &str, address: &Address) -> Result<ImapCodes, CommandError> {
+    pub async fn connect(
+        &self,
+        host: &str,
+        address: &Address,
+        proxy_address: Option<&str>,
+    ) -> Result<ImapCodes, CommandError> {
+        let is_proxy_remote = proxy_address
+            .and_then(|address| address.rsplit_once(':'))
+            .is_some_and(|(host, _)| !is_loopback_host(host.trim_matches(['[', ']'])));
+        if matches!(self.imap_tls, Tls::None) && is_proxy_remote {
+            return Err(CommandError::bad_input(anyhow!(
+                "--imap-tls none would expose the password on its way to the proxy"
+            )));
+        }
         let hint =
             format!("no IMAP password: pass --imap-password-file FILE or set {PASSWORD_VARIABLE}");
         let password = read_passphrase(self.imap_password_file.as_deref(), PASSWORD_VARIABLE)?;
@@ -78,12 +94,17 @@ impl ImapArguments {
             password: password.map_or_else(|| prompt_passphrase("IMAP password: ", &hint), Ok)?,
             folders: self.imap_folder.clone(),
         };
-        let result = ImapReader::connect(&config).await;
+        let proxy = proxy_address.map(|address| Socks5Dialer::new(address.to_owned()));
+        let result = connect_reader(&config, proxy.as_ref()).await;
         let exit =
             if result.as_ref().is_err_and(is_temporary) { Exit::Failed } else { Exit::BadInput };
         let reader = result
             .with_context(|| format!("cannot use the IMAP server {host}, port {}", config.port));
-        Ok(ImapCodes { reader: reader.map_err(|error| CommandError::new(exit, error))?, config })
+        Ok(ImapCodes {
+            reader: reader.map_err(|error| CommandError::new(exit, error))?,
+            config,
+            proxy,
+        })
     }
 }
 
@@ -93,7 +114,7 @@ impl CodeSource for ImapCodes {
         loop {
             let codes = match self.reader.read_new_codes().await {
                 Err(error) if is_temporary(&error) => {
-                    self.reader = ImapReader::connect(&self.config).await?;
+                    self.reader = connect_reader(&self.config, self.proxy.as_ref()).await?;
                     self.reader.read_new_codes().await?
                 }
                 result => result?,
@@ -104,6 +125,23 @@ impl CodeSource for ImapCodes {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// With a `proxy`, this machine neither connects to the server nor resolves its name.
+async fn connect_reader(
+    config: &ImapConfig,
+    proxy: Option<&Socks5Dialer>,
+) -> Result<ImapReader, ImapError> {
+    let ImapConfig { host, port, .. } = config;
+    let dial = async {
+        let Some(proxy) = proxy else { return TcpStream::connect((host.as_str(), *port)).await };
+        let target = match host.parse() {
+            Ok(ip) => SocketAddr::new(ip, *port).to_string(),
+            Err(_) => format!("{host}:{port}"),
+        };
+        proxy.connect(&target).await.map_err(io::Error::other)
+    };
+    ImapReader::connect(config, dial).await
 }
 
 fn is_temporary(error: &ImapError) -> bool {

@@ -53,8 +53,14 @@ pub fn run(arguments: Arguments) -> CommandResult {
         restart: arguments.restart,
     };
     block_on(async {
-        let mut source =
-            arguments.proof.open_source(&address, &client.get_core().get_network()).await?;
+        let mut source = arguments
+            .proof
+            .open_source(
+                &address,
+                &client.get_core().get_network(),
+                arguments.client.proxy.socks5.as_deref(),
+            )
+            .await?;
         let proof =
             source.as_mut().map_or(Proof::Email, |source| Proof::Challenge(source.as_mut()));
         let progress = Progress::start("waiting for a checkpoint");

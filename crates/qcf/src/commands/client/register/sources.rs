@@ -82,6 +82,7 @@ impl ProofArguments {
         &self,
         address: &Address,
         network: &Network,
+        proxy_address: Option<&str>,
     ) -> Result<Option<Box<dyn CodeSource>>, CommandError> {
         Ok(Some(if let Some(root) = &self.maildir_root {
             check_directory(root).context("invalid --maildir-root").or_bad_input()?;
@@ -92,7 +93,7 @@ impl ProofArguments {
                 .or_bad_input()?;
             Box::new(MaildirCodes::new(maildir.clone()))
         } else if let Some(host) = &self.imap {
-            Box::new(self.imap_settings.connect(host, address).await?)
+            Box::new(self.imap_settings.connect(host, address, proxy_address).await?)
         } else if !self.codes.is_empty() {
             Box::new(FixedCodes(read_paths(&self.codes).or_bad_input()?))
         } else if self.email
