@@ -11,7 +11,10 @@ use qcf_protocol::{
     registration::NamedSender,
     reply::{ReplyKey, SessionKey},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use super::Client;
 use crate::{
@@ -102,8 +105,7 @@ impl Client {
             })
         });
         let resolve_entry = |entry: OutboxEntry| async move {
-            let resolve = async { self.core.start_operation().resolve(&entry.submission).await };
-            let outcome = timeout_at(deadline, resolve).await.ok();
+            let outcome = self.resolve_entry(&entry, deadline).await?;
             has_timed_out.fetch_or(matches!(outcome, None | Some(Outcome::Unknown(_))), Relaxed);
             match outcome {
                 Some(outcome) => self.record_outcome(entry.get_id(), outcome).await.map(drop),
@@ -116,6 +118,38 @@ impl Client {
             .try_for_each_concurrent(RESOLVE_CONCURRENCY, resolve_entry);
         self.store_links_during(resolve_entries).await?;
         Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
+    }
+
+    /// Returns `None` at `deadline`. The search of the log is stored as it advances, so that the
+    /// next call continues it.
+    async fn resolve_entry(
+        &self,
+        entry: &OutboxEntry,
+        deadline: Instant,
+    ) -> Result<Option<Outcome>, Error> {
+        let id = entry.get_id();
+        let search = self.profile.run_blocking(move |profile| {
+            profile.read(|transaction| transaction.get_outcome_search(&id))
+        });
+        let search = search.await?;
+        let (sender, mut receiver) = watch::channel(search);
+        let resolve = async {
+            let operation = self.core.start_operation();
+            let on_step = move |search| _ = sender.send(search);
+            let resolve = operation.resolve_from(&entry.submission, search, on_step);
+            Ok(timeout_at(deadline, resolve).await.ok())
+        };
+        let store_steps = async {
+            while receiver.changed().await.is_ok() {
+                let search = *receiver.borrow_and_update();
+                let stored = self.profile.run_blocking(move |profile| {
+                    profile.write(|transaction| transaction.store_outcome_search(id, search))
+                });
+                stored.await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(resolve, store_steps).map(|(outcome, ())| outcome)
     }
 
     async fn send_named_request(

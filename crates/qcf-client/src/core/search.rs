@@ -12,22 +12,24 @@ use qcf_protocol::{
 
 use super::{Operation, Outcome, Refusal, Unanswered, download::Download, hedge::READ_DELAY};
 
-/// The state of a search for a time in one log. It stays valid as the log grows, so a later call
+/// The state of a search for a time or a record in one log. It stays valid as the log grows, so a later call
 /// can resume from it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PositionSearch {
-    /// 0, or an aligned position whose predecessor had expired by that time.
+    /// No earlier position holds what is searched for.
     position: u64,
     /// The distance from `position` to the next probe, a power of two. `None` before the first head.
     step: Option<u64>,
 }
 
 impl PositionSearch {
-    const FINISHED_AT_START: Self = Self { position: 0, step: Some(0) };
-
     /// Returns the position once the search has finished.
     pub fn get_result(&self) -> Option<u64> {
         self.step.filter(|step| *step < CURSOR_ALIGNMENT).map(|_| self.position)
+    }
+
+    fn finish_at(position: u64) -> Self {
+        Self { position, step: Some(0) }
     }
 }
 
@@ -53,7 +55,7 @@ impl Operation {
         let (server, snapshot) = self.run_race("a checkpoint", READ_DELAY, attempt).await?;
         let mut on_step = |search| on_step(search, snapshot.get_time_ms());
         let Some(head) = snapshot.heads.iter().find(|head| head.get_log().period == period) else {
-            on_step(PositionSearch::FINISHED_AT_START);
+            on_step(PositionSearch::finish_at(0));
             return Ok(0);
         };
         let mut download = Download::new(self);
@@ -62,9 +64,13 @@ impl Operation {
     }
 
     /// Reads the part of the log that can hold the record. Returns `None` if it has not expired.
+    ///
+    /// It continues `search`, and passes each new state to `on_step`.
     pub(super) async fn search_log(
         &self,
         submission: &Submission,
+        search: PositionSearch,
+        mut on_step: impl FnMut(PositionSearch),
     ) -> Result<Option<Outcome>, Unanswered> {
         let record = &submission.record;
         let selector = select_log(&self.get_network(), submission.log);
@@ -81,8 +87,8 @@ impl Operation {
         let expiry_ms = u64::from(record.get_expiry_s()) * 1000;
         let mut download = Download::new(self);
         download.add_source(server);
-        let (time_ms, search) = (expiry_ms.saturating_sub(lifetime_ms), PositionSearch::default());
-        let start = bisect_log(&mut download, head, time_ms, search, |_| {}).await?;
+        let time_ms = expiry_ms.saturating_sub(lifetime_ms);
+        let start = bisect_log(&mut download, head, time_ms, search, &mut on_step).await?;
         download.enqueue(head, start..head.get_length());
         while !download.is_idle() {
             let page = download.wait_for_page().await?;
@@ -99,6 +105,7 @@ impl Operation {
             {
                 break;
             }
+            on_step(PositionSearch::finish_at(page.get_positions().end));
         }
         Ok(Some(Outcome::Refused(Refusal::Expired(Box::new(snapshot)))))
     }

@@ -16,7 +16,7 @@ use qcf_protocol::{
 };
 use tokio::sync::OnceCell;
 
-use super::{Fault, Operation, Unanswered, hedge::COMMIT_DELAY};
+use super::{Fault, Operation, PositionSearch, Unanswered, hedge::COMMIT_DELAY};
 
 /// What is known of a submitted record.
 #[derive(Clone, Debug)]
@@ -65,7 +65,7 @@ impl Operation {
         let attempt = |server| self.request_receipt(server, &attempts);
         match self.run_race("a receipt", COMMIT_DELAY, attempt).await {
             Ok((_, Some(receipt))) => Outcome::Saved(Box::new(receipt)),
-            Ok((_, None)) => match self.search_log(submission).await {
+            Ok((_, None)) => match self.search_log(submission, Default::default(), drop).await {
                 Ok(Some(outcome)) => outcome,
                 Ok(None) => Outcome::Unknown(self.describe_timeout("a receipt")),
                 Err(unanswered) => Outcome::Unknown(unanswered),
@@ -94,7 +94,18 @@ impl Operation {
     /// Resolves an unknown outcome: from the verified log once the record has expired, and by
     /// submitting it again until then.
     pub async fn resolve(&self, submission: &Submission) -> Outcome {
-        match self.search_log(submission).await {
+        self.resolve_from(submission, PositionSearch::default(), drop).await
+    }
+
+    /// Like [`Self::resolve`], but continues `search` in the log and passes each new state to
+    /// `on_step`, which must return at once.
+    pub(crate) async fn resolve_from(
+        &self,
+        submission: &Submission,
+        search: PositionSearch,
+        on_step: impl FnMut(PositionSearch),
+    ) -> Outcome {
+        match self.search_log(submission, search, on_step).await {
             Ok(Some(outcome)) => outcome,
             Ok(None) => match self.submit(submission).await {
                 // Only this call sent nothing.

@@ -2,7 +2,9 @@
 
 use qcf_protocol::Digest;
 
-use super::{InboxEntry, OutboxEntry, Profile, ProfileError, inbox::NoticeId};
+use super::{
+    InboxEntry, OutboxEntry, Profile, ProfileError, inbox::NoticeId, outbox::OutcomeSearch,
+};
 use crate::{Error, InputError};
 
 /// The shortest abbreviation of an id, in hexadecimal digits.
@@ -52,6 +54,7 @@ impl Profile {
                 transaction.delete::<NoticeId>(id)?;
                 transaction.delete::<InboxEntry>(id)?;
                 transaction.delete::<OutboxEntry>(id)?;
+                transaction.delete::<OutcomeSearch>(id)?;
                 transaction.delete_sent_draft(id)?;
             }
             transaction.delete_warnings(ids)?;

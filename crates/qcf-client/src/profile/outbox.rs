@@ -7,7 +7,7 @@ use qcf_protocol::{
 };
 
 use super::{Entry, Mailbox, Profile, ProfileError, StorageResult, Subscription, Transaction};
-use crate::core::{Outcome, Refusal};
+use crate::core::{Outcome, PositionSearch, Refusal};
 
 /// A record that this profile has sent. [`Profile::get_sent_draft`] returns its note.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,6 +40,22 @@ pub(crate) struct OpenRequest {
     /// Where the replies arrive.
     pub mailbox: Mailbox,
     pub key: ReplyKey,
+}
+
+/// How far the log has been searched for a record whose outcome is unknown.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct OutcomeSearch {
+    id: Digest,
+    search: PositionSearch,
+}
+
+impl Entry for OutcomeSearch {
+    const TABLE: &'static str = "outcome search";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
 }
 
 impl Entry for OutboxEntry {
@@ -135,6 +151,24 @@ impl Transaction<'_> {
         self.delete::<Subscription>(&Mailbox::Reply(*id)).map(drop)
     }
 
+    pub(crate) fn get_outcome_search(&self, id: &Digest) -> StorageResult<PositionSearch> {
+        Ok(self.get::<OutcomeSearch>(id)?.map(|stored| stored.search).unwrap_or_default())
+    }
+
+    /// Does nothing if entry `id` has been resolved or deleted meanwhile.
+    pub(crate) fn store_outcome_search(
+        &self,
+        id: Digest,
+        search: PositionSearch,
+    ) -> StorageResult<()> {
+        match self.get::<OutboxEntry>(&id)? {
+            Some(entry) if entry.status == SendStatus::Unknown => {
+                self.put(&OutcomeSearch { id, search })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Applies `outcome` to entry `id`, and returns whether it holds. A claim that the record never
     /// left the device does not, once a concurrent call has taken it from the outbox.
     pub(crate) fn record_outcome(&self, id: &Digest, outcome: &Outcome) -> StorageResult<bool> {
@@ -151,6 +185,7 @@ impl Transaction<'_> {
                 self.close_request(id)?;
                 entry.session_key = None;
             }
+            self.delete::<OutcomeSearch>(id)?;
             self.put(&OutboxEntry { status, ..entry })?;
         }
         Ok(true)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qcf_protocol::Request;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     simulation::{Behavior, COMMIT_TIME, ROUND_TRIP, Simulation},
@@ -143,4 +143,38 @@ async fn two_processes_that_send_one_draft_deliver_it_once() {
     ));
     assert_eq!(simulation.get_records(simulation.get_log(&get_ada())).len(), 1);
     assert_eq!(user.get_profile().list_drafts().unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_for_an_unknown_outcome_continues_after_each_cancellation() {
+    for is_saved in [true, false] {
+        let simulation = Simulation::new(4);
+        let (user, log) = (User::new(&simulation), simulation.get_log(&get_ada()));
+        simulation.add_invalid_records(log, 5000);
+        simulation.advance_time(DAY_MS);
+        simulation.add_invalid_records(log, 3000);
+        let behavior = if is_saved { Behavior::DropReceipt } else { Behavior::NoQuorum };
+        assert!(matches!(
+            send_into(&simulation, &user, behavior).await.outcome,
+            Outcome::Unknown(_)
+        ));
+        simulation.advance_time(DAY_MS);
+
+        // Each call takes 2 s, so a slice has time for the head and 2 steps of the search.
+        simulation.set_all(Behavior::Congested);
+        let mut slice_count = 0;
+        let entries = loop {
+            slice_count += 1;
+            assert!(slice_count < 20, "the search makes no progress");
+            let client = user.reopen();
+            if let Ok(entries) = timeout(Duration::from_secs(7), client.resolve_outbox()).await {
+                break entries.unwrap();
+            }
+        };
+        match &entries[0].status {
+            SendStatus::Saved(proof) => assert_eq!((is_saved, proof.position), (true, 8000)),
+            status => assert_eq!((is_saved, status), (false, &SendStatus::Refused)),
+        }
+        assert!(slice_count > 4);
+    }
 }

@@ -42,8 +42,8 @@ async fn download_without_decryption(client: &Client, options: &FetchOptions) {
     let client = client.clone().with_thread_count(1);
     let _blocker = block_decryption(&client);
     let wait_for_download = async {
-        let get_state = || client.get_profile().get_completeness().unwrap().mailboxes[0].state;
-        while get_state() == MailboxState::Due {
+        let list_mailboxes = || client.get_profile().get_completeness().unwrap().mailboxes;
+        while list_mailboxes().iter().any(|status| status.state == MailboxState::Due) {
             sleep(Duration::from_millis(20)).await;
         }
     };
@@ -115,6 +115,26 @@ async fn file_shrinks_once_its_spool_is_decrypted() {
 
     assert_eq!(list_notes(&reporter.fetch_fresh().await), ["last"]);
     assert!(get_file_size(&reporter) < 100_000, "{} bytes", get_file_size(&reporter));
+}
+
+#[tokio::test]
+async fn key_of_a_finished_request_stays_until_the_spool_is_empty() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let id = source.send_saved(&get_ada(), "hello").await.id.unwrap();
+    reporter.fetch_fresh().await;
+    for mailbox in 0..2 {
+        simulation.add_invalid_records(LogId { period: 0, mailbox }, 2000);
+    }
+    let _ = reporter.reply(&id, &create_note("answer")).await.unwrap();
+    simulation.advance_time(32 * DAY_MS);
+    download_without_decryption(&source.reopen(), &FetchOptions::default()).await;
+
+    let options = FetchOptions::default().with_time_budget(Duration::ZERO);
+    let report = source.reopen().with_thread_count(1).fetch(&options).await.unwrap();
+    assert_eq!((report.freshness, report.messages.len()), (Freshness::Stale, 0));
+    assert!(report.completeness.mailboxes.is_empty() && !report.completeness.is_complete());
+    assert_eq!(list_notes(&source.fetch_fresh().await), ["answer"]);
 }
 
 #[tokio::test(start_paused = true)]
