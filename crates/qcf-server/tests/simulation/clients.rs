@@ -11,6 +11,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
     cluster::{Cluster, USED_MAILBOX_COUNT},
+    connection::STEP,
     handover::set_readiness,
     history::History,
 };
@@ -22,6 +23,8 @@ const REQUEST_TIMEOUT_MS: u64 = 1500;
 pub struct Clients {
     /// Submitted until its epoch starts.
     pub change: Option<Change>,
+    /// Sent besides the records whose receipts are checked.
+    pub bulk_records_per_s: u64,
     /// Every record that was sent.
     submissions: Vec<Submission>,
     /// Each with its deadline.
@@ -56,6 +59,10 @@ impl Cluster {
                 None => {}
             }
         }
+        let count_bulk_records = |time_ms| time_ms * self.clients.bulk_records_per_s / 1000;
+        let step_start_ms = now_ms - STEP.as_millis() as u64;
+        let bulk_count = count_bulk_records(now_ms) - count_bulk_records(step_start_ms);
+        self.send_bulk_records(bulk_count as usize);
         if now_ms < self.clients.next_send_ms {
             return;
         }

@@ -1,26 +1,28 @@
 //! f Byzantine servers try to use up the CPU, memory or disk of the others. They also withhold
 //! their votes, so one exhausted server stalls the network.
+//!
+//! `QCF_SIMULATION_SERVER_COUNT=40` runs them on the reference roster.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use qcf_consensus::{Channel, leaders::LeaderSchedule};
-use qcf_protocol::{Digest, Header, constants::MAX_BLOCK_RECORD_COUNT};
+use qcf_protocol::{Digest, Header, constants::MAX_BLOCK_RECORD_COUNT, roster::get_fault_limit};
 use qcf_server::replica::messages::{
     CompactBlock, PendingMessage, ProposalMessage, encode_message, to_record_key,
 };
+use qcf_store::fault_injection::PowerLoss;
 
 use crate::{
     byzantine::{
         CostlyResponses, Flood,
         FloodKind::{self, *},
-        StaggeredGossip, TwinLeader, WithheldVotes,
+        Replay, StaggeredGossip, TwinLeader, WithheldVotes,
     },
     cluster::{Cluster, Setup},
     network::Message,
 };
 
-const SERVER_COUNT: usize = 7;
-const BYZANTINE_SERVERS: [usize; 2] = [0, 1];
+const DEFAULT_SERVER_COUNT: usize = 7;
 const ATTACK_DURATION_MS: u64 = 6000;
 
 #[test]
@@ -56,7 +58,7 @@ fn forged_votes_and_changes_stay_within_the_limits() {
 #[test]
 fn queries_stay_within_the_limits() {
     for kind in [SummaryQueries, BlockQueries, StatusQueries] {
-        Setup { mailbox_bits: 11, ..Setup::new(SERVER_COUNT) }.run(async |cluster| {
+        Setup { mailbox_bits: 11, ..Setup::new(get_server_count()) }.run(async |cluster| {
             settle_cluster(cluster).await;
             add_floods(cluster, &[kind]);
             check_attack(cluster).await;
@@ -64,14 +66,49 @@ fn queries_stay_within_the_limits() {
     }
 }
 
+/// No server is blocked for any of these, so they last.
+#[test]
+fn floods_on_every_channel_at_peak_load_stay_within_the_limits() {
+    Setup { mailbox_bits: 11, ..Setup::new(get_server_count()) }.run(async |cluster| {
+        settle_cluster(cluster).await;
+        cluster.clients.bulk_records_per_s = 500;
+        add_floods(cluster, &[FutureVotes, PaidRecords, SummaryQueries]);
+        list_byzantine_servers().for_each(|server| cluster.add_attack(server, Replay::default()));
+        check_attack(cluster).await;
+    });
+}
+
+/// The next leader, or its voters, must fetch and execute the block within that leader's view.
+#[test]
+fn full_blocks_that_f_honest_servers_lack_cost_no_honest_leader_its_turns() {
+    Setup::new(get_server_count()).run(async |cluster| {
+        settle_cluster(cluster).await;
+        let fault_limit = list_byzantine_servers().len();
+        for server in list_byzantine_servers() {
+            let leader =
+                TwinLeader::new((0..get_server_count()).collect(), |cluster, mut draft| {
+                    (0..MAX_BLOCK_RECORD_COUNT)
+                        .for_each(|_| draft.add_submission(cluster.create_submission()));
+                    draft.build_block()
+                });
+            cluster.add_attack(
+                server,
+                leader.withholding_from((fault_limit..2 * fault_limit).collect()),
+            );
+        }
+        add_floods(cluster, &[]);
+        check_attack(cluster).await;
+    });
+}
+
 #[test]
 fn page_queries_that_miss_the_page_cache_delay_no_vote() {
-    Setup::new(SERVER_COUNT).run(async |cluster| {
+    Setup::new(get_server_count()).run(async |cluster| {
         cluster
             .servers
             .iter_mut()
             .for_each(|server| server.disk_latency.read = Duration::from_micros(500));
-        restart_everywhere(cluster).await;
+        cluster.restart_founders(PowerLoss::DropAll).await;
         settle_cluster(cluster).await;
         cluster.send_bulk_records(2000);
         cluster.run_for(1500).await;
@@ -96,9 +133,9 @@ fn a_replaced_server_that_floods_stays_within_the_limits() {
 
 #[test]
 fn forged_certificates_after_a_restart_of_all_stay_within_the_limits() {
-    Setup::new(SERVER_COUNT).run(async |cluster| {
+    Setup::new(get_server_count()).run(async |cluster| {
         settle_cluster(cluster).await;
-        restart_everywhere(cluster).await;
+        cluster.restart_founders(PowerLoss::DropAll).await;
         settle_cluster(cluster).await;
         add_floods(cluster, &[ForgedCertificates, ForgedEpochEnds]);
         check_attack(cluster).await;
@@ -107,13 +144,11 @@ fn forged_certificates_after_a_restart_of_all_stay_within_the_limits() {
 
 #[test]
 fn a_network_restarts_while_servers_forge_certificates_and_responses() {
-    Setup::new(SERVER_COUNT).run(async |cluster| {
+    Setup::new(get_server_count()).run(async |cluster| {
         settle_cluster(cluster).await;
-        restart_everywhere(cluster).await;
+        cluster.restart_founders(PowerLoss::DropAll).await;
         add_floods(cluster, &[ForgedCertificates, ForgedEpochEnds]);
-        BYZANTINE_SERVERS
-            .into_iter()
-            .for_each(|server| cluster.add_attack(server, CostlyResponses));
+        list_byzantine_servers().for_each(|server| cluster.add_attack(server, CostlyResponses));
         let saved_count = cluster.history.count_saved_records();
         let has_saved = |cluster: &Cluster| cluster.history.count_saved_records() > saved_count;
         cluster.wait_until("a new record is saved", 5000, has_saved).await;
@@ -124,7 +159,8 @@ fn a_network_restarts_while_servers_forge_certificates_and_responses() {
 
 #[test]
 fn staggered_gossip_costs_no_honest_leader_its_turns() {
-    let setup = Setup { mailbox_bits: 6, has_default_allowances: true, ..Setup::new(SERVER_COUNT) };
+    let setup =
+        Setup { mailbox_bits: 6, has_default_allowances: true, ..Setup::new(get_server_count()) };
     setup.run(async |cluster| {
         settle_cluster(cluster).await;
         cluster.add_attack(0, StaggeredGossip::default());
@@ -147,6 +183,7 @@ fn valid_twins_full_of_paid_records_stay_within_the_limits() {
 /// The scan of a proposal calls no primitive, so this compares the host's CPU time for two floods.
 #[test]
 fn incomplete_proposals_do_not_raise_the_cost_of_a_pending_message() {
+    const SERVER_COUNT: usize = 7;
     const VOTER: usize = 6;
     Setup::new(SERVER_COUNT).run(async |cluster| {
         settle_cluster(cluster).await;
@@ -204,12 +241,14 @@ fn incomplete_proposals_do_not_raise_the_cost_of_a_pending_message() {
     });
 }
 
-/// Each Byzantine leader shows two honest servers a twin, and gets its real block notarized.
+/// Each Byzantine leader shows f honest servers a twin, and gets its real block notarized.
 fn run_paid_twins(alter_header: fn(&mut Header)) {
-    Setup::new(SERVER_COUNT).run(async |cluster| {
+    Setup::new(get_server_count()).run(async |cluster| {
         settle_cluster(cluster).await;
-        for (server, victims) in BYZANTINE_SERVERS.into_iter().zip([[2, 3], [3, 4]]) {
-            let leader = TwinLeader::new(victims.into(), move |cluster, mut draft| {
+        let fault_limit = list_byzantine_servers().len();
+        for server in list_byzantine_servers() {
+            let victims = (fault_limit + server..).take(fault_limit).collect();
+            let leader = TwinLeader::new(victims, move |cluster, mut draft| {
                 draft.fill_with_paid_records(cluster);
                 let mut block = draft.build_block()?;
                 alter_header(&mut block.header);
@@ -223,7 +262,7 @@ fn run_paid_twins(alter_header: fn(&mut Header)) {
 }
 
 fn run_floods(kinds: &[FloodKind]) {
-    Setup::new(SERVER_COUNT).run(async |cluster| {
+    Setup::new(get_server_count()).run(async |cluster| {
         settle_cluster(cluster).await;
         add_floods(cluster, kinds);
         check_attack(cluster).await;
@@ -238,19 +277,19 @@ async fn settle_cluster(cluster: &mut Cluster) {
     cluster.peers.lock().conditions.delay_ms = 35..=45;
 }
 
-fn add_floods(cluster: &mut Cluster, kinds: &[FloodKind]) {
-    for server in BYZANTINE_SERVERS {
-        cluster.add_attack(server, WithheldVotes::default());
-        kinds.iter().for_each(|&kind| cluster.add_attack(server, Flood::new(kind)));
-    }
+fn get_server_count() -> usize {
+    let count = std::env::var("QCF_SIMULATION_SERVER_COUNT");
+    count.map_or(DEFAULT_SERVER_COUNT, |count| count.parse().unwrap())
 }
 
-async fn restart_everywhere(cluster: &mut Cluster) {
-    for server in 0..SERVER_COUNT {
-        cluster.crash_server(server).await;
-    }
-    for server in 0..SERVER_COUNT {
-        cluster.start_server(server).await;
+fn list_byzantine_servers() -> Range<usize> {
+    0..get_fault_limit(get_server_count())
+}
+
+fn add_floods(cluster: &mut Cluster, kinds: &[FloodKind]) {
+    for server in list_byzantine_servers() {
+        cluster.add_attack(server, WithheldVotes::default());
+        kinds.iter().for_each(|&kind| cluster.add_attack(server, Flood::new(kind)));
     }
 }
 

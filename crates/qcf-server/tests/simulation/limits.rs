@@ -9,8 +9,10 @@ use crate::{cluster::Cluster, machine::Usage};
 
 /// The longest time without a receipt for a new record, or without a commit on an honest server.
 pub const MAX_STALL_MS: u64 = 3000;
-/// An idle server has about 3 MB. The floods send each server several times this much.
-const MAX_HEAP_SIZE: usize = 64 << 20;
+/// The heap of a server under honest load, and what each Byzantine peer may add to it. A flood sends
+/// the latter in each second.
+const BASE_HEAP_SIZE: usize = 24 << 20;
+const HEAP_SIZE_PER_BYZANTINE_SERVER: usize = 20 << 20;
 /// What the data directory may hold besides the committed records: the blocks since the snapshot,
 /// in segments of 4 MiB.
 const MAX_DISK_OVERHEAD_SIZE: u64 = 16 << 20;
@@ -84,7 +86,9 @@ impl Cluster {
         let gap_ms = self.get_longest_gap_ms(&self.servers[server].commit_times_ms, start_ms);
         assert!(gap_ms <= MAX_STALL_MS, "server {server} committed nothing for {gap_ms} ms");
         let heap_size = self.get_usage(server).peak_heap_size;
-        assert!(heap_size <= MAX_HEAP_SIZE, "server {server} used {heap_size} bytes of heap");
+        let byzantine_count = self.peers.lock().byzantine_servers.len();
+        let max_heap_size = BASE_HEAP_SIZE + byzantine_count * HEAP_SIZE_PER_BYZANTINE_SERVER;
+        assert!(heap_size <= max_heap_size, "server {server} used {heap_size} bytes of heap");
         let Some(tip) = self.get_replica(server).unwrap().get_tip() else { return };
         let ledger = tip.get_ledger();
         let mailboxes = 0..1 << self.setup.mailbox_bits;

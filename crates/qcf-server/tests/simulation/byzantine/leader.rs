@@ -20,6 +20,8 @@ type CreateTwin = Box<dyn FnMut(&mut Cluster, BlockDraft) -> Option<Block>>;
 pub struct TwinLeader {
     pub twins: Rc<RefCell<Twins>>,
     victims: Vec<usize>,
+    /// They get neither block.
+    excluded_servers: Vec<usize>,
     create_twin: CreateTwin,
     last_round: (u64, u64),
 }
@@ -32,9 +34,14 @@ impl TwinLeader {
         Self {
             twins: Rc::default(),
             victims,
+            excluded_servers: Vec::new(),
             create_twin: Box::new(create_twin),
             last_round: (0, 0),
         }
+    }
+
+    pub fn withholding_from(self, excluded_servers: Vec<usize>) -> Self {
+        Self { excluded_servers, ..self }
     }
 
     fn prepare_twin(&mut self, cluster: &mut Cluster, leader: usize, header: Header) -> Option<()> {
@@ -51,6 +58,9 @@ impl TwinLeader {
 
 impl Attack for TwinLeader {
     fn alter_sent(&mut self, cluster: &mut Cluster, mut message: Message) -> Option<Message> {
+        if self.excluded_servers.contains(&message.recipient) {
+            return None;
+        }
         if !self.victims.contains(&message.recipient) {
             return Some(message);
         }
@@ -76,6 +86,7 @@ impl Attack for TwinLeader {
 
     fn alter_received(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
         if message.channel == Channel::Recovery
+            && !self.excluded_servers.contains(&message.sender)
             && let Some(RecoveryMessage::Query(id, Query::Blocks { digest, .. })) =
                 decode_message(&message.bytes)
             && let Some(twin) =

@@ -6,6 +6,7 @@ mod gossip;
 mod invalid_block;
 mod leader;
 mod random;
+mod replay;
 mod responder;
 mod voter;
 
@@ -22,6 +23,7 @@ pub use self::{
     gossip::StaggeredGossip,
     invalid_block::{BlockDraft, Violation},
     leader::TwinLeader,
+    replay::Replay,
     responder::CostlyResponses,
     voter::{Equivocation, WithheldVotes},
 };

@@ -3,7 +3,7 @@
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
-    CostlyResponses, Equivocation, Flood, FloodKind, TwinLeader, Violation, WithheldVotes,
+    CostlyResponses, Equivocation, Flood, FloodKind, Replay, TwinLeader, Violation, WithheldVotes,
 };
 use crate::cluster::Cluster;
 
@@ -17,11 +17,13 @@ impl Cluster {
             bool,
             bool,
         ) = self.rng.random();
+        let is_replaying = self.rng.random_ratio(1, 4);
         let flood = FloodKind::ALL.choose(&mut self.rng).copied().filter(|_| self.rng.random());
         println!(
             "Byzantine server {server}: victims {victims:?}, is_twin_valid {is_twin_valid}, \
              is_equivocating {is_equivocating}, is_withholding {is_withholding}, \
-             has_costly_responses {has_costly_responses}, flood {flood:?}"
+             has_costly_responses {has_costly_responses}, is_replaying {is_replaying}, \
+             flood {flood:?}"
         );
         let leader = TwinLeader::new(victims, move |cluster, mut draft| {
             if is_twin_valid {
@@ -46,6 +48,9 @@ impl Cluster {
         }
         if has_costly_responses {
             self.add_attack(server, CostlyResponses);
+        }
+        if is_replaying {
+            self.add_attack(server, Replay::default());
         }
         flood.into_iter().for_each(|kind| self.add_attack(server, Flood::new(kind)));
     }

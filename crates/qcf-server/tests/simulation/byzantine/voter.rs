@@ -1,5 +1,7 @@
 //! Votes that are withheld, or that contradict each other.
 
+use std::collections::VecDeque;
+
 use qcf_consensus::{Channel, votes::decode_vote};
 use qcf_protocol::{Digest, VoteSubject};
 use rand::RngExt;
@@ -7,26 +9,44 @@ use rand::RngExt;
 use super::{Attack, leader::decode_proposal_header};
 use crate::{cluster::Cluster, network::Message};
 
-/// Votes only in the views that it leads, so every other quorum needs every honest server.
+/// Votes only in the views that a Byzantine server leads, so every other quorum needs every honest
+/// server.
 #[derive(Default)]
 pub struct WithheldVotes {
-    led_view: u64,
+    /// The latest of those views.
+    views: VecDeque<u64>,
 }
 
 /// Sends each recipient, at random, its replica's vote, one that conflicts with it, or both.
 pub struct Equivocation;
 
+impl WithheldVotes {
+    fn record_proposal(&mut self, cluster: &Cluster, message: &Message) {
+        if cluster.is_byzantine(message.sender)
+            && let Some(header) = decode_proposal_header(message)
+            && !self.views.contains(&header.view)
+        {
+            self.views.push_front(header.view);
+            self.views.truncate(4);
+        }
+    }
+}
+
 impl Attack for WithheldVotes {
-    fn alter_sent(&mut self, _cluster: &mut Cluster, message: Message) -> Option<Message> {
-        self.led_view =
-            decode_proposal_header(&message).map_or(self.led_view, |header| header.view);
+    fn alter_sent(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
+        self.record_proposal(cluster, &message);
         let is_sent = match message.channel {
-            Channel::Votes => decode_vote(&message.bytes)?.view == self.led_view,
+            Channel::Votes => self.views.contains(&decode_vote(&message.bytes)?.view),
             // A certificate would carry its votes. A heartbeat is only the epoch.
             Channel::Certificates | Channel::Resolver => message.bytes.len() == size_of::<u64>(),
             _ => true,
         };
         is_sent.then_some(message)
+    }
+
+    fn alter_received(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
+        self.record_proposal(cluster, &message);
+        Some(message)
     }
 }
 
