@@ -38,7 +38,7 @@ the process.
 ## When the page fetches
 
 Fetching on each page load would tell the relay when the reporter reads. The page runs `watch` instead.
-Its events arrive before decryption ends, so the label says Fresh only once no spooled page remains.
+The label comes from the profile's [stored completeness](completeness.md).
 
 ## Async bindings on their own runtime
 

@@ -30,7 +30,7 @@ So verified pages and the download cursor are stored first, and decryption reads
 is one transaction before the first decryption, and writing and overwriting each page once. One test blocks
 the only decryption thread and sees the cursor reach the end; another compares all requests and their times
 between a reporter and her neighbour. A dependency remains: both stages share the file's lock, so a kill
-can fall between the arrival of a page and its transaction.
+can fall between the arrival of a page and its transaction. The spool's bound has [its own entry](spool-bound.md).
 
 For the same reason a fetch with nothing new still downloads from the aligned cursor. Skipping would save up
 to 13.5 kB, but would show that this phone has fetched since the mailbox's last record.
