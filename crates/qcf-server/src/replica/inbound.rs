@@ -219,6 +219,7 @@ impl<E: Runtime> Replica<E> {
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
         let mut paid = Vec::new();
         for candidate in candidates {
+            self.pending.mempool.promote_entry(&candidate.get_key(), peer, self.time.now_ms);
             if candidate.submission.work.is_none() {
                 self.pending.accept_peer_record(peer, candidate, view);
             } else if self.pending.admits_peer_record(peer, &candidate, view) {

@@ -40,8 +40,12 @@ pub struct Candidate {
 pub struct Entry {
     pub candidate: Candidate,
     pub arrival_ms: u64,
-    /// The peer that sent it, or `None` for this server's own client.
-    pub origin: Option<PeerKey>,
+    /// The peer in whose turn a block takes it, or `None` for this server's own client.
+    origin: Option<PeerKey>,
+    /// The peer that was charged for it.
+    pub payer: Option<PeerKey>,
+    /// The entries of `origin` that came before it when it was appended.
+    initial_rank: usize,
     waiters: Vec<PositionReply>,
 }
 
@@ -164,30 +168,41 @@ impl Mempool {
         self.get_counts(origin).all < origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
     }
 
-    /// Adds `candidate` as the latest entry. It replaces an entry of the same record, and keeps
-    /// that entry's waiters and, if it has none itself, its work.
-    pub fn insert(&mut self, mut candidate: Candidate, origin: Option<PeerKey>, now_ms: u64) {
+    /// Adds `candidate` as the latest entry of `origin`.
+    ///
+    /// If the record is here already, its entry gains the work that it lacked. It moves only if
+    /// `origin` is this server's own client, so no peer can put a record behind its flood.
+    pub fn insert(&mut self, candidate: Candidate, origin: Option<PeerKey>, now_ms: u64) {
         assert!(candidate.is_verified(0), "a record with unverified work entered the mempool");
         assert!(self.has_capacity(origin), "the mempool is full for origin {origin:?}");
         let key = candidate.get_key();
-        let mut waiters = Vec::new();
-        if let Some(replaced) = self.remove(&key) {
-            if candidate.submission.work.is_none() {
-                candidate = replaced.candidate;
-            }
-            waiters = replaced.waiters;
+        let Some((sequence, mut entry)) = self.remove(&key) else {
+            let (payer, waiters) = (origin, Vec::new());
+            let entry =
+                Entry { candidate, arrival_ms: now_ms, origin, payer, initial_rank: 0, waiters };
+            return self.append_entry(entry, origin, now_ms);
+        };
+        if entry.candidate.submission.work.is_none() && candidate.submission.work.is_some() {
+            (entry.candidate, entry.payer) = (candidate, origin);
         }
-        let sequence = self.next_sequence;
-        self.next_sequence += 1;
-        self.own_sequences.extend(origin.is_none().then_some(sequence));
-        let counts = self.origin_counts.entry(origin).or_default();
-        counts.all += 1;
-        if candidate.submission.work.is_none() {
-            *self.free_counts.entry(candidate.submission.log).or_default() += 1;
-            counts.free += 1;
+        match origin {
+            None => self.append_entry(entry, None, now_ms),
+            Some(_) => self.insert_entry(sequence, entry),
         }
-        self.sequences.insert(key, sequence);
-        self.entries.insert(sequence, Entry { candidate, arrival_ms: now_ms, origin, waiters });
+    }
+
+    /// `peer` has sent the record with `key` too. Its entry moves to `peer` if that more than halves
+    /// its rank, so a record that a faulty server put behind its flood is not delayed once an honest
+    /// one has it. Each move lowers the bound on its rank, so faulty servers gain little by moves.
+    pub fn promote_entry(&mut self, key: &RecordKey, peer: PeerKey, now_ms: u64) {
+        let is_promoted = self.get_entry(key).is_some_and(|entry| {
+            !entry.is_own()
+                && entry.origin != Some(peer)
+                && 2 * self.get_counts(Some(peer)).all < entry.initial_rank
+        });
+        if is_promoted && let Some((_, entry)) = self.remove(key) {
+            self.append_entry(entry, Some(peer), now_ms);
+        }
     }
 
     /// Drops `reply` if the record is not here or has too many waiters.
@@ -208,7 +223,7 @@ impl Mempool {
         key: &RecordKey,
         outcome: Result<u64, Rejection>,
     ) -> Option<Entry> {
-        let mut entry = self.remove(key)?;
+        let (_, mut entry) = self.remove(key)?;
         for waiter in entry.waiters.drain(..) {
             let _ = waiter.send(outcome);
         }
@@ -255,7 +270,29 @@ impl Mempool {
         self.origin_counts.get(&origin).copied().unwrap_or_default()
     }
 
-    fn remove(&mut self, key: &RecordKey) -> Option<Entry> {
+    fn append_entry(&mut self, entry: Entry, origin: Option<PeerKey>, now_ms: u64) {
+        let initial_rank = self.get_counts(origin).all;
+        self.insert_entry(
+            self.next_sequence,
+            Entry { arrival_ms: now_ms, origin, initial_rank, ..entry },
+        );
+        self.next_sequence += 1;
+    }
+
+    fn insert_entry(&mut self, sequence: u64, entry: Entry) {
+        self.own_sequences.extend(entry.is_own().then_some(sequence));
+        let counts = self.origin_counts.entry(entry.origin).or_default();
+        counts.all += 1;
+        if entry.candidate.submission.work.is_none() {
+            *self.free_counts.entry(entry.candidate.submission.log).or_default() += 1;
+            counts.free += 1;
+        }
+        self.sequences.insert(entry.candidate.get_key(), sequence);
+        self.entries.insert(sequence, entry);
+    }
+
+    /// Returns the entry with its sequence number.
+    fn remove(&mut self, key: &RecordKey) -> Option<(u64, Entry)> {
         let sequence = self.sequences.remove(key)?;
         let entry = self.entries.remove(&sequence).expect("each key has an entry");
         self.own_sequences.remove(&sequence);
@@ -269,14 +306,14 @@ impl Mempool {
                 _ => {}
             }
         }
-        Some(entry)
+        Some((sequence, entry))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::replica::testing::{Fixture, TRIVIAL_WORK};
+    use crate::replica::testing::{Fixture, TRIVIAL_WORK, verify_submission};
 
     #[test]
     fn a_flood_from_one_peer_comes_before_one_record_of_each_other_origin_at_most() {
@@ -288,6 +325,29 @@ mod tests {
         let origins: Vec<_> = mempool.list_entries().iter().map(|entry| entry.origin).collect();
         assert_eq!(origins[..4], [flooder, peer, None, flooder]);
         assert_eq!(mempool.get_free_counts(LogId { period: 0, mailbox: 0 }), (102, 4));
+    }
+
+    #[test]
+    fn a_flooding_peer_delays_no_record_that_an_honest_one_has_sent_too() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
+        let [flooder, peer] = [1, 2].map(|index| fixture.get_key(index));
+        (0..100).for_each(|_| mempool.insert(fixture.create_candidate(None), Some(flooder), 0));
+        let find_index = |mempool: &Mempool, key| {
+            mempool.list_entries().iter().position(|entry| entry.candidate.get_key() == key)
+        };
+        let candidate = fixture.create_candidate(None);
+        let (key, submission) = (candidate.get_key(), candidate.submission.clone());
+        mempool.insert(candidate, Some(flooder), 0);
+        assert_eq!(find_index(&mempool, key), Some(100));
+        mempool.promote_entry(&key, peer, 0);
+        assert_eq!(find_index(&mempool, key), Some(1));
+
+        mempool.promote_entry(&key, flooder, 0);
+        let paid = Submission { work: Some(TRIVIAL_WORK), ..submission };
+        mempool.insert(verify_submission(paid.clone()), Some(flooder), 0);
+        assert_eq!(find_index(&mempool, key), Some(1));
+        assert!(mempool.is_work_verified(&key, &paid));
+        assert_eq!(mempool.get_free_counts(paid.log).0, 100);
     }
 
     #[test]

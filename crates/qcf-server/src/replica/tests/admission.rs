@@ -265,3 +265,17 @@ fn a_peer_that_has_used_up_its_response_budget_is_refused() {
         assert!((20_000_000..23_200_000).contains(&sent_size), "{sent_size}");
     });
 }
+
+#[test]
+fn a_record_behind_a_flood_moves_up_when_another_peer_gossips_it() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let flood = harness.fixture.create_submissions(1000, None);
+        let repeated = flood[999].clone();
+        harness.receive_message(1, Channel::Pending, encode_records(flood)).await;
+        harness.receive_message(2, Channel::Pending, encode_records(vec![repeated.clone()])).await;
+        assert_eq!(
+            harness.replica.pending.mempool.list_entries()[1].candidate.submission,
+            repeated
+        );
+    });
+}
