@@ -14,10 +14,11 @@ use qcf_consensus::{
     p2p::get_peer_byte_rate,
     votes::{decode_vote, encode_certificate, encode_vote},
 };
-use qcf_crypto::hash::hash_labeled;
+use qcf_crypto::{ed25519::Signature, hash::hash_labeled};
 use qcf_protocol::{
     Address, Block, Body, Certificate, Change, Digest, Header, Link, LogId, Page, PageRequest,
     Parameters, Submission, VoteSubject,
+    change::readiness::{MemberState, Readiness},
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE},
 };
 use qcf_server::{
@@ -94,6 +95,7 @@ const WORKLOADS: [Workload; 6] = {
                 RecordsQuery,
                 ExtentQuery,
                 OldEpochEnd,
+                ReadinessStatement,
                 EmptyResponse,
             ],
             large: &[
@@ -160,6 +162,7 @@ enum Small {
     RecordsQuery,
     ExtentQuery,
     OldEpochEnd,
+    ReadinessStatement,
     EmptyResponse,
 }
 
@@ -368,6 +371,12 @@ impl<'a> MessageBuilder<'a> {
             }
             Small::OldEpochEnd => {
                 encode_message(&RecoveryMessage::EpochEnd(checkpoint.clone().into()))
+            }
+            Small::ReadinessStatement => {
+                let state =
+                    MemberState::CatchingUp { copied_record_count: 0, total_record_count: 0 };
+                let readiness = Readiness { state, signature: Signature(rng.random()) };
+                encode_message(&RecoveryMessage::Readiness(digest, readiness))
             }
             Small::EmptyResponse => encode_message(&RecoveryMessage::Response(rng.random(), None)),
         })
