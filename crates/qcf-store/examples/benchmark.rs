@@ -4,7 +4,7 @@
 use std::{
     error::Error,
     fs::{self, File},
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     time::{Duration, Instant},
 };
@@ -14,7 +14,7 @@ use qcf_protocol::{
     constants::{PAGE_RECORD_COUNT, RECORD_SIZE},
     mailbox::split_into_pages,
 };
-use qcf_store::Store;
+use qcf_store::{Scrubber, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 /// Ten seconds at 10,000 records a second.
@@ -50,6 +50,8 @@ fn main() -> Result<()> {
     }
     println!("cold open and every frontier: {:.1?}", start.elapsed());
     measure_pages(directory, &store, mailbox_count)?;
+    measure_scrub(store)?;
+    measure_owner_table_repair(directory)?;
     let status = fs::read_to_string("/proc/self/status")?;
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
     Ok(fs::remove_dir_all(directory)?)
@@ -97,6 +99,31 @@ fn measure_pages(directory: &Path, store: &Store, mailbox_count: u32) -> Result<
     }
     print_percentiles("cold page with proof", cold_times);
     print_percentiles("warm page with proof", warm_times);
+    Ok(())
+}
+
+/// Runs one pass without the server's rate limit.
+fn measure_scrub(store: Store) -> Result<()> {
+    let (mut scrubber, start) = (Scrubber::load(store.into())?, Instant::now());
+    while !scrubber.scrub_next()? {}
+    let size_mb = scrubber.get_progress().scrubbed_size as f64 / 1e6;
+    println!("scrub: {:.0} MB/s", size_mb / start.elapsed().as_secs_f64());
+    Ok(())
+}
+
+/// Opens the store after a flipped bit in its first owner table, and after the loss of that table.
+fn measure_owner_table_repair(directory: &Path) -> Result<()> {
+    let file = File::options().read(true).write(true).open(directory.join("period-0"))?;
+    let mut first_byte = [0];
+    file.read_exact_at(&mut first_byte, 0)?;
+    for (name, bytes) in [("a flipped bit", &[first_byte[0] ^ 1][..]), ("4 kB erased", &[0; 4096])]
+    {
+        file.write_all_at(bytes, 0).and_then(|()| file.sync_data())?;
+        evict_cache(directory)?;
+        let start = Instant::now();
+        Store::open(directory)?;
+        println!("cold open with {name} in an owner table: {:.1?}", start.elapsed());
+    }
     Ok(())
 }
 

@@ -149,22 +149,33 @@ fn a_sync_covers_its_entries_while_another_thread_seals_segments() {
     let directory = tempdir().unwrap();
     let disk = FaultyDisk::attach(&directory);
     let (log, _) = BlockLog::open(&directory).unwrap();
-    let mut expected = Vec::new();
+    let expected: Vec<_> = (0..3000u32).map(u32::to_le_bytes).collect();
     std::thread::scope(|scope| {
-        let pruner = scope.spawn(|| {
-            while fs::read_dir(&directory).unwrap().count() < 200 {
-                log.prune(0).unwrap();
-            }
-        });
-        while !pruner.is_finished() {
-            expected.push(expected.len().to_le_bytes());
-            log.append(1, expected.last().unwrap()).unwrap();
+        let appender = scope.spawn(|| expected.iter().for_each(|e| log.append(1, e).unwrap()));
+        while !appender.is_finished() {
+            log.prune(0).unwrap();
         }
     });
     log.sync().unwrap();
     let image = tempdir().unwrap();
     disk.write_image(&image, PowerLoss::DropAll);
     assert!(BlockLog::open(&image).unwrap().1 == expected);
+}
+
+#[test]
+fn a_sync_without_a_new_entry_does_not_reach_the_disk() {
+    let directory = create_block_log(&[b"first"]);
+    let disk = FaultyDisk::attach(&directory);
+    let (log, _) = BlockLog::open(&directory).unwrap();
+    let count_syncs = |operation: &dyn Fn() -> qcf_store::Result<()>| {
+        let earlier_count = disk.get_counters().sync_count;
+        operation().map(|()| disk.get_counters().sync_count - earlier_count).unwrap()
+    };
+    assert_eq!(count_syncs(&|| log.sync()), 0);
+    // The next segment and its name.
+    assert_eq!(count_syncs(&|| log.prune(0)), 2);
+    log.append(2, b"second").unwrap();
+    assert_eq!([(); 2].map(|()| count_syncs(&|| log.sync())), [1, 0]);
 }
 
 /// Syncs `entries` at the heights from 1.

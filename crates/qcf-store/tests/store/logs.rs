@@ -1,10 +1,6 @@
 //! The mailbox store against an in-memory model.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    sync::atomic::{AtomicBool, Ordering},
-};
+use std::{collections::BTreeMap, fs};
 
 use qcf_protocol::Record;
 use qcf_store::{Error, Store};
@@ -123,6 +119,7 @@ fn power_loss_leaves_the_snapshot_state() {
             (store, metadata) = Store::open(&directory).unwrap();
             assert_eq!(metadata, Some(vec![round]));
             assert_eq!(fs::read_dir(&directory).unwrap().count(), 3);
+            assert_eq!(fs::read(&path).unwrap().len(), synced.len());
             assert_eq!(store.get_length(PERIOD + 1, 0), 0);
             check_model(&store, &model, rng);
         }
@@ -134,15 +131,13 @@ fn snapshots_and_reads_run_during_appends() {
     let directory = tempdir().unwrap();
     let (store, _) = Store::open(&directory).unwrap();
     let log = create_records(&mut StdRng::seed_from_u64(4), 3000);
-    let is_finished = AtomicBool::new(false);
     std::thread::scope(|scope| {
-        scope.spawn(|| {
+        let appender = scope.spawn(|| {
             for (position, record) in (0..).zip(&log) {
                 (0..4).for_each(|mailbox| {
                     store.append(PERIOD, mailbox, position, &[*record]).unwrap()
                 });
             }
-            is_finished.store(true, Ordering::SeqCst);
         });
         loop {
             let length = store.get_length(PERIOD, 3);
@@ -150,7 +145,7 @@ fn snapshots_and_reads_run_during_appends() {
             if length > 0 {
                 check_range(&store, 3, &log[..length as usize], length / 2, length).unwrap();
             }
-            if length > 1500 || is_finished.load(Ordering::SeqCst) {
+            if length > 1500 || appender.is_finished() {
                 break;
             }
         }
@@ -212,6 +207,7 @@ fn refuses_a_directory_in_use_and_a_later_format() {
     let directory = tempdir().unwrap();
     let store = Store::open(&directory).unwrap();
     assert!(matches!(Store::open(&directory), Err(Error::Locked { .. })));
+    assert!(store.0.get_available_size().unwrap() >= 4096);
     drop(store);
     let content = b"qcfS\x02\0\0\0";
     let frame = [&content[..], &crc32fast::hash(content).to_le_bytes()].concat();

@@ -4,7 +4,7 @@ use std::{fs, ops::Range};
 
 use qcf_protocol::Record;
 use qcf_store::{
-    DamageCounts, ExtentId, MAX_COPY_SIZE, Scrubber, Store, fault_injection::PowerLoss,
+    DamageCounts, Error, ExtentId, MAX_COPY_SIZE, Scrubber, Store, fault_injection::PowerLoss,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::tempdir;
@@ -24,7 +24,7 @@ fn repair_from(server: &Server, records: &[Record], peers: &[&Server]) -> bool {
 
 fn scrub(server: &Server) {
     let mut scrubber = Scrubber::load(server.store.clone()).unwrap();
-    while !scrubber.scrub_next().unwrap() {}
+    assert!((0..100).any(|_| scrubber.scrub_next().unwrap()));
 }
 
 /// Four full extents and a partial one hold records, their checksums and three levels of nodes.
@@ -167,6 +167,40 @@ fn unreadable_blocks_are_rewritten() {
     assert!(repair_from(&server, &records, &[&peer]));
     assert_eq!(server.disk.count_bad_blocks(), 0);
     assert!(server.read_period_file() == peer.read_period_file());
+}
+
+#[test]
+fn an_unreadable_block_erases_no_other_bytes() {
+    let server = Server::create(&create_log(64));
+    let start = get_record_offset(32) as usize;
+    let size = 32 * RECORD_FRAME_SIZE as usize;
+    let mut expected = server.read_period_file()[start..][..size].to_vec();
+    expected[..start.next_multiple_of(4096) - start].fill(0);
+    server.disk.add_bad_range(PERIOD_FILE, start as u64..start as u64 + 1);
+    assert!(server.store.read_copy(get_extent(1), 64).unwrap().unwrap()[..size] == expected);
+}
+
+/// A store that is taken for damaged is rewritten or replaced.
+#[test]
+fn other_errors_of_the_operating_system_are_not_damage() {
+    let records = create_log(64);
+    let Server { store, disk, directory } = Server::create(&records);
+    disk.set_detached(true);
+    assert!(matches!(store.read_records(PERIOD, LOG.mailbox, 0..64), Err(Error::Io { .. })));
+    assert!(matches!(
+        store.repair_extent(get_extent(0), &compute_head(&records), &[]),
+        Err(Error::Io { .. })
+    ));
+    assert_eq!(store.get_damage_counts().found, 0);
+    disk.set_detached(false);
+    drop(store);
+    for name in [PERIOD_FILE, "snapshot"] {
+        fs::remove_file(directory.path().join(name)).unwrap();
+        fs::create_dir(directory.path().join(name)).unwrap();
+        assert!(
+            matches!(Store::open(&directory), Err(Error::Io { path, .. }) if path.ends_with(name))
+        );
+    }
 }
 
 #[test]

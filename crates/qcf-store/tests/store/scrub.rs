@@ -9,6 +9,7 @@ use crate::fixture::*;
 /// Returns the number of steps to the end of the pass.
 fn finish_pass(scrubber: &mut Scrubber) -> usize {
     std::iter::repeat_with(|| scrubber.scrub_next().unwrap())
+        .take(1000)
         .take_while(|has_ended| !has_ended)
         .count()
 }
