@@ -128,3 +128,49 @@ fn append_records(disk: &Disk, blocks: &[Arc<Executed>]) -> qcf_store::Result<()
         disk.store.append(log.period, log.mailbox, *position, records)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, time::Duration};
+
+    use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+    use qcf_ceremony::KeyDirectory;
+    use qcf_protocol::constants::MAX_BLOCK_RECORD_COUNT;
+
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    /// The agreed time grows by 1 ms with each of 40 blocks of 2.7 MB.
+    #[test]
+    fn the_block_log_is_bounded_while_the_agreed_time_stands_still() {
+        let (directory, mut fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let (disk, _) = Disk::open(directory.path(), fixture.test.network.clone()).unwrap();
+        let keys = Arc::new(KeyDirectory::create(&directory.path().join("keys")).unwrap());
+        let committer = Committer { disk, keys, tip: watch::channel(None).0 };
+        let submissions = fixture.create_submissions(MAX_BLOCK_RECORD_COUNT, None);
+        deterministic::Runner::default().start(|context| async move {
+            let (commits, receiver) = mpsc::channel(1);
+            let task = context.child("committer").spawn(|context| committer.run(context, receiver));
+            for executed in fixture.build_branch(40) {
+                let mut large_block = Block::clone(&executed.block);
+                large_block.body.submissions = submissions.clone();
+                let tip = Arc::new(Tip {
+                    network: fixture.epoch.network.clone(),
+                    checkpoint: fixture.test.certify(executed.block.header.clone()),
+                    membership: None,
+                    ledger: executed.ledger.clone(),
+                });
+                let (blocks, unsaved_blocks) = (vec![executed], vec![Arc::new(large_block)]);
+                let commit = Commit { tip, blocks, unsaved_blocks, nonce_proofs: Vec::new() };
+                commits.send(commit).await.unwrap();
+                context.sleep(Duration::from_millis(100)).await;
+                let segments = fs::read_dir(directory.path().join("blocks")).unwrap();
+                let size: u64 =
+                    segments.map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
+                assert!(size < 2 * SNAPSHOT_LOG_SIZE, "the block log has {size} bytes");
+            }
+            drop(commits);
+            task.await.unwrap().unwrap();
+        });
+    }
+}

@@ -3,6 +3,7 @@
 
 use std::{
     fs,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -10,13 +11,14 @@ use std::{
 };
 
 use futures::FutureExt;
-use qcf_protocol::{LogId, Nonce, PageRequest, Rejection};
+use qcf_protocol::{LogId, Nonce, PageRequest, Record, Rejection};
 use qcf_server::replica::{StorageStatus, messages::QueryResponse};
 use qcf_store::{BlockLog, fault_injection::PowerLoss};
 use rand::RngExt;
 
 use crate::{
     cluster::{Cluster, Setup},
+    disk::DiskImage,
     transfer::alter_answers,
 };
 
@@ -25,6 +27,8 @@ const PERIOD_FILE: &str = "mailboxes/period-0";
 const FIRST_RECORD_OFFSET: usize = 4096;
 const RECORD_FRAME_SIZE: usize = 332;
 const EXTENT_SIZE: usize = 10_696;
+const FIRST_PAGE: PageRequest =
+    PageRequest { log: LogId { period: 0, mailbox: 0 }, length: 1, start: 0, end: 1 };
 
 #[test]
 fn running_servers_repair_what_a_read_finds_and_keep_committing() {
@@ -113,6 +117,27 @@ fn a_flipped_bit_in_any_file_on_every_server_heals_after_a_power_loss_everywhere
             cluster.check_convergence().await;
             check_no_restart_or_transfer(cluster);
         }
+    });
+}
+
+/// No peer has an intact copy, and no snapshot holds the block's records.
+#[test]
+fn a_block_with_a_flipped_bit_in_every_block_log_is_not_lost() {
+    Setup::new(4).run(async |cluster| {
+        save_records(cluster, 100).await;
+        let record = read_first_record(cluster, 0).await;
+        for server in 0..4 {
+            cluster.crash_server(server).await;
+            let disk = &cluster.servers[server].disk;
+            let (path, offset) = find_record(disk, &record).remove(0);
+            assert!(path.starts_with("blocks"));
+            disk.flip_bit(path, offset + server);
+        }
+        for server in 0..4 {
+            cluster.start_server(server).await;
+        }
+        cluster.check_convergence().await;
+        check_no_restart_or_transfer(cluster);
     });
 }
 
@@ -223,23 +248,12 @@ fn a_server_without_keys_prunes_its_block_log_and_none_keeps_a_deleted_record() 
         cluster.start_server(3).await;
         cluster.send_bulk_records(100);
         cluster.run_for(2000).await;
-        let log = LogId { period: 0, mailbox: 0 };
-        let request = PageRequest { log, length: 1, start: 0, end: 1 };
-        let record = cluster.get_replica(3).unwrap().read_page(&request).await.unwrap().records[0];
-        let list_holders = |cluster: &Cluster, server: usize| {
-            let disk = &cluster.servers[server].disk;
-            let mut paths = disk.list_files();
-            paths.retain(|path| {
-                let content = fs::read(disk.data.path().join(path)).unwrap();
-                content.windows(record.0.len()).any(|bytes| bytes == record.0)
-            });
-            paths
-        };
-        assert_eq!(list_holders(cluster, 3).len(), 2);
+        let record = read_first_record(cluster, 3).await;
+        assert_eq!(find_record(&cluster.servers[3].disk, &record).len(), 2);
         // Period 0 ends its retention at 18 s, and a snapshot follows within 10 s.
         cluster.run_for(28_000).await;
         for server in [0, 3] {
-            assert_eq!(list_holders(cluster, server), [] as [std::path::PathBuf; 0]);
+            assert_eq!(find_record(&cluster.servers[server].disk, &record), []);
         }
         assert!(cluster.get_status(3).height + 5 > cluster.get_height());
     });
@@ -267,9 +281,8 @@ fn a_read_error_stops_the_server_although_its_command_queue_is_full() {
         save_records(cluster, 100).await;
         let replica = cluster.get_replica(0).unwrap().clone();
         while replica.commit_nonce(Nonce([0; _])).now_or_never().is_none() {}
-        let log = LogId { period: 0, mailbox: 0 };
         cluster.servers[0].disk.data.device.set_detached(true);
-        let result = replica.read_page(&PageRequest { log, length: 1, start: 0, end: 1 }).await;
+        let result = replica.read_page(&FIRST_PAGE).await;
         cluster.servers[0].disk.data.device.set_detached(false);
         assert_eq!(result, Err(Rejection::Unavailable));
         cluster.wait_until("the server stops", 100, |c| !c.servers[0].errors.is_empty()).await;
@@ -282,6 +295,19 @@ async fn save_records(cluster: &mut Cluster, count: usize) {
     cluster.send_bulk_records(count);
     cluster.run_for(1000).await;
     cluster.check_convergence().await;
+}
+
+async fn read_first_record(cluster: &Cluster, server: usize) -> Record {
+    cluster.get_replica(server).unwrap().read_page(&FIRST_PAGE).await.unwrap().records[0]
+}
+
+/// Returns each file that holds `record`, with its offset there.
+fn find_record(disk: &DiskImage, record: &Record) -> Vec<(PathBuf, usize)> {
+    let find_offset = |path: PathBuf| {
+        let content = fs::read(disk.data.path().join(&path)).unwrap();
+        Some((path, content.windows(record.0.len()).position(|bytes| bytes == record.0)?))
+    };
+    disk.list_files().into_iter().filter_map(find_offset).collect()
 }
 
 fn get_storage(cluster: &Cluster, server: usize) -> StorageStatus {

@@ -89,12 +89,11 @@ impl BlockLog {
         pruned.try_for_each(|(number, _)| self.directory.remove_file(&format_name(number)))
     }
 
-    /// Replaces the active segment and returns it. Appends and syncs wait only for an fsync of what
-    /// was appended during this call.
+    /// Replaces the active segment and returns it. Appends and syncs wait for one fsync at most,
+    /// which on a voter covers only the entries since its last vote.
     fn start_segment(&self) -> Result<Segment> {
         let number = self.active.lock().number + 1;
         let next = Segment::create(&self.directory, number)?;
-        self.sync()?;
         let (mut synced_size, mut active) = (self.synced_size.lock(), self.active.lock());
         // Later syncs cover only the next segment.
         if active.size > *synced_size {

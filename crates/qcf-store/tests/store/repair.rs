@@ -194,7 +194,7 @@ fn other_errors_of_the_operating_system_are_not_damage() {
     assert_eq!(store.get_damage_counts().found, 0);
     disk.set_detached(false);
     drop(store);
-    for name in [PERIOD_FILE, "snapshot"] {
+    for name in [PERIOD_FILE, "snapshot-copy", "snapshot"] {
         fs::remove_file(directory.path().join(name)).unwrap();
         fs::create_dir(directory.path().join(name)).unwrap();
         assert!(
