@@ -28,7 +28,8 @@ a torn rewrite would destroy records that a snapshot had covered.
 
 A snapshot takes three fsyncs (data, snapshot file, directory). Two alternating slots would save one,
 but could not tell a flipped bit in the newer slot from a torn write, and would silently open an
-older state whose blocks are already pruned.
+older state whose blocks are already pruned. A second copy of the snapshot later added a fourth
+([repair.md](repair.md)).
 
 ## Measurements
 

@@ -25,8 +25,9 @@ The periodic sync exposed a flaw in the store's interface. Deleting periods was 
 before the snapshot, and a sync between the two would have published the deletion with metadata that
 still named those periods. The deletion is now an argument of the snapshot.
 
-A corrupt store is refilled whole, by the same transfer. Repairing single pages would be quicker, but
-is a second recovery path for a rare event. The corrupt files are moved and not deleted, because a bug
+A corrupt store was at first refilled whole, by the same transfer, because repairing single pages seemed a
+second recovery path for a rare event. That was wrong: see [repair.md](repair.md). Only a store that cannot be
+opened is still refilled. Its files are moved and not deleted, because a bug
 that made every server see corruption would otherwise erase every copy.
 
 ## Measurement
