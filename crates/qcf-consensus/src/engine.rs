@@ -319,6 +319,11 @@ impl Engine {
         self.router.lock().get_leader(view)
     }
 
+    /// Returns whether the engine would skip a view of `peer` at `now`, since it is silent.
+    pub fn is_peer_down(&self, peer: ServerIndex, now: SystemTime) -> bool {
+        self.router.lock().is_peer_down(peer, now)
+    }
+
     /// Returns the latest votes that `server` sent here.
     pub fn list_held_votes(&self, server: ServerIndex) -> Vec<Vec<u8>> {
         self.held_votes[usize::from(server)].list_votes()

@@ -100,9 +100,12 @@ impl Router {
     pub(crate) fn elect_leader(&mut self, view: u64, now: SystemTime) -> ServerIndex {
         self.entered_view = view.max(self.entered_view);
         let leader = self.get_leader(view);
-        let is_down =
-            self.failure_detector.as_ref().is_some_and(|detector| detector.is_down(leader, now));
-        self.own_index.filter(|_| is_down).unwrap_or(leader)
+        self.own_index.filter(|_| self.is_peer_down(leader, now)).unwrap_or(leader)
+    }
+
+    pub(crate) fn is_peer_down(&self, peer: ServerIndex, now: SystemTime) -> bool {
+        Some(peer) != self.own_index
+            && self.failure_detector.as_ref().is_some_and(|detector| detector.is_down(peer, now))
     }
 
     pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {

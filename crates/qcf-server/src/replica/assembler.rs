@@ -24,13 +24,13 @@ pub const LOOKAHEAD_VIEW_COUNT: u64 = 8;
 pub struct ProposalAssembler {
     /// The views whose leader has sent a proposal, each with the records of it that this server
     /// held before it asked for any.
-    views: BTreeMap<u64, HeldCounts>,
+    views: BTreeMap<u64, RecordCounts>,
     /// By view.
     incomplete: BTreeMap<u64, Assembly>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct HeldCounts {
+pub struct RecordCounts {
     pub record_count: usize,
     /// Those of them that carry work.
     pub paid_record_count: usize,
@@ -46,7 +46,13 @@ struct Assembly {
     is_requested: bool,
 }
 
-impl HeldCounts {
+impl RecordCounts {
+    pub fn count_block(block: &Block) -> Self {
+        let mut counts = Self::default();
+        block.body.submissions.iter().for_each(|submission| counts.add_record(submission));
+        counts
+    }
+
     fn add_record(&mut self, submission: &Submission) {
         self.record_count += 1;
         self.paid_record_count += usize::from(submission.work.is_some());
@@ -72,14 +78,14 @@ impl ProposalAssembler {
 
     /// Returns nothing for a block that this server proposed or fetched, since that shows nothing
     /// about the voters' mempools.
-    pub fn get_held_counts(&self, view: u64) -> HeldCounts {
+    pub fn get_held_counts(&self, view: u64) -> RecordCounts {
         self.views.get(&view).copied().unwrap_or_default()
     }
 
     /// Counts every record of `block` as held, for a network whose leaders send whole blocks.
     pub fn count_whole_block(&mut self, block: &Block) {
         if let Some(held) = self.views.get_mut(&block.header.view) {
-            block.body.submissions.iter().for_each(|submission| held.add_record(submission));
+            *held = RecordCounts::count_block(block);
         }
     }
 
@@ -216,7 +222,7 @@ mod tests {
         assert_eq!(offer_record(&mut assembler, &submissions[2]), std::slice::from_ref(&block));
         assert_eq!(
             assembler.get_held_counts(1),
-            HeldCounts { record_count: 3, paid_record_count: 3 }
+            RecordCounts { record_count: 3, paid_record_count: 3 }
         );
     }
 

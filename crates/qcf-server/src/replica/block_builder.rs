@@ -6,7 +6,7 @@ use qcf_crypto::work::Work;
 use qcf_protocol::{Block, Body, Digest};
 
 use super::{
-    assembler::HeldCounts,
+    assembler::RecordCounts,
     block_size_limiter::BlockSizeLimiter,
     chain::{Branch, Chain, ChainError},
     costs,
@@ -55,9 +55,10 @@ impl BlockBuilder {
         }
     }
 
-    pub fn record_commit(&mut self, held: HeldCounts) {
-        self.record_limiter.record_commit(held.record_count);
-        self.paid_record_limiter.record_commit(held.paid_record_count);
+    /// This server `held` some of a committed block's records without fetching them.
+    pub fn record_commit(&mut self, total: RecordCounts, held: RecordCounts) {
+        self.record_limiter.record_commit(total.record_count, held.record_count);
+        self.paid_record_limiter.record_commit(total.paid_record_count, held.paid_record_count);
     }
 
     pub fn prepare_proposal(
@@ -260,7 +261,8 @@ mod tests {
         scenario.add_records(paid_limit + 30, Some(TRIVIAL_WORK));
         scenario.add_records(10, None);
         assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 10);
-        scenario.builder.record_commit(HeldCounts { record_count: 20, paid_record_count: 20 });
+        let counts = RecordCounts { record_count: 20, paid_record_count: 20 };
+        scenario.builder.record_commit(counts, counts);
         assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 25 + 10);
         scenario.request.slot.view = 20;
         assert_eq!(scenario.build_block().body.submissions.len(), 4 + 10);

@@ -3,7 +3,7 @@
 //!
 //! This is a local choice that no other server checks. Without it a backlog makes a block that is
 //! too large to arrive in time, which leaves the same backlog for the next leader. Records that a
-//! voter had to fetch do not raise the limit, so a server that gossips to the leader alone cannot
+//! voter had to fetch lower the limit, so a server that gossips to the leader alone cannot
 //! fill a large block with them.
 
 use qcf_protocol::constants::MAX_BLOCK_RECORD_COUNT;
@@ -14,8 +14,8 @@ pub const USUAL_VIEW_GAP: u64 = 2;
 pub struct BlockSizeLimiter {
     /// Allowed beyond what the voters have held, while no view is late.
     unproven_record_count: usize,
-    /// The most records that this server held of a recently committed block. It decays with each
-    /// commit.
+    /// The most records that this server held of a recently committed block, less those that it
+    /// fetched. It decays with each commit.
     proven_record_count: usize,
 }
 
@@ -24,9 +24,11 @@ impl BlockSizeLimiter {
         Self { unproven_record_count, proven_record_count: 0 }
     }
 
-    /// This server held `held_count` records of a committed block without fetching them.
-    pub fn record_commit(&mut self, held_count: usize) {
-        self.proven_record_count = held_count.max(self.proven_record_count * 7 / 8);
+    /// This server held `held_count` of the `total_count` records of a committed block without
+    /// fetching them.
+    pub fn record_commit(&mut self, total_count: usize, held_count: usize) {
+        let net_count = held_count.saturating_sub(total_count.saturating_sub(held_count));
+        self.proven_record_count = net_count.max(self.proven_record_count * 7 / 8);
     }
 
     /// Returns how many records to propose `view_gap` views after the committed one: `min_count` at
@@ -47,11 +49,22 @@ mod tests {
     fn the_record_limit_grows_with_commits_and_halves_with_each_late_view() {
         let mut limiter = BlockSizeLimiter::new(512);
         for _ in 0..10 {
-            limiter.record_commit(limiter.get_record_limit(2, 512));
+            let record_count = limiter.get_record_limit(2, 512);
+            limiter.record_commit(record_count, record_count);
         }
         assert_eq!(
             [2, 3, 4, 100].map(|gap| limiter.get_record_limit(gap, 512)),
             [8192, 5376, 2688, 512]
         );
+    }
+
+    #[test]
+    fn blocks_stay_small_while_a_third_of_their_records_are_fetched() {
+        let mut limiter = BlockSizeLimiter::new(512);
+        for _ in 0..100 {
+            let record_count = limiter.get_record_limit(2, 512);
+            limiter.record_commit(record_count, record_count * 2 / 3);
+        }
+        assert!(limiter.get_record_limit(2, 512) < 2 * 512);
     }
 }

@@ -51,11 +51,6 @@ impl Epoch {
         self.network.get_config().parameters.record_difficulty
     }
 
-    /// `index` is in the roster.
-    pub fn get_key(&self, index: ServerIndex) -> PeerKey {
-        self.member_keys[usize::from(index)]
-    }
-
     pub fn find_index(&self, key: &PeerKey) -> Option<ServerIndex> {
         self.indexes.get(key).copied()
     }

@@ -240,7 +240,7 @@ mod tests {
         let readiness = fixture.create_report(CAUGHT_UP).unwrap().readiness;
         let get_key = |index: usize| fixture.next.servers[index].identity_key.get_public_key();
         let tracker = &mut fixture.tracker;
-        tracker.record_statement(&fixture.epoch.get_key(1), &DIGEST, readiness);
+        tracker.record_statement(&fixture.epoch.list_peer_keys()[0], &DIGEST, readiness);
         tracker.record_statement(&get_key(2), &Digest([2; 32]), readiness);
         (0..2).for_each(|_| tracker.record_statement(&get_key(3), &DIGEST, readiness));
         assert!(tracker.list_statements(&DIGEST).into_keys().eq([0, 3]));

@@ -63,7 +63,7 @@ impl Fixture {
     }
 
     pub fn get_key(&self, index: u16) -> PeerKey {
-        self.epoch.get_key(index)
+        self.test.servers[usize::from(index)].identity_key.get_public_key()
     }
 
     pub fn get_view(&self) -> ChainView<'_> {

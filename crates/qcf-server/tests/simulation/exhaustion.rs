@@ -16,7 +16,7 @@ use crate::{
     byzantine::{
         CostlyResponses, Flood,
         FloodKind::{self, *},
-        Replay, StaggeredGossip, TwinLeader, WithheldVotes,
+        Replay, SelectiveGossip, StaggeredGossip, TwinLeader, WithheldVotes,
     },
     cluster::{Cluster, Setup},
     network::Message,
@@ -164,6 +164,22 @@ fn staggered_gossip_costs_no_honest_leader_its_turns() {
     setup.run(async |cluster| {
         settle_cluster(cluster).await;
         cluster.add_attack(0, StaggeredGossip::default());
+        add_floods(cluster, &[]);
+        check_attack(cluster).await;
+    });
+}
+
+#[test]
+fn paid_records_that_only_some_voters_hold_cost_no_honest_leader_its_turns() {
+    Setup { mailbox_bits: 3, ..Setup::new(get_server_count()) }.run(async |cluster| {
+        settle_cluster(cluster).await;
+        let byzantine_count = list_byzantine_servers().len();
+        for server in list_byzantine_servers() {
+            cluster.add_attack(
+                server,
+                SelectiveGossip::new(1200 / byzantine_count, 300 / byzantine_count),
+            );
+        }
         add_floods(cluster, &[]);
         check_attack(cluster).await;
     });

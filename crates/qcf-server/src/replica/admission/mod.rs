@@ -107,6 +107,8 @@ pub struct Admission {
 struct Account {
     /// `None` for a guest, which may only send queries, responses and readiness statements.
     index: Option<ServerIndex>,
+    /// Shows that the connection works. Whether the peer takes part in consensus, which a fenced
+    /// one does not, is known to the engine alone.
     last_received_ms: u64,
     /// Every message is dropped until then.
     blocked_until_ms: u64,
@@ -206,12 +208,6 @@ impl Admission {
             account.last_received_ms >= oldest_ms && account.blocked_until_ms <= time.now_ms
         };
         epoch.list_peers().map(|(_, key)| key).filter(is_connected).collect()
-    }
-
-    /// Returns whether `peer` sent a message within the engine's silence timeout.
-    pub fn is_recently_heard(&self, peer: &PeerKey, time: &Time) -> bool {
-        let oldest_ms = time.now_ms.saturating_sub(to_ms(time.timeouts.get_silence_timeout()));
-        self.accounts.get(peer).is_some_and(|account| account.last_received_ms >= oldest_ms)
     }
 
     pub fn get_dropped_message_count(&self) -> u64 {

@@ -8,6 +8,7 @@ mod leader;
 mod random;
 mod replay;
 mod responder;
+mod selective_gossip;
 mod voter;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use self::{
     leader::TwinLeader,
     replay::Replay,
     responder::CostlyResponses,
+    selective_gossip::SelectiveGossip,
     voter::{Equivocation, WithheldVotes},
 };
 use crate::{cluster::Cluster, network::Message};
