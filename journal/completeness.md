@@ -73,4 +73,7 @@ A page without a key now stores a warning too, which covers keys that 0.1 issued
 ## Checking the tests
 Eleven faults were put back one at a time. Ten failed a test at once, four of them the property test. Erasing keys
 before the spool is empty survived, because virtual time stands still during decryption and no budget ever cut it
-short. That case now runs in real time with a blocked decryption thread.
+short. That case now runs in real time with a blocked decryption thread, and fails under the fault.
+
+The property test runs 10 seeds by default. A run of 120 seeds passed, with 2,192 kills, 884 records delivered and 424
+covered by a warning.
