@@ -37,7 +37,8 @@ use crate::{
     scheme::Scheme,
     vote_journal::{PAGE_PAYLOAD_SIZE, get_lost_views_partition, get_partition},
     votes::{
-        EngineVote, VoteSummary, get_attestation, split_epoch, summarize_vote, to_finalization,
+        EngineVote, VoteSummary, encode_activity_marker, get_attestation, split_epoch,
+        summarize_vote, to_finalization,
     },
 };
 
@@ -219,6 +220,13 @@ impl Engine {
                 inboxes.push(inbox);
                 (ChannelSender { application: application.clone(), channel }, receiver)
             });
+        // A new engine takes every server that it has not heard for dead, once it has heard a
+        // quorum. It would give up the view of an honest leader whose vote is merely not the fastest.
+        for peer in
+            (0..scheme.participants().len() as ServerIndex).filter(|&peer| Some(peer) != own_index)
+        {
+            inboxes[Channel::Votes as usize].enqueue(peer, encode_activity_marker(&scheme, peer));
+        }
         let held_votes = match &predecessor {
             Some(engine) if engine.scheme.get_epoch() == epoch => engine.held_votes.clone(),
             _ => vec![HeldVotes::default(); scheme.participants().len()],

@@ -13,6 +13,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{certificate::Attestation, sha256};
+use commonware_utils::sequence::FixedBytes;
 use qcf_crypto::multisig::{Signature, SigningKey};
 use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers, VoteSubject};
 
@@ -90,6 +91,15 @@ pub fn encode_vote(
         }
     };
     prefix_epoch(epoch, &vote.expect("the scheme has a key and no fence").encode())
+}
+
+/// Returns an unsigned vote for a view that the engine never reaches. It only makes the engine count
+/// `signer` as active.
+pub(crate) fn encode_activity_marker(scheme: &Scheme, signer: ServerIndex) -> Bytes {
+    let signature = FixedBytes::new([0; 48]).into();
+    let attestation = Attestation { signer: scheme.get_participant(signer), signature };
+    let round = create_round(scheme.get_epoch(), u64::MAX);
+    EngineVote::Nullify(Nullify { round, attestation }).encode()
 }
 
 pub(crate) fn summarize_vote(epoch: u64, vote: &EngineVote) -> VoteSummary {

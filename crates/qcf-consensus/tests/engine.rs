@@ -11,7 +11,7 @@ use qcf_consensus::{
     BLOCK_DURATION, Channel, Engine, EngineConfig, EngineEvent, PeerKey, PeerSender, Timeouts,
     VoteRouting,
     leaders::Penalties,
-    votes::{encode_certificate, encode_vote},
+    votes::{decode_vote, encode_certificate, encode_vote},
 };
 use qcf_crypto::{
     meter::{Meter, Operation},
@@ -46,7 +46,7 @@ fn block_outlasts_a_restart_of_the_engine_and_ends_on_time() {
         let channel = Channel::Certificates;
         let flood = vec![(channel, 1, fixture.forge_certificate(channel, DISTANT_VIEW)); 10];
         assert_eq!(fixture.deliver_all(flood.clone()).await, 1);
-        fixture.restart_engine();
+        fixture.restart_engine(None);
         assert_eq!(fixture.deliver_all(flood.clone()).await, 0);
         fixture.context.sleep(BLOCK_DURATION).await;
         assert_eq!(fixture.deliver_all(flood).await, 1);
@@ -146,6 +146,20 @@ fn wrongly_elected_leader_is_not_blocked_when_another_block_is_notarized() {
 }
 
 #[test]
+fn new_engine_waits_for_a_leader_that_it_has_not_heard_yet() {
+    run_test(async |fixture| {
+        fixture.restart_engine(Some(0));
+        let view = (2..).find(|&view| fixture.engine.get_leader(view) != OWN_INDEX).unwrap();
+        let leader = fixture.engine.get_leader(view);
+        let others = (1..SERVER_COUNT).filter(|&peer| peer != leader);
+        let votes = others.map(|peer| fixture.create_vote(peer, view - 1, VoteSubject::Nullify));
+        fixture.deliver_all(votes.collect()).await;
+        assert_eq!(fixture.list_ended_views(), [view - 1]);
+        assert!(!fixture.peers.vote_views.lock().contains(&view), "the engine gave up the view");
+    });
+}
+
+#[test]
 fn forged_held_vote_blocks_the_peer_that_shows_it() {
     run_test(async |fixture| {
         let create_held_votes = |signer: usize| {
@@ -165,37 +179,44 @@ fn forged_held_vote_blocks_the_peer_that_shows_it() {
 struct Fixture {
     context: deterministic::Context,
     keys: TestNetwork,
-    blocked: Arc<BlockedPeers>,
+    peers: Arc<PeerRecorder>,
     engine: Engine,
 }
 
 #[derive(Default)]
-struct BlockedPeers(Mutex<Vec<PeerKey>>);
+struct PeerRecorder {
+    blocked: Mutex<Vec<PeerKey>>,
+    vote_views: Mutex<Vec<u64>>,
+}
 
 type Message = (Channel, ServerIndex, Bytes);
 
-impl PeerSender for BlockedPeers {
-    fn send(&self, _: Channel, _: &[PeerKey], _: Bytes) {}
+impl PeerSender for PeerRecorder {
+    fn send(&self, channel: Channel, _: &[PeerKey], bytes: Bytes) {
+        if channel == Channel::Votes {
+            self.vote_views.lock().push(decode_vote(&bytes).unwrap().view);
+        }
+    }
 
     fn track_roster(&self, _: &Roster) {}
 
     fn block_peer(&self, peer: &PeerKey) {
-        self.0.lock().push(*peer);
+        self.blocked.lock().push(*peer);
     }
 }
 
 fn run_test(test: impl AsyncFnOnce(&mut Fixture)) {
     let config = deterministic::Config::new().with_cycle(Duration::from_micros(10));
     deterministic::Runner::new(config).start(|context| async move {
-        let (keys, blocked) = (TestNetwork::new(SERVER_COUNT.into(), 2, 1), Arc::default());
-        let engine = Engine::start(context.child("first"), create_config(&keys, &blocked), None);
+        let (keys, peers) = (TestNetwork::new(SERVER_COUNT.into(), 2, 1), Arc::default());
+        let engine = Engine::start(context.child("first"), create_config(&keys, &peers), None);
         context.sleep(Duration::from_millis(10)).await;
-        test(&mut Fixture { context, keys, blocked, engine }).await;
+        test(&mut Fixture { context, keys, peers, engine }).await;
     });
 }
 
 /// The engine signs nothing, so that only the peers' messages cost anything.
-fn create_config(keys: &TestNetwork, blocked: &Arc<BlockedPeers>) -> EngineConfig {
+fn create_config(keys: &TestNetwork, peers: &Arc<PeerRecorder>) -> EngineConfig {
     EngineConfig {
         network: Arc::new(keys.network.clone()),
         signer: Some((OWN_INDEX, keys.servers[usize::from(OWN_INDEX)].signing_key.clone())),
@@ -204,13 +225,14 @@ fn create_config(keys: &TestNetwork, blocked: &Arc<BlockedPeers>) -> EngineConfi
         penalties: Penalties::default(),
         routing: VoteRouting::default(),
         timeouts: Timeouts { round_trip: Duration::from_secs(100) },
-        peer_sender: blocked.clone(),
+        peer_sender: peers.clone(),
     }
 }
 
 impl Fixture {
-    fn restart_engine(&mut self) {
-        let create_config = || create_config(&self.keys, &self.blocked);
+    fn restart_engine(&mut self, first_signable_view: Option<u64>) {
+        let create_config =
+            || EngineConfig { first_signable_view, ..create_config(&self.keys, &self.peers) };
         let placeholder_config = EngineConfig { signer: None, ..create_config() };
         let placeholder =
             Engine::start(self.context.child("placeholder"), placeholder_config, None);
@@ -284,7 +306,7 @@ impl Fixture {
     }
 
     fn list_blocked(&self) -> Vec<ServerIndex> {
-        let (roster, keys) = (&self.keys.network.get_config().roster, self.blocked.0.lock());
+        let (roster, keys) = (&self.keys.network.get_config().roster, self.peers.blocked.lock());
         let is_blocked = |index: &ServerIndex| {
             keys.contains(&roster.members[usize::from(*index)].descriptor.identity_key)
         };

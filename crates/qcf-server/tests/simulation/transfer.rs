@@ -86,6 +86,8 @@ fn transfers_the_largest_summary() {
     Setup { mailbox_bits: MAX_MAILBOX_BITS, period_ms: 6000, ..Setup::new(4) }.run(
         async |cluster| {
             cluster.run_for(13_000).await;
+            // While the peers hold every block, fetching them could replace the transfer.
+            preload_records(cluster, 0).await;
             assert_eq!(cluster.history.headers[&cluster.get_height()].period_roots.len(), 3);
             wipe_server(cluster, 0).await;
             cluster.check_convergence().await;

@@ -1,0 +1,95 @@
+//! Servers with a wrong `round_trip_ms`, and leaders that use up their timeouts one after another.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use qcf_consensus::{Channel, leaders::LeaderSchedule};
+
+use crate::{
+    byzantine::Attack,
+    cluster::{Cluster, Setup},
+    limits::MAX_STALL_MS,
+    network::Message,
+};
+
+/// The certification timeout, and half a round trip for the nullify votes.
+const WASTED_VIEW_MS: u64 = 600;
+/// The next leader's three hops, and the time for signatures and syncs.
+const RECOVERY_MS: u64 = 400;
+
+/// The server counts as faulty, and follows the protocol.
+struct NoAttack;
+
+/// As leader it votes for a block that it never supplies, so the voters wait for the longest
+/// timeout.
+struct WithheldBlocks;
+
+impl Attack for NoAttack {}
+
+impl Attack for WithheldBlocks {
+    fn alter_sent(&mut self, _: &mut Cluster, message: Message) -> Option<Message> {
+        (!matches!(message.channel, Channel::Proposals | Channel::Recovery)).then_some(message)
+    }
+}
+
+#[test]
+fn no_round_trip_setting_at_f_servers_harms_the_others() {
+    // The ends of the valid range, and values that are wrong by a little.
+    for round_trips_ms in [[1, 1], [1, 10_000], [10_000, 10_000], [20, 200]] {
+        Setup::new(7).run(async |cluster| {
+            cluster.check_convergence().await;
+            cluster.peers.lock().conditions.delay_ms = 40..=50;
+            let earlier = cluster.get_honest_tip();
+            for (server, round_trip_ms) in round_trips_ms.into_iter().enumerate() {
+                cluster.add_attack(server, NoAttack);
+                cluster.crash_server(server).await;
+                cluster.servers[server].round_trip = Duration::from_millis(round_trip_ms);
+                cluster.start_server(server).await;
+            }
+            cluster.run_within_limits(20_000).await;
+            for (server, round_trip_ms) in round_trips_ms.into_iter().enumerate() {
+                // At 1 ms, every query of the server times out.
+                assert!(cluster.is_active(server) || round_trip_ms == 1, "{round_trips_ms:?}");
+            }
+            cluster.check_honest_leaders(&earlier);
+            cluster.check_convergence().await;
+            assert!((2..7).all(|server| cluster.get_status(server).timeout_factor == 1));
+            assert!(cluster.peers.lock().blocked.is_empty(), "{round_trips_ms:?}");
+        });
+    }
+}
+
+#[test]
+fn four_consecutive_faulty_leaders_cost_one_timeout_each_and_then_lose_their_turns() {
+    let stall_ms = measure_faulty_leaders(4);
+    assert!(stall_ms <= MAX_STALL_MS, "no receipt for {stall_ms} ms");
+}
+
+/// Makes the leaders of `fault_limit` consecutive views faulty, and returns the longest stall.
+fn measure_faulty_leaders(fault_limit: u64) -> u64 {
+    let server_count = 3 * fault_limit as usize + 1;
+    Setup::new(server_count).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.peers.lock().conditions.delay_ms = 50..=50;
+        let first_view = (cluster.get_status(0).view + 4).next_multiple_of(server_count as u64);
+        let is_near = |cluster: &Cluster| cluster.get_status(0).view + 1 >= first_view;
+        cluster.wait_until("the end of a rotation", 20_000, is_near).await;
+        let seed = cluster.network.get_config().compute_digest();
+        let (schedule, earlier) = (LeaderSchedule { seed, server_count }, cluster.get_honest_tip());
+        let leaders: BTreeSet<_> = (first_view + 1..=first_view + fault_limit)
+            .map(|view| schedule.get_leader(earlier.get_penalties(), view))
+            .collect();
+        assert_eq!(leaders.len() as u64, fault_limit);
+        leaders.iter().for_each(|&leader| cluster.add_attack(leader.into(), WithheldBlocks));
+
+        let (start_ms, wasted_ms) = (cluster.get_time_ms(), fault_limit * WASTED_VIEW_MS);
+        cluster.run_for(wasted_ms + 3000).await;
+        let stall_ms = cluster.get_longest_stall_ms(start_ms);
+        assert!((wasted_ms..=wasted_ms + RECOVERY_MS).contains(&stall_ms), "{stall_ms} ms");
+        let tip = cluster.get_honest_tip();
+        let is_excluded =
+            |&leader| tip.get_penalties().excludes(leader, tip.checkpoint.header.view);
+        assert!(leaders.iter().all(is_excluded));
+        cluster.check_honest_leaders(&earlier);
+        stall_ms
+    })
+}
