@@ -8,7 +8,8 @@ p50 and 600 ms at p99.
 ## Options
 
 `router.rs` in `qcf-consensus` chooses the recipients, so the engine and its voting rules are the same
-in all three. The setting is `consensus.vote_routing`.
+in all three. The setting is `consensus.vote_routing`, which only `qcf-lab serve` accepts
+([engine-messages.md](engine-messages.md#settings)).
 
 | Option | Votes | Certificates | Messages from each server |
 |---|---|---|---|

@@ -35,6 +35,40 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The clock is skewed, or the server lags. Run qcf server check." }
 
+      - alert: QcfClockWrong
+        expr: qcf_is_clock_wrong == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The clock is over 3 s from the other servers' clocks." }
+
+      - alert: QcfPeerBlocked
+        expr: increase(qcf_blocked_peers_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A peer broke the protocol. The log names it; tell the other operators." }
+
+      - alert: QcfDamageNotRepaired
+        expr: qcf_storage_damaged_extents > 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "No peer has supplied a copy of damaged records." }
+
+      - alert: QcfDamageFound
+        expr: increase(qcf_storage_damage_found_total[1d]) > 0 or qcf_storage_block_log_damage_total > 0
+        labels: { severity: ticket }
+        annotations: { summary: "The data directory had damaged data. Check the disk." }
+
+      - alert: QcfDiskLow
+        expr: qcf_storage_available_bytes < 5e9
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The data directory has under 5 GB free." }
+
+      - alert: QcfScrubStalled
+        expr: increase(qcf_storage_scrub_passes_total[2d]) == 0
+        for: 2d
+        labels: { severity: ticket }
+        annotations: { summary: "The scrub has not finished a pass in two days." }
+
       - alert: QcfChallengeMailsLost
         expr: increase(qcf_mail_expired_total[1h]) + increase(qcf_mail_overflowed_total[1h]) > 0
         labels: { severity: ticket }

@@ -1,0 +1,64 @@
+# What the engine's messages and the peer connections may cost
+
+## Forged certificates stopped the network
+
+**Problem.** After a restart of all 7 servers, two that forged certificates stopped all receipts until the trace ended, 75 s later.
+
+**Cause.** The engine reports a peer to block, without a reason. One of its reasons is unsound for us: it accuses the leader that this server elected when another block is notarized, and a lagging server elects by outdated penalties. We had therefore ignored every accusation against a server that was elected by a guess, and after a restart that was every server. Each forgery cost a pairing check, and the engine reads certificates before votes.
+
+| Option | Why or why not |
+|---|---|
+| Narrow the exemption | Any exemption can be earned, and then covers forgeries too |
+| Tell the accusations apart by which clone of the blocker makes them | Depends on the order of clones inside the library |
+| A CPU budget for each peer | 13 liars would spend theirs for ever, and an honest burst after a pause needs a large one |
+| **Ignore every accusation, and block on our own evidence** | Chosen. A certificate is verified as it leaves our queue, where its sender is known, and the engine's own check then hits a cache. |
+
+| One engine; CPU time by the meter, in pairing checks | Before | After |
+|---|---|---|
+| 100 forged certificates from a server elected by a guess | 106, not blocked | 1, blocked |
+| 40 forged votes in status responses | 42, not blocked | 1, blocked |
+| 10,000 votes from one peer, then a quorum's | The quorum's votes were dropped | A certificate |
+| An honest server, wrongly elected, whose view ends with another block | Blocked | Not blocked |
+
+With real processes at 100 ms, 7 restarted servers of which 2 forge resumed in 2.5 s, and in 2.3 s without liars (one run each, unoptimized build, busy machine).
+
+**Wrong guess.** Dropping a certificate whose subject is in the cache looked free. But the engine ignores a resolver response that it did not request, so a liar could put a valid certificate into the cache and so hide every honest copy. The filter passes on the cached certificate instead.
+
+**Set aside.** One invalid signature in a batch costs a check for each vote, about 38 ms at 40 servers. Bisecting on aggregates would be cheaper, but two signatures can cancel, and each liar can do this only once in 30 s.
+
+## A new engine gave up honest leaders
+
+A test of something else failed because an honest server had been excluded in view 2. A new engine has no activity on record, and skips a leader that it has not heard as soon as it has heard a quorum. Every start creates a new engine, so after a restart of all servers the leader with the slowest vote lost its turns. Disabling the engine's skip policy would also lose its quick reaction to a leader's own nullify vote. So each new engine receives an unsigned vote of every peer for an unreachable view, which it counts as activity and then ignores.
+
+## Connections
+
+By its source, the network library limits only the number of messages. Each may have 5 MiB, a channel's queue holds 16,512 for all peers together, and 2,048 may wait for a peer that does not read. It also admits 1,024 unfinished handshakes, and then refuses honest ones.
+
+We considered our own transport on the library's encrypted streams, and kept the library for its dialing and reconnection. A wrapper around its handshake adds the limits. A buffer carries the permits for its bytes, so that memory is counted until the last reader drops it, in whichever queue it waits.
+
+**Left.** The library refuses a peer's inbound connection while it dials that peer. If a peer's port accepts connections and never answers, the two did not connect in 60 s, although the other direction worked. Such a peer counts as down.
+
+## Consecutive faulty leaders
+
+The goal was that no 13 servers stall receipts for over 3 s. It holds for what they send, and not for a run of their views. In the simulation at 100 ms, with leaders that vote for a block and withhold it:
+
+| Faulty leaders in a row | Servers | Longest stall |
+|---|---|---|
+| 4 | 13 | 2.67 s |
+| 13 | 40 | 7.97 s |
+
+A leader can also propose a valid empty block just before the timeout, which costs almost as much and earns no penalty. No option removes this, and none was built:
+
+| Option | Why not |
+|---|---|
+| Another order of leaders | Any order has 13 views in a row with at most 13 leaders, and an attacker can seize those |
+| One order for a whole epoch | About 94% of the sets of 13 would never have a run of 5, but the others would have one in every rotation. It also changes the agreed state. |
+| Shorter timeouts after a failed view | An honest view needs 2 round trips with no slack at all, so 13 views and the next block still take 3 s. The slack is what keeps honest leaders from being excluded. |
+| No idle wait in the timeout while records wait | 6 round trips become about 4.5, so 3 s takes 6 or 7 views. A liar could send records to the voters and not to the leader. |
+| Suspecting slow leaders locally | Patient liars have a clean record until their run |
+
+A bound below f + 1 views needs leaders that cannot be predicted or that propose in parallel, which is another engine, and is then still only a probability.
+
+## Settings
+
+`vote_routing = "collectors"` and `dissemination = "whole_blocks"` were one operator's choice, although they work only if all agree and were never run against lying collectors. Making them agreed parameters would change a stored format for two patterns that lose at the reference size, so they are for the lab alone. `round_trip_ms` stays local: with 1, 20, 200 or 10,000 ms at 2 of 7 servers, the others keep within every limit of the simulation.
