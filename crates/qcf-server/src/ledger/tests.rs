@@ -1,8 +1,10 @@
 use std::sync::Arc;
 
+use qcf_consensus::leaders::LeaderSchedule;
 use qcf_crypto::{ibe::G1Bytes, work::Work};
 use qcf_protocol::{
-    Block, Body, Digest, LogId, Parameters, Record, Schedule, Submission,
+    Block, Body, Change, Digest, Link, LogId, Parameters, Proposal, Record, Schedule, Submission,
+    constants::MAX_BLOCK_RECORD_COUNT,
     testing::{START_MS, TestNetwork},
 };
 use qcf_store::Store;
@@ -62,6 +64,26 @@ impl TestChain {
             )?;
         }
         executor.build_block(Body { submissions: submissions.to_vec(), ..Body::default() })
+    }
+
+    /// Builds a block without records.
+    fn build_from_body(&self, view: u64, time_ms: u64, body: Body) -> Result<Executed, Invalid> {
+        Executor::new(&self.test.network, &self.ledger, view, time_ms)?.build_block(body)
+    }
+
+    /// Returns a body whose change of the parameters `approver_count` operators have approved.
+    fn create_change_body(&self, approver_count: usize, expiry_ms: u64) -> Body {
+        let network = &self.test.network;
+        let proposal = Proposal {
+            network_id: *network.get_id(),
+            epoch: network.get_config().epoch + 1,
+            attempt: Digest([0; 32]),
+            expiry_ms: Some(expiry_ms),
+            parameters: network.get_config().parameters.clone(),
+            descriptors: None,
+        };
+        let change = Change::create_approved(proposal, &self.test.servers[..approver_count]);
+        Body { change: Some(Box::new(change)), ..Body::default() }
     }
 
     fn verify_block(&self, block: &Block) -> Result<Executed, Invalid> {
@@ -137,6 +159,159 @@ fn time_strictly_increases() {
     let mut chain = TestChain::new();
     chain.append_block(START_MS + 5, &[]).unwrap();
     assert_invalid(chain.append_block(START_MS + 5, &[]), "time does not increase");
+}
+
+#[test]
+fn the_view_strictly_increases_and_a_skipped_one_penalizes_its_leader() {
+    let mut chain = TestChain::new();
+    chain.append_block(START_MS + 1, &[]).unwrap();
+    assert_invalid(
+        chain.build_from_body(1, START_MS + 2, Body::default()),
+        "view does not increase",
+    );
+    let list_excluded = |view| {
+        let ledger = chain.build_from_body(view, START_MS + 2, Body::default()).unwrap().ledger;
+        (0..4).filter(|&server| ledger.get_penalties().excludes(server, 10)).collect::<Vec<_>>()
+    };
+    let schedule = LeaderSchedule { seed: chain.ledger.config_digest, server_count: 4 };
+    assert_eq!(list_excluded(2), [0u16; 0]);
+    assert_eq!(list_excluded(3), [schedule.get_leader(&Penalties::default(), 2)]);
+}
+
+#[test]
+fn a_block_holds_a_limited_number_of_records_and_nonce_roots() {
+    let (mut chain, time_ms) = (TestChain::new(), START_MS + 1);
+    // The executor leaves the work to the voter.
+    let submissions: Vec<_> = (0..=MAX_BLOCK_RECORD_COUNT)
+        .map(|_| Submission { work: Some(Work([0; 4])), ..chain.create_submission(LOG, time_ms) })
+        .collect();
+    assert_invalid(chain.build_block(time_ms, &submissions), "too many records");
+    chain.build_block(time_ms, &submissions[1..]).unwrap();
+
+    let create_body = |count| Body { nonce_roots: vec![Digest([1; 32]); count], ..Body::default() };
+    assert_invalid(chain.build_from_body(1, time_ms, create_body(5)), "more nonce roots");
+    chain.build_from_body(1, time_ms, create_body(4)).unwrap();
+}
+
+#[test]
+fn a_record_needs_a_mailbox_that_exists() {
+    let mut chain = TestChain::new();
+    let mailbox_count =
+        chain.test.network.get_config().parameters.get_layout(0).get_mailbox_count();
+    let [last, unknown] = [mailbox_count - 1, mailbox_count]
+        .map(|mailbox| chain.create_submission(LogId { period: 0, mailbox }, START_MS + 1));
+    assert_invalid(chain.build_block(START_MS + 1, &[unknown]), "mailbox does not exist");
+    chain.append_block(START_MS + 1, &[last]).unwrap();
+    assert_eq!(chain.ledger.count_logs(), mailbox_count as usize);
+}
+
+#[test]
+fn a_change_needs_a_quorum_of_unexpired_approvals() {
+    let (chain, expiry_ms) = (TestChain::new(), START_MS + 1000);
+    let build = |time_ms, approver_count| {
+        chain.build_from_body(1, time_ms, chain.create_change_body(approver_count, expiry_ms))
+    };
+    assert_eq!(
+        build(expiry_ms - 1, 2).err(),
+        Some(Invalid::TooFewSigners { count: 2, required: 3 })
+    );
+    assert_invalid(build(expiry_ms + 1, 3), "expired");
+    assert_eq!(build(expiry_ms - 1, 3).unwrap().next_config.unwrap().epoch, 1);
+}
+
+#[test]
+fn a_change_ends_its_epoch_and_the_next_starts_at_view_1_without_penalties() {
+    let mut chain = TestChain::new();
+    let last =
+        chain.build_from_body(5, START_MS + 1, chain.create_change_body(3, u64::MAX)).unwrap();
+    chain.ledger = last.ledger;
+    assert_eq!(*chain.ledger.get_penalties(), Penalties::default());
+    assert_invalid(chain.build_block(START_MS + 2, &[]), "the parent ends the epoch");
+
+    let checkpoint = chain.test.certify(last.block.header.clone());
+    chain.test.network.add_link(Link { checkpoint, config: last.next_config.unwrap() }).unwrap();
+    let first = chain.build_from_body(1, START_MS + 2, Body::default()).unwrap();
+    assert_eq!((first.block.header.epoch, first.block.header.height), (1, 2));
+}
+
+#[test]
+fn has_allowance_agrees_with_what_a_block_may_hold() {
+    let (mut chain, time_ms) = (TestChain::new(), START_MS + 1);
+    let submissions: Vec<_> = (0..4).map(|_| chain.create_submission(LOG, time_ms)).collect();
+    chain.append_block(time_ms, &submissions).unwrap();
+    let parameters = &chain.test.network.get_config().parameters;
+    let desk = LogId { period: 0, mailbox: parameters.get_layout(0).get_desk_mailbox() };
+    let cases = [
+        (LOG, time_ms, 6, 16, true),
+        (LOG, time_ms, 7, 16, false),
+        (LOG, time_ms, 6, 17, false),
+        (LOG, time_ms + 1000, 7, 18, true),
+        (desk, time_ms, 20, 16, true),
+        (desk, time_ms, 21, 16, false),
+    ];
+    for case @ (log, time_ms, log_count, overall_count, expected) in cases {
+        let actual = chain.ledger.has_allowance(parameters, log, time_ms, log_count, overall_count);
+        assert_eq!(actual, expected, "{case:?}");
+    }
+}
+
+#[test]
+fn the_index_keeps_each_record_up_to_its_expiry() {
+    let (mut index, mut other) = (RecordIndex::default(), RecordIndex::default());
+    index.insert([1; 16], 30, 1);
+    other.insert([2; 16], 30, 2);
+    other.insert([3; 16], 60, 3);
+    index.merge(other);
+    for (time_ms, expected) in
+        [(30_000, [Some(1), Some(2), Some(3)]), (30_001, [None, None, Some(3)])]
+    {
+        index.remove_expired(time_ms);
+        let keys = [([1; 16], 30), ([2; 16], 30), ([3; 16], 60)];
+        assert_eq!(keys.map(|(key, expiry_s)| index.get_position(&key, expiry_s)), expected);
+    }
+}
+
+#[test]
+fn a_summary_is_refused_if_any_part_differs_from_its_certified_header() {
+    let mut chain = TestChain::new();
+    let submission = chain.create_submission(LOG, START_MS + PERIOD_MS - 1);
+    let header =
+        chain.append_block(START_MS + PERIOD_MS, &[submission]).unwrap().block.header.clone();
+    let (network, checkpoint) = (&chain.test.network, chain.test.certify(header));
+    let summary = Summary::new(&checkpoint, &chain.ledger);
+    summary.verify(network).unwrap();
+    assert_eq!(summary.list_heads(network).count(), chain.ledger.count_logs());
+    for (log, head) in summary.list_heads(network) {
+        assert_eq!(Some(head), chain.ledger.get_head(log));
+        assert_eq!(Some(head), summary.get_head(network, log));
+    }
+
+    let mut forged_checkpoint = checkpoint.clone();
+    forged_checkpoint.header.height += 1;
+    let other_control = Ledger { control: Control::default(), ..Ledger::clone(&chain.ledger) };
+    let other_heads =
+        Ledger { periods: chain.ledger.periods[1..].to_vec(), ..Ledger::clone(&chain.ledger) };
+    let cases = [
+        (Summary::new(&forged_checkpoint, &chain.ledger), "signature"),
+        (Summary::new(&checkpoint, &other_control), "control state"),
+        (Summary::new(&checkpoint, &other_heads), "heads"),
+    ];
+    for (summary, expected_reason) in cases {
+        let reason = summary.verify(network).unwrap_err().to_string();
+        assert!(reason.contains(expected_reason), "{reason}");
+    }
+}
+
+#[test]
+fn a_ledger_is_not_restored_from_a_log_with_another_record() {
+    let (mut chain, directory) = (TestChain::new(), tempfile::tempdir().unwrap());
+    let (store, _) = Store::open(directory.path()).unwrap();
+    let [committed, stored] = [(); 2].map(|()| chain.create_submission(LOG, START_MS + 1));
+    let header = chain.append_block(START_MS + 1, &[committed]).unwrap().block.header.clone();
+    store.append(LOG.period, LOG.mailbox, 0, &[stored.record]).unwrap();
+    let summary = Summary::new(&chain.test.certify(header), &chain.ledger);
+    let error = summary.restore_ledger(&chain.test.network, &store).unwrap_err();
+    assert_eq!(error.to_string(), "a log of period 0 differs from the checkpoint");
 }
 
 #[test]
