@@ -6,6 +6,7 @@ mod messages;
 mod network;
 mod receipts;
 mod records;
+mod rules;
 
 use proptest::test_runner::{Config, RngSeed};
 use qcf_crypto::ibe::G1Bytes;

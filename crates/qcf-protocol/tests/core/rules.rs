@@ -1,0 +1,156 @@
+//! Each rule of verification by itself: the input is otherwise valid, and signed where it must be.
+
+use std::fmt::Debug;
+
+use qcf_protocol::{
+    Config, Genesis, Header, Link, Network, Roster, Signers, VerifyError,
+    constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS},
+    testing::TestNetwork,
+};
+
+use crate::{create_filled_network, create_receipt};
+
+/// A change of a valid value, and part of the reason for which the result is refused.
+type Case<T> = (fn(&mut T), &'static str);
+
+#[test]
+fn a_page_with_a_valid_proof_for_another_number_of_records_is_refused() {
+    let (test, head) = create_filled_network(40);
+    for end in [31, 33] {
+        let page = test.create_page(head.get_log(), 40, 0..end);
+        assert!(head.verify_page(0..end, page.clone()).is_ok());
+        assert_refused(head.verify_page(0..32, page), "number of records");
+    }
+}
+
+#[test]
+fn a_certified_header_of_another_protocol_version_is_refused() {
+    let (test, proof) = create_receipt();
+    let header = Header { version: proof.checkpoint.header.version + 1, ..proof.checkpoint.header };
+    assert_refused(test.certify(header).verify(&test.network), "protocol version");
+}
+
+#[test]
+fn a_receipt_holds_the_checkpoint_that_it_is_verified_under() {
+    let (test, mut proof) = create_receipt();
+    let checkpoint = proof.checkpoint.clone().verify(&test.network).unwrap();
+    assert!(proof.clone().verify_under(&test.network, checkpoint.clone()).is_ok());
+    proof.checkpoint.certificate.view += 1;
+    assert_refused(proof.verify_under(&test.network, checkpoint), "another checkpoint");
+}
+
+#[test]
+fn a_receipt_file_holds_each_link_once() {
+    let (test, proof) = create_receipt();
+    let link = create_link(&test, &proof.checkpoint.header, |_| ());
+    let mut file = proof.verify(&test.network).unwrap().to_file(&test.network);
+    file.links.push(link.clone());
+    assert!(file.clone().verify(&test.network).is_ok());
+    file.links.push(link);
+    assert_refused(file.verify(&test.network), "repeats a link");
+}
+
+#[test]
+fn a_certified_link_to_an_invalid_configuration_is_refused() {
+    let (test, proof) = create_receipt();
+    let cases: [Case<Config>; 3] = [
+        (|config| config.epoch += 1, "skips an epoch"),
+        (|config| config.roster.members.truncate(3), "4 to 128 servers"),
+        (|config| config.roster.polynomial.swap(0, 1), "master public key"),
+    ];
+    for (change, expected_reason) in cases {
+        let link = create_link(&test, &proof.checkpoint.header, change);
+        assert_refused(test.network.clone().add_link(link), expected_reason);
+    }
+}
+
+/// The servers of a retired roster may all be faulty.
+#[test]
+fn a_link_that_an_earlier_epoch_certified_is_refused() {
+    let (mut test, proof) = create_receipt();
+    let old_header = proof.checkpoint.header;
+    test.network.add_link(create_link(&test, &old_header, |_| ())).unwrap();
+    let stale_link = create_link(&test, &old_header, |_| ());
+    assert_refused(test.network.add_link(stale_link), "latest known epoch");
+    let link = create_link(&test, &Header { epoch: 1, ..old_header }, |_| ());
+    test.network.add_link(link).unwrap();
+    assert_eq!(test.network.get_config().epoch, 2);
+}
+
+#[test]
+fn a_genesis_is_refused_just_beyond_its_limits() {
+    let mut genesis = TestNetwork::new(4, 3, 1).network.get_genesis().clone();
+    (genesis.max_mailbox_bits, genesis.schedule.period_ms) = (MAX_MAILBOX_BITS, MIN_PERIOD_MS);
+    assert!(Network::new(genesis.clone(), Vec::new()).is_ok());
+    let cases: [Case<Genesis>; 2] = [
+        (|genesis| genesis.max_mailbox_bits += 1, "max_mailbox_bits"),
+        (|genesis| genesis.schedule.period_ms -= 1, "a period must last"),
+    ];
+    for (change, expected_reason) in cases {
+        let mut genesis = genesis.clone();
+        change(&mut genesis);
+        assert_refused(Network::new(genesis, Vec::new()).map(drop), expected_reason);
+    }
+}
+
+#[test]
+fn a_roster_is_refused_for_each_invalid_part() {
+    let roster = TestNetwork::new(4, 3, 1).network.get_config().roster.clone();
+    assert_eq!(roster.validate(), Ok(()));
+    let cases: [Case<Roster>; 11] = [
+        (|roster| roster.members.truncate(3), "4 to 128 servers"),
+        (|roster| roster.members[0].descriptor.name.clear(), "server name"),
+        (|roster| roster.members[0].descriptor.name.push('\n'), "server name"),
+        (|roster| roster.members[0].descriptor.name = "a".repeat(65), "server name"),
+        (|roster| roster.members[0].descriptor.gateway_address = "host".into(), "host:port"),
+        (
+            |Roster { members, .. }| {
+                members[0].descriptor.operator_key = members[1].descriptor.identity_key
+            },
+            "operator key appears twice",
+        ),
+        (|roster| roster.polynomial.truncate(2), "quorum of commitments"),
+        (|roster| roster.polynomial[1].0 = [0; 48], "point"),
+        (
+            |Roster { members, .. }| {
+                members[0].signing_key = members[1].signing_key;
+                members[0].proof_of_possession = members[1].proof_of_possession;
+            },
+            "signing key appears twice",
+        ),
+        (|Roster { members, .. }| members[0].share_index = members[1].share_index, "share index"),
+        (
+            |Roster { members, .. }| {
+                members[0].proof_of_possession = members[1].proof_of_possession
+            },
+            "signature",
+        ),
+    ];
+    for (change, expected_reason) in cases {
+        let mut roster = roster.clone();
+        change(&mut roster);
+        assert_refused(roster.validate(), expected_reason);
+    }
+}
+
+#[test]
+fn a_signer_index_is_below_128() {
+    assert_eq!(Signers::try_from(vec![127]), Ok(Signers(1 << 127)));
+    assert_refused(Signers::try_from(vec![128]), "above 127");
+}
+
+/// Returns a link whose checkpoint is `header`, made to commit to the next configuration after
+/// `change`.
+fn create_link(test: &TestNetwork, header: &Header, change: fn(&mut Config)) -> Link {
+    let mut config = test.network.get_config().clone();
+    config.epoch += 1;
+    change(&mut config);
+    let header = Header { config_digest: config.compute_digest(), ..header.clone() };
+    Link { checkpoint: test.certify(header), config }
+}
+
+#[track_caller]
+fn assert_refused(result: Result<impl Debug, VerifyError>, expected_reason: &str) {
+    let reason = result.expect_err(expected_reason).to_string();
+    assert!(reason.contains(expected_reason), "{reason:?} lacks {expected_reason:?}");
+}
