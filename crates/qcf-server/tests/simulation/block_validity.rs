@@ -34,7 +34,7 @@ fn no_honest_server_votes_for_a_block_that_breaks_a_rule() {
         let setup = Setup { has_default_allowances, record_difficulty: 64, ..Setup::new(4) };
         setup.run(async |cluster| {
             cluster.check_convergence().await;
-            if violation == Violation::OtherParent {
+            if matches!(violation, Violation::OtherParent | Violation::RepeatedParent) {
                 drop_finalize_votes(cluster).await;
             }
             let create_twin = move |cluster: &mut _, draft| violation.create_block(cluster, draft);

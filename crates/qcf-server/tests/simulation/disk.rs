@@ -77,9 +77,10 @@ impl DiskImage {
     pub fn flip_bit(&self, path: impl AsRef<Path>, offset: usize) {
         let path = self.data.path().join(path);
         let mut content = fs::read(&path).unwrap();
-        let index = offset % content.len();
-        content[index] ^= 1;
-        fs::write(path, content).unwrap();
+        if let Some(index) = offset.checked_rem(content.len()) {
+            content[index] ^= 1;
+            fs::write(path, content).unwrap();
+        }
     }
 }
 

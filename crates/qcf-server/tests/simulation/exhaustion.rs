@@ -16,7 +16,7 @@ use crate::{
     byzantine::{
         CostlyResponses, Flood,
         FloodKind::{self, *},
-        Replay, SelectiveGossip, StaggeredGossip, TwinLeader, WithheldVotes,
+        RandomDelays, Replay, SelectiveGossip, StaggeredGossip, TwinLeader, WithheldVotes,
     },
     cluster::{Cluster, Setup},
     network::Message,
@@ -181,6 +181,16 @@ fn paid_records_that_only_some_voters_hold_cost_no_honest_leader_its_turns() {
             );
         }
         add_floods(cluster, &[]);
+        check_attack(cluster).await;
+    });
+}
+
+#[test]
+fn randomly_delayed_messages_cost_no_honest_leader_its_turns() {
+    Setup::new(get_server_count()).run(async |cluster| {
+        settle_cluster(cluster).await;
+        list_byzantine_servers()
+            .for_each(|server| cluster.add_attack(server, RandomDelays::default()));
         check_attack(cluster).await;
     });
 }

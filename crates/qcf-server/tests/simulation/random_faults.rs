@@ -23,6 +23,8 @@ const REGRESSION_SEEDS: [u64; 3] = [114, 230, 2215];
 const FAULT_COUNT: usize = 20;
 /// From the return of a quorum to the receipt of a new record.
 const RECOVERY_TIMEOUT_MS: u64 = 15_000;
+/// From the first read of the damaged logs to their repair.
+const REPAIR_TIMEOUT_MS: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -40,6 +42,7 @@ enum Fault {
     RestoreData,
     RestoreImage,
     FlipBit,
+    FlipLogBit,
     ChangeParameters,
     ReplaceServer,
 }
@@ -75,7 +78,7 @@ fn holds_every_limit_with_byzantine_servers_after_random_faults() {
             start_everywhere(cluster).await;
             let has_no_change = |cluster: &Cluster| cluster.clients.change.is_none();
             cluster.wait_until("the last change applies", 30_000, has_no_change).await;
-            cluster.check_convergence().await;
+            wait_for_repairs(cluster).await;
             cluster.run_within_limits(5000).await;
             cluster.check_convergence().await;
         });
@@ -137,6 +140,7 @@ async fn inject_faults(cluster: &mut Cluster, fault_count: usize) {
         (RestoreData, 2),
         (RestoreImage, 1),
         (FlipBit, 1),
+        (FlipLogBit, 2),
         (ChangeParameters, 2),
         (ReplaceServer, 1),
     ];
@@ -166,7 +170,7 @@ async fn run_faults(cluster: &mut Cluster, fault_count: usize) {
     inject_faults(cluster, fault_count).await;
     let recovery_ms = heal_quorum(cluster).await;
     start_everywhere(cluster).await;
-    cluster.check_convergence().await;
+    wait_for_repairs(cluster).await;
     let (seed, height, epoch) =
         (cluster.setup.seed, cluster.get_height(), cluster.network.get_config().epoch);
     let (record_count, vote_count) = (
@@ -224,6 +228,19 @@ async fn heal_quorum(cluster: &mut Cluster) -> u64 {
         cluster.run_for(200).await;
     }
     cluster.get_time_ms() - start_ms
+}
+
+/// Reads every log until no server declines for damage, and then checks convergence.
+async fn wait_for_repairs(cluster: &mut Cluster) {
+    cluster.wait_for_members().await;
+    let deadline_ms = cluster.get_time_ms() + REPAIR_TIMEOUT_MS;
+    for server in cluster.list_honest_members() {
+        while !cluster.audit_server(server) {
+            assert!(cluster.get_time_ms() < deadline_ms, "server {server} is not repaired");
+            cluster.run_for(100).await;
+        }
+    }
+    cluster.check_convergence().await;
 }
 
 /// Starts the spare server too.
@@ -284,6 +301,13 @@ impl Injector {
             Fault::WipeData | Fault::RestoreData | Fault::FlipBit => {
                 self.damage_data(cluster, fault, server).await
             }
+            // Any number of servers may have damaged logs, whether they run or not.
+            Fault::FlipLogBit => {
+                let (disk, offset) = (&cluster.servers[server].disk, rng.random::<u32>() as usize);
+                let mut paths = disk.list_files();
+                paths.retain(|path| path.to_string_lossy().starts_with("mailboxes/period-"));
+                paths.choose(rng).into_iter().for_each(|path| disk.flip_bit(path, offset));
+            }
             Fault::RestoreImage if !cluster.attacks.is_empty() => {}
             Fault::RestoreImage => self.restore_image(cluster, server).await,
             Fault::ChangeParameters | Fault::ReplaceServer if cluster.clients.change.is_some() => {}
@@ -324,11 +348,11 @@ impl Injector {
     async fn restore_image(&mut self, cluster: &mut Cluster, server: usize) {
         cluster.peers.lock().conditions = Conditions::default();
         start_everywhere(cluster).await;
-        cluster.check_convergence().await;
+        wait_for_repairs(cluster).await;
         cluster.crash_server(server).await;
         cluster.servers[server].disk =
             self.backups.remove(&server).unwrap_or_else(DiskImage::create_empty);
         cluster.start_server(server).await;
-        cluster.check_convergence().await;
+        wait_for_repairs(cluster).await;
     }
 }

@@ -20,6 +20,8 @@ use crate::cluster::Cluster;
 pub struct BlockDraft {
     network: Network,
     parent: Ledger,
+    /// `None` if the leader did not get the parent as a proposal.
+    pub parent_header: Option<Header>,
     view: u64,
     time_ms: u64,
     /// Each with the submission that the executor checks in its place.
@@ -65,6 +67,7 @@ impl BlockDraft {
         Self {
             network,
             parent,
+            parent_header: None,
             view: proposal.view,
             time_ms: proposal.time_ms,
             submissions: vec![],
@@ -133,8 +136,7 @@ impl Violation {
     /// Returns `None` if this view gives no occasion for the violation.
     pub fn create_block(self, cluster: &mut Cluster, mut draft: BlockDraft) -> Option<Block> {
         if self == Self::RepeatedParent {
-            let header = cluster.history.headers.get(&draft.parent.height)?.clone();
-            return Some(Block { header, body: Body::default() });
+            return Some(Block { header: draft.parent_header?, body: Body::default() });
         }
         self.alter_draft(cluster, &mut draft)?;
         let mut block = draft.build_block()?;

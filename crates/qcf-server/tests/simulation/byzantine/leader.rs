@@ -24,6 +24,7 @@ pub struct TwinLeader {
     excluded_servers: Vec<usize>,
     create_twin: CreateTwin,
     last_round: (u64, u64),
+    last_received_header: Option<Header>,
 }
 
 impl TwinLeader {
@@ -37,6 +38,7 @@ impl TwinLeader {
             excluded_servers: Vec::new(),
             create_twin: Box::new(create_twin),
             last_round: (0, 0),
+            last_received_header: None,
         }
     }
 
@@ -49,7 +51,9 @@ impl TwinLeader {
         let is_new = std::mem::replace(&mut self.last_round, round) != round;
         let parent = cluster.servers[leader].proposal_parent.0.lock().clone();
         let parent = parent.filter(|parent| is_new && parent.digest == header.parent)?;
-        let draft = BlockDraft::new(cluster, parent, &header);
+        let mut draft = BlockDraft::new(cluster, parent, &header);
+        draft.parent_header =
+            self.last_received_header.take().filter(|last| last.compute_digest() == header.parent);
         let twin = (self.create_twin)(cluster, draft)?;
         self.twins.borrow_mut().insert(round, Arc::new(twin));
         Some(())
@@ -85,6 +89,9 @@ impl Attack for TwinLeader {
     }
 
     fn alter_received(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
+        if let Some(header) = decode_proposal_header(&message) {
+            self.last_received_header = Some(header);
+        }
         if message.channel == Channel::Recovery
             && !self.excluded_servers.contains(&message.sender)
             && let Some(RecoveryMessage::Query(id, Query::Blocks { digest, .. })) =

@@ -1,6 +1,7 @@
 //! Byzantine servers. Each runs a real replica, so it follows the chain, and its attacks alter what
 //! that replica sends and receives, and add messages of their own.
 
+mod delay;
 mod flood;
 mod gossip;
 mod invalid_block;
@@ -20,6 +21,7 @@ use qcf_protocol::{Checkpoint, VoteSubject};
 use qcf_server::{Hooks, Ledger};
 
 pub use self::{
+    delay::RandomDelays,
     flood::{Flood, FloodKind},
     gossip::StaggeredGossip,
     invalid_block::{BlockDraft, Violation},

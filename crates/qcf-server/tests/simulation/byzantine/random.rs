@@ -3,7 +3,8 @@
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
-    CostlyResponses, Equivocation, Flood, FloodKind, Replay, TwinLeader, Violation, WithheldVotes,
+    CostlyResponses, Equivocation, Flood, FloodKind, RandomDelays, Replay, TwinLeader, Violation,
+    WithheldVotes,
 };
 use crate::cluster::Cluster;
 
@@ -18,12 +19,13 @@ impl Cluster {
             bool,
         ) = self.rng.random();
         let is_replaying = self.rng.random_ratio(1, 4);
+        let is_delaying = self.rng.random_ratio(1, 3);
         let flood = FloodKind::ALL.choose(&mut self.rng).copied().filter(|_| self.rng.random());
         println!(
             "Byzantine server {server}: victims {victims:?}, is_twin_valid {is_twin_valid}, \
              is_equivocating {is_equivocating}, is_withholding {is_withholding}, \
              has_costly_responses {has_costly_responses}, is_replaying {is_replaying}, \
-             flood {flood:?}"
+             is_delaying {is_delaying}, flood {flood:?}"
         );
         let leader = TwinLeader::new(victims, move |cluster, mut draft| {
             if is_twin_valid {
@@ -53,5 +55,8 @@ impl Cluster {
             self.add_attack(server, Replay::default());
         }
         flood.into_iter().for_each(|kind| self.add_attack(server, Flood::new(kind)));
+        if is_delaying {
+            self.add_attack(server, RandomDelays::default());
+        }
     }
 }
