@@ -202,6 +202,7 @@ fn a_record_needs_a_mailbox_that_exists() {
         .map(|mailbox| chain.create_submission(LogId { period: 0, mailbox }, START_MS + 1));
     assert_invalid(chain.build_block(START_MS + 1, &[unknown]), "mailbox does not exist");
     chain.append_block(START_MS + 1, &[last]).unwrap();
+    assert_eq!(chain.ledger.get_length(LOG), 0);
     assert_eq!(chain.ledger.count_logs(), mailbox_count as usize);
 }
 
