@@ -19,9 +19,9 @@ use tokio::{
 use crate::{
     Error,
     attempt::Attempt,
+    connections::{Connections, Event, Status},
     dkg::convert_private_key,
     key_directory::KeyDirectory,
-    link::{Event, Links, Status},
     machine::{Action, Machine},
     message::{Message, Step},
     plan::Plan,
@@ -55,7 +55,7 @@ struct Driver<'a> {
     events: mpsc::Receiver<(usize, Event)>,
     /// The connected peers, each with its latest heartbeat.
     connected: BTreeMap<usize, Option<Status>>,
-    link_faults: BTreeMap<usize, Fault>,
+    connection_faults: BTreeMap<usize, Fault>,
     finished: BTreeSet<usize>,
 }
 
@@ -144,7 +144,7 @@ impl<'a> Driver<'a> {
         let (status, status_receiver) =
             watch::channel(Status { step: Step::Announcement, waiting_for: Vec::new() });
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-        let links = Links {
+        let connections = Connections {
             ceremony_id: plan.id,
             identity: convert_private_key(identity)?,
             own_index,
@@ -154,7 +154,7 @@ impl<'a> Driver<'a> {
             status: status_receiver,
             events: event_sender,
         };
-        tokio::spawn(links.run(listener));
+        tokio::spawn(connections.run(listener));
         Ok(Self {
             plan,
             own_index,
@@ -163,7 +163,7 @@ impl<'a> Driver<'a> {
             status,
             events,
             connected: BTreeMap::new(),
-            link_faults: BTreeMap::new(),
+            connection_faults: BTreeMap::new(),
             finished: BTreeSet::new(),
         })
     }
@@ -238,13 +238,13 @@ impl<'a> Driver<'a> {
     fn record_event(&mut self, peer: usize, event: Event) -> Option<Message> {
         match event {
             Event::Connected => {
-                self.link_faults.remove(&peer);
+                self.connection_faults.remove(&peer);
                 self.connected.insert(peer, None);
             }
             Event::Disconnected => _ = self.connected.remove(&peer),
             Event::Message(message) => return Some(message),
             Event::Status(status) => _ = self.connected.insert(peer, Some(status)),
-            Event::Fault(fault) => _ = self.link_faults.insert(peer, fault),
+            Event::Fault(fault) => _ = self.connection_faults.insert(peer, fault),
             Event::Finished => _ = self.finished.insert(peer),
         }
         None
@@ -272,7 +272,7 @@ impl<'a> Driver<'a> {
                 .filter(|(_, peer_count)| *peer_count > 0)
                 .map(|(member, peer_count)| (format_member(member), peer_count))
                 .collect(),
-            faults: (machine.get_faults().iter().chain(&self.link_faults))
+            faults: (machine.get_faults().iter().chain(&self.connection_faults))
                 .map(|(&member, fault)| (format_member(member), fault.clone()))
                 .collect(),
         }

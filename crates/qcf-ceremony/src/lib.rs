@@ -7,6 +7,7 @@
 mod attempt;
 mod change;
 mod channel;
+mod connections;
 mod descriptor;
 mod digest;
 mod dkg;
@@ -15,7 +16,6 @@ mod error;
 mod files;
 mod founding;
 mod key_directory;
-mod link;
 mod machine;
 mod message;
 mod plan;

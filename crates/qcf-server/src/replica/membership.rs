@@ -10,7 +10,7 @@ use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::Network;
 
 use super::{
-    Completion, Replica, Tip,
+    Completion, Replica,
     disk::run_blocking,
     handover::{CopyConditions, Report},
     messages::{RecoveryMessage, encode_message},
@@ -43,8 +43,10 @@ impl<E: Runtime> Replica<E> {
         }
         let (pending, identity) = result.ok().flatten().unzip();
         if self.handover.finish_refresh(pending, &self.epoch, &self.time) {
-            let member_count = self.handover.list_members().count();
-            tracing::info!(member_count, "the roster that this server would hand over to changed");
+            match self.handover.list_members().count() {
+                0 => tracing::info!("the pending handover was withdrawn or has expired"),
+                member_count => tracing::info!(member_count, "preparing a handover"),
+            }
             self.update_peers();
         }
         let conditions = self.get_copy_conditions();
@@ -113,12 +115,12 @@ impl<E: Runtime> Replica<E> {
 
     /// The tip holds the keys in memory, and a removed server may never commit another.
     fn remove_retired_keys_from_tip(&self) {
-        self.tip_sender.send_if_modified(|tip| {
-            let has_retired_keys =
-                |tip: &&mut Arc<Tip>| tip.membership.is_some() && self.epoch.index.is_none();
-            let replace_tip =
-                |tip: &mut Arc<Tip>| *tip = Arc::new(Tip { membership: None, ..Tip::clone(tip) });
-            tip.as_mut().filter(has_retired_keys).map(replace_tip).is_some()
+        self.tip_sender.send_if_modified(|tip| match tip {
+            Some(tip) if tip.membership.is_some() && self.epoch.index.is_none() => {
+                Arc::make_mut(tip).membership = None;
+                true
+            }
+            _ => false,
         });
     }
 

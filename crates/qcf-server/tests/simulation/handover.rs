@@ -46,10 +46,11 @@ pub fn set_readiness(change: &mut Change, current: &Roster, mut statements: Read
 }
 
 /// Replaces the first f servers while one more sends nothing, so that the new roster has no quorum
-/// without a new server. No page arrives for 5 s, as if the logs were large.
-fn replace_servers_during_a_slow_copy(roster_size: usize, seed: u64) {
+/// without a new server. No page arrives for 5 s, as if the logs were large. With
+/// `drops_epoch_ends`, the new servers get the link before the epoch's last block.
+fn replace_servers_during_a_slow_copy(roster_size: usize, drops_epoch_ends: bool) {
     let spare_count = (roster_size - 1) / 3;
-    Setup { spare_count, seed, ..Setup::new(roster_size) }.run(async |cluster| {
+    Setup { spare_count, ..Setup::new(roster_size) }.run(async |cluster| {
         preload_records(cluster, 800).await;
         let (silent_server, observer) = (spare_count, spare_count + 1);
         let new_servers = roster_size..roster_size + spare_count;
@@ -75,7 +76,12 @@ fn replace_servers_during_a_slow_copy(roster_size: usize, seed: u64) {
         cluster.run_for(2500).await;
         assert_eq!(cluster.network.get_config().epoch, 0);
 
-        cluster.peers.lock().conditions.filter = None;
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+            let is_dropped = drops_epoch_ends
+                && message.recipient >= roster_size
+                && matches!(decode_message(&message.bytes), Some(RecoveryMessage::EpochEnd(_)));
+            (!is_dropped).then_some(message)
+        }));
         let has_started = |cluster: &Cluster| cluster.network.get_config().epoch == 1;
         cluster.wait_until("the handover", 20_000, has_started).await;
         let handover_height = cluster.get_height();
@@ -93,14 +99,14 @@ fn replace_servers_during_a_slow_copy(roster_size: usize, seed: u64) {
 
 #[test]
 fn replacing_f_servers_while_another_is_silent_causes_no_stall() {
-    replace_servers_during_a_slow_copy(4, 1);
-    replace_servers_during_a_slow_copy(7, 2);
+    replace_servers_during_a_slow_copy(4, false);
+    replace_servers_during_a_slow_copy(7, true);
 }
 
 #[test]
-#[ignore = "simulates 53 servers, which takes minutes"]
+#[ignore = "simulates 53 servers, which takes a minute"]
 fn replacing_13_of_40_servers_while_another_is_silent_causes_no_stall() {
-    replace_servers_during_a_slow_copy(40, 1);
+    replace_servers_during_a_slow_copy(40, false);
 }
 
 #[test]

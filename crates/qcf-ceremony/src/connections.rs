@@ -30,7 +30,7 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// Unauthenticated connections allowed beyond one for each member. The oldest is dropped first.
 const SPARE_HANDSHAKE_COUNT: usize = 64;
 
-/// What the links report about a peer.
+/// What the connections report about a peer.
 pub(crate) enum Event {
     Connected,
     Disconnected,
@@ -48,8 +48,8 @@ pub(crate) struct Status {
     pub waiting_for: Vec<usize>,
 }
 
-/// What every link task shares. The vectors are indexed by member.
-pub(crate) struct Links {
+/// What every connection task shares. The vectors are indexed by member.
+pub(crate) struct Connections {
     pub ceremony_id: Digest,
     pub identity: PrivateKey,
     pub own_index: usize,
@@ -67,17 +67,17 @@ enum Frame {
     Message(Message),
 }
 
-impl Links {
+impl Connections {
     /// Keeps a connection to every peer until the future is dropped.
     pub async fn run(self, listener: TcpListener) {
-        let links = Arc::new(self);
+        let connections = Arc::new(self);
         let mut dialers = JoinSet::new();
-        for (peer, key) in links.identity_keys.iter().enumerate() {
-            if *key > links.identity_keys[links.own_index] {
-                dialers.spawn(links.clone().dial_peer(peer));
+        for (peer, key) in connections.identity_keys.iter().enumerate() {
+            if *key > connections.identity_keys[connections.own_index] {
+                dialers.spawn(connections.clone().dial_peer(peer));
             }
         }
-        links.accept_peers(listener).await;
+        connections.accept_peers(listener).await;
     }
 
     async fn dial_peer(self: Arc<Self>, peer: usize) {
@@ -114,9 +114,9 @@ impl Links {
                     if handshake_handles.len() >= member_count + SPARE_HANDSHAKE_COUNT {
                         handshake_handles.remove(0).abort();
                     }
-                    let links = self.clone();
+                    let connections = self.clone();
                     handshake_handles.push(handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, async move {
-                        Channel::accept(stream, &links.identity, &links.identity_keys).await
+                        Channel::accept(stream, &connections.identity, &connections.identity_keys).await
                     })));
                 }
                 Some(handshake) = handshakes.join_next() => {
