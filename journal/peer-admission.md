@@ -23,6 +23,8 @@ One queue for each peer was the first plan. A voter's query for missing records 
 
 Invalid work does not block its sender, although a forged signature does. Across a change of the difficulty an honest server can send work that the receiver refuses, and blocking it would drop its votes.
 
+**Budgets alone left a cliff.** With 5 of 16 servers in the lab's `exhaust` mode, on a machine that gave each server 0.4 of the 0.7 core that it wanted, every view missed its timeout by a little and receipts stalled for 13 to 39 s. Over a third of the CPU time went to receiving and decrypting messages that admission then dropped, and each server sent the liars 25 MB of responses a second. So a peer whose dropped bytes exceed twice what an honest one can gossip is blocked, and the rates fall to a quarter while views fail.
+
 ## Records that only the leader has
 
 A liar that gossips to the leader alone makes every voter fetch and verify those records within the view.
@@ -44,7 +46,9 @@ In 0.1 the fetch did not succeed: while it was in flight the voter evicted other
 | **Held less fetched** | 288 ms | 2,387 |
 | Held less three times fetched | 291 ms | 1,902 |
 
-## Two more faults of this kind
+## More faults of this kind
+
+A record without work was evicted after 6 round trips if the allowance was used up, which a flood keeps it. The flood also slows blocks, so an honest record was evicted while its block was on the way, and its client paid for nothing. Eviction now also waits for four commits.
 
 A record belonged to whichever peer gossiped it first, or added work to it. A faulty gateway could thus put a client's record behind 4,000 of its own at every leader, and the client's retry at an honest server was dropped as a duplicate. A second sender now takes the entry if that halves its rank. Moving it to any shorter queue would let two liars pass it back and forth.
 

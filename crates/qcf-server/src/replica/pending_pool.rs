@@ -1,6 +1,8 @@
 //! The records, nonces and change that wait for a block, with the rules by which they enter and
 //! leave.
 
+use std::collections::VecDeque;
+
 use qcf_consensus::PeerKey;
 use qcf_protocol::{Change, Rejection, Submission, constants::MAX_CLOCK_LEAD_MS};
 
@@ -16,8 +18,11 @@ use super::{
 const RESEND_AGE: RoundTrips = RoundTrips(10.0);
 /// A record that no block has taken after this long is evicted; its client repeats it.
 const MAX_RECORD_AGE: RoundTrips = RoundTrips(100.0);
-/// A record without work is evicted after this long if its allowance is used up.
+/// A record without work is evicted if its allowance is used up, once it has waited this long and
+/// for this many commits. Two blocks may be in flight when it arrives, and a third may be built
+/// before it reaches that leader.
 const MAX_UNPAID_AGE: RoundTrips = RoundTrips(6.0);
+const MAX_UNPAID_COMMIT_COUNT: usize = 4;
 const MAX_NONCE_ROOT_AGE: RoundTrips = RoundTrips(20.0);
 
 #[derive(Default)]
@@ -27,6 +32,8 @@ pub struct PendingPool {
     pub nonces: NoncePool,
     /// Verified, and leads to the next epoch.
     change: Option<Box<Change>>,
+    /// Of the last [`MAX_UNPAID_COMMIT_COUNT`] blocks, oldest first.
+    commit_times_ms: VecDeque<u64>,
 }
 
 /// What a record is checked against.
@@ -122,12 +129,20 @@ impl PendingPool {
         self.change.clone()
     }
 
+    pub fn record_commit(&mut self, time: &Time) {
+        if self.commit_times_ms.len() == MAX_UNPAID_COMMIT_COUNT {
+            self.commit_times_ms.pop_front();
+        }
+        self.commit_times_ms.push_back(time.now_ms);
+    }
+
     /// Evicts what no block will take, and what has waited too long.
     pub fn evict_stale_items(&mut self, view: ChainView) {
         let (oldest_ms, oldest_unpaid_ms) =
             (view.time.subtract(MAX_RECORD_AGE), view.time.subtract(MAX_UNPAID_AGE));
         let (ledger, parameters) =
             (view.chain.get_committed(), &view.epoch.network.get_config().parameters);
+        let nth_commit_ms = self.commit_times_ms.iter().nth_back(MAX_UNPAID_COMMIT_COUNT - 1);
         self.mempool.evict_entries(|entry| {
             let Submission { log, record, work } = &entry.candidate.submission;
             if entry.arrival_ms >= oldest_unpaid_ms {
@@ -137,6 +152,7 @@ impl PendingPool {
             } else if record.is_expired(ledger.time_ms) {
                 Some(Err(Rejection::Expired))
             } else if work.is_none()
+                && Some(&entry.arrival_ms) < nth_commit_ms
                 && !ledger.has_allowance(parameters, *log, ledger.time_ms, 1, 1)
             {
                 Some(Err(Rejection::WorkRequired))
@@ -267,6 +283,26 @@ mod tests {
         pool.evict_stale_items(fixture.get_view());
         assert_eq!(outcomes[9].try_recv(), Ok(Err(Rejection::NoQuorum)));
         assert!(pool.is_empty());
+    }
+
+    #[test]
+    fn a_record_without_work_waits_for_its_turn_however_slow_the_blocks_are() {
+        let parameters = Parameters { mailbox_allowance_per_s: 1, ..Parameters::new(2) };
+        let (mut fixture, mut pool) =
+            (Fixture::with_parameters(4, parameters), PendingPool::default());
+        let mut submissions = fixture.create_submissions(11, None);
+        let mut outcome = submit_record(&mut pool, &fixture, submissions.pop().unwrap());
+        // Other records use up the allowance.
+        let executed = fixture.build_block(fixture.chain.get_committed(), 1, submissions);
+        fixture.chain.commit_transfer(executed.ledger.clone(), Default::default());
+        for _ in 0..MAX_UNPAID_COMMIT_COUNT {
+            fixture.advance_time(400);
+            pool.evict_stale_items(fixture.get_view());
+            assert!(outcome.try_recv().is_err());
+            pool.record_commit(&fixture.time);
+        }
+        pool.evict_stale_items(fixture.get_view());
+        assert_eq!(outcome.try_recv(), Ok(Err(Rejection::WorkRequired)));
     }
 
     #[test]

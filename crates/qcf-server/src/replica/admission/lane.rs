@@ -57,6 +57,12 @@ pub struct FairQueue<T> {
     running_count: usize,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Dropped {
+    pub item_count: usize,
+    pub size: usize,
+}
+
 struct PeerQueue<T> {
     /// Each with its sequence number and size.
     items: VecDeque<(u64, usize, T)>,
@@ -111,28 +117,32 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Divides the CPU time among `server_count` peers, and forgets those that are not `is_known`.
-    pub fn set_peers(&mut self, server_count: usize, is_known: impl Fn(&PeerKey) -> bool) {
-        self.rate.amount_per_s = to_ns(self.limits.cpu_time_per_s) / server_count as u64;
+    /// Gives each peer one of `part_count` equal parts of the lane's CPU time.
+    pub fn set_part_count(&mut self, part_count: usize) {
+        self.rate.amount_per_s = to_ns(self.limits.cpu_time_per_s) / part_count as u64;
+    }
+
+    pub fn retain_peers(&mut self, is_known: impl Fn(&PeerKey) -> bool) {
         self.budgets.retain(|peer, _| is_known(peer));
         self.queues.retain(|peer, _| is_known(peer));
     }
 
-    /// Returns the number of older items that were dropped to make room.
-    pub fn push_item(&mut self, peer: PeerKey, item: T, size: usize) -> usize {
+    /// Returns the older items that were dropped to make room.
+    pub fn push_item(&mut self, peer: PeerKey, item: T, size: usize) -> Dropped {
         let LaneLimits { max_item_count, max_size, .. } = self.limits;
         assert!(size <= max_size, "an item of {size} bytes exceeds the lane's {max_size}");
         let queue =
             self.queues.entry(peer).or_insert_with(|| PeerQueue { items: [].into(), size: 0 });
-        let mut dropped_count = 0;
+        let (old_count, old_size) = (queue.items.len(), queue.size);
         while queue.items.len() == max_item_count || queue.size + size > max_size {
             queue.pop_item();
-            dropped_count += 1;
         }
+        let dropped =
+            Dropped { item_count: old_count - queue.items.len(), size: old_size - queue.size };
         queue.items.push_back((self.next_sequence, size, item));
         queue.size += size;
         self.next_sequence += 1;
-        dropped_count
+        dropped
     }
 
     /// Takes the oldest item of the peer with the least debt, unless every worker is busy or every
@@ -202,7 +212,7 @@ mod tests {
 
     fn create_queue<T>(lane: Lane) -> FairQueue<T> {
         let mut queue = FairQueue::new(lane.get_limits());
-        queue.set_peers(SERVER_COUNT, |_| true);
+        queue.set_part_count(SERVER_COUNT);
         queue
     }
 
@@ -264,9 +274,13 @@ mod tests {
         let (mut queue, limits) = (create_queue(Lane::Gossip), Lane::Gossip.get_limits());
         let (flooder, peer) = (create_key(0), create_key(1));
         queue.push_item(peer, 0, 1);
-        let dropped_count: usize = (0..1000).map(|item| queue.push_item(flooder, item, 1)).sum();
+        let dropped_count: usize =
+            (0..1000).map(|item| queue.push_item(flooder, item, 1).item_count).sum();
         assert_eq!(dropped_count, 1000 - limits.max_item_count);
-        assert_eq!(queue.push_item(flooder, 1000, limits.max_size), limits.max_item_count);
+        assert_eq!(
+            queue.push_item(flooder, 1000, limits.max_size).item_count,
+            limits.max_item_count
+        );
         assert_eq!(queue.get_queued_size(), limits.max_size + 1);
         assert_eq!(queue.start_item(0), Some((peer, 0)));
     }

@@ -17,7 +17,7 @@ use qcf_protocol::{ServerIndex, constants::PROTOCOL_VERSION};
 use self::{
     budget::{Budget, Rate},
     kind::Subject,
-    lane::FairQueue,
+    lane::{Dropped, FairQueue},
 };
 pub use self::{
     kind::MessageKind,
@@ -42,6 +42,15 @@ const RESPONSE_SIZE_PER_S: u64 = 192 << 20;
 /// Limits one peer's part in a small roster.
 const MAX_PEER_RESPONSE_SIZE_PER_S: u64 = 8 << 20;
 const RESPONSE_BURST_S: u64 = 4;
+/// The bytes of one peer that may be dropped, each of which was received and decrypted first. The
+/// rate is twice the most that a server can gossip, and the burst holds what it queues for a peer
+/// that is paused.
+const DROPPED_SIZE_RATE: Rate = Rate { amount_per_s: 2 << 20, burst: 32 << 20 };
+
+/// One crashed leader ends two views before the next finalization.
+const SHEDDING_VIEW_COUNT: u64 = 3;
+const SHEDDING_DIVISOR: usize = 4;
+const SHEDDING_DURATION: RoundTrips = RoundTrips(50.0);
 
 /// What this server waits for. An item that either method accepts is no longer expected.
 pub trait Expectations {
@@ -84,6 +93,8 @@ pub enum Violation {
     Malformed(Channel),
     #[error("a message of kind {kind:?} has {size} bytes; the limit is {}", kind.get_size_limit())]
     Oversized { kind: MessageKind, size: usize },
+    #[error("more than {} bytes a second of its messages were of no use", DROPPED_SIZE_RATE.amount_per_s)]
+    Flooding,
     #[error("a checkpoint is forged")]
     ForgedCheckpoint,
     #[error("a link is forged")]
@@ -99,7 +110,11 @@ pub struct Admission {
     accounts: HashMap<PeerKey, Account>,
     /// In the order of [`Lane::ALL`].
     lanes: [FairQueue<Item>; Lane::ALL.len()],
+    server_count: usize,
     response_rate: Rate,
+    /// The argument of the last [`Self::adjust_rates`].
+    failed_view_count: u64,
+    shedding_until_ms: Option<u64>,
     dropped_message_count: u64,
 }
 
@@ -115,6 +130,7 @@ struct Account {
     /// Messages on `Channel::Pending` are dropped until then.
     ignored_until_ms: u64,
     response_budget: Budget,
+    dropped_budget: Budget,
 }
 
 impl Default for Admission {
@@ -123,6 +139,9 @@ impl Default for Admission {
             accounts: HashMap::new(),
             lanes: Lane::ALL.map(|lane| FairQueue::new(lane.get_limits())),
             response_rate: Rate { amount_per_s: 0, burst: 0 },
+            server_count: 0,
+            failed_view_count: 0,
+            shedding_until_ms: None,
             dropped_message_count: 0,
         }
     }
@@ -137,13 +156,25 @@ impl Admission {
         };
         self.accounts =
             epoch.list_peer_keys().into_iter().chain(guests).map(create_account).collect();
-        let server_count = epoch.get_server_count();
         for lane in &mut self.lanes {
-            lane.set_peers(server_count, |peer| self.accounts.contains_key(peer));
+            lane.retain_peers(|peer| self.accounts.contains_key(peer));
         }
-        let amount_per_s =
-            (RESPONSE_SIZE_PER_S / server_count as u64).min(MAX_PEER_RESPONSE_SIZE_PER_S);
-        self.response_rate = Rate { amount_per_s, burst: RESPONSE_BURST_S * amount_per_s };
+        self.server_count = epoch.get_server_count();
+        self.update_rates();
+    }
+
+    /// `failed_view_count` views have ended since the last finalization. While it keeps reaching
+    /// [`SHEDDING_VIEW_COUNT`], the rates are divided by [`SHEDDING_DIVISOR`]: this server may be
+    /// short of CPU time. Views end only while a quorum runs, so no state transfer that restores a
+    /// quorum is slowed for long.
+    pub fn adjust_rates(&mut self, failed_view_count: u64, time: &Time) {
+        let has_changed =
+            std::mem::replace(&mut self.failed_view_count, failed_view_count) != failed_view_count;
+        if has_changed && failed_view_count >= SHEDDING_VIEW_COUNT {
+            self.shedding_until_ms = Some(time.add(SHEDDING_DURATION));
+        }
+        self.shedding_until_ms.take_if(|until_ms| *until_ms <= time.now_ms);
+        self.update_rates();
     }
 
     pub fn admit_message(
@@ -153,9 +184,17 @@ impl Admission {
         time: &Time,
     ) -> Verdict {
         let verdict = self.select_verdict(message, expectations, time).unwrap_or(Verdict::Dropped);
-        let is_dropped = matches!(verdict, Verdict::Dropped | Verdict::Violation(_));
-        self.dropped_message_count += u64::from(is_dropped);
-        verdict
+        match verdict {
+            Verdict::Dropped => {
+                let dropped = Dropped { item_count: 1, size: message.bytes.len() };
+                self.charge_dropped(&message.sender, dropped, time).unwrap_or(verdict)
+            }
+            Verdict::Violation(_) => {
+                self.dropped_message_count += 1;
+                verdict
+            }
+            Verdict::Deliver(_) | Verdict::Queued => verdict,
+        }
     }
 
     /// Queues `records` of `peer` for the verification of their work.
@@ -258,7 +297,34 @@ impl Admission {
                 Item::Response(expectations.claim_query(*sender, id, query_kind)?, bytes.clone())
             }
         };
-        self.dropped_message_count += self.get_lane(lane).push_item(*sender, item, size) as u64;
-        Some(Verdict::Queued)
+        let dropped = self.get_lane(lane).push_item(*sender, item, size);
+        Some(self.charge_dropped(sender, dropped, time).unwrap_or(Verdict::Queued))
+    }
+
+    /// Returns a violation once `peer` has exceeded [`DROPPED_SIZE_RATE`].
+    fn charge_dropped(&mut self, peer: &PeerKey, dropped: Dropped, time: &Time) -> Option<Verdict> {
+        self.dropped_message_count += dropped.item_count as u64;
+        let account = self
+            .accounts
+            .get_mut(peer)
+            .filter(|account| account.blocked_until_ms <= time.now_ms)?;
+        account.dropped_budget.charge(DROPPED_SIZE_RATE, dropped.size as u64, time.now_ms);
+        let has_capacity = account.dropped_budget.has_capacity(DROPPED_SIZE_RATE, time.now_ms);
+        (!has_capacity).then_some(Verdict::Violation(Violation::Flooding))
+    }
+
+    fn update_rates(&mut self) {
+        let divisor = if self.shedding_until_ms.is_some() { SHEDDING_DIVISOR } else { 1 };
+        for (lane, queue) in Lane::ALL.into_iter().zip(&mut self.lanes) {
+            // A voter that lacks gossip must fetch it, which would make its views longer still.
+            queue
+                .set_part_count(self.server_count * if lane == Lane::Gossip { 1 } else { divisor });
+        }
+        let size_per_s =
+            (RESPONSE_SIZE_PER_S / self.server_count as u64).min(MAX_PEER_RESPONSE_SIZE_PER_S);
+        self.response_rate = Rate {
+            amount_per_s: size_per_s / divisor as u64,
+            burst: RESPONSE_BURST_S * size_per_s,
+        };
     }
 }

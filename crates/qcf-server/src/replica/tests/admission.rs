@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use qcf_consensus::{BLOCK_DURATION, Channel};
+use qcf_consensus::{BLOCK_DURATION, Channel, Inbound};
 use qcf_crypto::{ed25519::PublicKey, work::Work};
 use qcf_protocol::{Address, Block, Body, Link, Parameters, Submission};
 
 use super::Harness;
 use crate::replica::{
     Lane,
+    admission::{Admission, Item},
     assembler::LOOKAHEAD_VIEW_COUNT,
     messages::*,
     testing::{Fixture, INVALID_WORK, TRIVIAL_WORK},
@@ -278,4 +279,55 @@ fn a_record_behind_a_flood_moves_up_when_another_peer_gossips_it() {
             repeated
         );
     });
+}
+
+#[test]
+fn a_peer_is_blocked_when_it_sends_useless_bytes_faster_than_an_honest_one_can() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let unsolicited = encode_costly_status(&harness.fixture, 0);
+        let gossip =
+            encode_records(harness.fixture.create_submissions(MAX_PENDING_RECORD_COUNT, None));
+        // Each round lasts 100 ms. Peer 1 sends 1.8 MB a second, and the others over 10.
+        for _ in 0..300 {
+            harness.replica.time.now_ms += 100;
+            for (peer, channel, bytes, count) in [
+                (1, Channel::Recovery, &unsolicited, 1),
+                (2, Channel::Recovery, &unsolicited, 6),
+                (3, Channel::Pending, &gossip, 4),
+            ] {
+                let sender = harness.fixture.get_key(peer);
+                // No lane is served, so the gossip overflows its queue.
+                (0..count).for_each(|_| {
+                    harness.replica.admit_message(Inbound { channel, sender, bytes: bytes.clone() })
+                });
+            }
+        }
+        assert_eq!([1, 2, 3].map(|peer| harness.is_blocked(peer)), [false, true, true]);
+    });
+}
+
+#[test]
+fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
+    let mut fixture = Fixture::new(40);
+    let (mut admission, peer) = (Admission::default(), fixture.get_key(1));
+    admission.set_peers(&fixture.epoch, []);
+    // Returns the milliseconds of `Reads` that the peer gets in 4 s.
+    let mut measure_reads = |failed_view_count| {
+        let mut served_ms = 0;
+        for _ in 0..400 {
+            fixture.advance_time(10);
+            admission.adjust_rates(failed_view_count, &fixture.time);
+            let lane = admission.get_lane(Lane::Reads);
+            lane.push_item(peer, Item::Records(Vec::new()), 0);
+            if lane.start_item(fixture.time.now_ms).is_some() {
+                lane.finish_item(peer, Duration::from_millis(1), fixture.time.now_ms);
+                served_ms += 1;
+            }
+        }
+        served_ms
+    };
+    let [_with_burst, usual_ms, shedding_ms, _, recovered_ms] =
+        [0, 2, 3, 3, 3].map(&mut measure_reads);
+    assert_eq!((usual_ms, recovered_ms), (60, 60));
+    assert!((14..=16).contains(&shedding_ms), "{shedding_ms}");
 }
