@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use qcf_ceremony::{PendingHandover, Terms};
 use qcf_protocol::{
     Change, Roster,
-    change::readiness::{MemberState, ReadinessMap, check_coverage},
+    change::readiness::{MemberState, ReadinessMap, ReadinessSubject, check_coverage},
 };
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
 
@@ -39,10 +39,14 @@ impl Cluster {
 
 /// Keeps the statements that say ready, and returns whether they permit the handover of `change`.
 pub fn set_readiness(change: &mut Change, current: &Roster, mut statements: ReadinessMap) -> bool {
-    statements.retain(|_, readiness| readiness.get_deadline_ms().is_some());
+    let Some(next) = change.handover.as_ref().map(|handover| &handover.roster) else { return true };
+    // Servers pass on statements unverified, so a faulty member's may be forged.
+    let subject = ReadinessSubject::new(change.proposal.compute_digest(), next);
+    statements.retain(|&index, readiness| {
+        readiness.get_deadline_ms().is_some() && subject.verify(next, index, readiness).is_ok()
+    });
     change.readiness = statements;
-    let next = change.handover.as_ref().map(|handover| &handover.roster);
-    next.is_none_or(|next| check_coverage(&change.readiness, current, next).is_ok())
+    check_coverage(&change.readiness, current, next).is_ok()
 }
 
 /// Replaces the first f servers while one more sends nothing, so that the new roster has no quorum
