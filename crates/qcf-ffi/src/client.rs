@@ -32,10 +32,10 @@ pub struct ClientConfig {
     /// Unlocks the profile, or encrypts a new one.
     #[uniffi(default = None)]
     pub passphrase: Option<String>,
-    /// HOST:PORT of a SOCKS5 proxy, such as Tor, that replaces the network's relays.
+    /// HOST:PORT of a SOCKS5 proxy, such as Tor, through which every connection goes.
     #[uniffi(default = None)]
     pub socks5_proxy: Option<String>,
-    /// The expected round trip to a server, 1 to 10,000: by default 100, or 600 with a proxy.
+    /// The round trip to a server on a fast link, 1 to 10,000: by default 100. A slow link is measured.
     #[uniffi(default = None)]
     pub round_trip_ms: Option<u32>,
     /// The number of decryption threads; 0 means one for each core.

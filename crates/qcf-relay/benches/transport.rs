@@ -8,6 +8,8 @@
 // The tests use the rest of these modules.
 #![allow(dead_code)]
 
+#[path = "../tests/transport/delay.rs"]
+mod delay;
 #[path = "../tests/transport/harness.rs"]
 mod harness;
 #[path = "../tests/transport/node.rs"]
@@ -15,19 +17,15 @@ mod node;
 
 use std::{io, net::SocketAddr, time::Duration};
 
+use delay::forward_with_delay;
 use futures::{StreamExt, stream};
 use harness::{Cluster, SERVER_COUNT, fetch_page};
 use node::Node;
 use qcf_client::transport::Pooling;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-    sync::mpsc,
-    time::{Instant, sleep_until},
+    net::{TcpListener, TcpStream},
+    time::Instant,
 };
 
 #[tokio::main(flavor = "current_thread")]
@@ -91,31 +89,8 @@ async fn main() {
 async fn serve_proxy(listener: TcpListener, target: SocketAddr, delay: Duration) -> io::Result<()> {
     loop {
         let (near, far) = (listener.accept().await?.0, TcpStream::connect(target).await?);
-        near.set_nodelay(true).and(far.set_nodelay(true))?;
-        let ((near_reader, near_writer), (far_reader, far_writer)) =
-            (near.into_split(), far.into_split());
-        tokio::spawn(copy_with_delay(near_reader, far_writer, delay));
-        tokio::spawn(copy_with_delay(far_reader, near_writer, delay));
+        tokio::spawn(forward_with_delay(near, far, delay));
     }
-}
-
-async fn copy_with_delay(
-    mut reader: OwnedReadHalf,
-    mut writer: OwnedWriteHalf,
-    delay: Duration,
-) -> io::Result<()> {
-    let (sender, mut chunks) = mpsc::channel(1 << 14);
-    tokio::spawn(async move {
-        let mut buffer = vec![0; 1 << 18];
-        while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
-            let _ = sender.send((Instant::now() + delay, buffer[..byte_count].to_vec())).await;
-        }
-    });
-    while let Some((due, chunk)) = chunks.recv().await {
-        sleep_until(due).await;
-        writer.write_all(&chunk).await?;
-    }
-    Ok(())
 }
 
 /// Returns the CPU time so far of the client, the relay and all gateways.

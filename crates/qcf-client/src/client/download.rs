@@ -3,8 +3,6 @@
 //! From its first call to its last, a download never waits for the profile, whose lock decryption
 //! holds for longer when records match.
 
-use std::time::Duration;
-
 use qcf_protocol::VerifiedPage;
 use tokio::{
     sync::{Notify, mpsc},
@@ -20,8 +18,6 @@ use crate::{
     },
 };
 
-/// The time budget of a download whose caller gives none: a full spool window at 2.4 Mbit/s.
-pub(super) const DEFAULT_TIME_BUDGET: Duration = Duration::from_secs(15 * 60);
 /// The updates that may wait in memory for the disk: 86 MB of pages. Later ones are dropped, which
 /// makes the fetch stale.
 const MAX_QUEUED_UPDATE_COUNT: usize = 1024;
@@ -118,7 +114,7 @@ impl Client {
             Ok((end, operation.get_traffic()))
         };
         let store = self.store_updates(scope.mailbox, allowance, receiver, spooled);
-        let ((end, traffic), ()) = tokio::try_join!(download, store)?;
+        let ((end, traffic), ()) = tokio::try_join!(self.store_links_during(download), store)?;
 
         let (network, stored_end) = (self.core.get_network(), end.clone().ok());
         let finished = self.profile.run_blocking(move |profile| {

@@ -10,12 +10,12 @@ use tokio::{
 
 use super::{
     Client,
-    download::{DEFAULT_TIME_BUDGET, Downloaded, Target, describe_missing_mailbox},
+    download::{Downloaded, Target, describe_missing_mailbox},
     spool::Summary,
 };
 use crate::{
     Completeness, Error, KeyStatus, Mailbox, Message,
-    core::{FetchEvent, Freshness, LogRange, Traffic},
+    core::{FetchEvent, Freshness, LogRange, MAX_CALL_DURATION, Traffic},
     profile::{DownloadEnd, OpenRequest, Selection, StorageResult, Transaction},
 };
 
@@ -159,7 +159,7 @@ impl Client {
                 Task::Download(target) => *target,
                 Task::Finish(downloaded) => return Ok(downloaded),
             };
-            let deadline = deadline.unwrap_or(start + DEFAULT_TIME_BUDGET);
+            let deadline = deadline.unwrap_or(start + MAX_CALL_DURATION);
             self.download_mailbox(target, deadline, &spooled, |event| {
                 update_progress(&|progress| match event {
                     FetchEvent::Total(count) => progress.total_count = *count,
@@ -192,7 +192,7 @@ impl Client {
         let ((), downloaded) = (decrypted?, downloaded?);
 
         let summary = loop {
-            let may_wait = has_time_left() && start.elapsed() < DEFAULT_TIME_BUDGET;
+            let may_wait = has_time_left() && start.elapsed() < MAX_CALL_DURATION;
             match self.summarize_profile(round, may_wait).await? {
                 Some(summary) => break summary,
                 // A concurrent command has spooled more pages since the last batch.

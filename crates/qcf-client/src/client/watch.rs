@@ -11,11 +11,13 @@ use tokio::{
 
 use super::{
     Client,
-    download::{DEFAULT_TIME_BUDGET, Downloaded, Target},
+    download::{Downloaded, Target},
     spool::Summary,
 };
 use crate::{
-    Error, FetchReport, Mailbox, Message, core::Unanswered, profile::Selection,
+    Error, FetchReport, Mailbox, Message,
+    core::{MAX_CALL_DURATION, Unanswered},
+    profile::Selection,
     retry::draw_poisson_interval,
 };
 
@@ -123,7 +125,7 @@ impl Client {
             let Some(target) = self.select_scheduled_target(watch, mailbox).await? else {
                 return Ok(mailbox);
             };
-            let deadline = Instant::now() + DEFAULT_TIME_BUDGET;
+            let deadline = Instant::now() + MAX_CALL_DURATION;
             match self.download_mailbox(target, deadline, &watch.spooled, |_| {}).await {
                 Ok(downloaded) => {
                     watch.downloads.lock().push(downloaded);

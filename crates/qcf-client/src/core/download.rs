@@ -46,9 +46,9 @@ pub(super) struct Download<'a> {
     sources: Sources<'a>,
     /// The ranges that have no slot yet.
     queue: VecDeque<(VerifiedHead, Range<u64>)>,
-    /// The pages that are in flight or wait for an earlier one. The first has `first_slot_id`.
+    /// The pages that are in flight or wait for an earlier one, by ascending id.
     slots: VecDeque<Slot>,
-    first_slot_id: usize,
+    next_slot_id: usize,
     calls: FuturesUnordered<BoxFuture<'a, Completion>>,
     window: usize,
     last_progress: Stopwatch,
@@ -63,6 +63,7 @@ pub(super) struct Download<'a> {
 }
 
 struct Slot {
+    id: usize,
     head: VerifiedHead,
     positions: Range<u64>,
     attempts: Vec<Attempt>,
@@ -85,6 +86,12 @@ struct Completion {
     result: Result<Result<VerifiedPage, Fault>, Aborted>,
 }
 
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.abort_handle.abort();
+    }
+}
+
 impl Slot {
     fn needs_attempt(&self) -> bool {
         self.page.is_none() && self.attempts.iter().all(|attempt| attempt.is_late)
@@ -98,7 +105,7 @@ impl<'a> Download<'a> {
             sources: Sources::new(operation),
             queue: VecDeque::new(),
             slots: VecDeque::new(),
-            first_slot_id: 0,
+            next_slot_id: 0,
             calls: FuturesUnordered::new(),
             window: INITIAL_WINDOW,
             last_progress: operation.start_stopwatch(),
@@ -129,6 +136,23 @@ impl<'a> Download<'a> {
         }
     }
 
+    /// Gives up the pages of the periods before `period` that have not been returned, and returns
+    /// their number of records.
+    pub fn cancel_periods_before(&mut self, period: u32) -> u64 {
+        let mut cancelled_count = 0;
+        let mut is_retained = |head: &VerifiedHead, positions: &Range<u64>| {
+            let is_retained = head.get_log().period >= period;
+            cancelled_count += if is_retained { 0 } else { positions.end - positions.start };
+            is_retained
+        };
+        self.queue.retain(|(head, positions)| is_retained(head, positions));
+        self.slots.retain(|slot| is_retained(&slot.head, &slot.positions));
+        if cancelled_count > 0 {
+            self.record_progress();
+        }
+        cancelled_count
+    }
+
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.slots.is_empty()
     }
@@ -138,7 +162,6 @@ impl<'a> Download<'a> {
         loop {
             if let Some(page) = self.slots.front_mut().and_then(|slot| slot.page.take()) {
                 self.slots.pop_front();
-                self.first_slot_id += 1;
                 return Ok(page);
             }
             self.mark_late_attempts();
@@ -199,7 +222,9 @@ impl<'a> Download<'a> {
             let Some(positions) = split_into_pages(range.clone()).next() else { break };
             let Some(server) = self.sources.choose_for_new_page() else { break };
             range.start = positions.end;
+            self.next_slot_id += 1;
             self.slots.push_back(Slot {
+                id: self.next_slot_id,
                 head: head.clone(),
                 positions,
                 attempts: Vec::new(),
@@ -213,8 +238,8 @@ impl<'a> Download<'a> {
     }
 
     fn start_attempt(&mut self, slot_index: usize, server: ServerIndex) {
-        let (slot_id, start) = (self.first_slot_id + slot_index, Instant::now());
         let slot = &mut self.slots[slot_index];
+        let (slot_id, start) = (slot.id, Instant::now());
         let (call, abort_handle) = abortable(request_page(
             self.operation,
             server,
@@ -229,13 +254,12 @@ impl<'a> Download<'a> {
 
     fn handle_completion(&mut self, Completion { slot_id, server, start, result }: Completion) {
         self.sources.record_end(server);
-        let slot =
-            slot_id.checked_sub(self.first_slot_id).and_then(|index| self.slots.get_mut(index));
+        let slot = self.slots.iter_mut().find(|slot| slot.id == slot_id);
         let (Some(slot), Ok(result)) = (slot, result) else { return };
         match result {
             Ok(page) => {
                 slot.page = Some(page);
-                slot.attempts.drain(..).for_each(|attempt| attempt.abort_handle.abort());
+                slot.attempts.clear();
                 self.record_delivery(server, start);
             }
             Err(fault) => {
@@ -253,8 +277,7 @@ impl<'a> Download<'a> {
         let (now, round_trip) = (Instant::now(), self.operation.estimate_server_round_trip());
         let latency = now - start;
         self.sources.record_delivery(server, latency);
-        self.last_progress = self.operation.start_stopwatch();
-        (self.probe_count, self.relay_probe_count) = (0, 0);
+        self.record_progress();
         self.best_latency = Some(self.best_latency.map_or(latency, |best| best.min(latency)));
         let next_page_time = now + self.get_page_interval().max(2 * round_trip);
         self.window = match latency > self.get_target_latency() {
@@ -269,6 +292,11 @@ impl<'a> Download<'a> {
                 attempt.deadline = Some(attempt.start + 2 * latency + 2 * round_trip);
             }
         }
+    }
+
+    fn record_progress(&mut self) {
+        self.last_progress = self.operation.start_stopwatch();
+        (self.probe_count, self.relay_probe_count) = (0, 0);
     }
 
     fn get_window(&self) -> usize {

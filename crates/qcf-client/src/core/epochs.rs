@@ -101,13 +101,13 @@ impl Operation {
     /// Follows the epoch that a relay has claimed, if any, and leaves that relay if it cannot prove
     /// it.
     pub(super) async fn follow_relay_epoch(&self) -> Result<(), ErrorKind> {
-        let epoch = self.get_context().take_relay_epoch();
-        if epoch <= self.get_epoch() {
+        let claim = self.get_context().take_epoch_claim();
+        let Some(claim) = claim.filter(|claim| claim.epoch > self.get_epoch()) else {
             return Ok(());
-        }
+        };
         let _witnesses = self.state.epoch_witnesses.lock().await;
-        let result = self.download_links(epoch, BATCH_WINDOW).await;
-        result.inspect_err(|_| self.get_context().leave_relay())
+        let result = self.download_links(claim.epoch, BATCH_WINDOW).await;
+        result.inspect_err(|_| self.get_context().reject_epoch_claim(claim))
     }
 
     pub(super) async fn try_connect(&self) -> Result<(), ErrorKind> {

@@ -12,7 +12,7 @@ use std::{
 
 use futures::future::OptionFuture;
 use qcf_protocol::{
-    LogId, MailboxSelector, VerifiedPage,
+    LogId, MailboxSelector, VerifiedHead, VerifiedPage,
     constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT},
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -122,7 +122,7 @@ impl Operation {
         let mut download = Download::new(self);
         let mut best: Option<Snapshot> = None;
         let mut logs = BTreeMap::<LogId, LogProgress>::new();
-        let mut total_count = 0;
+        let (mut enqueued_count, mut total_count, mut first_period) = (0, 0, 0);
 
         while races.is_some() || !download.is_idle() {
             // On a slow link, the fresh checkpoint may be queued behind pages.
@@ -152,11 +152,18 @@ impl Operation {
             if let Some(latency) = first_latency {
                 download.expect_latency(latency);
             }
-            let max_count = plan.max_record_count - total_count;
-            let added_count =
-                enqueue_new_records(plan, &snapshot, max_count, &mut logs, &mut download);
-            if added_count > 0 {
-                total_count += added_count;
+            // An old head may show a period that the servers have deleted since.
+            let network = self.get_network();
+            let retained_periods =
+                network.get_schedule().get_retained_periods(snapshot.get_time_ms());
+            first_period = first_period.max(*retained_periods.start());
+            enqueued_count -= download.cancel_periods_before(first_period);
+            logs.retain(|log, _| log.period >= first_period);
+            let heads = snapshot.heads.iter().filter(|head| head.get_log().period >= first_period);
+            let max_count = plan.max_record_count - enqueued_count;
+            enqueued_count += enqueue_new_records(plan, heads, max_count, &mut logs, &mut download);
+            if enqueued_count > total_count {
+                total_count = enqueued_count;
                 on_event(FetchEvent::Total(total_count));
             }
             let get_rank = |snapshot: &Snapshot| {
@@ -182,17 +189,17 @@ impl Operation {
     }
 }
 
-/// Enqueues at most `max_count` of the records that `snapshot` adds to those already enqueued, and
+/// Enqueues at most `max_count` of the records that `heads` add to those already enqueued, and
 /// returns their number.
-fn enqueue_new_records(
+fn enqueue_new_records<'a>(
     plan: &FetchPlan,
-    snapshot: &Snapshot,
+    heads: impl Iterator<Item = &'a VerifiedHead>,
     max_count: u64,
     logs: &mut BTreeMap<LogId, LogProgress>,
     download: &mut Download,
 ) -> u64 {
     let mut added_count = 0;
-    for head in snapshot.heads.iter().filter(|head| plan.periods.contains(&head.get_log().period)) {
+    for head in heads.filter(|head| plan.periods.contains(&head.get_log().period)) {
         let cursor = plan.cursors.get(&head.get_log().period).copied().unwrap_or_default();
         // Requests depend on the aligned cursor alone, even when that shows no new record.
         let enqueued_end = cursor - cursor % CURSOR_ALIGNMENT;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use qcf_protocol::{MailboxQuery, Rejection, Request, Response, ServerIndex};
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::{Core, Fault, Operation};
+use super::{Core, Fault, LastFault, Operation, timing::MAX_LINK_TIME};
 
 /// The result of [`Core::check_health`].
 #[derive(Clone, Debug, Serialize)]
@@ -56,7 +56,9 @@ impl Core {
     pub async fn check_health(&self, probe_timeout: Duration) -> NetworkHealth {
         let operation = self.start_operation();
         // If this fails, each probe fails too and names the cause.
-        let _ = operation.try_connect().await;
+        if let Ok(Err(error)) = timeout(MAX_LINK_TIME, operation.try_connect()).await {
+            operation.record_link_failure(error);
+        }
         loop {
             let network = self.get_network();
             let (epoch, roster) = (network.get_config().epoch, &network.get_config().roster);
@@ -111,7 +113,10 @@ impl Operation {
             _ if head_height.is_some() => HealthState::Stale,
             _ => HealthState::Unreachable,
         };
-        let describe_timeout = || format!("no fresh checkpoint within {:.1?}", get_timeout());
+        let describe_timeout = || match self.describe_timeout("a fresh checkpoint").last_fault {
+            Some(LastFault::Link(error)) => error.to_string(),
+            _ => format!("no fresh checkpoint within {:.0?}", get_timeout()),
+        };
         let cause = Some(fault.map_or_else(describe_timeout, |fault| fault.to_string()));
         ServerHealth { index, name, state, height: head_height, latency_ms: None, cause }
     }

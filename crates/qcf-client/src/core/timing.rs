@@ -13,7 +13,7 @@ use super::Operation;
 use crate::retry::Backoff;
 
 /// The overall deadline of a call whose work has no fixed size: a fetch without a time budget, the
-/// outbox, and a registration beyond its wait for mail.
+/// outbox, and a registration beyond its wait for mail. It allows a full spool window at 2.4 Mbit/s.
 pub const MAX_CALL_DURATION: Duration = Duration::from_secs(15 * 60);
 /// Link time extends one timeout by this much at most, whatever a relay sends.
 pub(super) const MAX_LINK_TIME: Duration = Duration::from_secs(5 * 60);

@@ -3,21 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::ed25519;
+use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{
     Address, Schedule, ServerIndex,
     registration::{Claim, CodeMac, PostedNotice, to_seconds},
 };
 use zeroize::ZeroizeOnDrop;
 
-use crate::{Profile, ProfileError, core::FreshCheckpoint, profile::Entry};
+use crate::{
+    Profile, ProfileError,
+    core::FreshCheckpoint,
+    profile::{Entry, Transaction},
+};
 
 /// A claim is resumed only if it stays valid for this long.
 const MIN_REMAINING_LIFETIME_S: u32 = 1800;
 /// A device with a roughly correct clock can predict a claim's time at this resolution.
 const TIME_STEP_S: u32 = 60;
 
-/// Tokens and shares are not kept: the codes earn them again, under any later roster too.
+/// Shares are not kept. The codes are, because they earn tokens under any later roster too.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Attempt {
     pub claim: Claim,
@@ -27,6 +31,20 @@ pub(super) struct Attempt {
     /// The candidates for each server's code that it has not refused.
     pub codes: BTreeMap<ServerIndex, BTreeSet<CodeMac>>,
     pub notice: Option<PostedNotice>,
+    /// Stored as a row of its own.
+    #[borsh(skip)]
+    pub responses: Responses,
+}
+
+/// What the servers have sent, unverified. On a slow link, a 30 s slice has time for one step, so
+/// the next slice must not repeat it.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Responses {
+    /// The roster whose servers sent `tokens`.
+    pub roster_version: u32,
+    pub tokens: BTreeMap<ServerIndex, multisig::Signature>,
+    /// The collected emails that no server has refused.
+    pub emails: BTreeSet<Vec<u8>>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -34,6 +52,13 @@ struct DeviceSeed([u8; 32]);
 
 impl Entry for Attempt {
     const TABLE: &'static str = "registration";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for Responses {
+    const TABLE: &'static str = "registration_responses";
     type Key = ();
 
     fn get_key(&self) {}
@@ -52,6 +77,7 @@ impl Attempt {
             is_challenged: false,
             codes: BTreeMap::new(),
             notice: None,
+            responses: Responses::default(),
         }
     }
 
@@ -72,21 +98,27 @@ impl Attempt {
     }
 
     pub async fn load(profile: &Profile) -> Result<Option<Self>, ProfileError> {
-        profile.run_blocking(|profile| profile.read(|transaction| transaction.get(&()))).await
+        let read_rows = |transaction: &Transaction| {
+            let responses = transaction.get(&())?.unwrap_or_default();
+            Ok(transaction.get(&())?.map(|attempt| Self { responses, ..attempt }))
+        };
+        profile.run_blocking(move |profile| profile.read(read_rows)).await
     }
 
     pub async fn save(self, profile: &Profile) -> Result<(), ProfileError> {
-        profile
-            .run_blocking(move |profile| profile.write(|transaction| transaction.put(&self)))
-            .await
+        let write_rows = move |transaction: &Transaction| {
+            transaction.put(&self.responses)?;
+            transaction.put(&self)
+        };
+        profile.run_blocking(move |profile| profile.write(write_rows)).await
     }
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {
-        profile
-            .run_blocking(|profile| {
-                profile.write(|transaction| transaction.delete::<Self>(&()).map(drop))
-            })
-            .await
+        let delete_rows = |transaction: &Transaction| {
+            transaction.delete::<Responses>(&())?;
+            transaction.delete::<Self>(&()).map(drop)
+        };
+        profile.run_blocking(move |profile| profile.write(delete_rows)).await
     }
 }
 

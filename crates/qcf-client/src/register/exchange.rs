@@ -29,8 +29,17 @@ impl Session<'_> {
         tokens: &UnboundedSender<(ServerIndex, multisig::Signature)>,
         shares: &UnboundedSender<(ServerIndex, Vec<u8>)>,
     ) {
-        let Some(token) = self.obtain_token(index).await else { return };
-        self.edit_server(index, |server| server.has_token = true);
+        let stored_token = self.state.borrow().attempt.responses.tokens.get(&index).copied();
+        let token = match stored_token {
+            Some(token) => Some(token),
+            None => self.obtain_token(index).await,
+        };
+        let Some(token) = token else { return };
+        self.state.send_modify(|state| {
+            state.edit_attempt().responses.tokens.insert(index, token);
+            let server = &mut state.servers[usize::from(index)];
+            (server.has_token, server.status) = (true, Status::Answered);
+        });
         // A receiver is dropped only with the session.
         let _ = tokens.send((index, token));
 
@@ -83,8 +92,14 @@ impl Session<'_> {
                         }
                     });
                 }
-                (RegistrationResponse::Refused(Refusal::Email(reason)), Step::RedeemEmail(_)) => {
-                    self.state.send_modify(|state| state.email_refusal = Some(reason));
+                (
+                    RegistrationResponse::Refused(Refusal::Email(reason)),
+                    Step::RedeemEmail(email),
+                ) => {
+                    self.state.send_modify(|state| {
+                        state.email_refusal = Some(reason);
+                        state.edit_attempt().responses.emails.remove(&email);
+                    });
                     if reason.is_temporary() && dns_retry_count < MAX_DNS_RETRY_COUNT {
                         dns_retry_count += 1;
                         self.edit_server(index, |server| server.emails.rotate_left(1));

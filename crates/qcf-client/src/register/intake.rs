@@ -53,6 +53,7 @@ impl Session<'_> {
     fn add_email(&self, index: ServerIndex, message: Arc<[u8]>) {
         self.state.send_modify(|state| {
             state.servers[usize::from(index)].intake_status = IntakeStatus::Received;
+            state.edit_attempt().responses.emails.insert(message.to_vec());
             for server in
                 state.servers.iter_mut().filter(|server| !server.emails.contains(&message))
             {

@@ -67,7 +67,12 @@ impl<'a> Session<'a> {
     ) -> Self {
         let network = operation.get_network();
         state.send_modify(|state| {
-            state.servers = vec![Server::default(); network.get_config().roster.members.len()];
+            let (roster, responses) = (&network.get_config().roster, &mut state.attempt.responses);
+            if std::mem::replace(&mut responses.roster_version, roster.version) != roster.version {
+                responses.tokens.clear();
+            }
+            let emails = responses.emails.iter().map(|email| email[..].into()).collect();
+            state.servers = vec![Server { emails, ..Server::default() }; roster.members.len()];
             state.valid_share_count = 0;
             if has_expired_notice(state) {
                 state.edit_attempt().notice = None;
@@ -126,7 +131,11 @@ impl<'a> Session<'a> {
     }
 
     pub fn reject_server(&self, index: ServerIndex) {
-        self.edit_server(index, |server| server.is_rejected = true);
+        self.state.send_modify(|state| {
+            state.servers[usize::from(index)].is_rejected = true;
+            // A later call asks again, in case the server has been repaired.
+            state.edit_attempt().responses.tokens.remove(&index);
+        });
     }
 
     async fn obtain_keys(

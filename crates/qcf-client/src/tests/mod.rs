@@ -7,6 +7,7 @@ mod completeness;
 mod fetch;
 mod inbox;
 mod kills;
+mod links;
 mod outbox;
 mod overload;
 mod privacy;

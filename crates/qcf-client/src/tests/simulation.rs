@@ -93,6 +93,8 @@ pub struct State {
     pub bytes_per_s: Option<u64>,
     /// What the client's link adds to each call, and twice to each connection.
     pub link_delay: Duration,
+    /// Whether the relay sends bytes without end that belong to no response.
+    pub is_relay_trickling: bool,
     pub calls: Vec<Call>,
     /// Includes responses to calls that the client cancels while they are on the downlink.
     pub response_bytes: u64,
@@ -115,6 +117,7 @@ impl Simulation {
             needs_work: false,
             bytes_per_s: None,
             link_delay: Duration::ZERO,
+            is_relay_trickling: false,
             calls: Vec::new(),
             response_bytes: 0,
             next_seed: std::env::var("QCF_CLIENT_SEED").map_or(0, |seed| seed.parse().unwrap()),
@@ -192,6 +195,15 @@ impl Transport for Simulation {
         if meter.get_round_trip().is_zero() && !link_delay.is_zero() {
             sleep(2 * link_delay).await;
             meter.record_round_trip(link_delay);
+        }
+        if self.lock().is_relay_trickling {
+            let meter = meter.clone();
+            tokio::spawn(async move {
+                loop {
+                    meter.record_read(1400);
+                    sleep(ROUND_TRIP).await;
+                }
+            });
         }
         context.record_relay_epoch(self.lock().ledger.network.get_config().epoch);
         Ok(())
@@ -328,6 +340,10 @@ impl State {
             _ => {}
         }
         Some(response)
+    }
+
+    pub fn clear_downlink(&mut self) {
+        self.link_free_time = Instant::now();
     }
 
     fn is_retained(&self, log: LogId) -> bool {

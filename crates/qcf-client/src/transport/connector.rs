@@ -8,10 +8,11 @@ use tokio::time::timeout;
 use super::{
     ErrorKind, OperationContext,
     pool::{Pool, Pooling, RelayConnection},
+    selection::EpochClaim,
 };
 
-/// A direct connection takes two round trips. After this long, the next relay is dialed as well.
-/// The delay doubles each time, because the link may be the cause.
+/// A direct connection takes two round trips. After this long, plus two round trips if they are
+/// measured, the next relay is dialed as well. The delay doubles each time, because the link may be the cause.
 const DIAL_STAGGER: Duration = Duration::from_millis(400);
 /// For all relays together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -32,12 +33,12 @@ impl<'a> Connector<'a> {
         Self { pool, context }
     }
 
-    /// Returns a connection with its relay's index, which is not in `excluded`. Adds the relays
+    /// Returns a connection to a relay that is not in `excluded`. Adds the relays
     /// that fail to `excluded`.
     pub async fn connect(
         self,
         excluded: &mut Vec<usize>,
-    ) -> Result<(usize, Arc<RelayConnection>), ErrorKind> {
+    ) -> Result<Arc<RelayConnection>, ErrorKind> {
         let selection = &self.context.selection;
         loop {
             let is_replacement = selection.lock().is_avoiding_relays();
@@ -49,8 +50,8 @@ impl<'a> Connector<'a> {
             let result = timeout(duration, self.dial_candidates(excluded)).await;
             let describe_timeout =
                 |_| Err(ErrorKind::RelayUnavailable(format!("no connection within {duration:?}")));
-            let (relay_index, connection) = match result.unwrap_or_else(describe_timeout) {
-                Ok(connected) => connected,
+            let connection = match result.unwrap_or_else(describe_timeout) {
+                Ok(connection) => connection,
                 Err(_) if is_replacement => {
                     selection.lock().accept_outage();
                     continue;
@@ -58,20 +59,21 @@ impl<'a> Connector<'a> {
                 Err(error) => return Err(error),
             };
             // A relay of a later epoch rightly lists other servers.
-            let epoch = connection.greeting.epoch;
+            let (relay_index, epoch) = (connection.relay_index, connection.greeting.epoch);
             if epoch > self.context.get_network().get_config().epoch
                 || selection.lock().is_outage()
-                || !self.leave_if_narrowing(relay_index, &connection)
+                || !self.leave_if_narrowing(&connection)
             {
-                self.context.record_relay_epoch(epoch);
-                return Ok((relay_index, connection));
+                selection.lock().record_epoch_claim(EpochClaim { relay_index, epoch });
+                return Ok(connection);
             }
         }
     }
 
     /// Leaves the relay if its key list and its responses together report more than f servers as
     /// unreachable, and returns whether they do.
-    pub fn leave_if_narrowing(self, relay_index: usize, connection: &RelayConnection) -> bool {
+    pub fn leave_if_narrowing(self, connection: &RelayConnection) -> bool {
+        let relay_index = connection.relay_index;
         // The key list of a shared connection may be hours old.
         let is_shared = self.pool.pooling != Pooling::PerOperation;
         let (network, mut selection) = (self.context.get_network(), self.context.selection.lock());
@@ -95,10 +97,13 @@ impl<'a> Connector<'a> {
     async fn dial_candidates(
         self,
         excluded: &mut Vec<usize>,
-    ) -> Result<(usize, Arc<RelayConnection>), ErrorKind> {
+    ) -> Result<Arc<RelayConnection>, ErrorKind> {
         let candidates = self.context.selection.lock().list_candidates(excluded);
         // Through a proxy, a slow handshake is usual, and an operation has one connection.
-        let mut stagger = self.pool.proxy_address.as_ref().map_or(DIAL_STAGGER, |_| Duration::MAX);
+        let mut stagger = match self.pool.proxy_address {
+            Some(_) => Duration::MAX,
+            None => DIAL_STAGGER + 2 * self.context.get_meter().get_round_trip(),
+        };
         let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
         let mut last_error = ErrorKind::RelayUnavailable("the network file lists no relay".into());
         loop {
@@ -109,7 +114,7 @@ impl<'a> Connector<'a> {
                 Ok(Some((index, Ok(connection)))) => {
                     let overtaken = candidates.iter().take_while(|&&other| other != index);
                     overtaken.for_each(|&other| self.record_failure(other));
-                    return Ok((index, connection));
+                    return Ok(connection);
                 }
                 Ok(Some((_, Err(error @ ErrorKind::ProxyUnavailable(_))))) => return Err(error),
                 Ok(Some((index, Err(error)))) => {

@@ -1,16 +1,17 @@
 //! What the calls of one operation share.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use qcf_channel::LinkMeter;
 use qcf_protocol::Network;
 use tokio::sync::watch;
 
-use super::{Socks5Dialer, pool::Connections, selection::RelaySelection};
+use super::{
+    Socks5Dialer,
+    pool::Connections,
+    selection::{EpochClaim, RelaySelection},
+};
 
 /// Distinguishes one operation from the others. The value is random, and is never sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,8 +26,6 @@ pub struct OperationContext {
     id: OperationId,
     network: watch::Receiver<Arc<Network>>,
     meter: Arc<LinkMeter>,
-    /// The latest epoch that a relay has claimed since [`Self::take_relay_epoch`].
-    relay_epoch: AtomicU64,
     pub(super) selection: Mutex<RelaySelection>,
     pub(super) connections: Connections,
     pub(super) proxy: OnceLock<Socks5Dialer>,
@@ -39,7 +38,6 @@ impl OperationContext {
             id: OperationId(rand::random()),
             network,
             meter: Arc::default(),
-            relay_epoch: AtomicU64::new(0),
             selection: Mutex::default(),
             connections: Connections::default(),
             proxy: OnceLock::new(),
@@ -59,13 +57,19 @@ impl OperationContext {
         &self.meter
     }
 
-    /// Records a relay's unverified claim that `epoch` has started.
+    /// Records the unverified claim that `epoch` has started, for a transport with a single relay.
     pub fn record_relay_epoch(&self, epoch: u64) {
-        self.relay_epoch.fetch_max(epoch, Relaxed);
+        self.selection.lock().record_epoch_claim(EpochClaim { relay_index: 0, epoch });
     }
 
-    pub(crate) fn take_relay_epoch(&self) -> u64 {
-        self.relay_epoch.swap(0, Relaxed)
+    /// Returns the latest epoch that the current relay has claimed since the last call.
+    pub(crate) fn take_epoch_claim(&self) -> Option<EpochClaim> {
+        self.selection.lock().take_epoch_claim()
+    }
+
+    /// Leaves the relay that made `claim`.
+    pub(crate) fn reject_epoch_claim(&self, claim: EpochClaim) {
+        self.selection.lock().leave_relay(claim.relay_index);
     }
 
     /// Sends later calls through another relay, because the current one withholds responses.

@@ -51,6 +51,7 @@ pub enum Pooling {
 /// A connection to a relay, with the gateway keys learned on it. Keys are never used on another
 /// connection, where they could link the two.
 pub struct RelayConnection {
+    pub relay_index: usize,
     pub channel: Connection,
     pub greeting: RelayGreeting,
     pub verified_keys: Mutex<HashMap<ed25519::PublicKey, VerifiedGatewayKey>>,
@@ -80,6 +81,7 @@ enum Slot {
 }
 
 struct Relay {
+    index: usize,
     entry: RelayEntry,
     /// Set while the relay counts as failed: the time of the failure or of the last probe.
     failure_time: Mutex<Option<Instant>>,
@@ -87,11 +89,11 @@ struct Relay {
 
 impl Pool {
     pub fn new(entries: &[RelayEntry], pooling: Pooling, proxy_address: Option<String>) -> Self {
-        let create_relay = |entry: &RelayEntry| {
-            Arc::new(Relay { entry: entry.clone(), failure_time: None.into() })
+        let create_relay = |(index, entry): (usize, &RelayEntry)| {
+            Arc::new(Relay { index, entry: entry.clone(), failure_time: None.into() })
         };
         Self {
-            relays: entries.iter().map(create_relay).collect(),
+            relays: entries.iter().enumerate().map(create_relay).collect(),
             pooling,
             proxy_address,
             shared_dials: Mutex::default(),
@@ -231,6 +233,7 @@ impl Relay {
         let handshake = Connection::establish_with_meter(stream, key, options, meter);
         let channel = self.run_handshake("TLS", handshake).await?;
         Ok(RelayConnection {
+            relay_index: self.index,
             greeting: codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)
                 .map_err(|error| self.describe_failure(error))?,
             verified_keys: Mutex::default(),

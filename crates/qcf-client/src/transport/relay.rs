@@ -21,7 +21,7 @@ use super::{
     ErrorKind, OperationContext, Transport, TransportError, TransportResponse,
     connector::Connector,
     pool::{Pool, Pooling, RelayConnection},
-    selection::Admission,
+    selection::{Admission, EpochClaim},
 };
 
 /// One call is sent on this many connections at most, so that overload is not multiplied.
@@ -131,9 +131,10 @@ impl Call<'_> {
             let selection = &self.connector.context.selection;
             let has_candidate =
                 |excluded: &[usize]| !selection.lock().list_candidates(excluded).is_empty();
-            let (relay_index, connection) = self.connector.connect(&mut excluded).await?;
+            let connection = self.connector.connect(&mut excluded).await?;
+            let relay_index = connection.relay_index;
             excluded.push(relay_index);
-            let mut exchange = pin!(self.exchange(relay_index, &connection));
+            let mut exchange = pin!(self.exchange(&connection));
             let result = tokio::select! {
                 result = &mut exchange => result,
                 () = connection.channel.wait_until_silent(), if attempt_count > 1 && has_candidate(&excluded) => {
@@ -143,7 +144,7 @@ impl Call<'_> {
                 }
             };
             let Err(error) = &result else { return result };
-            let Some(attempt_cost) = self.handle_failure(relay_index, &connection, error) else {
+            let Some(attempt_cost) = self.handle_failure(&connection, error) else {
                 return result;
             };
             if connection.channel.is_closed() {
@@ -159,13 +160,8 @@ impl Call<'_> {
     }
 
     /// Returns the attempts that `error` uses up, or `None` if another relay is no remedy.
-    fn handle_failure(
-        &self,
-        relay_index: usize,
-        connection: &RelayConnection,
-        error: &ErrorKind,
-    ) -> Option<usize> {
-        let selection = &self.connector.context.selection;
+    fn handle_failure(&self, connection: &RelayConnection, error: &ErrorKind) -> Option<usize> {
+        let (selection, relay_index) = (&self.connector.context.selection, connection.relay_index);
         match error {
             // The relay does not count as failed: all operations would move at once, and overload
             // the others.
@@ -188,24 +184,20 @@ impl Call<'_> {
             ErrorKind::ServerUnreachable | ErrorKind::InvalidResponse(_) => {
                 let Target::Server(server, _) = self.target else { return None };
                 selection.lock().record_reachability(relay_index, server.identity_key, false);
-                self.connector.leave_if_narrowing(relay_index, connection).then_some(())?;
+                self.connector.leave_if_narrowing(connection).then_some(())?;
             }
         }
         Some(1)
     }
 
-    async fn exchange(
-        &self,
-        relay_index: usize,
-        connection: &RelayConnection,
-    ) -> Result<Response, ErrorKind> {
+    async fn exchange(&self, connection: &RelayConnection) -> Result<Response, ErrorKind> {
         match self.target {
             Target::Server(server, request) => {
                 let response = self.call_server(connection, server, request).await?;
                 let mut selection = self.connector.context.selection.lock();
                 selection.admission = Admission::Admitted;
-                selection.promote_relay(relay_index);
-                selection.record_reachability(relay_index, server.identity_key, true);
+                selection.promote_relay(connection.relay_index);
+                selection.record_reachability(connection.relay_index, server.identity_key, true);
                 Ok(response)
             }
             Target::Transitions(epochs) => {
@@ -277,7 +269,9 @@ impl Call<'_> {
             StatusCode::NOT_FOUND => {
                 // The roster may have changed since the greeting.
                 let context = self.connector.context;
-                context.record_relay_epoch(context.get_network().get_config().epoch + 1);
+                let epoch = context.get_network().get_config().epoch + 1;
+                let claim = EpochClaim { relay_index: connection.relay_index, epoch };
+                context.selection.lock().record_epoch_claim(claim);
                 Err(ErrorKind::ServerUnreachable)
             }
             StatusCode::BAD_GATEWAY => Err(ErrorKind::ServerUnreachable),

@@ -21,7 +21,16 @@ pub struct RelaySelection {
     is_outage: bool,
     /// By relay index and server: whether the last call reached that server.
     reachability: HashMap<(usize, ed25519::PublicKey), bool>,
+    /// By relay index.
+    claimed_epochs: HashMap<usize, u64>,
     pub admission: Admission,
+}
+
+/// A relay's unverified word that an epoch has started.
+#[derive(Clone, Copy)]
+pub struct EpochClaim {
+    pub relay_index: usize,
+    pub epoch: u64,
 }
 
 /// The relays' last word on the operation.
@@ -94,6 +103,16 @@ impl RelaySelection {
 
     pub fn is_outage(&self) -> bool {
         self.is_outage
+    }
+
+    pub fn record_epoch_claim(&mut self, claim: EpochClaim) {
+        let epoch = self.claimed_epochs.entry(claim.relay_index).or_default();
+        *epoch = claim.epoch.max(*epoch);
+    }
+
+    pub fn take_epoch_claim(&mut self) -> Option<EpochClaim> {
+        let relay_index = self.list_candidates(&[]).first().copied().unwrap_or_default();
+        Some(EpochClaim { relay_index, epoch: self.claimed_epochs.remove(&relay_index)? })
     }
 
     pub fn record_reachability(

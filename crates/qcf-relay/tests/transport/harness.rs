@@ -12,13 +12,16 @@ use std::{
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use qcf_channel::{Connection, ConnectionOptions};
+use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES};
 use qcf_client::transport::{
     OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
 };
 use qcf_protocol::{
-    Descriptor, Link, LogId, Network, Nonce, Page, PageRequest, Record, RelayEntry, Request,
-    Response, constants::RECORD_SIZE, oblivious::MAX_SEALED_SIZE, testing::TestNetwork,
+    Descriptor, EpochRange, Link, LogId, MailboxQuery, Network, Nonce, Page, PageRequest, Record,
+    RelayEntry, Request, Response, codec,
+    constants::RECORD_SIZE,
+    oblivious::{MAX_SEALED_SIZE, RelayGreeting},
+    testing::TestNetwork,
 };
 use qcf_relay::{Relay, RelayConfig};
 use qcf_server::{Handler, gateway};
@@ -49,9 +52,10 @@ pub struct Cluster {
 }
 
 /// The handler of every gateway.
-#[derive(Default)]
 pub struct Script {
-    /// What every gateway returns for any epoch.
+    /// Signs fresh checkpoints, and supplies links.
+    pub ledger: Mutex<TestNetwork>,
+    /// What every gateway returns for an epoch that `ledger` lacks.
     pub links: Mutex<Vec<Link>>,
     pub link_request_count: AtomicUsize,
     pub page_request_count: AtomicUsize,
@@ -90,7 +94,15 @@ impl Cluster {
             )
         };
         let (relay_configs, relay_entries) = relays.iter().enumerate().map(configure_relay).unzip();
-        let (script, key_lifetime) = (Arc::default(), gateway::KEY_LIFETIME);
+        let mut ledger = TestNetwork::new(SERVER_COUNT, 0, 1);
+        ledger.network = keys.network.clone();
+        let script = Arc::new(Script {
+            ledger: Mutex::new(ledger),
+            links: Mutex::default(),
+            link_request_count: AtomicUsize::new(0),
+            page_request_count: AtomicUsize::new(0),
+            withheld: Arc::default(),
+        });
         Self {
             keys,
             script,
@@ -98,7 +110,7 @@ impl Cluster {
             relays,
             relay_configs,
             relay_entries,
-            key_lifetime,
+            key_lifetime: gateway::KEY_LIFETIME,
             _directory: directory,
         }
     }
@@ -129,6 +141,26 @@ impl Cluster {
         let network_file = &mut self.relay_configs[0].network_file;
         network_file.set_file_name("redirected.toml");
         fs::write(network_file, Network::new(genesis, Vec::new()).unwrap().to_toml()).unwrap();
+    }
+
+    /// Lets each relay, from its next start, know the others.
+    pub fn list_relays_in_network_file(&self) {
+        let network =
+            Network::new(self.keys.network.get_genesis().clone(), self.relay_entries.clone());
+        fs::write(&self.relay_configs[0].network_file, network.unwrap().to_toml()).unwrap();
+    }
+
+    /// Returns the greeting of relay 0 once it has a valid key for every server.
+    pub async fn wait_for_complete_greeting(&self) -> RelayGreeting {
+        let mut greeting = RelayGreeting::default();
+        wait_until("the greeting is complete", async || {
+            greeting = codec::decode(self.connect_relay().await.get_greeting(), MAX_GREETING_BYTES)
+                .unwrap();
+            (0..SERVER_COUNT)
+                .all(|index| greeting.keys.find_key(&self.get_server(index).identity_key).is_some())
+        })
+        .await;
+        greeting
     }
 
     pub fn get_server(&self, index: usize) -> Descriptor {
@@ -177,10 +209,21 @@ impl Handler for Script {
                 let _withheld = self.withheld.clone();
                 std::future::pending().await
             }
-            _ => {
-                self.link_request_count.fetch_add(1, SeqCst);
-                Response::Transitions(self.links.lock().clone())
+            Request::Fresh(nonce, _) => {
+                let (heads, proof) = self.ledger.lock().create_heads(&nonce, &create_query());
+                Response::Fresh(heads, proof)
             }
+            Request::Transitions(first_epoch) => {
+                self.link_request_count.fetch_add(1, SeqCst);
+                let links =
+                    EpochRange::starting_at(first_epoch).collect_links(&self.ledger.lock().network);
+                Response::Transitions(if links.is_empty() {
+                    self.links.lock().clone()
+                } else {
+                    links
+                })
+            }
+            request => panic!("unexpected {request:?}"),
         }
     }
 }
@@ -205,6 +248,10 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         sleep(Duration::from_millis(20)).await;
     }
+}
+
+pub fn create_query() -> MailboxQuery {
+    MailboxQuery(vec![LogId { period: 0, mailbox: 0 }])
 }
 
 fn create_page(request: &PageRequest) -> Response {

@@ -2,27 +2,11 @@
 
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
-use qcf_channel::{MAX_GREETING_BYTES, StatusCode};
+use qcf_channel::StatusCode;
 use qcf_client::transport::Pooling;
-use qcf_protocol::{
-    codec,
-    oblivious::{KEY_PATH, REQUEST_PATH, RelayGreeting, Route, VerifiedGatewayKey},
-};
+use qcf_protocol::oblivious::{KEY_PATH, REQUEST_PATH, Route, VerifiedGatewayKey};
 
-use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_REQUEST, fetch_page, wait_until};
-
-#[tokio::test]
-async fn greeting_lists_the_key_of_every_server() {
-    let cluster = Cluster::start(1);
-    wait_until("the greeting is complete", async || {
-        let RelayGreeting { keys, .. } =
-            codec::decode(cluster.connect_relay().await.get_greeting(), MAX_GREETING_BYTES)
-                .unwrap();
-        (0..SERVER_COUNT)
-            .all(|index| keys.find_key(&cluster.get_server(index).identity_key).is_some())
-    })
-    .await;
-}
+use crate::harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until};
 
 #[tokio::test]
 async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {

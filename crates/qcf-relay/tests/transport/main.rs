@@ -4,6 +4,7 @@ mod failover;
 mod forwarding;
 mod harness;
 mod keys;
+mod narrowing;
 mod node;
 mod overload;
 mod roster;

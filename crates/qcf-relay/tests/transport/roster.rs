@@ -1,14 +1,20 @@
 //! A relay follows verified roster changes, and only those.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
-use qcf_client::transport::Pooling;
+use qcf_client::{
+    Core, Timing,
+    transport::{Pooling, RelayTransport},
+};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{Link, MailboxQuery, Nonce};
+use qcf_protocol::{Config, Link, Nonce, RelayEntry};
 use qcf_server::gateway;
 
 use crate::{
-    harness::{Cluster, ROUND_TRIP, fetch_page, wait_until},
+    harness::{Cluster, ROUND_TRIP, SERVER_COUNT, create_query, fetch_page, wait_until},
     node::Node,
 };
 
@@ -31,8 +37,7 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     let is_served = async |server| fetch_page(&transport, server, &context, 1).await.is_ok();
 
     // This checkpoint is authentic, but commits to the old configuration.
-    let query = MailboxQuery(vec![qcf_protocol::LogId { period: 0, mailbox: 0 }]);
-    let checkpoint = cluster.keys.create_heads(&Nonce([0; 32]), &query).0.checkpoint;
+    let checkpoint = cluster.keys.create_heads(&Nonce([0; 32]), &create_query()).0.checkpoint;
     *cluster.script.links.lock() =
         vec![Link { checkpoint: checkpoint.clone(), config: config.clone() }];
     let request_count = cluster.script.link_request_count.load(SeqCst);
@@ -55,4 +60,52 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     cluster.script.links.lock().clear();
     cluster.start_relay(0);
     assert!(is_served(&new_server).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_relay_and_founding_file_follow_200_epochs_to_a_wholly_new_roster() {
+    const LAST_EPOCH: u64 = 200;
+    let mut cluster = Cluster::prepare(2);
+    cluster.list_relays_in_network_file();
+    (0..SERVER_COUNT).for_each(|index| cluster.start_gateway(index));
+    cluster.start_relay(0);
+    let founding_network = cluster.keys.network.clone();
+
+    let mut new_gateways: Vec<_> = (0..SERVER_COUNT).map(|_| Node::reserve_port()).collect();
+    let mut network = founding_network.clone();
+    let mut header =
+        cluster.keys.create_heads(&Nonce([0; 32]), &create_query()).0.checkpoint.header;
+    for epoch in 1..=LAST_EPOCH {
+        let mut config = Config { epoch, ..network.get_config().clone() };
+        // One server is replaced in each of the last four epochs.
+        if let Some(gateway) = new_gateways.get_mut((LAST_EPOCH - epoch) as usize) {
+            let key = SigningKey::from_bytes(&[epoch as u8; 32]);
+            let server = &mut config.roster.members[(LAST_EPOCH - epoch) as usize].descriptor;
+            server.identity_key = key.get_public_key();
+            server.gateway_address = gateway.get_address().to_string();
+            let script = cluster.script.clone();
+            gateway.start(|listener| {
+                gateway::serve(listener, key, script, ROUND_TRIP, gateway::KEY_LIFETIME)
+            });
+        }
+        (header.epoch, header.config_digest) = (epoch - 1, config.compute_digest());
+        network
+            .add_link(Link { checkpoint: cluster.keys.certify(header.clone()), config })
+            .unwrap();
+    }
+    cluster.script.ledger.lock().network = network;
+
+    let reaches_new_roster = async |relay: &RelayEntry| {
+        let transport = RelayTransport::new(std::slice::from_ref(relay), Pooling::PerOperation);
+        let timing = Timing { timeout: Duration::from_secs(2), ..Timing::default() };
+        let core = Core::new(founding_network.clone(), Arc::new(transport), timing);
+        let checkpoint = core.start_operation().get_fresh_checkpoint().await;
+        checkpoint.is_ok_and(|fresh| fresh.get_network().get_config().epoch == LAST_EPOCH)
+    };
+    let relays = cluster.relay_entries.clone();
+    wait_until("relay 0 has followed", async || reaches_new_roster(&relays[0]).await).await;
+    cluster.gateways.iter_mut().for_each(Node::kill);
+    assert!(reaches_new_roster(&relays[0]).await);
+    cluster.start_relay(1);
+    wait_until("relay 1 has caught up", async || reaches_new_roster(&relays[1]).await).await;
 }

@@ -15,7 +15,7 @@ use qcf_protocol::{
 use crate::fixture::{COPY_RECIPIENT, Fixture, Lie, get_reporter, list_intakes, parse_address};
 
 /// Sends the proof to each intake in turn, through the provider that signs.
-async fn send_email(fixture: Arc<Fixture>, sender: Address, text: ProofText) {
+pub async fn send_email(fixture: Arc<Fixture>, sender: Address, text: ProofText) {
     let client =
         SmtpClient::new(&SmtpConfig::for_plaintext(fixture.sink_address), "localhost").unwrap();
     let message = text.build_message(&sender, &list_intakes(), SystemTime::now());

@@ -5,3 +5,4 @@ mod email;
 mod faults;
 mod fixture;
 mod notice;
+mod slices;

@@ -14,11 +14,14 @@ mod command_line;
 mod completeness;
 mod fixtures;
 mod founding;
+mod links;
 mod operations;
 mod outage;
 mod registration;
 mod resources;
 mod storage;
+#[cfg(feature = "interop-tests")]
+mod tor;
 mod transport;
 mod ui;
 #[cfg(feature = "interop-tests")]

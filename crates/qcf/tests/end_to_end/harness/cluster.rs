@@ -45,6 +45,7 @@ pub struct TestClient {
     pub profile: PathBuf,
     pub network_file: PathBuf,
     maildir_root: PathBuf,
+    proxy_address: Option<String>,
 }
 
 impl ClusterSlot {
@@ -134,6 +135,7 @@ impl TestCluster {
             profile: self.get_path(&format!("profile-{profile_name}")),
             network_file: self.get_layout().get_network_file(),
             maildir_root: self.get_layout().get_maildir_root(),
+            proxy_address: None,
         }
     }
 }
@@ -161,8 +163,15 @@ impl Drop for TestCluster {
 }
 
 impl TestClient {
+    /// Makes every command use the SOCKS5 proxy at `address`.
+    pub fn with_proxy(self, address: String) -> Self {
+        Self { proxy_address: Some(address), ..self }
+    }
+
     pub fn build_command(&self, arguments: &[&str]) -> QcfCommand {
-        QcfCommand::new(arguments)
+        let mut command = QcfCommand::new(arguments);
+        command.0.envs(self.proxy_address.iter().map(|address| ("QCF_SOCKS5", address)));
+        command
             .with_variable("QCF_NETWORK", &self.network_file)
             .with_variable("QCF_PROFILE", &self.profile)
     }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command;
+mod proxy;
 mod slot;
 
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 pub use self::{
     cluster::{ClusterSlot, TestClient, TestCluster},
     command::{Output, QcfCommand, run_qcf},
+    proxy::SlowProxy,
 };
 
 /// Only a failing test waits this long.
