@@ -19,6 +19,9 @@ A synthetic history of 300,000 fetches with distinct cursors, 30,000 sends, 2 mi
 and no registration (585 MB) took 9.3 s and 5.8 s, 16 s of CPU and 700 MB. That was the dev profile, on 32
 shared cores at a load average above 200.
 
+The rules on stalls, growth and votes are in [hostile-modes.md](hostile-modes.md). They replace the window
+around a leader's failure that is mentioned below.
+
 ## Wrong guesses
 - *A restart ends a fault.* `chaos` at 10 servers gave 73 violations. One process took 14 s from its spawn
   to its first log line, on a disk that many builds were writing to, so four servers were down. The likely

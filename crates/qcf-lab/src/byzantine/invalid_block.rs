@@ -211,6 +211,9 @@ impl Template<'_> {
                 let count = count.filter(|count| *count <= MAX_BLOCK_RECORD_COUNT as u64)?;
                 (0..count).map(|_| factory.create_unpaid(0)).collect()
             }
+            BlockDefect::TooManyRecords if factory.is_work_free() => {
+                (0..=MAX_BLOCK_RECORD_COUNT).map(|_| factory.create_paid()).collect()
+            }
             BlockDefect::TooManyRecords => factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT + 1),
             BlockDefect::InvalidLastWork => {
                 let last = Submission { work: Some(INVALID_WORK), ..record };
@@ -297,4 +300,82 @@ fn find_committed_record(server: &Server, tip: &Tip, time_ms: u64) -> Option<Sub
         let record = *block_on(server.replica.read_page(&request)).ok()?.records.first()?;
         (!record.is_expired(time_ms)).then_some(Submission { log, record, work: None })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::{
+        Parameters, Schedule,
+        testing::{START_MS, TestNetwork},
+    };
+    use qcf_server::execute_block;
+
+    use super::*;
+    use crate::trace::FREE_RECORD_DIFFICULTY;
+
+    /// If another rule refused a twin first, a voter that lacks the twin's rule would pass unseen.
+    #[test]
+    fn each_twin_breaks_its_own_rule_and_no_earlier_one() {
+        let parameters =
+            Parameters { record_difficulty: FREE_RECORD_DIFFICULTY, ..Parameters::new(6) };
+        let schedule = Schedule { start_ms: START_MS, period_ms: 3_600_000 };
+        let network = &TestNetwork::with_parameters(4, parameters, schedule, 1).network;
+        let (factory, time_ms) = (&RecordFactory::at_time(network, START_MS), START_MS + 10);
+        let (genesis, committed) =
+            (Arc::new(Ledger::create_genesis(network)), factory.create_unpaid(0));
+        let first = Template { network, parent: &genesis, view: 1, time_ms, factory };
+        let block = Arc::new(first.execute_unchecked(vec![committed.clone()]).unwrap());
+        let parent = execute_block(network, &genesis, &block, |_, _| false).unwrap().ledger;
+        let committed_key = to_record_key(&committed.compute_id());
+        let stock = Stock {
+            paid_records: [factory.create_paid(), factory.create_paid()].into(),
+            committed_record: Some(committed),
+            ledgers: [parent.clone(), genesis.clone()].into(),
+            last_solution: None,
+        };
+        let template = Template { parent: &parent, view: 2, time_ms: time_ms + 10, ..first };
+
+        for defect in BlockDefect::ALL {
+            let twin = Arc::new(template.create_twin(defect, &stock).unwrap());
+            let Block { header, body } = &*twin;
+            let ledger = if defect == BlockDefect::WrongParent { &genesis } else { &parent };
+            let result = execute_block(network, ledger, &twin, |key, _| *key == committed_key);
+            let is_work_valid = |submission: &Submission| {
+                submission.work.is_none_or(|work| {
+                    work.verify(&submission.compute_id(), FREE_RECORD_DIFFICULTY)
+                })
+            };
+            // The voter checks the position, the clock and the work outside `execute_block`.
+            let cause = match result {
+                Err(error) => error.to_string(),
+                Ok(_) if header.view != template.view => "view".into(),
+                Ok(_) if header.parent != parent.digest => "parent".into(),
+                Ok(_) if header.time_ms > template.time_ms => "clock".into(),
+                Ok(_) => match body.submissions.iter().position(|record| !is_work_valid(record)) {
+                    Some(index) => format!("work of record {index}"),
+                    None => "nothing".into(),
+                },
+            };
+            let expected = match defect {
+                BlockDefect::ReplayedRecord => "an earlier block holds",
+                BlockDefect::WrongView => "view",
+                BlockDefect::WrongParent => "parent",
+                BlockDefect::InvalidWork => "work of record 0",
+                BlockDefect::InvalidLastWork => "work of record 2",
+                BlockDefect::DuplicateRecord => "twice",
+                BlockDefect::ExpiredRecord => "expiry",
+                BlockDefect::ExceededAllowance => "allowance",
+                BlockDefect::FutureTime => "clock",
+                BlockDefect::PastTime => "time does not increase",
+                BlockDefect::UnapprovedChange => "fewer than",
+                BlockDefect::UnknownMailbox => "mailbox does not exist",
+                BlockDefect::TooManyRecords => "too many records",
+                BlockDefect::TooManyNonceRoots => "nonce roots",
+                BlockDefect::WrongHeight | BlockDefect::WrongState => "header does not match",
+                // The leader's vote names the parent, and not this block.
+                BlockDefect::RepeatedParent => "nothing",
+            };
+            assert!(cause.contains(expected), "{defect:?}: {cause}");
+        }
+    }
 }

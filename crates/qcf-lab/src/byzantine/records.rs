@@ -6,7 +6,7 @@ use qcf_crypto::{
     ibe::{Ephemeral, G1Bytes},
     work::Work,
 };
-use qcf_protocol::{LogId, Record, Submission};
+use qcf_protocol::{LogId, Network, Record, Submission};
 use qcf_server::Tip;
 use rand::RngExt;
 
@@ -27,9 +27,12 @@ pub struct RecordFactory {
 
 impl RecordFactory {
     pub fn new(tip: &Tip) -> Self {
-        let (schedule, time_ms) = (tip.network.get_schedule(), tip.checkpoint.header.time_ms);
-        let (period, parameters) =
-            (schedule.get_period(time_ms), &tip.network.get_config().parameters);
+        Self::at_time(&tip.network, tip.checkpoint.header.time_ms)
+    }
+
+    pub fn at_time(network: &Network, time_ms: u64) -> Self {
+        let (schedule, parameters) = (network.get_schedule(), &network.get_config().parameters);
+        let period = schedule.get_period(time_ms);
         Self {
             period,
             expiry_s: schedule.choose_expiry_s(time_ms),

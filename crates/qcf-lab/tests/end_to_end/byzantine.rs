@@ -131,6 +131,8 @@ fn equivocation_forks_no_log() {
         "Votes",
         &format!("server {} signed twice", get_byzantine_server(&replayed)),
     );
+    // The voter that got both versions.
+    assert!(count_disconnections(&replayed) > 0);
     expect_skipped_view(&replay_with_mode(Mode::Equivocate, 7, create_traffic()));
 }
 

@@ -1,13 +1,14 @@
 //! Writes traces, runs `qcf-lab` in a temporary directory, and reads its results.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     path::PathBuf,
     process::{Command, Output, Stdio},
 };
 
 use qcf_lab::{
-    history::{CommitEntry, Entry, Run, read_history},
+    history::{CommitEntry, Entry, Run, SampleEntry, read_history},
     trace::Mode,
 };
 use serde_json::{Value, json};
@@ -142,6 +143,17 @@ pub fn expect_no_failure(replayed: &Replayed, expected_counts: &[(&str, usize)])
             assert_eq!(server.error, None);
         }
     }
+}
+
+/// Counts how often a server disconnected a peer that provably broke the protocol.
+pub fn count_disconnections(replayed: &Replayed) -> u64 {
+    let mut counts = BTreeMap::new();
+    for entry in &replayed.entries {
+        if let Entry::Sample(SampleEntry { index, status: Some(status), .. }) = entry {
+            counts.insert(index, status.blocked_peer_count);
+        }
+    }
+    counts.values().sum()
 }
 
 pub fn create_send(at_ms: u64, user: u64) -> Value {

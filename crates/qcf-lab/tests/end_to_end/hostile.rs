@@ -1,10 +1,10 @@
 //! The modes that try to stall the honest servers. Their servers withhold their votes, so the
 //! network needs every honest one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use qcf_lab::{
-    history::{BlockDefect, Entry, SampleEntry},
+    history::{BlockDefect, Entry},
     trace::Mode,
 };
 use serde_json::{Value, json};
@@ -38,18 +38,7 @@ fn replay_mode(
     replayed
 }
 
-/// Counts how often a server disconnected a peer, which ends what that peer's mode tests.
-fn count_disconnections(replayed: &Replayed) -> u64 {
-    let mut counts = BTreeMap::new();
-    for entry in &replayed.entries {
-        if let Entry::Sample(SampleEntry { index, status: Some(status), .. }) = entry {
-            counts.insert(index, status.blocked_peer_count);
-        }
-    }
-    counts.values().sum()
-}
-
-/// The two phases are at the quota and far over it.
+/// The first two phases are at the quota and over it. A disconnected peer would cost nothing.
 #[test]
 fn service_continues_while_a_peer_sends_the_costliest_messages() {
     let replayed = replay_mode(Mode::Exhaust, (&[3], 4), 9, Vec::new());
@@ -70,7 +59,7 @@ fn service_resumes_after_a_restart_of_all_while_two_peers_forge_certificates() {
     );
 }
 
-/// The three phases flood hot mailboxes, some peers only, and all mailboxes with paid records.
+/// The three phases flood hot mailboxes, each peer with records of its own, and all mailboxes.
 #[test]
 fn service_continues_while_two_peers_flood_valid_records() {
     let replayed = replay_mode(Mode::FloodRecords, (&[5, 6], 7), 13, Vec::new());

@@ -1,0 +1,68 @@
+# The hostile modes, and a checker that fails them
+
+## Problem
+One Byzantine server of seven stopped release 0.1 until the end of the trace, and every test passed.
+No mode made an honest server work, and the checker had no rule to break: it measured a stall only in
+the 5 s after a leader's crash, needed 100 operations there, accepted `unknown`, and saw no vote. P6 was
+`not_exercised` in every test on real processes, and that verdict passed.
+
+## What the modes do to the replica of 0.1
+Release builds of the replica of 0.1 with the modes as first written, 100 ms round trip, 20 sends a
+second for 25 s, the mode from 2 s. One run each, on 32 shared cores.
+
+| Mode | Byzantine | Longest gap in receipts | Honest memory | Load average |
+|---|---|---|---|---|
+| `withhold`, as a control | 4 of 13 | 0.6 s | +4 MiB | 73 |
+| `exhaust` | 1 of 7 | 34.7 s, to the end | +2,470 MiB | 21 |
+| `exhaust` without its large messages, which leaves incomplete proposals and page queries | 4 of 13 | 28.5 s, to the end | +77 MiB | 72 |
+| `forge_certificate`, with a restart of all | 2 of 7 | 35.3 s, to the end | +9 MiB | 21 |
+| `flood_records` | 1 of 13 | 4.2 s | +110 MiB | 21 |
+| `invalid_block` | 1 of 7 | 1.3 s; 0.8 s | +11 MiB | 21; 15 |
+| `invalid_block` | 4 of 13 | 9.4 s | +32 MiB | 74 |
+
+One twin with 8,192 paid records blocked a voter for less than the limit on this machine. The stall
+needs several leaders in a row, or a busy machine.
+
+## Choices in the modes
+- **The Byzantine servers withhold their votes for honest leaders.** Otherwise a mode must slow f + 1
+  honest servers; now one is enough. They vote for each other, so that they keep their turns.
+- **`exhaust` proves no fault.** Its first version sent 5 MiB of addresses. Once admission disconnected a
+  peer for that, its test passed because the mode no longer reached anybody: honest servers used 0.16 of a core.
+  The test now fails on any disconnection. `garbage` and `forge_certificate` cover the provable faults.
+- **One type at a time.** Mixing all types evenly dilutes the costliest, and which one that is changes
+  with the server. So each channel gives three quarters of its messages to one type for 8 s.
+- **Large messages go to a few targets.** Quotas are for each receiver, so a target gets the same load,
+  and the sender does not spend its own cores on encrypting for 27.
+- **Work is free in `hostile`.** A block of paid records takes 2,000 core-seconds at the default
+  difficulty, which is 14 cores for the lifetime of its records: cheap for an attacker, and impossible
+  for a test. At difficulty 4, verifying costs the same. Honest senders wait the 250 ms instead.
+  `flood_records` limits itself to the work of 64 cores.
+- **A twin's header follows its broken rule.** With the valid block's header, the comparison of headers
+  refuses every twin, and a voter without the replay check would pass. The executor takes a record's
+  key and leaf apart from its submission, so the mode appends any leaf without a second executor.
+- **Each voter gets another rule in one turn.** A skipped leader loses 8 rotations, then 32, so one rule
+  a turn would take many minutes for 17 rules.
+
+## Choices in the checker
+- **Senders record their own votes.** Receivers would hold each vote 39 times, and would miss one that
+  a partition dropped. A thread of its own writes them: on the engine's task an append could wait for the
+  disk, and a write every 25 ms would lose the votes just before a kill, which are those that a restart may
+  contradict. Only conflicting votes, and one more for each server, are verified.
+- **A gap needs 10 operations, or a stalled chain.** One registration may take 3 s with 13 faulty
+  servers, and that is latency. A count alone would pass a dead network under a sparse trace.
+- **Only operations that begin while service is expected count as pending.** One that began in an outage
+  may wait out its timeout.
+- **Notarizing one block and finalizing another is allowed**: an equivocating leader causes it.
+- **The bounds on growth are loose by about two.** They are meant to catch queues without a limit.
+- **The report ends an outage at the next receipt**, and not after the checker's 5 s, so that the seconds
+  just after a restart count towards the goal of `hostile`.
+
+## Wrong guesses
+- *The smallest cluster shows each fault.* At 4 servers without delay, 0.1 passed the test of
+  `forge_certificate` with a gap of 0.5 s, and at 7 that of `flood_records` with 0.6 s. The tests now
+  use 7 servers and a round trip of 100 ms.
+- *A forged vote in the current view conflicts with nothing,* since the mode withholds the engine's. The
+  engine had already voted in the view in which the mode began, and five servers disconnected it.
+- *`hostile` at 16 servers found a stall of 39 s.* The same happened on a tmpfs, and `withhold` beside it
+  had a gap of 0.5 s. But an honest server's threads ran for 0.34 s of each second and waited 3.8 s for a core.
+  It shows how steeply service ends when every honest vote is needed and cores are short, and not what 2 cores carry.
