@@ -53,7 +53,8 @@ needs several leaders in a row, or a busy machine.
 - **Only operations that begin while service is expected count as pending.** One that began in an outage
   may wait out its timeout.
 - **Notarizing one block and finalizing another is allowed**: an equivocating leader causes it.
-- **The bounds on growth are loose by about two.** They are meant to catch queues without a limit.
+- **The bounds on growth are meant to catch queues without a limit.** `hostile` at 7 servers used 111 of
+  253 MiB of memory and 23 of 140 MiB of disk.
 - **The report ends an outage at the next receipt**, and not after the checker's 5 s, so that the seconds
   just after a restart count towards the goal of `hostile`.
 

@@ -74,11 +74,11 @@ pub fn check_growth(evidence: &Evidence, findings: &mut Findings) {
 
 fn check_resource(evidence: &Evidence, bound: &Bound, limit_bytes: u64, findings: &mut Findings) {
     let get_bytes = |line: &Line<SampleEntry>| (bound.get_bytes)(&line.entry);
-    // A server that starts with an empty disk grows to the size of the others.
-    let first_samples = evidence
-        .samples
-        .values()
-        .filter_map(|lines| lines.iter().min_by_key(|line| line.entry.at_us));
+    // A server that starts with an empty disk grows to the size of the others, and one that does not
+    // answer yet has not read its state.
+    let first_samples = evidence.samples.values().filter_map(|lines| {
+        lines.iter().filter(|line| line.entry.status.is_some()).min_by_key(|line| line.entry.at_us)
+    });
     let Some(initial_bytes) = first_samples.filter_map(get_bytes).max() else { return };
     let honest = evidence.samples.iter().filter(|(server, _)| evidence.is_honest(**server));
     let peaks: Vec<_> =

@@ -30,6 +30,16 @@ fn growth_of_an_honest_server_beyond_a_bound_violates_p6() {
 }
 
 #[test]
+fn start_of_a_process_is_no_growth() {
+    expect_no_violation(|history| {
+        history.add_sample(-1, 1, false);
+        let Some(Entry::Sample(sample)) = history.others.last_mut() else { unreachable!() };
+        sample.status = None;
+        add_growth(history, 1, 0, 0);
+    });
+}
+
+#[test]
 fn byzantine_server_may_grow() {
     expect_no_violation(|history| add_growth(history, 3, 1000, 1000));
 }
