@@ -22,8 +22,8 @@ use tokio::{
 use tokio_util::io::InspectReader;
 
 use crate::{
-    Answer, ChannelError, LinkMeter, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
-    MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, tls,
+    ChannelError, HttpResponse, LinkMeter, MAX_FRAME_BYTES, MAX_GREETING_BYTES,
+    MAX_HEADER_LIST_BYTES, MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, tls,
 };
 
 /// 160 MB/s at a 100 ms round trip, so TCP limits a connection before HTTP/2 does.
@@ -144,7 +144,7 @@ impl Connection {
     }
 
     /// Sends a POST request and reads the whole response. Dropping the future cancels the request.
-    pub async fn post(&self, path: &str, body: Bytes) -> Result<Answer, ChannelError> {
+    pub async fn post(&self, path: &str, body: Bytes) -> Result<HttpResponse, ChannelError> {
         self.post_with_reservation(path, body, None).await
     }
 
@@ -154,7 +154,7 @@ impl Connection {
         path: &str,
         body: Bytes,
         reservation: Option<&mut Reservation>,
-    ) -> Result<Answer, ChannelError> {
+    ) -> Result<HttpResponse, ChannelError> {
         let _pending = PendingRequest::new(&self.activity);
         let uri =
             http::Uri::builder().scheme("https").authority("qcf").path_and_query(path).build()?;
@@ -168,7 +168,7 @@ impl Connection {
             let (head, stream) = response.await?.into_parts();
             let body = read_body(stream, self.max_response_bytes, reservation).await?;
             self.activity.meter.record_response();
-            Ok(Answer { status: head.status, body })
+            Ok(HttpResponse { status: head.status, body })
         })
         .await?
     }

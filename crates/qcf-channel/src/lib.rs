@@ -38,12 +38,12 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 
 /// An HTTP response.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Answer {
+pub struct HttpResponse {
     pub status: StatusCode,
     pub body: Bytes,
 }
 
-impl Answer {
+impl HttpResponse {
     /// Returns `body` with status 200.
     pub fn from_body(body: impl Into<Bytes>) -> Self {
         Self { status: StatusCode::OK, body: body.into() }

@@ -14,7 +14,8 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use qcf_channel::{
-    Answer, ChannelError, Connection, ConnectionOptions, Limits, Reservation, Service, StatusCode,
+    ChannelError, Connection, ConnectionOptions, HttpResponse, Limits, Reservation, Service,
+    StatusCode,
 };
 use qcf_crypto::ed25519::SigningKey;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -48,11 +49,11 @@ impl Service for TestService {
         path: &str,
         body: Bytes,
         _reservation: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         Ok(match path {
-            "/large" => Answer::from_body(Bytes::from_owner(self.0.clone())),
+            "/large" => HttpResponse::from_body(Bytes::from_owner(self.0.clone())),
             "/pending" => std::future::pending().await,
-            _ => Answer::from_body(body),
+            _ => HttpResponse::from_body(body),
         })
     }
 }
@@ -139,7 +140,10 @@ async fn oversized_bodies_fail_only_their_own_request() {
         connection.post("/large", Bytes::new()).await,
         Err(ChannelError::TooLarge { .. })
     ));
-    assert_eq!(connection.post("/echo", "text".into()).await.unwrap(), Answer::from_body("text"));
+    assert_eq!(
+        connection.post("/echo", "text".into()).await.unwrap(),
+        HttpResponse::from_body("text")
+    );
 }
 
 #[tokio::test]
@@ -155,7 +159,10 @@ async fn noise_closes_only_its_own_connection() {
         let _ = socket.shutdown().await;
         let _ = timeout(TEST_TIMEOUT, socket.read_to_end(&mut noise)).await.unwrap();
     }
-    assert_eq!(connection.post("/echo", "text".into()).await.unwrap(), Answer::from_body("text"));
+    assert_eq!(
+        connection.post("/echo", "text".into()).await.unwrap(),
+        HttpResponse::from_body("text")
+    );
 }
 
 #[tokio::test]
@@ -168,7 +175,10 @@ async fn flooding_connection_is_shed_and_others_are_served() {
         assert_eq!(flood.next().await.unwrap().unwrap().status, StatusCode::TOO_MANY_REQUESTS);
     }
     let connection = connect(address, OPTIONS).await.unwrap();
-    assert_eq!(connection.post("/echo", "text".into()).await.unwrap(), Answer::from_body("text"));
+    assert_eq!(
+        connection.post("/echo", "text".into()).await.unwrap(),
+        HttpResponse::from_body("text")
+    );
 }
 
 #[tokio::test]

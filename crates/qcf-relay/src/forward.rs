@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_channel::{Answer, CONGESTED_STATUS, Reservation, Service, StatusCode};
+use qcf_channel::{CONGESTED_STATUS, HttpResponse, Reservation, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     EpochRange, Network, codec,
@@ -45,7 +45,7 @@ impl Forwarder {
         class: RequestClass,
         body: Bytes,
         reservation: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         // A refusal needs no deliberate delay, because no server sees the request.
         let _permits = self
             .congestion
@@ -57,21 +57,24 @@ impl Forwarder {
         if route.key != key.key {
             // Every forwarded request uses the one current key. Otherwise a server could issue keys
             // in quick succession and recognize a client by the key that it holds.
-            return Ok(Answer { status: StatusCode::CONFLICT, body: codec::encode(&key).into() });
+            return Ok(HttpResponse {
+                status: StatusCode::CONFLICT,
+                body: codec::encode(&key).into(),
+            });
         }
         self.wait_for_delay().await;
         let response = session.send_request(body.slice(Route::SIZE..), Some(reservation)).await;
         self.wait_for_delay().await;
         let is_congested = class.is_first && self.congestion.is_congested(class);
-        Ok(Answer {
+        Ok(HttpResponse {
             status: if is_congested { CONGESTED_STATUS } else { StatusCode::OK },
             body: response?,
         })
     }
 
-    async fn look_up_key(&self, body: &[u8]) -> Result<Answer, StatusCode> {
+    async fn look_up_key(&self, body: &[u8]) -> Result<HttpResponse, StatusCode> {
         let server = ed25519::PublicKey(body.try_into().map_err(|_| StatusCode::BAD_REQUEST)?);
-        Ok(Answer::from_body(codec::encode(
+        Ok(HttpResponse::from_body(codec::encode(
             self.find_session(&server).await?.get_key().get_signed_key(),
         )))
     }
@@ -80,13 +83,13 @@ impl Forwarder {
         &self,
         body: &[u8],
         reservation: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         let epochs: EpochRange =
             codec::decode(body, size_of::<EpochRange>()).map_err(|_| StatusCode::BAD_REQUEST)?;
         let network = self.network.borrow().clone();
         let links = codec::encode(&epochs.collect_links(&network));
         reservation.reserve_bytes(links.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
-        Ok(Answer::from_body(links))
+        Ok(HttpResponse::from_body(links))
     }
 
     async fn find_session(&self, server: &ed25519::PublicKey) -> Result<Arc<Session>, StatusCode> {
@@ -128,7 +131,7 @@ impl Service for Forwarder {
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         match RequestClass::from_path(path) {
             Some(class) => self.forward_request(class, body, reservation).await,
             None if path == KEY_PATH => self.look_up_key(&body).await,

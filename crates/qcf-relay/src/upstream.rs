@@ -146,7 +146,7 @@ impl Session {
             () = connection.wait_until_silent() => Err(ChannelError::TimedOut),
         };
         match result {
-            Ok(answer) if answer.status == StatusCode::OK => Ok(answer.body),
+            Ok(response) if response.status == StatusCode::OK => Ok(response.body),
             Err(ChannelError::Overloaded) => Err(StatusCode::TOO_MANY_REQUESTS),
             _ => Err(StatusCode::BAD_GATEWAY),
         }
@@ -194,9 +194,9 @@ impl Session {
         loop {
             sleep(KEY_POLL_INTERVAL).await;
             let Some(connection) = self.choose_connection() else { continue };
-            let answer = connection.post(KEY_PATH, Bytes::new()).await?;
-            if answer.status == StatusCode::OK {
-                let key = SignedGatewayKey::decode(&answer.body)?;
+            let response = connection.post(KEY_PATH, Bytes::new()).await?;
+            if response.status == StatusCode::OK {
+                let key = SignedGatewayKey::decode(&response.body)?;
                 if key != *self.get_key().get_signed_key() {
                     *self.key.lock() = key.verify(&server.identity_key)?;
                 }
@@ -210,11 +210,11 @@ impl Session {
             // Every connection is used, so that none reaches its idle timeout.
             let probes =
                 self.connections.iter().map(|connection| connection.post(PROBE_PATH, Bytes::new()));
-            let answers = try_join_all(probes).await?;
+            let responses = try_join_all(probes).await?;
             self.delay.lock().finish_probe();
             // A gateway whose memory budget is exhausted answers with an empty body.
             if let Some(backlog) =
-                answers.iter().find_map(|answer| SendBacklog::decode(&answer.body).ok())
+                responses.iter().find_map(|response| SendBacklog::decode(&response.body).ok())
             {
                 *self.send_backlog.lock() = backlog;
             }

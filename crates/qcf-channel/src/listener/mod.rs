@@ -26,7 +26,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::{
-    Answer, ChannelError, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
+    ChannelError, HttpResponse, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
     MAX_ROUND_TRIP, MAX_STREAMS_PER_CONNECTION, Reservation,
     body::read_body,
     budget::{Account, Budget, QueuedBody},
@@ -72,7 +72,7 @@ pub trait Service: Send + Sync + 'static {
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
-    ) -> Result<Answer, StatusCode>;
+    ) -> Result<HttpResponse, StatusCode>;
 
     /// Returns how long a canceled request keeps running.
     fn sample_cancellation_delay(&self) -> Duration {
@@ -206,7 +206,7 @@ impl Endpoint {
                 // An error means that the dialer has canceled this request.
                 let _ = send_answer(
                     &mut responder,
-                    Answer::from_status(StatusCode::TOO_MANY_REQUESTS),
+                    HttpResponse::from_status(StatusCode::TOO_MANY_REQUESTS),
                     reservation,
                 );
             }
@@ -280,7 +280,7 @@ impl Endpoint {
                     }
                     return Err(Reason::CANCEL.into());
                 }
-                answer = &mut answering => answer.unwrap_or_else(Answer::from_status),
+                answer = &mut answering => answer.unwrap_or_else(HttpResponse::from_status),
             }
         };
         send_answer(&mut responder, answer, reservation)
@@ -291,7 +291,7 @@ impl Endpoint {
         request: Request<RecvStream>,
         reservation: &mut Reservation,
         stall_timeout: Duration,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         let (head, stream) = request.into_parts();
         if head.method != Method::POST {
             return Err(StatusCode::METHOD_NOT_ALLOWED);
@@ -312,7 +312,7 @@ impl Endpoint {
 
 fn send_answer(
     responder: &mut SendResponse<QueuedBody>,
-    answer: Answer,
+    answer: HttpResponse,
     reservation: Reservation,
 ) -> Result<(), h2::Error> {
     let mut response = Response::new(());

@@ -20,7 +20,7 @@ impl Service for NoService {
         _: &str,
         _: Bytes,
         _: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         Err(StatusCode::NOT_FOUND)
     }
 }

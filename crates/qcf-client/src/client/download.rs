@@ -212,7 +212,7 @@ async fn run_download(
     };
     match (fetch.await, search_time_ms) {
         (Ok(fetched), _) => {
-            let time_ms = fetched.snapshot.get_time_ms();
+            let time_ms = fetched.mailbox_heads.get_time_ms();
             Ok(DownloadEnd { freshness: fetched.freshness, time_ms, logs: fetched.logs })
         }
         (Err(_), Some(time_ms)) => {

@@ -29,7 +29,7 @@ impl Operation {
             self.core.add_links(links)?;
             Ok(self.get_network().get_config_at(epoch)?.clone())
         };
-        Ok(self.run_race("the link to the new epoch", COMMIT_DELAY, attempt).await?.1)
+        Ok(self.run_hedged("the link to the new epoch", COMMIT_DELAY, attempt).await?.1)
     }
 
     /// Returns one server's list of statements on the handover of the proposal `digest`. It is not
@@ -41,6 +41,6 @@ impl Operation {
                 _ => Err(Fault::UNEXPECTED_RESPONSE),
             }
         };
-        Ok(self.run_race("the new roster's readiness", READ_DELAY, attempt).await?.1)
+        Ok(self.run_hedged("the new roster's readiness", READ_DELAY, attempt).await?.1)
     }
 }

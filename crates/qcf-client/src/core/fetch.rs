@@ -18,9 +18,9 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
-    MAX_CALL_DURATION, Operation, Snapshot, Unanswered,
+    MAX_CALL_DURATION, MailboxHeads, Operation, Unanswered,
     download::Download,
-    snapshots::{Arrival, SnapshotRaces},
+    head_requests::{Arrival, HeadRequests},
 };
 
 /// A longer time budget might overflow the clock.
@@ -70,10 +70,10 @@ pub struct LogRange {
 /// The result of a fetch, with its evidence.
 #[derive(Clone, Debug)]
 pub struct Fetched {
-    /// Fresh only if `snapshot` is fresh and every page up to it has arrived.
+    /// Fresh only if `mailbox_heads` is fresh and every page up to it has arrived.
     pub freshness: Freshness,
     /// The fresh checkpoint, or else the highest one that a server showed.
-    pub snapshot: Snapshot,
+    pub mailbox_heads: MailboxHeads,
     /// Oldest period first.
     pub logs: Vec<LogRange>,
 }
@@ -116,23 +116,24 @@ impl Operation {
             Ok(result) => result?,
             Err(_) => return Err(self.describe_slow_connection("a checkpoint", timeout)),
         }
-        // Dropping the races cancels their calls, once the fresh checkpoint has arrived or timed
+        // Dropping the requests cancels their calls, once the fresh checkpoint has arrived or timed
         // out.
-        let mut races = Some(SnapshotRaces::new(self, &plan.selector, stopwatch));
+        let mut head_requests = Some(HeadRequests::new(self, &plan.selector, stopwatch));
         let mut download = Download::new(self);
-        let mut best: Option<Snapshot> = None;
+        let mut best: Option<MailboxHeads> = None;
         let mut logs = BTreeMap::<LogId, LogProgress>::new();
         let (mut enqueued_count, mut total_count, mut first_period) = (0, 0, 0);
 
-        while races.is_some() || !download.is_idle() {
+        while head_requests.is_some() || !download.is_idle() {
             // On a slow link, the fresh checkpoint may be queued behind pages.
             let may_time_out = download.is_idle();
-            let wait_for_snapshot =
-                races.as_mut().map(|races| races.wait_for_snapshot(may_time_out));
+            let wait_for_heads = head_requests
+                .as_mut()
+                .map(|head_requests| head_requests.wait_for_heads(may_time_out));
             let arrival = tokio::select! {
                 biased;
                 () = sleep_until(budget_end) => break,
-                Some(arrival) = OptionFuture::from(wait_for_snapshot) => arrival,
+                Some(arrival) = OptionFuture::from(wait_for_heads) => arrival,
                 page = download.wait_for_page(), if !download.is_idle() => {
                     let Ok(page) = page else { break };
                     if let Some(log) = logs.get_mut(&page.get_head().get_log()) {
@@ -143,11 +144,12 @@ impl Operation {
                 }
             };
 
-            let Some(Arrival { server, snapshot, first_latency }) = arrival else {
-                timeout = races.map_or(timeout, |races| races.get_timeout());
+            let Some(Arrival { server, mailbox_heads, first_latency }) = arrival else {
+                timeout =
+                    head_requests.map_or(timeout, |head_requests| head_requests.get_timeout());
                 break;
             };
-            races.take_if(|_| snapshot.nonce.is_some());
+            head_requests.take_if(|_| mailbox_heads.nonce.is_some());
             download.add_source(server);
             if let Some(latency) = first_latency {
                 download.expect_latency(latency);
@@ -155,32 +157,33 @@ impl Operation {
             // An old head may show a period that the servers have deleted since.
             let network = self.get_network();
             let retained_periods =
-                network.get_schedule().get_retained_periods(snapshot.get_time_ms());
+                network.get_schedule().get_retained_periods(mailbox_heads.get_time_ms());
             first_period = first_period.max(*retained_periods.start());
             enqueued_count -= download.cancel_periods_before(first_period);
             logs.retain(|log, _| log.period >= first_period);
-            let heads = snapshot.heads.iter().filter(|head| head.get_log().period >= first_period);
+            let heads =
+                mailbox_heads.heads.iter().filter(|head| head.get_log().period >= first_period);
             let max_count = plan.max_record_count - enqueued_count;
             enqueued_count += enqueue_new_records(plan, heads, max_count, &mut logs, &mut download);
             if enqueued_count > total_count {
                 total_count = enqueued_count;
                 on_event(FetchEvent::Total(total_count));
             }
-            let get_rank = |snapshot: &Snapshot| {
-                (snapshot.nonce.is_some(), snapshot.checkpoint.get_header().height)
+            let get_rank = |mailbox_heads: &MailboxHeads| {
+                (mailbox_heads.nonce.is_some(), mailbox_heads.checkpoint.get_header().height)
             };
-            best = best.into_iter().chain([snapshot]).max_by_key(get_rank);
+            best = best.into_iter().chain([mailbox_heads]).max_by_key(get_rank);
         }
 
-        let snapshot =
+        let mailbox_heads =
             best.ok_or_else(|| Unanswered { timeout, ..self.describe_timeout("a checkpoint") })?;
-        let is_truncated = snapshot.heads.iter().any(|head| {
+        let is_truncated = mailbox_heads.heads.iter().any(|head| {
             logs.get(&head.get_log()).is_some_and(|log| log.enqueued_end < head.get_length())
         });
-        let is_fresh = snapshot.nonce.is_some() && download.is_idle() && !is_truncated;
+        let is_fresh = mailbox_heads.nonce.is_some() && download.is_idle() && !is_truncated;
         Ok(Fetched {
             freshness: if is_fresh { Freshness::Fresh } else { Freshness::Stale },
-            snapshot,
+            mailbox_heads,
             logs: logs
                 .into_iter()
                 .map(|(log, progress)| LogRange { log, positions: progress.read })

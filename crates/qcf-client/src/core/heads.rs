@@ -19,7 +19,7 @@ const SUBMIT_JITTER: Duration = Duration::from_millis(100);
 
 /// A verified checkpoint, and the heads of one mailbox under it.
 #[derive(Clone, Debug)]
-pub struct Snapshot {
+pub struct MailboxHeads {
     pub checkpoint: VerifiedCheckpoint,
     /// One for each retained period, oldest first. Empty if no mailbox was asked for.
     pub heads: Vec<VerifiedHead>,
@@ -31,12 +31,12 @@ pub struct Snapshot {
 /// records for a few seconds.
 #[derive(Clone, Debug)]
 pub struct FreshCheckpoint {
-    snapshot: Snapshot,
+    mailbox_heads: MailboxHeads,
     network: Arc<Network>,
     arrival_time: Instant,
 }
 
-impl Snapshot {
+impl MailboxHeads {
     /// Returns the agreed time in Unix milliseconds.
     pub fn get_time_ms(&self) -> u64 {
         self.checkpoint.get_header().time_ms
@@ -45,8 +45,8 @@ impl Snapshot {
 
 impl FreshCheckpoint {
     /// Returns the checkpoint with its nonce and proof.
-    pub fn get_snapshot(&self) -> &Snapshot {
-        &self.snapshot
+    pub fn get_mailbox_heads(&self) -> &MailboxHeads {
+        &self.mailbox_heads
     }
 
     /// Returns a network that knows the epoch of this checkpoint.
@@ -56,7 +56,7 @@ impl FreshCheckpoint {
 
     /// Returns the agreed time in Unix milliseconds.
     pub fn get_time_ms(&self) -> u64 {
-        self.snapshot.get_time_ms()
+        self.mailbox_heads.get_time_ms()
     }
 
     pub fn get_period(&self) -> u32 {
@@ -90,15 +90,19 @@ impl FreshCheckpoint {
 impl Operation {
     /// Gets a fresh checkpoint without naming a mailbox.
     pub async fn get_fresh_checkpoint(&self) -> Result<FreshCheckpoint, Unanswered> {
-        let snapshot = self.get_fresh_snapshot(None).await?.1;
-        Ok(FreshCheckpoint { snapshot, network: self.get_network(), arrival_time: Instant::now() })
+        let mailbox_heads = self.get_fresh_heads(None).await?.1;
+        Ok(FreshCheckpoint {
+            mailbox_heads,
+            network: self.get_network(),
+            arrival_time: Instant::now(),
+        })
     }
 
-    pub(super) async fn get_fresh_snapshot(
+    pub(super) async fn get_fresh_heads(
         &self,
         selector: Option<&MailboxSelector>,
-    ) -> Result<(ServerIndex, Snapshot), Unanswered> {
-        self.run_race("a fresh checkpoint", COMMIT_DELAY, |server| {
+    ) -> Result<(ServerIndex, MailboxHeads), Unanswered> {
+        self.run_hedged("a fresh checkpoint", COMMIT_DELAY, |server| {
             self.request_fresh(server, selector)
         })
         .await
@@ -108,7 +112,7 @@ impl Operation {
         &self,
         server: ServerIndex,
         selector: Option<&MailboxSelector>,
-    ) -> Result<Snapshot, Fault> {
+    ) -> Result<MailboxHeads, Fault> {
         loop {
             // Each call has its own nonce, so that servers cannot match the calls of one client by
             // it.
@@ -119,9 +123,11 @@ impl Operation {
             else {
                 return Err(Fault::UNEXPECTED_RESPONSE);
             };
-            if let Some(snapshot) = self.verify_snapshot(server, selector, &query, heads).await? {
-                proof.verify(&nonce, &snapshot.checkpoint)?;
-                return Ok(Snapshot { nonce: Some((nonce, proof)), ..snapshot });
+            if let Some(mailbox_heads) =
+                self.verify_mailbox_heads(server, selector, &query, heads).await?
+            {
+                proof.verify(&nonce, &mailbox_heads.checkpoint)?;
+                return Ok(MailboxHeads { nonce: Some((nonce, proof)), ..mailbox_heads });
             }
         }
     }
@@ -130,40 +136,40 @@ impl Operation {
         &self,
         server: ServerIndex,
         selector: &MailboxSelector,
-    ) -> Result<Snapshot, Fault> {
+    ) -> Result<MailboxHeads, Fault> {
         loop {
             let query = self.create_query(Some(selector));
             let Response::Heads(heads) = self.call(server, &Request::Head(query.clone())).await?
             else {
                 return Err(Fault::UNEXPECTED_RESPONSE);
             };
-            if let Some(snapshot) =
-                self.verify_snapshot(server, Some(selector), &query, heads).await?
+            if let Some(mailbox_heads) =
+                self.verify_mailbox_heads(server, Some(selector), &query, heads).await?
             {
-                return Ok(snapshot);
+                return Ok(mailbox_heads);
             }
         }
     }
 
     /// Returns `None` if a new configuration has outdated `query`, which must then be repeated.
-    async fn verify_snapshot(
+    async fn verify_mailbox_heads(
         &self,
         server: ServerIndex,
         selector: Option<&MailboxSelector>,
         query: &MailboxQuery,
-        answer: Heads,
-    ) -> Result<Option<Snapshot>, Fault> {
-        let checkpoint = self.verify_checkpoint(server, &answer.checkpoint).await?;
+        response: Heads,
+    ) -> Result<Option<MailboxHeads>, Fault> {
+        let checkpoint = self.verify_checkpoint(server, &response.checkpoint).await?;
         if self.create_query(selector) != *query {
             return Ok(None);
         }
         let heads = match selector {
             Some(selector) => {
-                verify_heads(&self.get_network(), &checkpoint, selector, answer.proofs)?
+                verify_heads(&self.get_network(), &checkpoint, selector, response.proofs)?
             }
             None => Vec::new(),
         };
-        Ok(Some(Snapshot { checkpoint, heads, nonce: None }))
+        Ok(Some(MailboxHeads { checkpoint, heads, nonce: None }))
     }
 
     fn create_query(&self, selector: Option<&MailboxSelector>) -> MailboxQuery {

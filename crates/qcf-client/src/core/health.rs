@@ -89,8 +89,8 @@ impl Operation {
         let (start_time, stopwatch) = (Instant::now(), self.start_stopwatch());
         let get_timeout = || probe_timeout + self.get_link_margin();
         let measure_fresh = async {
-            let snapshot = self.request_fresh(index, None).await?;
-            Ok((snapshot.checkpoint.get_header().height, start_time.elapsed()))
+            let mailbox_heads = self.request_fresh(index, None).await?;
+            Ok((mailbox_heads.checkpoint.get_header().height, start_time.elapsed()))
         };
         let (fresh, head) = tokio::join!(
             self.run_with_timeout(stopwatch, get_timeout, measure_fresh),

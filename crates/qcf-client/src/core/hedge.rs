@@ -267,7 +267,7 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
 impl Operation {
     /// Returns the first success of `attempt` at randomly chosen servers. `subject` names it in the
     /// error.
-    pub(super) async fn run_race<
+    pub(super) async fn run_hedged<
         'a,
         T: Send + 'a,
         F: Future<Output = Result<T, Fault>> + Send + 'a,

@@ -9,6 +9,7 @@ mod change;
 mod download;
 mod epochs;
 mod fetch;
+mod head_requests;
 mod heads;
 mod health;
 mod hedge;
@@ -16,7 +17,6 @@ mod operation;
 mod picker;
 mod records;
 mod search;
-mod snapshots;
 mod sources;
 mod submit;
 mod timing;
@@ -32,7 +32,7 @@ use self::certificates::CertificateCache;
 pub(crate) use self::timing::{RoundTrips, Stopwatch};
 pub use self::{
     fetch::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
-    heads::{FreshCheckpoint, Snapshot},
+    heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
     operation::{Fault, LastFault, Operation, Traffic, Unanswered},
     records::Note,

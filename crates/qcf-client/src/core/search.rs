@@ -52,9 +52,10 @@ impl Operation {
             return Ok(0);
         }
         let attempt = |server| self.request_head(server, selector);
-        let (server, snapshot) = self.run_race("a checkpoint", READ_DELAY, attempt).await?;
-        let mut on_step = |search| on_step(search, snapshot.get_time_ms());
-        let Some(head) = snapshot.heads.iter().find(|head| head.get_log().period == period) else {
+        let (server, mailbox_heads) = self.run_hedged("a checkpoint", READ_DELAY, attempt).await?;
+        let mut on_step = |search| on_step(search, mailbox_heads.get_time_ms());
+        let Some(head) = mailbox_heads.heads.iter().find(|head| head.get_log().period == period)
+        else {
             on_step(PositionSearch::finish_at(0));
             return Ok(0);
         };
@@ -74,11 +75,12 @@ impl Operation {
     ) -> Result<Option<Outcome>, Unanswered> {
         let record = &submission.record;
         let selector = select_log(&self.get_network(), submission.log);
-        let (server, snapshot) = self.get_fresh_snapshot(Some(&selector)).await?;
-        if !record.is_expired(snapshot.get_time_ms()) {
+        let (server, mailbox_heads) = self.get_fresh_heads(Some(&selector)).await?;
+        if !record.is_expired(mailbox_heads.get_time_ms()) {
             return Ok(None);
         }
-        let Some(head) = snapshot.heads.iter().find(|head| head.get_log() == submission.log) else {
+        let Some(head) = mailbox_heads.heads.iter().find(|head| head.get_log() == submission.log)
+        else {
             return Ok(Some(Outcome::Unresolvable));
         };
 
@@ -94,7 +96,7 @@ impl Operation {
             let page = download.wait_for_page().await?;
             let receipt = page
                 .find_receipt(record)
-                .map(|proof| proof.verify_under(&network, snapshot.checkpoint.clone()));
+                .map(|proof| proof.verify_under(&network, mailbox_heads.checkpoint.clone()));
             match receipt {
                 Some(Ok(receipt)) => return Ok(Some(Outcome::Saved(Box::new(receipt)))),
                 Some(Err(_)) => return Err(self.describe_timeout("a receipt")),
@@ -107,7 +109,7 @@ impl Operation {
             }
             on_step(PositionSearch::finish_at(page.get_positions().end));
         }
-        Ok(Some(Outcome::Refused(Refusal::Expired(Box::new(snapshot)))))
+        Ok(Some(Outcome::Refused(Refusal::Expired(Box::new(mailbox_heads)))))
     }
 }
 

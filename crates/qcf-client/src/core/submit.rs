@@ -38,7 +38,7 @@ pub enum Refusal {
     NeverSent(Unanswered),
     /// The checkpoint is past the record's expiry, and the log under it lacks the record.
     #[error("the record has expired, and the verified mailbox log lacks it")]
-    Expired(Box<super::Snapshot>),
+    Expired(Box<super::MailboxHeads>),
 }
 
 /// What the attempts at one submission share.
@@ -63,7 +63,7 @@ impl Operation {
             expiry_witnesses: Mutex::default(),
         };
         let attempt = |server| self.request_receipt(server, &attempts);
-        match self.run_race("a receipt", COMMIT_DELAY, attempt).await {
+        match self.run_hedged("a receipt", COMMIT_DELAY, attempt).await {
             Ok((_, Some(receipt))) => Outcome::Saved(Box::new(receipt)),
             Ok((_, None)) => match self.search_log(submission, Default::default(), drop).await {
                 Ok(Some(outcome)) => outcome,

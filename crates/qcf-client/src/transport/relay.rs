@@ -10,7 +10,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, select_ok},
 };
-use qcf_channel::{Answer, CONGESTED_STATUS, StatusCode};
+use qcf_channel::{CONGESTED_STATUS, HttpResponse, StatusCode};
 use qcf_protocol::{
     Descriptor, EpochRange, RelayEntry, Request, Response, codec,
     constants::MAX_MESSAGE_SIZE,
@@ -201,9 +201,9 @@ impl Call<'_> {
                 Ok(response)
             }
             Target::Transitions(epochs) => {
-                let answer =
+                let response =
                     self.post(connection, TRANSITIONS_PATH, codec::encode(&epochs)).await?;
-                let links = codec::decode(&answer.body, MAX_MESSAGE_SIZE).map_err(blame_relay)?;
+                let links = codec::decode(&response.body, MAX_MESSAGE_SIZE).map_err(blame_relay)?;
                 Ok(Response::Transitions(links))
             }
         }
@@ -223,12 +223,13 @@ impl Call<'_> {
             let (sealed, opener) = key.seal_request(request)?;
             let route = Route { server: server.identity_key, key: key.get_signed_key().key };
             self.traffic.was_sent.store(true, Relaxed);
-            let answer = self.post(connection, class.to_path(), route.prepend_to(&sealed)).await?;
-            if answer.status.is_success() {
-                self.traffic.is_congested.fetch_or(answer.status == CONGESTED_STATUS, Relaxed);
-                return Ok(opener.open_response(&answer.body)?);
+            let response =
+                self.post(connection, class.to_path(), route.prepend_to(&sealed)).await?;
+            if response.status.is_success() {
+                self.traffic.is_congested.fetch_or(response.status == CONGESTED_STATUS, Relaxed);
+                return Ok(opener.open_response(&response.body)?);
             }
-            key = store_key(connection, server, &answer.body)?;
+            key = store_key(connection, server, &response.body)?;
         }
         Err(ErrorKind::ServerUnreachable)
     }
@@ -245,8 +246,8 @@ impl Call<'_> {
         if let Some(key) = connection.greeting.keys.find_key(&identity_key) {
             return Ok(*connection.verified_keys.lock().entry(identity_key).or_insert(key));
         }
-        let answer = self.post(connection, KEY_PATH, identity_key.0.into()).await?;
-        store_key(connection, server, &answer.body)
+        let response = self.post(connection, KEY_PATH, identity_key.0.into()).await?;
+        store_key(connection, server, &response.body)
     }
 
     /// Returns a response with status 200, 203 or 409.
@@ -255,16 +256,16 @@ impl Call<'_> {
         connection: &RelayConnection,
         path: &str,
         body: Vec<u8>,
-    ) -> Result<Answer, ErrorKind> {
+    ) -> Result<HttpResponse, ErrorKind> {
         self.traffic.bytes_sent.fetch_add(body.len() as u64, Relaxed);
-        let answer = connection.channel.post(path, body.into()).await.map_err(blame_relay)?;
-        self.traffic.bytes_received.fetch_add(answer.body.len() as u64, Relaxed);
-        match answer.status {
+        let response = connection.channel.post(path, body.into()).await.map_err(blame_relay)?;
+        self.traffic.bytes_received.fetch_add(response.body.len() as u64, Relaxed);
+        match response.status {
             StatusCode::OK | CONGESTED_STATUS | StatusCode::CONFLICT => {
                 self.traffic
                     .bytes_received
                     .fetch_add(connection.unreported_bytes.swap(0, Relaxed), Relaxed);
-                Ok(answer)
+                Ok(response)
             }
             StatusCode::NOT_FOUND => {
                 // The roster may have changed since the greeting.

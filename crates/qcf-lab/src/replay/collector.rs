@@ -152,7 +152,7 @@ impl Collector<'_> {
         let deadline = Instant::now() + QUORUM_TIMEOUT;
         loop {
             match self.core.start_operation().get_fresh_checkpoint().await {
-                Ok(fresh) => return Ok(fresh.get_snapshot().checkpoint.get_header().height),
+                Ok(fresh) => return Ok(fresh.get_mailbox_heads().checkpoint.get_header().height),
                 Err(_) if Instant::now() < deadline => {}
                 Err(error) => {
                     return Err(error).context(format!("no quorum for {QUORUM_TIMEOUT:?}"));

@@ -96,10 +96,10 @@ async fn malformed_requests_are_refused_and_service_continues() {
     let cluster = Cluster::start(1);
     let server = cluster.get_server(0);
     let connection = cluster.connect_relay().await;
-    let answer = connection.post(KEY_PATH, server.identity_key.0.to_vec().into()).await.unwrap();
+    let response = connection.post(KEY_PATH, server.identity_key.0.to_vec().into()).await.unwrap();
     let route = Route {
         server: server.identity_key,
-        key: SignedGatewayKey::decode(&answer.body).unwrap().key,
+        key: SignedGatewayKey::decode(&response.body).unwrap().key,
     };
 
     let mut rng = StdRng::seed_from_u64(1);

@@ -19,9 +19,9 @@ async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
 
     let connection = cluster.connect_relay().await;
     let fetch_key = async || {
-        let answer =
+        let response =
             connection.post(KEY_PATH, server.identity_key.0.to_vec().into()).await.unwrap();
-        VerifiedGatewayKey::decode(&answer.body, &server.identity_key).unwrap()
+        VerifiedGatewayKey::decode(&response.body, &server.identity_key).unwrap()
     };
     let old_key = fetch_key().await;
     wait_until("the relay has a new key", async || fetch_key().await != old_key).await;
@@ -29,8 +29,8 @@ async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
     // The gateway still holds the old key, and would not answer this request.
     let (sealed, _) = old_key.seal_request(&WITHHELD_REQUEST).unwrap();
     let route = Route { server: server.identity_key, key: old_key.get_signed_key().key };
-    let answer = connection.post(REQUEST_PATH, route.prepend_to(&sealed).into()).await.unwrap();
-    assert_eq!(answer.status, StatusCode::CONFLICT);
+    let response = connection.post(REQUEST_PATH, route.prepend_to(&sealed).into()).await.unwrap();
+    assert_eq!(response.status, StatusCode::CONFLICT);
 
     let second_reply = fetch_page(&transport, &server, &context, 1).await.unwrap();
     assert!(second_reply.bytes_sent > first_reply.bytes_sent, "the request is sealed twice");

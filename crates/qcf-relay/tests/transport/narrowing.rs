@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use qcf_channel::{Answer, Connection, Limits, Reservation, Service, StatusCode};
+use qcf_channel::{Connection, HttpResponse, Limits, Reservation, Service, StatusCode};
 use qcf_client::{
     Core, Timing,
     transport::{Pooling, RelayTransport},
@@ -62,7 +62,7 @@ impl Service for SteeringRelay {
         path: &str,
         body: Bytes,
         _: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         let server = match path {
             TRANSITIONS_PATH => None,
             KEY_PATH => Some(PublicKey(body[..].try_into().unwrap())),
@@ -74,7 +74,7 @@ impl Service for SteeringRelay {
                 Ok(self.upstream.post(path, body).await.unwrap())
             }
             Tactic::DenyMembership => Err(StatusCode::NOT_FOUND),
-            Tactic::GarbleResponses => Ok(Answer::from_body(vec![0; 3112])),
+            Tactic::GarbleResponses => Ok(HttpResponse::from_body(vec![0; 3112])),
             Tactic::WithholdResponses => std::future::pending().await,
             _ => Err(StatusCode::BAD_GATEWAY),
         }

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use backlog::WaitingSends;
 use bytes::Bytes;
 use keys::KeyRing;
-use qcf_channel::{Answer, Limits, Reservation, Service, StatusCode};
+use qcf_channel::{HttpResponse, Limits, Reservation, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     Rejection, Request, Response, codec,
@@ -123,7 +123,7 @@ impl Gateway {
         &self,
         sealed: Bytes,
         reservation: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         let secret = self.keys.find_secret(&sealed).ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
         let responder = self.responder.clone();
         let sealed = if sealed.len() <= MAX_FAST_REQUEST_SIZE {
@@ -133,7 +133,7 @@ impl Gateway {
             response.ok_or(StatusCode::TOO_MANY_REQUESTS)??
         };
         reservation.reserve_bytes(sealed.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
-        Ok(Answer::from_body(sealed))
+        Ok(HttpResponse::from_body(sealed))
     }
 }
 
@@ -148,11 +148,13 @@ impl Service for Gateway {
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
-    ) -> Result<Answer, StatusCode> {
+    ) -> Result<HttpResponse, StatusCode> {
         match path {
             REQUEST_PATH => self.answer_sealed_request(body, reservation).await,
-            KEY_PATH => Ok(Answer::from_body(self.get_greeting())),
-            PROBE_PATH => Ok(Answer::from_body(codec::encode(&self.responder.sends.get_backlog()))),
+            KEY_PATH => Ok(HttpResponse::from_body(self.get_greeting())),
+            PROBE_PATH => {
+                Ok(HttpResponse::from_body(codec::encode(&self.responder.sends.get_backlog())))
+            }
             _ => Err(StatusCode::BAD_REQUEST),
         }
     }

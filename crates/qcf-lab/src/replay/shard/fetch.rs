@@ -116,13 +116,14 @@ impl Shard {
         mut deliveries: Deliveries,
         entry: &mut FetchEntry,
     ) {
-        let Fetched { freshness, snapshot, .. } = fetched;
+        let Fetched { freshness, mailbox_heads, .. } = fetched;
         (entry.outcome, entry.nonce) = match freshness {
-            Freshness::Fresh => (FetchOutcome::Fresh, snapshot.nonce.map(Encoded)),
+            Freshness::Fresh => (FetchOutcome::Fresh, mailbox_heads.nonce.map(Encoded)),
             Freshness::Stale => (FetchOutcome::Stale, None),
         };
-        entry.checkpoint = Some(self.writer.write_checkpoint(snapshot.checkpoint.get_checkpoint()));
-        for head in &snapshot.heads {
+        entry.checkpoint =
+            Some(self.writer.write_checkpoint(mailbox_heads.checkpoint.get_checkpoint()));
+        for head in &mailbox_heads.heads {
             let log = head.get_log();
             self.positions.observe_length(log, entry.call.end_us, head.get_length());
             let cursor = plan.cursors.get(&log.period).copied().unwrap_or(0);

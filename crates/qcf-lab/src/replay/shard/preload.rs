@@ -177,9 +177,9 @@ impl Shared {
         let selector = self.core.get_network().select_mailbox(address);
         // No log of the last period exists, so nothing is downloaded.
         let plan = FetchPlan { periods: u32::MAX..=u32::MAX, ..FetchPlan::new(selector) };
-        let snapshot = self.core.start_operation().fetch(&plan, drop).await?.snapshot;
-        snapshot.nonce.ok_or(anyhow!("the head is stale"))?;
-        Ok(snapshot.heads.iter().map(|head| (head.get_log(), head.get_length())).collect())
+        let mailbox_heads = self.core.start_operation().fetch(&plan, drop).await?.mailbox_heads;
+        mailbox_heads.nonce.ok_or(anyhow!("the head is stale"))?;
+        Ok(mailbox_heads.heads.iter().map(|head| (head.get_log(), head.get_length())).collect())
     }
 
     fn describe_call(&self, address: &Address) -> Call {
