@@ -30,6 +30,13 @@ With real processes at 100 ms, 7 restarted servers of which 2 forge resumed in 2
 
 A test of something else failed because an honest server had been excluded in view 2. A new engine has no activity on record, and skips a leader that it has not heard as soon as it has heard a quorum. Every start creates a new engine, so after a restart of all servers the leader with the slowest vote lost its turns. Disabling the engine's skip policy would also lose its quick reaction to a leader's own nullify vote. So each new engine receives an unsigned vote of every peer for an unreachable view, which it counts as activity and then ignores.
 
+## Scaled timeouts
+
+The simulation found two more ways past the 3 s, both after a slow spell had multiplied the timeouts.
+
+- The factor halved only every 256 commits, so 10 s after the network had healed one crashed leader still cost over 3 s. The factor now follows the slowest of 16 times from a notarization to its finalization. The length of a whole view would not do: it includes the idle wait, so the factor would fall under load and the next idle view would fail.
+- Heartbeats were scaled too, so a restarted server took an honest leader with a higher factor for dead. They now keep their interval, and count as activity for the engine's own limit of silence.
+
 ## Connections
 
 By its source, the network library limits only the number of messages. Each may have 5 MiB, a channel's queue holds 16,512 for all peers together, and 2,048 may wait for a peer that does not read. It also admits 1,024 unfinished handshakes, and then refuses honest ones.

@@ -78,8 +78,8 @@ benchmarks/measure.py latency --profile leader-crash --seed 2    # and 3
 ## Choice
 
 `lazy_certificates`. It is the cheapest option that meets the latency goal: half the byte goal, and at
-the CPU goal. Collectors save 0.03 core of a server's two, and miss both latency goals. They are the
-setting for a large roster: by these figures lazy routing passes 100 kB/s at about 80 servers.
+the CPU goal. Collectors save 0.03 core of a server's two, and miss both latency goals. They would
+suit a large roster, as an agreed parameter: by these figures lazy routing passes 100 kB/s at about 80 servers.
 
 **Wrong guess.** We expected collectors to add a whole round trip, and to lengthen the gap after a
 crash, because a server hears from too few peers to know which leaders are down. They add half a round

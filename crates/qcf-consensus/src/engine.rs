@@ -68,6 +68,8 @@ pub struct EngineConfig {
     pub penalties: Penalties,
     pub routing: VoteRouting,
     pub timeouts: Timeouts,
+    /// Multiplies every timeout but the heartbeat's interval, which peers with a lower factor rely on.
+    pub timeout_factor: u32,
     pub peer_sender: Arc<dyn PeerSender>,
 }
 
@@ -146,8 +148,11 @@ impl Engine {
             penalties,
             routing,
             timeouts,
+            timeout_factor,
             peer_sender,
         } = config;
+        let heartbeat_interval = timeouts.get_heartbeat_interval();
+        let timeouts = Timeouts { round_trip: timeouts.round_trip * timeout_factor };
         let own_index = signer.as_ref().map(|(index, _)| *index);
         let scheme = Scheme::new(network, signer, first_signable_view);
         let epoch = scheme.get_epoch();
@@ -156,6 +161,7 @@ impl Engine {
             own_index,
             routing,
             timeouts,
+            heartbeat_interval,
             peer_sender.clone(),
             context.current(),
         );
@@ -286,7 +292,10 @@ impl Engine {
             _ if bytes.len() > MAX_ENGINE_MESSAGE_SIZE => {
                 Err(Misbehavior::Malformed { size: content.len() })
             }
-            _ if content.is_empty() => Ok(false),
+            _ if content.is_empty() => {
+                self.enqueue(Channel::Votes, sender, encode_activity_marker(&self.scheme, sender));
+                Ok(false)
+            }
             Channel::Votes => self.record_vote(sender, &content),
             _ => Ok(true),
         };

@@ -3,14 +3,13 @@
 //! The engine waits longer than any timeout before it takes a leader for dead, because a live
 //! server is silent while it waits for a proposal. A heartbeat breaks that silence.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use qcf_protocol::{ServerIndex, roster::get_quorum};
 
-use crate::Timeouts;
-
 pub(crate) struct FailureDetector {
-    timeouts: Timeouts,
+    silence_timeout: Duration,
+    heartbeat_interval: Duration,
     /// By roster index.
     last_received_times: Vec<SystemTime>,
     /// When this server last sent something to everyone.
@@ -19,8 +18,18 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     /// Every server counts as heard at `now`.
-    pub(crate) fn new(server_count: usize, timeouts: Timeouts, now: SystemTime) -> Self {
-        Self { timeouts, last_received_times: vec![now; server_count], broadcast_time: now }
+    pub(crate) fn new(
+        server_count: usize,
+        silence_timeout: Duration,
+        heartbeat_interval: Duration,
+        now: SystemTime,
+    ) -> Self {
+        Self {
+            silence_timeout,
+            heartbeat_interval,
+            last_received_times: vec![now; server_count],
+            broadcast_time: now,
+        }
     }
 
     pub(crate) fn record_message(&mut self, sender: ServerIndex, now: SystemTime) {
@@ -32,14 +41,13 @@ impl FailureDetector {
     }
 
     pub(crate) fn get_heartbeat_time(&self) -> SystemTime {
-        self.broadcast_time + self.timeouts.get_heartbeat_interval()
+        self.broadcast_time + self.heartbeat_interval
     }
 
     /// Returns whether `peer` is silent while a quorum, counting this server, is not. Without that
     /// quorum, the fault may be here.
     pub(crate) fn is_down(&self, peer: ServerIndex, now: SystemTime) -> bool {
-        let oldest_time =
-            now.checked_sub(self.timeouts.get_silence_timeout()).unwrap_or(UNIX_EPOCH);
+        let oldest_time = now.checked_sub(self.silence_timeout).unwrap_or(UNIX_EPOCH);
         let active_count =
             self.last_received_times.iter().filter(|&&time| time >= oldest_time).count();
         self.last_received_times[usize::from(peer)] < oldest_time

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -62,6 +62,7 @@ impl Router {
         own_index: Option<ServerIndex>,
         routing: VoteRouting,
         timeouts: Timeouts,
+        heartbeat_interval: Duration,
         peer_sender: Arc<dyn PeerSender>,
         now: SystemTime,
     ) -> Self {
@@ -75,8 +76,14 @@ impl Router {
             entered_views: vec![0; keys.len()],
             certificates: BTreeSet::new(),
             deferred: VecDeque::new(),
-            failure_detector: (routing != VoteRouting::Collectors)
-                .then(|| FailureDetector::new(keys.len(), timeouts, now)),
+            failure_detector: (routing != VoteRouting::Collectors).then(|| {
+                FailureDetector::new(
+                    keys.len(),
+                    timeouts.get_silence_timeout(),
+                    heartbeat_interval,
+                    now,
+                )
+            }),
             scheme,
             own_index,
             routing,

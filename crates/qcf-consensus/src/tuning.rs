@@ -85,8 +85,7 @@ impl Timeouts {
         self.scale(3.8)
     }
 
-    /// The engine's own limit of silence, which ignores heartbeats. An honest server votes at least
-    /// once in each certification timeout.
+    /// The engine's own limit of silence, which it requires to exceed its other timeouts.
     pub fn get_skip_timeout(&self) -> Duration {
         self.scale(6.0)
     }

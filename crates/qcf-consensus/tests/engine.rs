@@ -21,6 +21,8 @@ use qcf_protocol::{Digest, Roster, ServerIndex, Signers, VoteSubject, testing::T
 
 const SERVER_COUNT: ServerIndex = 7;
 const OWN_INDEX: ServerIndex = 0;
+/// No view times out unless a test waits for it.
+const ROUND_TRIP: Duration = Duration::from_secs(100);
 const DISTANT_VIEW: u64 = 1 << 30;
 const NOTARIZE: VoteSubject = VoteSubject::Notarize { parent_view: 0, block: Digest([1; 32]) };
 const OTHER_NOTARIZE: VoteSubject =
@@ -149,13 +151,29 @@ fn wrongly_elected_leader_is_not_blocked_when_another_block_is_notarized() {
 fn new_engine_waits_for_a_leader_that_it_has_not_heard_yet() {
     run_test(async |fixture| {
         fixture.restart_engine(Some(0));
-        let view = (2..).find(|&view| fixture.engine.get_leader(view) != OWN_INDEX).unwrap();
-        let leader = fixture.engine.get_leader(view);
-        let others = (1..SERVER_COUNT).filter(|&peer| peer != leader);
-        let votes = others.map(|peer| fixture.create_vote(peer, view - 1, VoteSubject::Nullify));
-        fixture.deliver_all(votes.collect()).await;
-        assert_eq!(fixture.list_ended_views(), [view - 1]);
-        assert!(!fixture.peers.vote_views.lock().contains(&view), "the engine gave up the view");
+        check_wait_for_leader(fixture, None).await;
+    });
+}
+
+/// A leader with longer timeouts casts no vote for longer than this engine's limit of silence.
+#[test]
+fn engine_waits_for_a_leader_that_sends_only_heartbeats() {
+    run_test(async |fixture| {
+        fixture.restart_engine(Some(0));
+        fixture.deliver_all(Vec::new()).await;
+        fixture.context.sleep(7 * ROUND_TRIP).await;
+        check_wait_for_leader(fixture, Some(vec![0; 8].into())).await;
+    });
+}
+
+#[test]
+fn longer_timeouts_do_not_delay_the_heartbeat() {
+    run_test(async |fixture| {
+        let config = create_config(&fixture.keys, &fixture.peers);
+        let (now, interval) = (fixture.context.current(), config.timeouts.get_heartbeat_interval());
+        let config = EngineConfig { signer: None, timeout_factor: 4, ..config };
+        let engine = Engine::start(fixture.context.child("scaled"), config, None);
+        assert_eq!(engine.flush_deferred(now), Some(now + interval));
     });
 }
 
@@ -174,6 +192,18 @@ fn forged_held_vote_blocks_the_peer_that_shows_it() {
         assert_eq!((count_pairing_checks(meter), fixture.list_blocked()), (1, vec![1]));
         assert_eq!(fixture.engine.find_forgotten_votes(2, &genuine, 0)[0].view, 9);
     });
+}
+
+/// Every server but the next leader ends a view. That leader sends only `heartbeat`.
+async fn check_wait_for_leader(fixture: &mut Fixture, heartbeat: Option<Bytes>) {
+    let view = (2..).find(|&view| fixture.engine.get_leader(view) != OWN_INDEX).unwrap();
+    let leader = fixture.engine.get_leader(view);
+    let heartbeat = heartbeat.map(|bytes| (Channel::Certificates, leader, bytes));
+    let others = (1..SERVER_COUNT).filter(|&peer| peer != leader);
+    let votes = others.map(|peer| fixture.create_vote(peer, view - 1, VoteSubject::Nullify));
+    fixture.deliver_all(heartbeat.into_iter().chain(votes).collect()).await;
+    assert_eq!(fixture.list_ended_views(), [view - 1]);
+    assert!(!fixture.peers.vote_views.lock().contains(&view), "the engine gave up the view");
 }
 
 struct Fixture {
@@ -224,7 +254,8 @@ fn create_config(keys: &TestNetwork, peers: &Arc<PeerRecorder>) -> EngineConfig 
         floor: (Digest([0; 32]), None),
         penalties: Penalties::default(),
         routing: VoteRouting::default(),
-        timeouts: Timeouts { round_trip: Duration::from_secs(100) },
+        timeouts: Timeouts { round_trip: ROUND_TRIP },
+        timeout_factor: 1,
         peer_sender: peers.clone(),
     }
 }

@@ -126,6 +126,7 @@ fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
         penalties: Penalties::default(),
         routing: VoteRouting::default(),
         timeouts: Timeouts { round_trip: ROUND_TRIP },
+        timeout_factor: 1,
         peer_sender: Arc::new(VoteRecorder(sender)),
     };
     let proposal = encode_vote(network, leader, &get_key(leader), 1, notarize(block));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use qcf_consensus::{
-    BlockReply, Engine, EngineConfig, EngineEvent, PeerSender, Runtime, Slot, Timeouts, VoteRouting,
+    BlockReply, Engine, EngineConfig, EngineEvent, PeerSender, Runtime, Slot, VoteRouting,
 };
 use qcf_protocol::{Certificate, Digest, Signers};
 use tokio::sync::oneshot;
@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::{
     assembler::LOOKAHEAD_VIEW_COUNT,
     epoch::Epoch,
-    time::{Time, to_system_time, to_unix_ms},
+    time::{Time, to_ms, to_system_time, to_unix_ms},
     timeout_scaler::TimeoutScaler,
 };
 use crate::ledger::Ledger;
@@ -151,7 +151,8 @@ impl EngineSupervisor {
             floor: (floor.ledger.digest, floor.certificate.cloned()),
             penalties: floor.ledger.get_penalties().clone(),
             routing: self.routing,
-            timeouts: Timeouts { round_trip: time.timeouts.round_trip * settings.timeout_factor },
+            timeouts: time.timeouts,
+            timeout_factor: settings.timeout_factor,
             peer_sender: self.peer_sender.clone(),
         };
         // The runtime refuses two metrics of one name, and the predecessor's still exist.
@@ -164,11 +165,11 @@ impl EngineSupervisor {
 
     /// Decides whether the next [`Self::reconcile_engine`] replaces an engine that lags behind
     /// `committed_view` or whose timeouts do not suit the network.
-    pub fn check_progress(&mut self, committed_view: u64, fault_limit: usize) {
+    pub fn check_progress(&mut self, committed_view: u64, fault_limit: usize, time: &Time) {
         // After a pause, the engine would work through every queued view, with a sync for each, and
         // vote in none that matters. A new one starts at the committed state and ignores them.
         self.is_lagging = committed_view > self.view + LOOKAHEAD_VIEW_COUNT;
-        if self.timeout_scaler.adjust_factor(fault_limit) {
+        if self.timeout_scaler.adjust_factor(fault_limit, to_ms(time.timeouts.round_trip)) {
             tracing::warn!(
                 factor = self.timeout_scaler.get_factor(),
                 "changed the consensus timeouts; round_trip_ms may be too low"
@@ -201,12 +202,13 @@ impl EngineSupervisor {
                 self.leave_view(view);
                 if view > self.last_notarization.0 {
                     self.last_notarization = (view, signers);
+                    self.timeout_scaler.record_notarization(view, time.now_ms);
                 }
             }
             EngineEvent::Nullified { view } => self.leave_view(view),
             EngineEvent::Finalized { block, certificate } => {
                 self.leave_view(certificate.view);
-                self.timeout_scaler.record_finalization();
+                self.timeout_scaler.record_finalization(certificate.view, time.now_ms);
                 return Some((block, certificate));
             }
         }
@@ -294,9 +296,9 @@ mod tests {
                 [None, None, Some(3), Some(3)].map(|view| scenario.reconcile_engine(view)),
                 [1, 1, 2, 2]
             );
-            scenario.supervisor.check_progress(1 + LOOKAHEAD_VIEW_COUNT, 1);
+            scenario.supervisor.check_progress(1 + LOOKAHEAD_VIEW_COUNT, 1, &scenario.fixture.time);
             assert_eq!(scenario.reconcile_engine(Some(3)), 2);
-            scenario.supervisor.check_progress(2 + LOOKAHEAD_VIEW_COUNT, 1);
+            scenario.supervisor.check_progress(2 + LOOKAHEAD_VIEW_COUNT, 1, &scenario.fixture.time);
             assert_eq!(
                 [scenario.reconcile_engine(Some(3)), scenario.reconcile_engine(Some(3))],
                 [3, 3]
@@ -306,7 +308,7 @@ mod tests {
                     .supervisor
                     .handle_event(EngineEvent::Nullified { view }, &scenario.fixture.time);
             }
-            scenario.supervisor.check_progress(0, 1);
+            scenario.supervisor.check_progress(0, 1, &scenario.fixture.time);
             assert_eq!(scenario.reconcile_engine(Some(3)), 4);
             assert_eq!(
                 (scenario.supervisor.get_view(), scenario.supervisor.get_timeout_factor()),

@@ -452,7 +452,7 @@ impl<E: Runtime> Replica<E> {
         self.poll_fence();
         self.poll_handover();
         let committed_view = self.finalizer.get_committed_view(&self.epoch);
-        self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit());
+        self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit(), &self.time);
         self.publish_status();
     }
 
