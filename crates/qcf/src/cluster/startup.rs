@@ -85,10 +85,9 @@ impl Cluster {
         let processes: Vec<_> =
             indexes.iter().map(|&index| self.get_server(index)).collect::<Result<_>>()?;
         wait_for_all("Servers active", &processes, &mut observe, || {
-            let status = self.get_status()?;
-            let servers = indexes.iter().map(|&index| &status.servers[index]);
+            let servers = self.query_servers(indexes.iter().copied())?.into_iter();
             let is_ready = |state, height| state == ServerState::Active && height > Some(0);
-            Ok(servers.map(|server| is_ready(server.state, server.height)).collect())
+            Ok(servers.map(|(server, _)| is_ready(server.state, server.height)).collect())
         })
     }
 

@@ -99,12 +99,7 @@ impl Cluster {
 
     /// Queries all servers in parallel.
     pub fn get_status(&self) -> Result<ClusterStatus> {
-        let answers = thread::scope(|scope| {
-            let spawn_query = |index| scope.spawn(move || self.query_server(index));
-            let queries: Vec<_> = (0..self.get_server_count()).map(spawn_query).collect();
-            let answers = queries.into_iter().map(|query| query.join().expect("a query panicked"));
-            answers.collect::<Result<Vec<_>>>()
-        })?;
+        let answers = self.query_servers(0..self.get_server_count())?;
         let active = answers.iter().filter(|(server, _)| server.state == ServerState::Active);
         let leader = active.max_by_key(|(server, _)| server.height).and_then(|(_, leader)| *leader);
         let topology = self.get_topology();
@@ -121,6 +116,18 @@ impl Cluster {
             )?,
             network_file: self.layout.get_network_file(),
             maildir_root: self.layout.get_maildir_root(),
+        })
+    }
+
+    /// Calls [`Self::query_server`] for each of `indexes`, in parallel.
+    pub(super) fn query_servers(
+        &self,
+        indexes: impl Iterator<Item = usize>,
+    ) -> Result<Vec<(ServerStatus, Option<usize>)>> {
+        thread::scope(|scope| {
+            let spawn_query = |index| scope.spawn(move || self.query_server(index));
+            let queries: Vec<_> = indexes.map(spawn_query).collect();
+            queries.into_iter().map(|query| query.join().expect("a query panicked")).collect()
         })
     }
 
