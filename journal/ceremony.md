@@ -28,6 +28,11 @@ sent two polynomials. But they would not show who did it: every member would onl
 different roster. With logs, that dealer alone cannot produce one. The echo step does the same for a
 member that announces two signing keys.
 
+Unanimity has a cost that remains. A member that withholds its dealing or acknowledgement from one other
+member is not identified: each names the other. Replacing both works 6 times within the limit of 13. To
+remove that, dealings would be encrypted to each recipient and broadcast, with complaints that anyone can
+check. That is another protocol, and was not built.
+
 ## Resuming
 The engine suggests persisting every received dealing: 27 syncs a member, and more secrets to erase.
 Instead a member syncs one seed, derives its signing key and polynomial from it, and each connection

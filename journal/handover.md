@@ -10,15 +10,16 @@ the member synced its keys. So the log never names a roster whose keys are not o
 erased only after the new epoch is on disk. Running the reshare inside the server was not built: a new
 member has no running server yet, and a stuck ceremony would then share a process with votes.
 
-`cluster replace` submits first and swaps the directories afterwards. The new servers reuse the old
-ports, so the other order would have to stop 13 working servers before the change is certain.
+Endorsements alone turned out not to be enough, and new servers now run before the handover:
+see `handover-readiness.md`. The measurements below are of release 0.1, with empty logs and no other fault.
 
 ## What failed
 - **At 40 servers the change never committed**, in 2 of 2 runs, although it did at 4 and 7. I had counted
   its verification (40 proofs of possession, 80 Ed25519 signatures) as a one-time cost. It ran on the
   replica's thread on receipt, again in the leader's execution and again in every voter's, for each view
   that proposed it, on an oversubscribed machine. I did not profile it; after `Network` began to remember
-  the last verified change, it committed in 7 of 7 runs.
+  the last verified change, it committed in 7 of 7 runs. That memo was keyed by the whole encoding, so anyone
+  could defeat it by varying the set of approvals. It is now keyed by the roster, and covers the pairings only.
 - **A server with a damaged share could not be repaired.** First it refused to start. Once it started as a
   follower, the engine panicked ("replaying notarize from another signer") on its own earlier votes. The
   first version of the test deleted the keys right after start-up and passed, probably because no vote had

@@ -77,13 +77,20 @@ impl Cluster {
         Ok(())
     }
 
-    /// Moves each replacement that has itself stored the handover to it, as an interrupted
+    /// Moves each replacement to which some server has stored the handover, as an interrupted
     /// [`Self::replace_servers`] leaves them. It needs no quorum, and starts nothing.
     pub(super) fn move_finished_replacements(&self) -> Result<()> {
-        for (index, process) in self.list_replacements() {
-            let links_file = process.get_directory().join(KEY_DIRECTORY).join(NETWORK_FILE);
-            if links_file.exists() {
-                self.move_replacement(index, &load_network(&links_file)?)?;
+        if self.list_replacements().next().is_none() {
+            return Ok(());
+        }
+        let load_stored_network = |server: &Process| {
+            load_network(&server.get_directory().join(KEY_DIRECTORY).join(NETWORK_FILE)).ok()
+        };
+        let servers = self.list_servers();
+        let networks = servers.iter().filter_map(load_stored_network);
+        if let Some(network) = networks.max_by_key(|network| network.get_config().epoch) {
+            for (index, _) in self.list_replacements() {
+                self.move_replacement(index, &network)?;
             }
         }
         Ok(())

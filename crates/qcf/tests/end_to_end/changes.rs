@@ -251,6 +251,27 @@ fn interrupted_replacement_leaves_a_working_roster() {
 }
 
 #[test]
+fn cluster_restarts_with_a_replacement_that_had_taken_over_but_not_moved() {
+    let cluster = TestCluster::launch(4);
+    let interrupt = |message: &str| {
+        anyhow::ensure!(!message.starts_with("Roster version"), "interrupted");
+        Ok(())
+    };
+    cluster.replace_servers(&[3], interrupt).unwrap_err();
+    wait_until("a server has stored the link", || {
+        !open_keys(&cluster, 0).load_links().unwrap().is_empty()
+    });
+    let replacement = cluster.get_layout().get_replacement(3);
+    assert!(replacement.is_running().unwrap());
+    cluster.run_cluster_command(&["down"]).expect_json(0);
+    assert!(!replacement.is_running().unwrap());
+
+    cluster.start_all();
+    cluster.kill_servers(&[0]);
+    assert_eq!(cluster.create_client("source").send(ADDRESS, "note")["signers"], json!([1, 2, 3]));
+}
+
+#[test]
 fn bad_and_superseded_changes_are_refused() {
     let cluster = TestCluster::launch(4);
     for (arguments, cause) in [
