@@ -28,11 +28,11 @@ needs several leaders in a row, or a busy machine.
   honest servers; now one is enough. They vote for each other, so that they keep their turns.
 - **`exhaust` proves no fault.** Its first version sent 5 MiB of addresses. Once admission disconnected a
   peer for that, its test passed because the mode no longer reached anybody: honest servers used 0.16 of a core.
-  The test now fails on any disconnection. `garbage` and `forge_certificate` cover the provable faults.
+  The test now fails if a server that gets only the quota disconnects it. `garbage` and `forge_certificate` cover the provable faults.
 - **One type at a time.** Mixing all types evenly dilutes the costliest, and which one that is changes
-  with the server. So each channel gives three quarters of its messages to one type for 8 s.
-- **Large messages go to a few targets.** Quotas are for each receiver, so a target gets the same load,
-  and the sender does not spend its own cores on encrypting for 27.
+  with the server. So each channel gives three quarters of its messages to one type for 4 s.
+- **What exceeds the quota goes to a few targets, which change.** Quotas are for each receiver, so a target
+  gets the same load, and the sender stays connected to the others when a target disconnects it.
 - **Work is free in `hostile`.** A block of paid records takes 2,000 core-seconds at the default
   difficulty, which is 14 cores for the lifetime of its records: cheap for an attacker, and impossible
   for a test. At difficulty 4, verifying costs the same. Honest senders wait the 250 ms instead.
@@ -62,6 +62,9 @@ needs several leaders in a row, or a busy machine.
 - *The smallest cluster shows each fault.* At 4 servers without delay, 0.1 passed the test of
   `forge_certificate` with a gap of 0.5 s, and at 7 that of `flood_records` with 0.6 s. The tests now
   use 7 servers and a round trip of 100 ms.
+- *A twin reaches its voter.* With the check of the view removed from the voter, no honest server voted
+  for `wrong_view`: admission drops a proposal for another leader's view, and the voter then asked for a
+  block that the leader's replica did not have. The mode now answers that query itself.
 - *A forged vote in the current view conflicts with nothing,* since the mode withholds the engine's. The
   engine had already voted in the view in which the mode began, and five servers disconnected it.
 - *`hostile` at 16 servers found a stall of 39 s.* The same happened on a tmpfs, and `withhold` beside it

@@ -10,7 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_consensus::{Channel, PeerKey, PeerSender, votes::encode_vote};
+use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender, votes::encode_vote};
 use qcf_protocol::{Request, Response, Submission, VoteSubject};
 use qcf_server::{
     Handler, Ledger, ReplicaHandle,
@@ -43,6 +43,9 @@ pub trait Behavior: Send + Sync {
     fn admits_nonces(&self, _server: &Server) -> bool {
         true
     }
+
+    /// Called for each message from a peer, before the replica handles it.
+    fn observe_message(&self, _server: &Server, _message: &Inbound) {}
 
     /// Called before the server, as leader, builds a block on `parent`.
     fn observe_proposal_parent(&self, _parent: &Arc<Ledger>) {}

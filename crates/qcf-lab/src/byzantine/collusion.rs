@@ -38,14 +38,14 @@ impl Server {
         honest.map(|(_, member)| member.descriptor.identity_key).collect()
     }
 
-    /// Returns one more honest server than must fail to leave no quorum of honest votes. A quota is
-    /// for each receiver, so sending to all would cost the sender more and a target no more.
-    pub fn list_targets(&self) -> Vec<PeerKey> {
+    /// Returns as many honest servers as must fail to leave no quorum of honest votes. They differ
+    /// from one `round` to the next, since a target may disconnect this server. The first honest
+    /// server is never one.
+    pub fn list_targets(&self, round: usize) -> Vec<PeerKey> {
         let Some(tip) = self.replica.get_tip() else { return Vec::new() };
-        let mut peers = self.list_honest_peers();
-        let spare_count = peers.len().saturating_sub(tip.network.get_config().roster.get_quorum());
-        peers.truncate(spare_count + 2);
-        peers
+        let peers = self.list_honest_peers();
+        let count = peers.len().saturating_sub(tip.network.get_config().roster.get_quorum()) + 1;
+        peers.into_iter().skip(1).cycle().skip(round * count).take(count).collect()
     }
 
     pub fn is_own_view(&self, view: u64) -> bool {

@@ -1,6 +1,6 @@
 //! Sends every type of message on every channel, each in the form that costs its receiver the most
-//! and proves no fault, so that nobody disconnects it. Phases alternate between the byte quota and
-//! four times that.
+//! and proves no fault, at the quota, so that it stays connected. In every other phase, it also
+//! sends some servers far more than the quota.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -42,10 +42,11 @@ use super::{
 const PHASE_DURATION: Duration = Duration::from_secs(4);
 /// The share of a channel's messages that have the type of the phase. The rest have any type.
 const FOCUS_PROBABILITY: f64 = 0.75;
-/// The part of its byte quota that the server sends in even and in odd phases.
-const QUOTA_FACTORS: [f64; 2] = [0.9, 4.0];
-/// The peer network charges any message at least this many bytes.
-const MIN_MESSAGE_COST: f64 = 8192.0;
+/// 80% of the 2 MiB a second that a receiver drops before it disconnects their sender, divided among
+/// the large and the medium messages of three channels.
+const QUOTA_BYTES_PER_S: f64 = 0.8 * 2.0 * 1024.0 * 1024.0 / 6.0;
+/// Smaller messages together stay within the rest of that quota.
+const MIN_MEDIUM_SIZE: usize = 512;
 /// Leaves room for the parts of a change or a link that are no addresses.
 const ADDRESS_LIST_SIZE: usize = MAX_CHANGE_SIZE - 8192;
 const MAX_REMEMBERED_VIEW_COUNT: usize = 256;
@@ -119,8 +120,7 @@ pub struct Exhaust {
 
 #[derive(Default)]
 struct State {
-    /// For the messages and the bytes of each of [`WORKLOADS`].
-    pacers: [(Pacer, Pacer); WORKLOADS.len()],
+    pacers: [Pacers; WORKLOADS.len()],
     phase_index: usize,
     /// Encoded once in each phase.
     large_messages: HashMap<Large, Bytes>,
@@ -128,6 +128,16 @@ struct State {
     resident_record: Option<Submission>,
     /// The epoch and view of the last proposal for an own view.
     last_proposal: (u64, u64),
+}
+
+/// The budgets of one channel.
+#[derive(Default)]
+struct Pacers {
+    message_count: Pacer,
+    medium_bytes: Pacer,
+    large_bytes: Pacer,
+    /// The large messages beyond the quota.
+    excess_bytes: Pacer,
 }
 
 /// The messages of one channel. The message quota limits the small ones, and the byte quota the
@@ -230,9 +240,10 @@ impl Behavior for Exhaust {
         if std::mem::replace(&mut state.phase_index, phase_index) != phase_index {
             (state.large_messages, state.resident_record) = Default::default();
         }
-        let (byte_rate, focus) =
-            (get_channel_byte_rate(&tip, QUOTA_FACTORS[phase_index % 2]), phase_index / 2);
-        let (peers, targets) = (server.list_honest_peers(), server.list_targets());
+        let (peers, targets) = (server.list_honest_peers(), server.list_targets(phase_index / 2));
+        // On each of three channels, so three times what a target reads.
+        let read_rate = get_peer_byte_rate(tip.network.get_config().roster.members.len());
+        let excess_bytes_per_s = (phase_index % 2 * read_rate) as f64;
         let may_vote = server.control.get_mode_age() > VOTE_DELAY
             && !self.is_engine_view(server, builder.epoch, builder.view);
         let encode_small = |small| match small {
@@ -240,23 +251,35 @@ impl Behavior for Exhaust {
             _ => builder.encode_small(small),
         };
         state.send_own_proposal(&builder, &peers);
-        for (workload, (messages, bytes)) in WORKLOADS.iter().zip(&mut state.pacers) {
-            messages.refill(Server::get_spare_message_rate(workload.channel));
-            bytes.refill(byte_rate);
-            while messages.has_balance() {
-                messages.charge(1.0);
-                if let Some(large) =
-                    select_type(workload.large, focus).filter(|_| bytes.has_balance())
+        let mut send_large = |channel, large, peers: &[PeerKey], pacer: &mut Pacer| {
+            let encode = || builder.encode_large(large, builder.view + 4 * LOOKAHEAD_VIEW_COUNT);
+            let message = state.large_messages.entry(large).or_insert_with(encode).clone();
+            pacer.charge(message.len() as f64);
+            server.send_lie(channel, peers, message);
+        };
+        for (&Workload { channel, small, large }, pacers) in WORKLOADS.iter().zip(&mut state.pacers)
+        {
+            pacers.medium_bytes.refill(QUOTA_BYTES_PER_S);
+            pacers.large_bytes.refill(QUOTA_BYTES_PER_S);
+            pacers.excess_bytes.refill(excess_bytes_per_s);
+            for _ in 0..pacers.message_count.take_count(Server::get_spare_message_rate(channel)) {
+                if pacers.large_bytes.has_balance()
+                    && let Some(large) = select_type(large, phase_index)
                 {
-                    let encode =
-                        || builder.encode_large(large, builder.view + 4 * LOOKAHEAD_VIEW_COUNT);
-                    let message = state.large_messages.entry(large).or_insert_with(encode).clone();
-                    bytes.charge(message.len() as f64);
-                    server.send_lie(workload.channel, &targets, message);
-                } else if let Some(message) =
-                    select_type(workload.small, focus).and_then(encode_small)
+                    send_large(channel, large, &peers, &mut pacers.large_bytes);
+                } else if pacers.excess_bytes.has_balance()
+                    && let Some(large) = select_type(large, phase_index / 2)
                 {
-                    server.send_lie(workload.channel, &peers, message);
+                    send_large(channel, large, &targets, &mut pacers.excess_bytes);
+                } else if let Some(message) = select_type(small, phase_index).and_then(encode_small)
+                {
+                    if message.len() >= MIN_MEDIUM_SIZE {
+                        if !pacers.medium_bytes.has_balance() {
+                            continue;
+                        }
+                        pacers.medium_bytes.charge(message.len() as f64);
+                    }
+                    server.send_lie(channel, &peers, message);
                 }
             }
         }
@@ -510,15 +533,6 @@ impl<'a> MessageBuilder<'a> {
     fn encode_resolver_message(&self, payload: &[u8]) -> Bytes {
         [&self.epoch.to_le_bytes(), &rand::random::<[u8; 8]>(), payload].concat().into()
     }
-}
-
-/// Returns the bytes a second of large messages on one channel, at which all channels together use
-/// `quota_factor` times the byte quota.
-fn get_channel_byte_rate(tip: &Tip, quota_factor: f64) -> f64 {
-    let quota = get_peer_byte_rate(tip.network.get_config().roster.members.len()) as f64;
-    let message_rate: f64 = Channel::ALL.map(Server::get_spare_message_rate).iter().sum();
-    let channel_count = WORKLOADS.iter().filter(|workload| !workload.large.is_empty()).count();
-    (quota * quota_factor - message_rate * MIN_MESSAGE_COST).max(0.0) / channel_count as f64
 }
 
 /// Returns mostly the type at index `focus`, modulo their count.

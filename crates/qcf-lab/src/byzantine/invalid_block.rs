@@ -2,7 +2,7 @@
 //! one rule and has the header that a voter without that rule would compute.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::executor::block_on;
 use parking_lot::Mutex;
-use qcf_consensus::{Channel, PeerKey, votes::decode_vote};
+use qcf_consensus::{Channel, Inbound, PeerKey, votes::decode_vote};
 use qcf_crypto::work::Work;
 use qcf_protocol::{
     Block, Body, Change, Digest, Header, LogId, Network, PageRequest, Proposal, Record, Submission,
@@ -19,7 +19,10 @@ use qcf_protocol::{
 };
 use qcf_server::{
     Executor, Ledger, Tip,
-    replica::messages::{ProposalMessage, decode_message, encode_message, to_record_key},
+    replica::messages::{
+        ProposalMessage, Query, QueryResponse, RecoveryMessage, decode_message, encode_message,
+        to_record_key,
+    },
 };
 use rand::RngExt;
 
@@ -52,6 +55,8 @@ struct State {
     defect_count: usize,
     /// The view of the last proposal, and the digest that each deceived voter was shown in it.
     deceived: (u64, Vec<(PeerKey, Digest)>),
+    /// Those of the last proposal, by digest.
+    twins: HashMap<Digest, Arc<Block>>,
 }
 
 /// What takes too long to get during a turn.
@@ -77,6 +82,18 @@ struct Template<'a> {
 impl Behavior for InvalidBlock {
     fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
         self.state.lock().parent = Some(parent.clone());
+    }
+
+    /// A voter that dropped a twin, as it does one that names another view, asks for it.
+    fn observe_message(&self, server: &Server, message: &Inbound) {
+        if message.channel == Channel::Recovery
+            && let Some(RecoveryMessage::Query(id, Query::Blocks { digest, .. })) =
+                decode_message(&message.bytes)
+            && let Some(twin) = self.state.lock().twins.remove(&digest)
+        {
+            let response = RecoveryMessage::Response(id, Some(QueryResponse::Blocks(vec![twin])));
+            server.send_lie(Channel::Recovery, &[message.sender], encode_message(&response));
+        }
     }
 
     fn observe_state(&self, server: &Server) {
@@ -135,6 +152,7 @@ impl InvalidBlock {
         let (parent, factory) = (state.parent.take()?, &RecordFactory::new(&tip));
         let template = Template { network: &tip.network, parent: &parent, view, time_ms, factory };
         let mut deceived = Vec::new();
+        state.twins.clear();
         for (defect, voters) in state.plan_turn(server, &tip) {
             let Some(twin) = template.create_twin(defect, &self.stock.lock()) else { continue };
             let block = match defect {
@@ -142,7 +160,9 @@ impl InvalidBlock {
                 _ => twin.header.compute_digest(),
             };
             server.control.record_invalid_block(InvalidBlockEntry { epoch, view, block, defect });
-            let bytes = encode_message(&ProposalMessage::Whole(twin.into()));
+            let twin = Arc::new(twin);
+            state.twins.insert(twin.header.compute_digest(), twin.clone());
+            let bytes = encode_message(&ProposalMessage::Whole(twin));
             server.send_lie(Channel::Proposals, &voters, bytes);
             deceived.extend(voters.into_iter().map(|voter| (voter, block)));
         }

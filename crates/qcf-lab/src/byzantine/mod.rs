@@ -29,7 +29,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_consensus::{Channel, PeerKey, PeerSender};
+use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender};
 use qcf_protocol::{Descriptor, Request, Response, Roster, Submission};
 use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
 
@@ -112,6 +112,12 @@ impl Hooks for ByzantineHooks {
     fn admits_submission(&self, submission: &Submission) -> bool {
         (self.get_behavior())
             .is_none_or(|(server, behavior)| behavior.admits_submission(server, submission))
+    }
+
+    fn observe_message(&self, message: &Inbound) {
+        if let Some((server, behavior)) = self.get_behavior() {
+            behavior.observe_message(server, message);
+        }
     }
 
     fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {

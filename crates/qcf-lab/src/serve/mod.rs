@@ -9,7 +9,7 @@ mod recorder;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use qcf_consensus::PeerSender;
+use qcf_consensus::{Inbound, PeerSender};
 use qcf_protocol::Submission;
 use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
 
@@ -71,6 +71,10 @@ impl Hooks for LabHooks {
 
     fn admits_submission(&self, submission: &Submission) -> bool {
         self.byzantine.admits_submission(submission)
+    }
+
+    fn observe_message(&self, message: &Inbound) {
+        self.byzantine.observe_message(message);
     }
 
     fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {

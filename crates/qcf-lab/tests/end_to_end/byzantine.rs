@@ -132,7 +132,7 @@ fn equivocation_forks_no_log() {
         &format!("server {} signed twice", get_byzantine_server(&replayed)),
     );
     // The voter that got both versions.
-    assert!(count_disconnections(&replayed) > 0);
+    assert!(count_disconnections(&replayed, 0..4) > 0);
     expect_skipped_view(&replay_with_mode(Mode::Equivocate, 7, create_traffic()));
 }
 

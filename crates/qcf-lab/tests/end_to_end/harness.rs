@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
+    ops::Range,
     path::PathBuf,
     process::{Command, Output, Stdio},
 };
@@ -145,15 +146,15 @@ pub fn expect_no_failure(replayed: &Replayed, expected_counts: &[(&str, usize)])
     }
 }
 
-/// Counts how often a server disconnected a peer that provably broke the protocol.
-pub fn count_disconnections(replayed: &Replayed) -> u64 {
+/// Counts how often any of `servers` disconnected a peer that broke the protocol.
+pub fn count_disconnections(replayed: &Replayed, servers: Range<usize>) -> u64 {
     let mut counts = BTreeMap::new();
     for entry in &replayed.entries {
         if let Entry::Sample(SampleEntry { index, status: Some(status), .. }) = entry {
-            counts.insert(index, status.blocked_peer_count);
+            counts.insert(*index, status.blocked_peer_count);
         }
     }
-    counts.values().sum()
+    counts.range(servers).map(|(_, count)| count).sum()
 }
 
 pub fn create_send(at_ms: u64, user: u64) -> Value {

@@ -38,11 +38,13 @@ fn replay_mode(
     replayed
 }
 
-/// The first two phases are at the quota and over it. A disconnected peer would cost nothing.
+/// Server 0 gets the quota, and must not disconnect the peer, which would then cost it nothing.
+/// Server 1 gets far more from 4 s on.
 #[test]
 fn service_continues_while_a_peer_sends_the_costliest_messages() {
     let replayed = replay_mode(Mode::Exhaust, (&[3], 4), 9, Vec::new());
-    assert_eq!(count_disconnections(&replayed), 0);
+    assert_eq!(count_disconnections(&replayed, 0..1), 0);
+    assert_eq!(count_disconnections(&replayed, 1..2), 1);
 }
 
 #[test]
@@ -51,7 +53,7 @@ fn service_resumes_after_a_restart_of_all_while_two_peers_forge_certificates() {
     let faults =
         faults.map(|(at_ms, action)| create_fault(at_ms, action, json!([0, 1, 2, 3, 4, 5, 6])));
     let replayed = replay_mode(Mode::ForgeCertificate, (&[5, 6], 7), 12, faults.into());
-    assert!(count_disconnections(&replayed) > 0);
+    assert!(count_disconnections(&replayed, 0..5) > 0);
     assert!(
         replayed.report["outages"][0]["recovery_ms"].is_i64(),
         "{}",
@@ -63,7 +65,7 @@ fn service_resumes_after_a_restart_of_all_while_two_peers_forge_certificates() {
 #[test]
 fn service_continues_while_two_peers_flood_valid_records() {
     let replayed = replay_mode(Mode::FloodRecords, (&[5, 6], 7), 13, Vec::new());
-    assert_eq!(count_disconnections(&replayed), 0);
+    assert_eq!(count_disconnections(&replayed, 0..5), 0);
     let lengths = replayed.entries.iter().filter_map(|entry| match entry {
         Entry::Log(log) if log.server == 0 => Some(log.length),
         _ => None,
