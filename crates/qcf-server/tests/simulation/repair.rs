@@ -281,9 +281,9 @@ fn a_read_error_stops_the_server_although_its_command_queue_is_full() {
         save_records(cluster, 100).await;
         let replica = cluster.get_replica(0).unwrap().clone();
         while replica.commit_nonce(Nonce([0; _])).now_or_never().is_none() {}
-        cluster.servers[0].disk.data.device.set_detached(true);
+        cluster.servers[0].disk.data.device.set_reads_failing(true);
         let result = replica.read_page(&FIRST_PAGE).await;
-        cluster.servers[0].disk.data.device.set_detached(false);
+        cluster.servers[0].disk.data.device.set_reads_failing(false);
         assert_eq!(result, Err(Rejection::Unavailable));
         cluster.wait_until("the server stops", 100, |c| !c.servers[0].errors.is_empty()).await;
     });

@@ -62,7 +62,7 @@ struct Device {
     remaining_call_count: Option<u64>,
     has_failed: bool,
     is_full: bool,
-    is_detached: bool,
+    are_reads_failing: bool,
     /// The path and block index of each unreadable block.
     bad_blocks: BTreeSet<(PathBuf, u64)>,
     counters: Counters,
@@ -109,9 +109,9 @@ impl FaultyDisk {
         self.device.lock().is_full = is_full;
     }
 
-    /// While `is_detached`, reads and writes fail with `ENXIO`, which is not a sign of damage.
-    pub fn set_detached(&self, is_detached: bool) {
-        self.device.lock().is_detached = is_detached;
+    /// While `are_reads_failing`, reads fail with `ENXIO`, which is not a sign of damage.
+    pub fn set_reads_failing(&self, are_reads_failing: bool) {
+        self.device.lock().are_reads_failing = are_reads_failing;
     }
 
     /// Makes the 4,096-byte blocks that overlap `offsets` unreadable in the file at `path`, which is
@@ -159,9 +159,14 @@ impl Device {
     }
 
     fn admit_read(&self, path: &Path, offsets: &Range<u64>) -> io::Result<()> {
-        if self.is_detached {
-            return Err(Errno::NXIO.into());
+        if self.are_reads_failing {
+            Err(Errno::NXIO.into())
+        } else {
+            self.check_blocks(path, offsets)
         }
+    }
+
+    fn check_blocks(&self, path: &Path, offsets: &Range<u64>) -> io::Result<()> {
         let blocks = list_blocks(offsets);
         let keys = (path.to_owned(), blocks.start)..(path.to_owned(), blocks.end);
         if self.bad_blocks.range(keys).next().is_some() { Err(Errno::IO.into()) } else { Ok(()) }
@@ -175,7 +180,7 @@ impl Device {
                 self.bad_blocks.remove(&(path.to_owned(), block));
             }
         }
-        self.admit_read(path, offsets)
+        self.check_blocks(path, offsets)
     }
 }
 

@@ -111,14 +111,40 @@ fn the_search_after_damage_hashes_a_bounded_size() {
 }
 
 #[test]
-fn a_false_height_does_not_keep_a_damaged_segment() {
-    let directory = create_block_log(&[b"first"]);
-    let (log, _) = BlockLog::open(&directory).unwrap();
-    log.append(u64::MAX, b"false").unwrap();
-    drop(log);
-    overwrite(&directory.path().join(FIRST_SEGMENT), 0, b"x");
-    BlockLog::open(&directory).unwrap().0.prune(1 << 17).unwrap();
-    assert!(!directory.path().join(FIRST_SEGMENT).exists());
+fn only_an_implausible_height_in_a_damaged_segment_does_not_keep_it() {
+    for (height, is_damaged, is_kept) in
+        [(1 << 20, false, true), (1000, true, true), (1 << 20, true, false)]
+    {
+        let directory = create_block_log(&[b"first"]);
+        BlockLog::open(&directory).unwrap().0.append(height, b"second").unwrap();
+        let path = directory.path().join(FIRST_SEGMENT);
+        if is_damaged {
+            overwrite(&path, 0, b"x");
+        }
+        BlockLog::open(&directory).unwrap().0.prune(height - 1).unwrap();
+        assert_eq!(path.exists(), is_kept, "height {height}");
+    }
+}
+
+/// The seed keeps a stale entry at another offset, or of another segment, from being read.
+#[test]
+fn reads_the_documented_format_and_refuses_a_later_one() {
+    let create_frame = |seed, content: &[u8]| {
+        let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+        hasher.update(content);
+        [content, &hasher.finalize().to_le_bytes()].concat()
+    };
+    let (directory, number) = (tempdir().unwrap(), 0x2000_0001);
+    let open = |version: u8| {
+        let header =
+            create_frame(0, &[&b"qcfB"[..], &[version, 0, 0, 0], &37u64.to_le_bytes()].concat());
+        let entry = create_frame(0x8000_0004 ^ 20, b"\x01\0\0\0\x07\0\0\0\0\0\0\0x");
+        let path = directory.path().join(format!("segment-{number:010}"));
+        fs::write(path, [header, entry].concat()).unwrap();
+        BlockLog::open(&directory).map(|(log, entries)| (entries, log.get_damage_count()))
+    };
+    assert_eq!(open(1).unwrap(), (vec![b"x".to_vec()], 0));
+    assert!(matches!(open(2), Err(qcf_store::Error::UnsupportedVersion { version: 2, .. })));
 }
 
 /// No sync is needed, as on a server that follows without voting.

@@ -141,7 +141,7 @@ fn repairs_what_the_head_covers_whatever_the_lengths_of_the_logs() {
     server.flip_bit(get_record_offset(34));
     server.flip_bit(get_record_offset(48));
     assert!(server.read_log(&records[..50]).is_err());
-    assert!(!repair_from(&server, &records[..32], &[&peer]));
+    assert!([5, 32].iter().all(|&length| !repair_from(&server, &records[..length], &[&peer])));
     assert!(!repair_from(&server, &records[..40], &[&peer]));
     server.read_log(&records[..40]).unwrap();
     assert!(!repair_from(&server, &records, &[&peer]));
@@ -185,14 +185,17 @@ fn an_unreadable_block_erases_no_other_bytes() {
 fn other_errors_of_the_operating_system_are_not_damage() {
     let records = create_log(64);
     let Server { store, disk, directory } = Server::create(&records);
-    disk.set_detached(true);
+    fs::write(directory.path().join("scrub"), "content").unwrap();
+    disk.set_reads_failing(true);
+    assert!(matches!(Scrubber::load(store.clone()), Err(Error::Io { .. })));
+    assert!(matches!(store.append(PERIOD, LOG.mailbox, 64, &records), Err(Error::Io { .. })));
     assert!(matches!(store.read_records(PERIOD, LOG.mailbox, 0..64), Err(Error::Io { .. })));
     assert!(matches!(
         store.repair_extent(get_extent(0), &compute_head(&records), &[]),
         Err(Error::Io { .. })
     ));
     assert_eq!(store.get_damage_counts().found, 0);
-    disk.set_detached(false);
+    disk.set_reads_failing(false);
     drop(store);
     for name in [PERIOD_FILE, "snapshot-copy", "snapshot"] {
         fs::remove_file(directory.path().join(name)).unwrap();
