@@ -13,6 +13,7 @@ use qcf_protocol::{Rejection, VoteSubject, testing::START_MS};
 use qcf_server::replica::messages::{ProposalMessage, decode_message};
 
 use crate::{
+    byzantine::decode_proposal_header,
     cluster::{Cluster, Setup},
     limits::MAX_STALL_MS,
     network::Filter,
@@ -63,6 +64,48 @@ fn resumed_servers_with_slow_disks_vote_without_working_through_the_missed_views
         cluster.run_for(8000).await;
         let stall_ms = cluster.get_longest_stall_ms(start_ms);
         assert!(stall_ms <= MAX_STALL_MS, "no receipt for {stall_ms} ms");
+    });
+}
+
+/// The engine takes a leader for an equivocator when another block of its view is notarized.
+#[test]
+fn servers_that_have_missed_a_penalty_block_no_honest_leader() {
+    const PENALIZED_SERVER: usize = 0;
+    const LAGGING_SERVER: usize = 1;
+    Setup::new(7).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.run_for(1000).await;
+        // Both follow the notarizations and commit nothing, and the first loses one turn.
+        let proposed_views = Arc::new(Mutex::new(BTreeSet::new()));
+        let views = proposed_views.clone();
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+            let mut views = views.lock().unwrap();
+            if message.sender == PENALIZED_SERVER {
+                views.extend(decode_proposal_header(&message).map(|header| header.view));
+            }
+            let vote = decode_vote(&message.bytes).filter(|_| message.channel == Channel::Votes);
+            let is_lagging = [PENALIZED_SERVER, LAGGING_SERVER].contains(&message.recipient);
+            let is_dropped = match vote.map(|vote| (vote.view, vote.subject)) {
+                Some((view, VoteSubject::Notarize { .. })) => {
+                    message.sender == PENALIZED_SERVER && views.first() == Some(&view)
+                }
+                Some((_, subject)) => is_lagging && subject != VoteSubject::Nullify,
+                None => {
+                    is_lagging && ![Channel::Proposals, Channel::Pending].contains(&message.channel)
+                }
+            };
+            (!is_dropped).then_some(message)
+        }));
+        let is_substitute_committed = |cluster: &Cluster| {
+            let tip = cluster.get_honest_tip();
+            let view = tip.checkpoint.header.view;
+            tip.get_penalties().excludes(PENALIZED_SERVER as u16, view)
+                && proposed_views.lock().unwrap().contains(&view)
+        };
+        cluster.wait_until("two proposals in one view", 20_000, is_substitute_committed).await;
+
+        cluster.peers.lock().conditions.filter = None;
+        cluster.check_convergence().await;
     });
 }
 

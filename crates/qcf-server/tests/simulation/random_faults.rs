@@ -18,8 +18,6 @@ use crate::{
 };
 
 const DEFAULT_SEEDS: Range<u64> = 0..4;
-/// In these, a lagging server expects the wrong leader, before and after a restart, or itself.
-const REGRESSION_SEEDS: [u64; 3] = [114, 230, 2215];
 const FAULT_COUNT: usize = 20;
 /// From the return of a quorum to the receipt of a new record.
 const RECOVERY_TIMEOUT_MS: u64 = 15_000;
@@ -82,13 +80,6 @@ fn holds_every_limit_with_byzantine_servers_after_random_faults() {
             cluster.run_within_limits(5000).await;
             cluster.check_convergence().await;
         });
-    }
-}
-
-#[test]
-fn passes_the_seeds_that_found_bugs() {
-    for seed in REGRESSION_SEEDS {
-        create_setup(seed).run(async |cluster| run_faults(cluster, FAULT_COUNT).await);
     }
 }
 

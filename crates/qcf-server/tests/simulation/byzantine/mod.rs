@@ -25,7 +25,7 @@ pub use self::{
     flood::{Flood, FloodKind},
     gossip::StaggeredGossip,
     invalid_block::{BlockDraft, Violation},
-    leader::TwinLeader,
+    leader::{TwinLeader, decode_proposal_header},
     replay::Replay,
     responder::CostlyResponses,
     selective_gossip::SelectiveGossip,
