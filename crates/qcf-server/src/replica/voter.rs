@@ -386,6 +386,44 @@ mod tests {
     }
 
     #[test]
+    fn a_missing_block_and_its_missing_parent_are_fetched_together() {
+        let mut scenario = Scenario::new();
+        let blocks = scenario.fixture.build_branch(2);
+        let digests = [blocks[1].ledger.digest, blocks[0].ledger.digest];
+        let request = (scenario.fixture.create_slot(&blocks[1]), digests[0]);
+        let action = scenario.check_proposal(request);
+        assert!(matches!(action, Some(VoterAction::Fetch(missing)) if missing == digests));
+    }
+
+    #[test]
+    fn the_earliest_time_after_a_parent_from_the_future_needs_no_wait() {
+        let mut scenario = Scenario::new();
+        let blocks = scenario.fixture.build_branch(2);
+        scenario.fixture.time.wall_ms -= 2 * MAX_CLOCK_LEAD_MS;
+        scenario.store_block(&blocks[0]);
+        let request = scenario.store_block(&blocks[1]);
+        assert_eq!(scenario.decide_vote(request), (0, Ok(())));
+    }
+
+    #[test]
+    fn the_voter_is_checking_work_until_its_last_job_has_finished() {
+        let mut scenario = Scenario::new();
+        let submissions =
+            scenario.fixture.create_submissions(WORK_CHECK_RECORD_COUNT + 1, Some(TRIVIAL_WORK));
+        let request = scenario.propose_block(1, submissions);
+        let Some(VoterAction::CheckWork(checks)) = scenario.check_proposal(request) else {
+            panic!("no work is checked");
+        };
+        let record_counts: Vec<_> = checks.iter().map(|check| check.indexes.len()).collect();
+        assert_eq!(record_counts, [WORK_CHECK_RECORD_COUNT, 1]);
+        for check in checks {
+            assert!(scenario.voter.is_checking_work());
+            scenario.voter.finish_work_check(check.run());
+        }
+        assert!(!scenario.voter.is_checking_work());
+    }
+
+    #[test]
     fn a_change_without_an_expiry_is_refused() {
         let mut scenario = Scenario::new();
         let fixture = &scenario.fixture;
