@@ -7,8 +7,8 @@ use std::{
 
 use qcf_crypto::{Digest, ed25519};
 use qcf_protocol::{
-    Change, ChangeError, Descriptor, Handover, Link, Network, Parameters, Proposal, Roster,
-    ServerIndex, change::APPROVAL_LABEL,
+    Change, ChangeError, Descriptor, EpochTransition, Handover, Network, Parameters, Proposal,
+    Roster, ServerIndex, change::APPROVAL_LABEL,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub struct ChangeFile {
     approvals: Vec<Approval>,
     result: Option<CeremonyResult>,
     /// The earlier changes, which let a reader with an old network file work offline.
-    links: Vec<Link>,
+    links: Vec<EpochTransition>,
 }
 
 /// One operator's signature on a proposal.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use qcf_crypto::{Digest, ed25519, multisig};
-use qcf_protocol::{Config, Link, Network, Roster};
+use qcf_protocol::{Config, EpochTransition, Network, Roster};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -141,7 +141,7 @@ impl KeyDirectory {
     }
 
     /// Returns the links of the network that was last saved here.
-    pub fn load_links(&self) -> Result<Vec<Link>, Error> {
+    pub fn load_links(&self) -> Result<Vec<EpochTransition>, Error> {
         let path = self.path.join(NETWORK_FILE);
         if !path.try_exists().map_err(Error::wrap_io(&path))? {
             return Ok(Vec::new());

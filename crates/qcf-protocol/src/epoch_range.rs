@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Link, Network,
+    EpochTransition, Network,
     constants::{MAX_CHANGE_SIZE, RESPONSE_SIZE},
 };
 
@@ -24,9 +24,9 @@ impl EpochRange {
 
     /// Returns the links that start the first of these epochs: as many as `network` knows and one
     /// message holds.
-    pub fn collect_links(self, network: &Network) -> Vec<Link> {
+    pub fn collect_links(self, network: &Network) -> Vec<EpochTransition> {
         let mut batch_size = 0;
-        let fits = |link: &Link| {
+        let fits = |link: &EpochTransition| {
             batch_size += borsh::object_length(link).expect("measuring a link cannot fail");
             batch_size <= MAX_BATCH_SIZE
         };

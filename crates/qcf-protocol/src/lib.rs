@@ -35,7 +35,7 @@ pub use mailbox::{
 };
 pub use merkle::Frontier;
 pub use message::{Heads, Rejection, Request, Response};
-pub use network::{Config, Genesis, Link, Network, RelayEntry};
+pub use network::{Config, EpochTransition, Genesis, Network, RelayEntry};
 pub use parameters::{Layout, MailboxSelector, Parameters};
 pub use qcf_crypto::Digest;
 pub use receipt::{Receipt, ReceiptFile, ReceiptProof};

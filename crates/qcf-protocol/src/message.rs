@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Change, Checkpoint, Digest, FormatError, HeadProof, Link, MailboxQuery, Nonce, NonceProof,
-    Page, PageRequest, ReceiptProof, Submission,
+    Change, Checkpoint, Digest, EpochTransition, FormatError, HeadProof, MailboxQuery, Nonce,
+    NonceProof, Page, PageRequest, ReceiptProof, Submission,
     change::readiness::ReadinessMap,
     codec::{check_size, encode, to_malformed},
     constants::{
@@ -41,7 +41,7 @@ pub enum Response {
     Receipt(Box<ReceiptProof>),
     Page(Page),
     /// The links of consecutive epochs, as many as fit. Empty if the server knows no such epoch.
-    Transitions(Vec<Link>),
+    Transitions(Vec<EpochTransition>),
     Registration(RegistrationResponse),
     Rejected(Rejection),
     /// Not verified, and empty unless the server consents to that handover.

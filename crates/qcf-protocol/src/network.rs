@@ -43,10 +43,11 @@ pub struct Genesis {
     pub config: Config,
 }
 
-/// A configuration, and the last checkpoint of the epoch before it, which commits to it.
+/// One link of the chain of changes: a configuration, and the last checkpoint of the epoch before
+/// it, which commits to it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Link {
+pub struct EpochTransition {
     pub checkpoint: Checkpoint,
     pub config: Config,
 }
@@ -91,7 +92,7 @@ struct NetworkFile {
     relays: Vec<RelayEntry>,
     genesis: Genesis,
     #[serde(default)]
-    links: Vec<Link>,
+    links: Vec<EpochTransition>,
 }
 
 impl Config {
@@ -147,7 +148,7 @@ impl Network {
     }
 
     /// Verifies and adds the link to the next epoch. A link to a known epoch changes nothing.
-    pub fn add_link(&mut self, link: Link) -> Result<(), VerifyError> {
+    pub fn add_link(&mut self, link: EpochTransition) -> Result<(), VerifyError> {
         if link.config.epoch <= self.get_config().epoch {
             return Ok(());
         }
@@ -164,12 +165,15 @@ impl Network {
     }
 
     /// Returns the link that starts `epoch`.
-    pub fn get_link(&self, epoch: u64) -> Option<Link> {
+    pub fn get_link(&self, epoch: u64) -> Option<EpochTransition> {
         let epoch = self.get_epoch(epoch).ok()?;
-        Some(Link { checkpoint: epoch.checkpoint.clone()?, config: epoch.config.clone() })
+        Some(EpochTransition {
+            checkpoint: epoch.checkpoint.clone()?,
+            config: epoch.config.clone(),
+        })
     }
 
-    pub fn list_links(&self) -> Vec<Link> {
+    pub fn list_links(&self) -> Vec<EpochTransition> {
         (1..self.epochs.len() as u64).filter_map(|epoch| self.get_link(epoch)).collect()
     }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::Digest;
 
 use crate::{
-    Checkpoint, FormatError, HeadProof, Link, LogId, Network, Page, Record, ServerIndex,
+    Checkpoint, EpochTransition, FormatError, HeadProof, LogId, Network, Page, Record, ServerIndex,
     VerifiedCheckpoint, VerifyError,
     codec::{decode, encode, to_malformed},
     constants::MAX_FILE_SIZE,
@@ -37,7 +37,7 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiptFile {
     pub network_id: Digest,
-    pub links: Vec<Link>,
+    pub links: Vec<EpochTransition>,
     pub proof: ReceiptProof,
 }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_channel::{Connection, connect_tcp};
 use qcf_protocol::{
-    EpochRange, Link, RelayEntry, Request, Response, codec, constants::MAX_MESSAGE_SIZE,
+    EpochRange, EpochTransition, RelayEntry, Request, Response, codec, constants::MAX_MESSAGE_SIZE,
     oblivious::TRANSITIONS_PATH,
 };
 use tokio::time::timeout;
@@ -21,7 +21,7 @@ pub enum LinkSource {
 
 impl LinkSource {
     /// Returns unverified links from `first_epoch` on, or none after any failure.
-    pub async fn fetch_links(&self, first_epoch: u64) -> Vec<Link> {
+    pub async fn fetch_links(&self, first_epoch: u64) -> Vec<EpochTransition> {
         let fetch = async {
             match self {
                 Self::Server(session) => fetch_from_server(session, first_epoch).await,
@@ -32,7 +32,7 @@ impl LinkSource {
     }
 }
 
-async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<Link>> {
+async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<EpochTransition>> {
     let (sealed, opener) =
         session.get_key().seal_request(&Request::Transitions(first_epoch)).ok()?;
     match opener.open_response(&session.send_request(sealed.into(), None).await.ok()?).ok()? {
@@ -41,7 +41,7 @@ async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<Li
     }
 }
 
-async fn fetch_from_relay(relay: &RelayEntry, first_epoch: u64) -> Option<Vec<Link>> {
+async fn fetch_from_relay(relay: &RelayEntry, first_epoch: u64) -> Option<Vec<EpochTransition>> {
     let stream = connect_tcp(&relay.address).await.ok()?;
     let connection = Connection::establish(stream, &relay.key, CONNECTION_OPTIONS).await.ok()?;
     let body = codec::encode(&EpochRange::starting_at(first_epoch));

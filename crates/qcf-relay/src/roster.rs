@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Context;
 use qcf_crypto::ed25519;
-use qcf_protocol::{Link, Network, roster::get_quorum};
+use qcf_protocol::{EpochTransition, Network, roster::get_quorum};
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
@@ -118,7 +118,7 @@ impl RosterFollower {
     }
 
     /// Verifies `links`, and returns whether they lead to a later epoch.
-    async fn adopt_links(&mut self, links: Vec<Link>) -> bool {
+    async fn adopt_links(&mut self, links: Vec<EpochTransition>) -> bool {
         if links.is_empty() {
             return false;
         }

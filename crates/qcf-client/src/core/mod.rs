@@ -24,7 +24,7 @@ mod timing;
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use qcf_protocol::{Link, Network, VerifyError};
+use qcf_protocol::{EpochTransition, Network, VerifyError};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 
@@ -100,12 +100,15 @@ impl Core {
     }
 
     /// Verifies and adopts the link to the next epoch. A link to a known epoch changes nothing.
-    pub fn add_link(&self, link: Link) -> Result<(), VerifyError> {
+    pub fn add_link(&self, link: EpochTransition) -> Result<(), VerifyError> {
         self.add_links([link])
     }
 
     /// Like [`Self::add_link`] for each of `links`. Those before an invalid one are adopted.
-    pub fn add_links(&self, links: impl IntoIterator<Item = Link>) -> Result<(), VerifyError> {
+    pub fn add_links(
+        &self,
+        links: impl IntoIterator<Item = EpochTransition>,
+    ) -> Result<(), VerifyError> {
         // Verification runs outside the lock, so a forged link delays no other operation.
         let mut extended = Network::clone(&self.get_network());
         let result = links.into_iter().try_for_each(|link| extended.add_link(link));

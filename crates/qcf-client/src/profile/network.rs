@@ -1,7 +1,7 @@
 //! The network that a profile belongs to, and the configurations that it has followed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{Digest, Link, Network};
+use qcf_protocol::{Digest, EpochTransition, Network};
 
 use super::{Entry, ProfileErrorKind, StorageResult, Transaction};
 use crate::Core;
@@ -9,7 +9,7 @@ use crate::Core;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredNetwork {
     id: Digest,
-    links: Vec<Link>,
+    links: Vec<EpochTransition>,
 }
 
 impl Entry for StoredNetwork {

@@ -6,9 +6,9 @@ use async_trait::async_trait;
 use parking_lot::{Mutex, MutexGuard};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Descriptor, EpochRange, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page,
-    PageRequest, Parameters, ReceiptProof, Record, Rejection, Request, Response, ServerIndex,
-    Submission, testing::TestNetwork,
+    Descriptor, EpochRange, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
+    NonceProof, Page, PageRequest, Parameters, ReceiptProof, Record, Rejection, Request, Response,
+    ServerIndex, Submission, testing::TestNetwork,
 };
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -181,7 +181,7 @@ impl Simulation {
             state.create_heads(&Nonce([0; 32]), &MailboxQuery(Vec::new())).0.checkpoint.header;
         header.config_digest = config.compute_digest();
         let checkpoint = state.ledger.certify(header);
-        state.ledger.network.add_link(Link { checkpoint, config }).unwrap();
+        state.ledger.network.add_link(EpochTransition { checkpoint, config }).unwrap();
     }
 }
 

@@ -16,8 +16,8 @@ use qcf_consensus::{
 };
 use qcf_crypto::{ed25519::Signature, hash::hash_labeled};
 use qcf_protocol::{
-    Address, Block, Body, Certificate, Change, Digest, Header, Link, LogId, Page, PageRequest,
-    Parameters, Submission, VoteSubject,
+    Address, Block, Body, Certificate, Change, Digest, EpochTransition, Header, LogId, Page,
+    PageRequest, Parameters, Submission, VoteSubject,
     change::readiness::{MemberState, Readiness},
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE},
 };
@@ -441,7 +441,8 @@ impl<'a> MessageBuilder<'a> {
             Large::StatusResponse => {
                 let mut config = self.tip.network.get_config().clone();
                 config.parameters = self.create_parameters();
-                let link = Some(Link { checkpoint: self.tip.checkpoint.clone(), config });
+                let link =
+                    Some(EpochTransition { checkpoint: self.tip.checkpoint.clone(), config });
                 let (epoch, held_votes) = (self.epoch, Vec::new());
                 let status =
                     PeerStatus { epoch, wall_clock_ms: 0, checkpoint: None, link, held_votes };

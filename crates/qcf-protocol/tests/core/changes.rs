@@ -1,7 +1,8 @@
 use std::collections::BTreeSet;
 
 use qcf_protocol::{
-    Body, Change, ChangeError, Digest, Layout, Link, Network, Parameters, Proposal, VerifyError,
+    Body, Change, ChangeError, Digest, EpochTransition, Layout, Network, Parameters, Proposal,
+    VerifyError,
     change::readiness::{MemberState, READINESS_LIFETIME_MS, ReadinessSubject},
     codec::{decode, encode},
     testing::{START_MS, TestNetwork, TestServer},
@@ -104,11 +105,13 @@ fn change_needs_a_quorum_of_operators_and_a_link_needs_its_checkpoint() {
     let config = approve_proposal(&test, create_proposal(&test), 5).verify(&test.network).unwrap();
 
     let mut network = test.network.clone();
-    let link = Link { checkpoint: receipt.checkpoint.clone(), config: config.clone() };
+    let link = EpochTransition { checkpoint: receipt.checkpoint.clone(), config: config.clone() };
     assert!(network.add_link(link).is_err());
     let mut header = receipt.checkpoint.header.clone();
     header.config_digest = config.compute_digest();
-    network.add_link(Link { checkpoint: test.certify(header), config: config.clone() }).unwrap();
+    network
+        .add_link(EpochTransition { checkpoint: test.certify(header), config: config.clone() })
+        .unwrap();
     let network = Network::parse(&network.to_toml()).unwrap();
     assert_eq!(network.get_config(), &config);
     receipt.verify(&network).unwrap();

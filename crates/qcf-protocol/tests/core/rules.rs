@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use qcf_protocol::{
-    Config, Genesis, Header, Link, Network, Roster, Signers, VerifyError,
+    Config, EpochTransition, Genesis, Header, Network, Roster, Signers, VerifyError,
     constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS},
     testing::TestNetwork,
 };
@@ -141,12 +141,12 @@ fn a_signer_index_is_below_128() {
 
 /// Returns a link whose checkpoint is `header`, made to commit to the next configuration after
 /// `change`.
-fn create_link(test: &TestNetwork, header: &Header, change: fn(&mut Config)) -> Link {
+fn create_link(test: &TestNetwork, header: &Header, change: fn(&mut Config)) -> EpochTransition {
     let mut config = test.network.get_config().clone();
     config.epoch += 1;
     change(&mut config);
     let header = Header { config_digest: config.compute_digest(), ..header.clone() };
-    Link { checkpoint: test.certify(header), config }
+    EpochTransition { checkpoint: test.certify(header), config }
 }
 
 #[track_caller]

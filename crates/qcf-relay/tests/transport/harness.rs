@@ -17,8 +17,8 @@ use qcf_client::transport::{
     OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
 };
 use qcf_protocol::{
-    Descriptor, EpochRange, Link, LogId, MailboxQuery, Network, Nonce, Page, PageRequest, Record,
-    RelayEntry, Request, Response, codec,
+    Descriptor, EpochRange, EpochTransition, LogId, MailboxQuery, Network, Nonce, Page,
+    PageRequest, Record, RelayEntry, Request, Response, codec,
     constants::RECORD_SIZE,
     oblivious::{MAX_SEALED_SIZE, RelayGreeting},
     testing::TestNetwork,
@@ -56,7 +56,7 @@ pub struct Script {
     /// Signs fresh checkpoints, and supplies links.
     pub ledger: Mutex<TestNetwork>,
     /// What every gateway returns for an epoch that `ledger` lacks.
-    pub links: Mutex<Vec<Link>>,
+    pub links: Mutex<Vec<EpochTransition>>,
     pub link_request_count: AtomicUsize,
     pub page_request_count: AtomicUsize,
     /// Each withheld request holds a clone until it is canceled.

@@ -10,7 +10,7 @@ use qcf_client::{
     transport::{Pooling, RelayTransport},
 };
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{Config, Link, Nonce, RelayEntry};
+use qcf_protocol::{Config, EpochTransition, Nonce, RelayEntry};
 use qcf_server::gateway;
 
 use crate::{
@@ -39,7 +39,7 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     // This checkpoint is authentic, but commits to the old configuration.
     let checkpoint = cluster.keys.create_heads(&Nonce([0; 32]), &create_query()).0.checkpoint;
     *cluster.script.links.lock() =
-        vec![Link { checkpoint: checkpoint.clone(), config: config.clone() }];
+        vec![EpochTransition { checkpoint: checkpoint.clone(), config: config.clone() }];
     let request_count = cluster.script.link_request_count.load(SeqCst);
     wait_until("the relay has judged the link", async || {
         cluster.script.link_request_count.load(SeqCst) >= request_count + 2
@@ -49,7 +49,8 @@ async fn relay_follows_a_replacement_and_remembers_it() {
 
     let mut header = checkpoint.header;
     header.config_digest = config.compute_digest();
-    *cluster.script.links.lock() = vec![Link { checkpoint: cluster.keys.certify(header), config }];
+    *cluster.script.links.lock() =
+        vec![EpochTransition { checkpoint: cluster.keys.certify(header), config }];
     wait_until("the new server is served", async || is_served(&new_server).await).await;
     assert!(!is_served(&old_server).await);
 
@@ -90,7 +91,7 @@ async fn offline_relay_and_founding_file_follow_200_epochs_to_a_wholly_new_roste
         }
         (header.epoch, header.config_digest) = (epoch - 1, config.compute_digest());
         network
-            .add_link(Link { checkpoint: cluster.keys.certify(header.clone()), config })
+            .add_link(EpochTransition { checkpoint: cluster.keys.certify(header.clone()), config })
             .unwrap();
     }
     cluster.script.ledger.lock().network = network;

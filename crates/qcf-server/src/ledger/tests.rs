@@ -3,7 +3,8 @@ use std::sync::Arc;
 use qcf_consensus::leaders::LeaderSchedule;
 use qcf_crypto::{ibe::G1Bytes, work::Work};
 use qcf_protocol::{
-    Block, Body, Change, Digest, Link, LogId, Parameters, Proposal, Record, Schedule, Submission,
+    Block, Body, Change, Digest, EpochTransition, LogId, Parameters, Proposal, Record, Schedule,
+    Submission,
     constants::MAX_BLOCK_RECORD_COUNT,
     testing::{START_MS, TestNetwork},
 };
@@ -230,7 +231,11 @@ fn a_change_ends_its_epoch_and_the_next_starts_at_view_1_without_penalties() {
     assert_invalid(chain.build_block(START_MS + 2, &[]), "the parent ends the epoch");
 
     let checkpoint = chain.test.certify(last.block.header.clone());
-    chain.test.network.add_link(Link { checkpoint, config: last.next_config.unwrap() }).unwrap();
+    chain
+        .test
+        .network
+        .add_link(EpochTransition { checkpoint, config: last.next_config.unwrap() })
+        .unwrap();
     let first = chain.build_from_body(1, START_MS + 2, Body::default()).unwrap();
     assert_eq!((first.block.header.epoch, first.block.header.height), (1, 2));
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use qcf_crypto::meter;
-use qcf_protocol::{Config, Link};
+use qcf_protocol::{Config, EpochTransition};
 
 /// Receiving, decrypting and queueing one message, and the step of the event loop that takes it.
 const MESSAGE_COST: Duration = Duration::from_micros(8);
@@ -48,7 +48,7 @@ pub fn record_disk_reads(page_count: usize, size: usize) {
 }
 
 /// Each of its strings is an allocation.
-pub fn record_link_copy(link: &Link) {
+pub fn record_link_copy(link: &EpochTransition) {
     let Config { parameters, roster, .. } = &link.config;
     let desk_count: usize = parameters.layouts.iter().map(|layout| layout.desks.len()).sum();
     let string_count = desk_count

@@ -10,7 +10,9 @@ use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_consensus::Runtime;
-use qcf_protocol::{Block, Checkpoint, Digest, Link, Network, Page, PageRequest, codec::encode};
+use qcf_protocol::{
+    Block, Checkpoint, Digest, EpochTransition, Network, Page, PageRequest, codec::encode,
+};
 use qcf_store::{BlockLog, ScrubProgress, Store};
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +79,7 @@ pub enum LogEntry {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
     network_id: Digest,
-    links: Vec<Link>,
+    links: Vec<EpochTransition>,
     summary: Summary,
 }
 

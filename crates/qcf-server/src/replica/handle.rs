@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
-    Change, Checkpoint, Digest, Heads, Link, LogId, MailboxQuery, Network, Nonce, NonceProof, Page,
-    PageRequest, ReceiptProof, Rejection, ServerIndex, Submission, change::readiness::ReadinessMap,
+    Change, Checkpoint, Digest, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
+    NonceProof, Page, PageRequest, ReceiptProof, Rejection, ServerIndex, Submission,
+    change::readiness::ReadinessMap,
 };
 use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -143,7 +144,7 @@ impl ReplicaHandle {
     }
 
     /// Returns the link that starts the epoch of `change`, which another change may have won.
-    pub async fn submit_change(&self, change: Box<Change>) -> Result<Link, Rejection> {
+    pub async fn submit_change(&self, change: Box<Change>) -> Result<EpochTransition, Rejection> {
         let (tip, epoch) = (self.get_serving_tip()?, change.proposal.epoch);
         if tip.network.get_link(epoch).is_none() {
             let is_valid = !change.is_legacy()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey};
 use qcf_protocol::{
-    Change, Checkpoint, Digest, Link, Network, VerifyError, change::readiness::Readiness,
+    Change, Checkpoint, Digest, EpochTransition, Network, VerifyError, change::readiness::Readiness,
 };
 
 use super::{
@@ -220,7 +220,7 @@ fn verify_status(
     })))
 }
 
-fn extend_network(network: &Network, link: Link) -> Result<Network, Violation> {
+fn extend_network(network: &Network, link: EpochTransition) -> Result<Network, Violation> {
     let mut next = network.clone();
     if link.config.epoch != network.get_config().epoch + 1 || next.add_link(link).is_err() {
         return Err(Violation::ForgedLink);

@@ -2,7 +2,7 @@
 
 use qcf_ceremony::{KeyDirectory, PendingHandover, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{Config, Link, Network, Roster};
+use qcf_protocol::{Config, EpochTransition, Network, Roster};
 
 /// Where a server keeps the keys of its roster versions.
 pub trait KeySource: Send + Sync + 'static {
@@ -19,7 +19,7 @@ pub trait KeySource: Send + Sync + 'static {
         time_ms: u64,
     ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>>;
 
-    fn load_links(&self) -> anyhow::Result<Vec<Link>>;
+    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>>;
 
     /// Keeps the links of `network`, so that a server that loses its data still knows its peers.
     /// It never replaces more links with fewer.
@@ -54,7 +54,7 @@ impl KeySource for KeyDirectory {
         }
     }
 
-    fn load_links(&self) -> anyhow::Result<Vec<Link>> {
+    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {
         Ok(Self::load_links(self)?)
     }
 

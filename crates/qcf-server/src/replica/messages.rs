@@ -1,7 +1,7 @@
 //! What replicas send each other outside the engine. Each channel has one message type.
 //!
 //! Decoding refuses a list that is longer than an honest server sends. Only a [`Change`] and a
-//! [`Link`] hold addresses, whose decoding is costly, and a message holds one of them at most.
+//! [`EpochTransition`] hold addresses, whose decoding is costly, and a message holds one of them at most.
 
 use std::{
     io::{self, Read},
@@ -13,7 +13,8 @@ use bytes::Bytes;
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
 use qcf_crypto::work::Work;
 use qcf_protocol::{
-    Block, Body, Change, Checkpoint, Digest, Header, Link, Page, PageRequest, Submission,
+    Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, Page, PageRequest,
+    Submission,
     change::{encoding::read_block_field, readiness::Readiness},
     codec::{self, read_length, read_limited, read_list},
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
@@ -136,7 +137,7 @@ pub struct PeerStatus {
     pub wall_clock_ms: u64,
     pub checkpoint: Option<Checkpoint>,
     /// The link that follows the epoch in the query.
-    pub link: Option<Link>,
+    pub link: Option<EpochTransition>,
     /// The latest votes that the asking server sent.
     #[borsh(deserialize_with = "read_list::<_, _, MAX_HELD_VOTE_COUNT>")]
     pub held_votes: Vec<Vec<u8>>,

@@ -8,7 +8,8 @@ use qcf_ceremony::RosterKeys;
 use qcf_consensus::{Channel, PeerKey, PeerSender, Slot, Timeouts};
 use qcf_crypto::{ibe::G1Bytes, work::Work};
 use qcf_protocol::{
-    Body, Change, Digest, Link, LogId, Parameters, Proposal, Record, Roster, Schedule, Submission,
+    Body, Change, Digest, EpochTransition, LogId, Parameters, Proposal, Record, Roster, Schedule,
+    Submission,
     testing::{START_MS, TestNetwork},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -150,7 +151,7 @@ impl Fixture {
         let checkpoint = self.test.certify(last_block.block.header.clone());
         let config = last_block.next_config.clone().unwrap();
         let mut network = self.test.network.clone();
-        network.add_link(Link { checkpoint, config }).unwrap();
+        network.add_link(EpochTransition { checkpoint, config }).unwrap();
         Epoch::new(network, &self.get_key(0), Some(create_roster_keys(&self.test)))
     }
 

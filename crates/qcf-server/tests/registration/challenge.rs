@@ -8,7 +8,7 @@ use qcf_client::{
 };
 use qcf_crypto::work::Work;
 use qcf_protocol::{
-    Link, Nonce,
+    EpochTransition, Nonce,
     registration::{
         CLAIM_LIFETIME_S, ChallengeWork, Claim, Refusal, RegistrationResponse::*, Step,
         WORK_LIFETIME_S,
@@ -165,7 +165,7 @@ async fn registration_continues_in_a_new_epoch() {
             ledger.create_heads(&Nonce([0; 32]), &query_mailbox(0)).0.checkpoint.header;
         header.config_digest = config.compute_digest();
         let checkpoint = ledger.certify(header);
-        ledger.network.add_link(Link { checkpoint, config }).unwrap();
+        ledger.network.add_link(EpochTransition { checkpoint, config }).unwrap();
     };
     let registered = fixture
         .register(Proof::Challenge(&mut fixture.watch_maildir()), change_parameters)

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qcf_ceremony::{PendingHandover, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{Config, Link, Network, Roster, testing::TestServer};
+use qcf_protocol::{Config, EpochTransition, Network, Roster, testing::TestServer};
 use qcf_server::replica::KeySource;
 
 #[derive(Clone, Default)]
 pub struct KeyFiles {
-    pub links: Vec<Link>,
+    pub links: Vec<EpochTransition>,
     /// The keys of the roster versions below this one have been erased.
     pub first_version: u32,
     pub pending: Option<PendingHandover>,
@@ -56,7 +56,7 @@ impl KeySource for SimulatedKeys {
         Ok(self.files.lock().pending.clone().zip(Some(self.identity.clone())))
     }
 
-    fn load_links(&self) -> anyhow::Result<Vec<Link>> {
+    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {
         Ok(self.files.lock().links.clone())
     }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound};
 use qcf_crypto::{ed25519::PublicKey, work::Work};
-use qcf_protocol::{Address, Block, Body, Link, Parameters, Submission};
+use qcf_protocol::{Address, Block, Body, EpochTransition, Parameters, Submission};
 
 use super::Harness;
 use crate::replica::{
@@ -37,7 +37,7 @@ fn encode_costly_status(fixture: &Fixture, id: u64) -> Bytes {
     let mut config = fixture.test.network.get_config().clone();
     config.parameters = create_costly_parameters(fixture);
     let checkpoint = fixture.test.certify(fixture.build_branch(1)[0].block.header.clone());
-    let link = Some(Link { checkpoint, config });
+    let link = Some(EpochTransition { checkpoint, config });
     let status =
         PeerStatus { epoch: 0, wall_clock_ms: 0, checkpoint: None, link, held_votes: Vec::new() };
     encode_message(&RecoveryMessage::Response(id, Some(QueryResponse::Status(Box::new(status)))))

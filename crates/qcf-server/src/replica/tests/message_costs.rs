@@ -11,8 +11,8 @@ use bytes::Bytes;
 use qcf_consensus::{Channel, EngineEvent};
 use qcf_crypto::ed25519::Signature;
 use qcf_protocol::{
-    Address, Block, Body, Change, Checkpoint, Config, Digest, Header, Link, LogId, Nonce, Page,
-    PageRequest, Parameters, ServerIndex, Submission,
+    Address, Block, Body, Change, Checkpoint, Config, Digest, EpochTransition, Header, LogId,
+    Nonce, Page, PageRequest, Parameters, ServerIndex, Submission,
     change::readiness::{MemberState, Readiness},
     codec,
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_MAILBOX_BITS},
@@ -344,7 +344,7 @@ impl Scenario<'_> {
                     parameters,
                     ..self.harness.fixture.test.network.get_config().clone()
                 };
-                let link = Some(Link {
+                let link = Some(EpochTransition {
                     checkpoint: self
                         .harness
                         .fixture

@@ -18,7 +18,7 @@ use qcf_crypto::{
     ed25519::SigningKey,
     meter::{self, Meter},
 };
-use qcf_protocol::{Config, Link, Network, Roster, ServerIndex};
+use qcf_protocol::{Config, EpochTransition, Network, Roster, ServerIndex};
 use tempfile::TempDir;
 
 use super::{
@@ -154,7 +154,7 @@ impl KeySource for FixedKeys {
         Ok(None)
     }
 
-    fn load_links(&self) -> anyhow::Result<Vec<Link>> {
+    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {
         Ok(Vec::new())
     }
 

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use qcf_consensus::{Channel, votes::encode_certificate};
 use qcf_crypto::{ed25519, work::Work};
 use qcf_protocol::{
-    Address, Block, Body, Change, Checkpoint, Digest, Header, Link, LogId, PageRequest, Parameters,
-    Submission, VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
+    Address, Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, LogId, PageRequest,
+    Parameters, Submission, VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
 };
 use qcf_server::replica::messages::{
     PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage,
@@ -178,7 +178,7 @@ pub fn create_costly_status(cluster: &Cluster, address_size: usize) -> Option<Bo
     add_addresses(&mut config.parameters, address_size);
     checkpoint.header.config_digest = config.compute_digest();
     let epoch = config.epoch;
-    let link = Some(Link { checkpoint, config });
+    let link = Some(EpochTransition { checkpoint, config });
     Some(Box::new(PeerStatus {
         epoch,
         wall_clock_ms: 0,
