@@ -155,7 +155,7 @@ class VectorTest(unittest.TestCase):
             ("request", "Fresh"): b"\x01" + b"\x07" * 32 + encode_list([log]),
             ("request", "Submit"): b"\x02" + log + receipt.record + b"\x01" + work,
             ("request", "Page"): b"\x03" + log + page,
-            ("request", "Link"): b"\x04" + encode_integer(1, 8),
+            ("request", "Transitions"): b"\x04" + encode_integer(1, 8),
             ("response", "Receipt"): b"\x02" + proof,
             ("response", "Rejected"): b"\x06\x04",
         }
