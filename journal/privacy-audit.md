@@ -86,7 +86,7 @@ Cursors still link fetches, with an AUC of 0.87 on an idle mailbox and 0.99 at t
 
 ## False alarms of the end-to-end test
 
-The test asks 11 questions of 50 pairs, with a limit of 0.783. The formula for the standard error is an upper
+In 0.1 the test asked 11 questions of 50 pairs, with a limit of 0.783. The formula for the standard error is an upper
 bound, 0.082, which gave up to 0.3% false alarms for the test. More pairs under the same limit would have
 lowered that at two or three times the test's cost, so the null distribution was simulated first:
 
@@ -97,4 +97,26 @@ lowered that at two or three times the test's cost, so the null distribution was
 | 200 | 10,000 | 0.062 | 0.76 | 0 |
 
 The limit is 4.5 real standard deviations, which is about 3 false alarms in 100,000 runs of the test by the normal
-approximation, if trials are independent. The test is unchanged, and a unit test pins that distance.
+approximation, if trials are independent. A unit test pins that distance.
+
+## The tap at TCP, and crafted records
+
+The audit of 0.1 passed while a provider could tell who holds an address: after 1,000 forged notices, the key
+holder's `qcf fetch` closed its connection at 491 ms and a neighbor's at 136 ms. Three things hid that. The tap sat
+above the transport, where no close shows. The audit's clients shared connections in one process, and the leak was the
+end of a process. And one probe cost the holder too little to see.
+
+Each recorded operation now has its own connection through a forwarding tap, and a twelfth question runs the real
+command after crafted records. Its control is the same recording with each close moved to the process's exit.
+
+| Client | Machine | Pairs | Records | AUC | Control |
+|---|---|---|---|---|---|
+| Before the fix | 32 cores at load 45 | 50 | 600 | 0.813, a leak | 0.819 |
+| After it | 8 idle cores | 300 | 1,000 | 0.497 | 0.997 |
+| After it | 2 idle cores, 4 decryption threads | 100 | 600 | 0.535 | 0.992 |
+
+A wrong guess: that the holder's busy cores would delay her last bytes enough to show, above all on 2 cores. At these
+sample sizes they did not. A real phone was not measured.
+
+A limit of 0.783 let the test pass any leak that is right in fewer than three of four pairs. It now takes 400 pairs
+(limit 0.6), and 100 for the two costly questions (0.7). That takes 4.6 minutes on 2 cores.

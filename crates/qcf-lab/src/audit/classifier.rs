@@ -169,7 +169,7 @@ mod tests {
         assert!((auc.auc - 0.5).abs() < auc.margin && !auc.is_leak(), "{auc:?}");
     }
 
-    /// The end-to-end audit asks 11 questions of 50 pairs, and must not raise false alarms.
+    /// The smallest audit has 50 pairs for each question, and must not raise false alarms.
     #[test]
     fn limit_for_50_pairs_is_over_four_standard_deviations_of_the_null_hypothesis() {
         let mut rng = StdRng::seed_from_u64(1);
