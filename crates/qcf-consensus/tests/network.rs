@@ -9,8 +9,8 @@ use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender, ProcessContext, p2p::
 use qcf_protocol::{Roster, testing::TestNetwork};
 use tokio::{
     io::AsyncReadExt,
-    net::{TcpSocket, TcpStream},
-    time::{sleep, timeout},
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::{Instant, sleep, timeout},
 };
 
 const MIB: usize = 1 << 20;
@@ -62,6 +62,28 @@ fn idle_connections_make_room_for_a_peer() {
         assert!(closed.is_ok(), "100 newer connections did not displace an idle one");
         let second = fixture.start_server(1, &fixture.select_roster(&[0, 1]));
         wait_until_connected(&second, &mut first).await;
+    });
+}
+
+/// Two servers that dial each other at once refuse each other's connection.
+#[test]
+fn only_the_server_with_the_lower_key_dials_at_first() {
+    run_test(async |fixture| {
+        let get_key = |server: usize| fixture.keys.servers[server].identity_key.get_public_key().0;
+        let measure_first_dial = async |server: usize| {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut roster = fixture.select_roster(&[0, 1]);
+            roster.members[1 - server].descriptor.peer_address =
+                listener.local_addr().unwrap().to_string();
+            let start = Instant::now();
+            let _server = fixture.start_server(server, &roster);
+            listener.accept().await.unwrap();
+            start.elapsed()
+        };
+        let lower = usize::from(get_key(1) < get_key(0));
+        let (first, second) =
+            tokio::join!(measure_first_dial(lower), measure_first_dial(1 - lower));
+        assert!(first < second && second >= Duration::from_secs(2), "{first:?} and {second:?}");
     });
 }
 

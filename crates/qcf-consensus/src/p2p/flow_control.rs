@@ -7,6 +7,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use qcf_protocol::constants::MIN_SERVER_COUNT;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep_until},
@@ -14,15 +15,17 @@ use tokio::{
 
 use crate::{MAX_PEER_MESSAGE_SIZE, PeerKey};
 
-/// Divided among the roster. A third of it takes about a fifth of a core to receive and decrypt.
-const TOTAL_BYTES_PER_S: usize = 512 << 20;
-const MAX_PEER_BYTES_PER_S: usize = 64 << 20;
-/// What a peer may send at once, and what this server holds of its messages.
+/// Divided among the roster. It fits a link of 1 Gbit/s, of which f peers get a quarter.
+const TOTAL_BYTES_PER_S: usize = 96 << 20;
+/// What a peer may send at once.
+pub const BURST_BYTES: usize = MAX_PEER_MESSAGE_SIZE + (1 << 20);
+/// What this server holds of one peer's messages.
 pub(super) const RECEIVE_BUDGET_BYTES: usize = 16 << 20;
 /// What may wait to be sent to a peer with each of the two priorities.
 pub(super) const SEND_BUDGET_BYTES: usize = 16 << 20;
-/// Receiving any frame costs about as much as decrypting this many bytes.
-const MIN_FRAME_COST_BYTES: usize = 8 << 10;
+/// Any frame costs a system call and several task switches. At 40 servers a peer may send 490 a
+/// second, and an honest one sends about 70.
+pub const MIN_FRAME_COST_BYTES: usize = 5 << 10;
 /// Smaller frames, such as votes, which the engine keeps, do not count as held. The queues of the
 /// channels bound their number.
 const MIN_HELD_FRAME_SIZE: usize = 512;
@@ -31,7 +34,7 @@ const _: () = assert!(RECEIVE_BUDGET_BYTES >= 2 * MAX_PEER_MESSAGE_SIZE);
 
 /// Returns the bytes a second that are read from one peer in a roster of `server_count`.
 pub fn get_peer_byte_rate(server_count: usize) -> usize {
-    (TOTAL_BYTES_PER_S / server_count.max(1)).min(MAX_PEER_BYTES_PER_S)
+    TOTAL_BYTES_PER_S / server_count.max(MIN_SERVER_COUNT)
 }
 
 #[derive(Default)]
@@ -73,19 +76,22 @@ impl PeerBudgets {
         self.0.lock().budgets.entry(peer).or_insert_with(|| Arc::new(create_budget())).clone()
     }
 
-    /// Charges `frame` to `peer`, and returns it once the peer is within its rate and its memory.
-    pub(super) async fn charge_receive(&self, peer: PeerKey, frame: Bytes) -> Bytes {
-        let rate = get_peer_byte_rate(self.0.lock().server_count);
-        let budget = self.get_budget(peer);
-        let to_duration = |size: usize| Duration::from_secs_f64(size as f64 / rate as f64);
-        let (now, burst) = (Instant::now(), to_duration(RECEIVE_BUDGET_BYTES));
-        let paid_time = {
-            let mut time = budget.paid_time.lock();
-            *time = now.max(*time) + to_duration(frame.len().max(MIN_FRAME_COST_BYTES));
-            *time
-        };
-        if paid_time > now + burst {
+    /// Returns once the next frame of `peer` may be read.
+    pub(super) async fn wait_for_balance(&self, peer: PeerKey) {
+        let paid_time = *self.get_budget(peer).paid_time.lock();
+        let burst = self.get_duration(BURST_BYTES);
+        if paid_time > Instant::now() + burst {
             sleep_until(paid_time - burst).await;
+        }
+    }
+
+    /// Charges `frame` to `peer`, and returns it once the peer is within its memory.
+    pub(super) async fn charge_receive(&self, peer: PeerKey, frame: Bytes) -> Bytes {
+        let budget = self.get_budget(peer);
+        let cost = self.get_duration(frame.len().max(MIN_FRAME_COST_BYTES));
+        {
+            let mut paid_time = budget.paid_time.lock();
+            *paid_time = Instant::now().max(*paid_time) + cost;
         }
         if frame.len() < MIN_HELD_FRAME_SIZE {
             return frame;
@@ -93,6 +99,12 @@ impl PeerBudgets {
         let permits = budget.receive_bytes.clone().acquire_many_owned(frame.len() as u32).await;
         let permits = permits.expect("the semaphore is never closed");
         Bytes::from_owner(ChargedBytes { bytes: frame, _permits: permits })
+    }
+
+    /// Returns how long a peer takes to earn `size` bytes.
+    fn get_duration(&self, size: usize) -> Duration {
+        let rate = get_peer_byte_rate(self.0.lock().server_count);
+        Duration::from_secs_f64(size as f64 / rate as f64)
     }
 }
 
@@ -120,12 +132,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn peer_is_read_at_its_byte_rate_whatever_its_frame_size() {
         let budgets = PeerBudgets::default();
-        budgets.set_peers(64, |_| true);
-        // 8 MiB a second after a burst of 16 MiB, so 32 MiB take 2 s.
-        for (peer, frame_size, frame_count) in [(1, 4 << 20, 8), (2, 1, 4096)] {
+        budgets.set_peers(48, |_| true);
+        // 2 MiB a second after a burst of 6 MiB, so 10 MiB take 2 s.
+        for (peer, frame_size, frame_count) in [(1, 2 << 20, 5), (2, 1, 2048)] {
             let start = Instant::now();
             for _ in 0..frame_count {
                 budgets.charge_receive(PublicKey([peer; 32]), vec![0; frame_size].into()).await;
+                budgets.wait_for_balance(PublicKey([peer; 32])).await;
             }
             assert!((1990..=2010).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
         }

@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroU32,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -16,10 +16,11 @@ use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_cryptography::ed25519;
 use commonware_p2p::{
-    Address, AddressableManager, Blocker, Ingress, Receiver, Recipients, Sender,
+    Address, AddressableManager, AddressableTrackedPeers, Blocker, Ingress, Receiver, Recipients,
+    Sender,
     authenticated::lookup::{self, Network, Oracle},
 };
-use commonware_runtime::{Quota, Supervisor};
+use commonware_runtime::{Clock, Quota, Spawner, Supervisor};
 use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
@@ -30,7 +31,7 @@ use parking_lot::Mutex;
 use qcf_crypto::{ed25519::SigningKey, hash::encode_labeled};
 use qcf_protocol::{Descriptor, Digest, Roster, constants::MAX_SERVER_COUNT};
 
-pub use self::flow_control::get_peer_byte_rate;
+pub use self::flow_control::{BURST_BYTES, MIN_FRAME_COST_BYTES, get_peer_byte_rate};
 use self::{flow_control::PeerBudgets, upgrader::LimitedUpgrader};
 use crate::{
     BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT, PeerKey,
@@ -43,6 +44,13 @@ const MAX_HANDSHAKE_COUNT: u32 = (handshakes::MAX_ANONYMOUS_COUNT + MAX_SERVER_C
 /// A server with any wrong clock must still connect, to learn that it is wrong. A replayed
 /// handshake cannot be completed.
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_hours(200 * 365 * 24);
+/// The network library refuses a peer's connection while it dials that peer, so two servers that dial
+/// each other both fail, again and again. Only the one with the lower key dials, except for a short
+/// time after each of these intervals, in case only the other direction works.
+const ONE_WAY_DIAL_DURATION: Duration = Duration::from_secs(2);
+const TWO_WAY_DIAL_DURATION: Duration = Duration::from_millis(400);
+/// The least time between two connections with one peer, and between two looks for peers to dial.
+const CONNECTION_COOLDOWN: Duration = Duration::from_millis(250);
 /// Shorter messages are not counted against a peer's send budget. Its queue bounds their number.
 const MIN_COUNTED_SEND_SIZE: usize = 4 << 10;
 
@@ -67,8 +75,11 @@ pub fn start_network(
         .unzip();
     network.start();
     let (oracle, tracked) = (Mutex::new(oracle), Mutex::default());
-    let sender = NetworkSender { senders, oracle, tracked, budgets };
-    (Arc::new(sender), futures::stream::select_all(receivers).boxed())
+    let own_key = identity.get_public_key();
+    let sender = Arc::new(NetworkSender { own_key, senders, oracle, tracked, budgets });
+    let weak_sender = Arc::downgrade(&sender);
+    context.child("dial_directions").spawn(|context| alternate_dialing(context, weak_sender));
+    (sender, futures::stream::select_all(receivers).boxed())
 }
 
 /// Returns the most file descriptors that the peer network holds with `server_count` servers: one
@@ -85,7 +96,19 @@ pub(crate) fn to_peer_key(key: &ed25519::PublicKey) -> PeerKey {
     qcf_crypto::ed25519::PublicKey(key.as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
 }
 
+async fn alternate_dialing<S>(clock: impl Clock, sender: Weak<NetworkSender<S>>) {
+    let phases = [(ONE_WAY_DIAL_DURATION, true), (TWO_WAY_DIAL_DURATION, false)];
+    for (duration, dials_all_next) in phases.into_iter().cycle() {
+        clock.sleep(duration).await;
+        let Some(sender) = sender.upgrade() else { return };
+        let tracked = &mut *sender.tracked.lock();
+        tracked.dials_all = dials_all_next;
+        sender.publish_peers(tracked);
+    }
+}
+
 struct NetworkSender<S> {
+    own_key: PeerKey,
     senders: Vec<Mutex<S>>,
     oracle: Mutex<Oracle<ed25519::PublicKey>>,
     tracked: Mutex<TrackedPeers>,
@@ -98,8 +121,9 @@ struct TrackedPeers {
     previous: Vec<Descriptor>,
     pending: Vec<Descriptor>,
     update_count: u64,
+    dials_all: bool,
     /// Decoding a key costs more than sending a vote, so each tracked key is decoded once.
-    engine_keys: HashMap<PeerKey, ed25519::PublicKey>,
+    peers: HashMap<PeerKey, (ed25519::PublicKey, Address)>,
 }
 
 impl<S> NetworkSender<S> {
@@ -108,25 +132,35 @@ impl<S> NetworkSender<S> {
         update(tracked);
         // A later entry replaces the address of an earlier one.
         let descriptors = tracked.previous.iter().chain(&tracked.pending).chain(&tracked.current);
-        let peers: HashMap<_, _> = descriptors
+        tracked.peers = descriptors
             .filter_map(|descriptor| {
                 let key = descriptor.identity_key;
                 Some((key, (to_engine_key(&key)?, parse_address(&descriptor.peer_address)?)))
             })
             .collect();
-        tracked.engine_keys =
-            peers.iter().map(|(key, (engine_key, _))| (*key, engine_key.clone())).collect();
+        self.budgets.set_peers(tracked.current.len(), |key| tracked.peers.contains_key(key));
+        self.publish_peers(tracked);
+    }
+
+    /// The library dials its primary peers, and accepts those and the secondary ones.
+    fn publish_peers(&self, tracked: &mut TrackedPeers) {
+        let select_peers = |is_dialed| {
+            let peers = tracked.peers.iter();
+            let peers =
+                peers.filter(|(key, _)| is_dialed == (tracked.dials_all || key.0 > self.own_key.0));
+            Map::from_iter_dedup(peers.map(|(_, peer)| peer.clone()))
+        };
+        let peers = AddressableTrackedPeers::new(select_peers(true), select_peers(false));
         tracked.update_count += 1;
-        self.budgets.set_peers(tracked.current.len(), |key| peers.contains_key(key));
-        self.oracle.lock().track(tracked.update_count, Map::from_iter_dedup(peers.into_values()));
+        self.oracle.lock().track(tracked.update_count, peers);
     }
 }
 
 impl<S: Sender<PublicKey = ed25519::PublicKey>> PeerSender for NetworkSender<S> {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
         let recipients: Vec<_> = {
-            let engine_keys = &self.tracked.lock().engine_keys;
-            recipients.iter().filter_map(|key| engine_keys.get(key).cloned()).collect()
+            let peers = &self.tracked.lock().peers;
+            recipients.iter().filter_map(|key| Some(peers.get(key)?.0.clone())).collect()
         };
         let has_priority = !matches!(channel, Channel::Pending | Channel::Recovery);
         let mut sender = self.senders[channel as usize].lock();
@@ -189,9 +223,9 @@ fn create_config(
     config.allowed_handshake_rate_per_ip = create_quota(32, 256);
     config.allowed_handshake_rate_per_subnet = create_quota(64, 512);
     config.max_concurrent_handshakes = NZU32!(MAX_HANDSHAKE_COUNT);
-    // A restarted server reaches 39 peers in 0.4 s.
+    // A restarted server dials 39 peers in 0.4 s.
     config.dial_frequency = Duration::from_millis(10);
-    config.peer_connection_cooldown = Duration::from_millis(500);
+    config.peer_connection_cooldown = CONNECTION_COOLDOWN;
     config.dial_timeout = Duration::from_secs(2);
     // A connection's reader admits two pings in this interval and blocks on a third, so pings that
     // queue during a pause or partition would prolong it. None queue at over twice the 60 s

@@ -122,6 +122,8 @@ impl<R: Receiver> Receiver for LimitedReceiver<R> {
     type Error = R::Error;
 
     async fn recv(&mut self) -> Result<IoBufs, R::Error> {
+        // Waiting comes first, so that a new connection reads nothing while the peer is in debt.
+        self.budgets.wait_for_balance(self.peer).await;
         let frame = Bytes::from(self.inner.recv().await?.coalesce());
         Ok(self.budgets.charge_receive(self.peer, frame).await.into())
     }

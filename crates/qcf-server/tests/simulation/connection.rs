@@ -7,17 +7,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use qcf_consensus::{Channel, MESSAGE_BURST_COUNT, p2p::get_peer_byte_rate};
+use qcf_consensus::{
+    Channel, MESSAGE_BURST_COUNT,
+    p2p::{BURST_BYTES, MIN_FRAME_COST_BYTES, get_peer_byte_rate},
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{machine::Machine, network::Message};
 
 /// Each of the sender's two queues drops messages beyond this count, or beyond [`BUDGET_SIZE`].
 const SEND_QUEUE_CAPACITY: usize = 1024;
-/// The bytes that a peer may send at once, and that the receiver holds of its messages.
+/// The bytes that the receiver holds of a peer's messages.
 const BUDGET_SIZE: usize = 16 << 20;
-/// The byte rate counts every message as this large at least.
-const MIN_PACED_SIZE: usize = 8 << 10;
 /// A smaller message does not count as held.
 const MIN_HELD_SIZE: usize = 512;
 /// The bytes that TCP takes from the sender before the receiver has read them.
@@ -104,12 +105,12 @@ impl Connection {
         let (_, next) = self.in_flight.front().filter(|(arrival_time, _)| *arrival_time <= now)?;
         let (size, byte_rate) = (next.bytes.len(), get_peer_byte_rate(server_count));
         let to_duration = |size: usize| Duration::from_secs_f64(size as f64 / byte_rate as f64);
-        let paid_time = self.paid_time.max(now) + to_duration(size.max(MIN_PACED_SIZE));
+        let paid_time = self.paid_time.max(now) + to_duration(size.max(MIN_FRAME_COST_BYTES));
         let held_size = if size < MIN_HELD_SIZE { 0 } else { size as u32 };
         let permits = self.unheld_size.clone().try_acquire_many_owned(held_size).ok()?;
         let is_read = reader.is_running()
             && self.reader_idle_time <= now + STEP
-            && paid_time <= now + to_duration(BUDGET_SIZE)
+            && paid_time <= now + to_duration(BURST_BYTES)
             && self.read_limiter.take_token(next.channel, now);
         let (_, message) = self.in_flight.pop_front_if(|_| is_read)?;
         self.in_flight_size -= size;
