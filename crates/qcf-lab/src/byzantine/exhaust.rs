@@ -42,11 +42,11 @@ use super::{
 const PHASE_DURATION: Duration = Duration::from_secs(4);
 /// The share of a channel's messages that have the type of the phase. The rest have any type.
 const FOCUS_PROBABILITY: f64 = 0.75;
-/// 80% of the 2 MiB a second that a receiver drops before it disconnects their sender, divided among
-/// the large and the medium messages of three channels.
-const QUOTA_BYTES_PER_S: f64 = 0.8 * 2.0 * 1024.0 * 1024.0 / 6.0;
-/// Smaller messages together stay within the rest of that quota.
-const MIN_MEDIUM_SIZE: usize = 512;
+/// 90% of the 2 MiB a second that a receiver drops before it disconnects their sender, divided among
+/// the large and the small messages of the replica's three channels.
+const QUOTA_BYTES_PER_S: f64 = 0.9 * 2.0 * 1024.0 * 1024.0 / 6.0;
+/// A dropped message counts as at least this many bytes.
+const MIN_DROPPED_SIZE: usize = 4 << 10;
 /// Leaves room for the parts of a change or a link that are no addresses.
 const ADDRESS_LIST_SIZE: usize = MAX_CHANGE_SIZE - 8192;
 const MAX_REMEMBERED_VIEW_COUNT: usize = 256;
@@ -134,7 +134,8 @@ struct State {
 #[derive(Default)]
 struct Pacers {
     message_count: Pacer,
-    medium_bytes: Pacer,
+    /// The engine's channels have no limit on dropped bytes.
+    small_bytes: Pacer,
     large_bytes: Pacer,
     /// The large messages beyond the quota.
     excess_bytes: Pacer,
@@ -254,12 +255,12 @@ impl Behavior for Exhaust {
         let mut send_large = |channel, large, peers: &[PeerKey], pacer: &mut Pacer| {
             let encode = || builder.encode_large(large, builder.view + 4 * LOOKAHEAD_VIEW_COUNT);
             let message = state.large_messages.entry(large).or_insert_with(encode).clone();
-            pacer.charge(message.len() as f64);
+            pacer.charge(message.len().max(MIN_DROPPED_SIZE) as f64);
             server.send_lie(channel, peers, message);
         };
         for (&Workload { channel, small, large }, pacers) in WORKLOADS.iter().zip(&mut state.pacers)
         {
-            pacers.medium_bytes.refill(QUOTA_BYTES_PER_S);
+            pacers.small_bytes.refill(QUOTA_BYTES_PER_S);
             pacers.large_bytes.refill(QUOTA_BYTES_PER_S);
             pacers.excess_bytes.refill(excess_bytes_per_s);
             for _ in 0..pacers.message_count.take_count(Server::get_spare_message_rate(channel)) {
@@ -273,11 +274,11 @@ impl Behavior for Exhaust {
                     send_large(channel, large, &targets, &mut pacers.excess_bytes);
                 } else if let Some(message) = select_type(small, phase_index).and_then(encode_small)
                 {
-                    if message.len() >= MIN_MEDIUM_SIZE {
-                        if !pacers.medium_bytes.has_balance() {
+                    if !large.is_empty() {
+                        if !pacers.small_bytes.has_balance() {
                             continue;
                         }
-                        pacers.medium_bytes.charge(message.len() as f64);
+                        pacers.small_bytes.charge(message.len().max(MIN_DROPPED_SIZE) as f64);
                     }
                     server.send_lie(channel, &peers, message);
                 }
