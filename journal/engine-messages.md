@@ -43,7 +43,18 @@ By its source, the network library limits only the number of messages. Each may 
 
 We considered our own transport on the library's encrypted streams, and kept the library for its dialing and reconnection. A wrapper around its handshake adds the limits. A buffer carries the permits for its bytes, so that memory is counted until the last reader drops it, in whichever queue it waits.
 
-**Left.** The library refuses a peer's inbound connection while it dials that peer. If a peer's port accepts connections and never answers, the two did not connect in 60 s, although the other direction worked. Such a peer counts as down.
+The first read rate, 512 MiB a second divided by n, came from the cost of decryption alone. It let 13 peers send 1.4 Gbit/s, more than the link, and is now 96.
+
+### Dials that collide
+
+On 40 separate machines, the first receipt came 8.8 s after a restart of all, and the fence lifted after 3 to 6.5 s. With 13 liars it needs a response from every honest server, so the slowest of 351 connections decides. The library refuses a peer's connection while it dials that peer and for a cooldown afterwards. A handshake takes 2.5 round trips, so most pairs refused each other repeatedly. No local test showed it, because the lab delays messages above the transport.
+
+| 27 peer networks in one process, behind proxies with a 100 ms round trip; three runs | Median server connected to all | Last |
+|---|---|---|
+| Both sides dial, with a cooldown of 500 ms | 7.6 to 7.9 s | 11.5 to 17.3 s |
+| The lower key dials, with a cooldown of 250 ms | 2.0 to 2.2 s | 2.2 to 2.4 s |
+
+Starting the 27 took 1.7 s of each figure. The two changes were not measured apart. Dialing in one direction only would strand a pair of which one has an outdated address, so both dial for 0.4 s after every 2 s.
 
 ## Consecutive faulty leaders
 

@@ -3,7 +3,9 @@
 //! The engine panics on a damaged header, and takes a damaged page for a write that a crash
 //! interrupted: it truncates the page, and could then contradict a vote that it has sent. So a
 //! header is rewritten, one flipped bit in a page is corrected by the page's checksums, and the view
-//! of any other damaged page is recorded as one in which this server never signs again.
+//! of any other damaged page is recorded as one in which this server never signs again. A page that
+//! a power loss tore is left to the engine: its last write was never synced, so its vote was never
+//! sent.
 //!
 //! The journal has a directory for each epoch and a file for each view. A file is a constant header
 //! and then pages. A page ends with two (length, CRC-32C of that prefix) slots, which the engine's
@@ -20,6 +22,8 @@ use commonware_cryptography::Crc32;
 
 /// The size of the header and of each page.
 const PAGE_SIZE: usize = 4096;
+/// What a disk writes atomically.
+const SECTOR_SIZE: usize = 512;
 const SLOT_SIZE: usize = 6;
 pub(crate) const PAGE_PAYLOAD_SIZE: usize = PAGE_SIZE - 2 * SLOT_SIZE;
 /// The magic, the layout version and the blob version. Their checksum and zeros follow.
@@ -100,7 +104,7 @@ fn inspect_files(directory: &Path) -> Result<Vec<(Damage, Vec<u8>)>, JournalErro
     Ok(damaged)
 }
 
-/// Returns whether every page is intact after the corrections.
+/// Returns whether no page has lost a synced write, after the corrections.
 fn correct_file(content: &mut Vec<u8>) -> bool {
     // The engine completes a header whose creation was interrupted, and then holds no vote either.
     if content.is_empty() {
@@ -110,8 +114,12 @@ fn correct_file(content: &mut Vec<u8>) -> bool {
     header.resize(PAGE_SIZE, 0);
     content.splice(..PAGE_SIZE.min(content.len()), header);
     let (pages, partial_page) = content[PAGE_SIZE..].as_chunks_mut();
-    let lost_count = pages.iter_mut().map(correct_page).filter(|is_intact| !is_intact).count();
-    lost_count == 0 && partial_page.iter().all(|&byte| byte == 0)
+    let lost_count = pages
+        .iter_mut()
+        .map(|page| correct_page(page) || is_page_torn(page))
+        .filter(|is_kept| !is_kept)
+        .count();
+    lost_count == 0 && is_zero(partial_page)
 }
 
 /// Returns whether `page` is intact, after flipping one bit if that makes it so. CRC-32C tells any
@@ -136,10 +144,36 @@ fn correct_page(page: &mut [u8; PAGE_SIZE]) -> bool {
 /// An unused slot is all zeros, which is also the size and the checksum of an empty prefix. A page
 /// with two unused slots was never written, and so holds only zeros.
 fn is_page_intact(page: &[u8; PAGE_SIZE]) -> bool {
-    let payload = &page[..PAGE_PAYLOAD_SIZE];
-    let is_valid = |(size, checksum)| payload.get(..size).map(Crc32::checksum) == Some(checksum);
-    list_slots(page).all(is_valid)
-        && (list_slots(page).any(|(size, _)| size > 0) || payload.iter().all(|&byte| byte == 0))
+    list_slots(page).all(|slot| is_slot_valid(page, slot))
+        && (list_slots(page).any(|(size, _)| size > 0) || is_zero(page))
+}
+
+/// Returns whether some sectors of `page` hold its last write and others what they held before. A
+/// write keeps the payload and the slot of the one before, and fills zeros with its own payload.
+fn is_page_torn(page: &[u8; PAGE_SIZE]) -> bool {
+    let mut slots: Vec<_> = list_slots(page).collect();
+    slots.sort_unstable();
+    let (old_size, new_size) = (slots[0].0, slots[1].0);
+    let to_appended_part =
+        |start: usize| page.get(old_size.max(start)..new_size.min(start + SECTOR_SIZE));
+    let parts = (0..PAGE_SIZE).step_by(SECTOR_SIZE).filter_map(to_appended_part);
+    let (missing, written): (Vec<_>, Vec<_>) =
+        parts.filter(|part| !part.is_empty()).partition(|part| is_zero(part));
+    // A written part that ends in padding shows that `new_size` itself is damaged.
+    let lacks_payload = is_slot_valid(page, slots[0])
+        && new_size <= PAGE_PAYLOAD_SIZE
+        && !missing.is_empty()
+        && !written.iter().any(|part| part.ends_with(&[0; 32]));
+    let lacks_first_slot = is_zero(&page[PAGE_SIZE - SECTOR_SIZE..]);
+    lacks_payload || lacks_first_slot
+}
+
+fn is_slot_valid(page: &[u8; PAGE_SIZE], (size, checksum): (usize, u32)) -> bool {
+    page[..PAGE_PAYLOAD_SIZE].get(..size).map(Crc32::checksum) == Some(checksum)
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
 }
 
 fn list_slots(page: &[u8; PAGE_SIZE]) -> impl Iterator<Item = (usize, u32)> {

@@ -66,6 +66,36 @@ fn engine_never_contradicts_a_vote_in_a_damaged_page() {
 }
 
 #[test]
+fn page_that_a_power_loss_tore_costs_no_view() {
+    let directory = tempfile::tempdir().unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    let path = get_journal_file(directory.path());
+    let original = fs::read(&path).unwrap();
+    // The notarize vote wrote the first slot, and the nullify vote the second.
+    let slot_offsets = [2 * PAGE_SIZE - 12, 2 * PAGE_SIZE - 6];
+    let [old_end, new_end] = slot_offsets.map(|offset| {
+        PAGE_SIZE + usize::from(u16::from_be_bytes([original[offset], original[offset + 1]]))
+    });
+    // The bytes that did not reach the disk, and the later votes.
+    let cases = [
+        (old_end..new_end, vec![VoteSubject::Nullify]),
+        (slot_offsets[1]..2 * PAGE_SIZE, vec![VoteSubject::Nullify]),
+        (slot_offsets[0]..2 * PAGE_SIZE, vec![notarize(2), VoteSubject::Nullify]),
+    ];
+    for (unwritten, expected) in cases {
+        fs::write(&path, &original).unwrap();
+        damage_file(&path, |content| content[unwritten.clone()].fill(0));
+        assert_eq!(repair_damage(directory.path()).unwrap(), [], "{unwritten:?}");
+        assert_eq!(run_engine(directory.path(), 2), Ok(expected), "{unwritten:?}");
+    }
+
+    // A damaged size also claims sectors of zeros.
+    fs::write(&path, &original).unwrap();
+    damage_file(&path, |content| content[slot_offsets[1]] ^= 0b110);
+    assert!(!find_damage(directory.path()).unwrap()[0].is_correctable);
+}
+
+#[test]
 fn storage_failure_is_reported_and_no_vote_is_sent() {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("v1-epoch-0"), "not a directory").unwrap();
