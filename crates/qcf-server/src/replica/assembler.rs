@@ -22,9 +22,9 @@ pub const LOOKAHEAD_VIEW_COUNT: u64 = 8;
 
 #[derive(Default)]
 pub struct ProposalAssembler {
-    /// The views whose leader has sent a proposal, each with the records of it that this server
-    /// held before it asked for any.
-    views: BTreeMap<u64, RecordCounts>,
+    /// The views whose leader has sent a proposal, each with its digest and the records of it that
+    /// this server held before it asked for any. Work counts as held only if it was verified.
+    views: BTreeMap<u64, (Option<Digest>, RecordCounts)>,
     /// By view.
     incomplete: BTreeMap<u64, Assembly>,
 }
@@ -49,13 +49,17 @@ struct Assembly {
 impl RecordCounts {
     pub fn count_block(block: &Block) -> Self {
         let mut counts = Self::default();
-        block.body.submissions.iter().for_each(|submission| counts.add_record(submission));
+        block
+            .body
+            .submissions
+            .iter()
+            .for_each(|submission| counts.add_record(submission.work.is_some()));
         counts
     }
 
-    fn add_record(&mut self, submission: &Submission) {
+    fn add_record(&mut self, is_paid: bool) {
         self.record_count += 1;
-        self.paid_record_count += usize::from(submission.work.is_some());
+        self.paid_record_count += usize::from(is_paid);
     }
 }
 
@@ -78,14 +82,15 @@ impl ProposalAssembler {
 
     /// Returns nothing for a block that this server proposed or fetched, since that shows nothing
     /// about the voters' mempools.
-    pub fn get_held_counts(&self, view: u64) -> RecordCounts {
-        self.views.get(&view).copied().unwrap_or_default()
+    pub fn get_held_counts(&self, view: u64, digest: &Digest) -> RecordCounts {
+        let proposal = self.views.get(&view).filter(|(proposed, _)| *proposed == Some(*digest));
+        proposal.map(|(_, held)| *held).unwrap_or_default()
     }
 
     /// Counts every record of `block` as held, for a network whose leaders send whole blocks.
     pub fn count_whole_block(&mut self, block: &Block) {
         if let Some(held) = self.views.get_mut(&block.header.view) {
-            *held = RecordCounts::count_block(block);
+            *held = (Some(block.header.compute_digest()), RecordCounts::count_block(block));
         }
     }
 
@@ -96,22 +101,24 @@ impl ProposalAssembler {
         compact: Box<CompactBlock>,
         mempool: &Mempool,
     ) -> Option<Arc<Block>> {
-        let view = compact.header.view;
-        let held = self.views.get_mut(&view)?;
+        let (view, digest) = (compact.header.view, compact.header.compute_digest());
+        let (proposed, held) = self.views.get_mut(&view)?;
+        *proposed = Some(digest);
         costs::record_records(compact.records.len());
         let mut missing = HashMap::new();
         let mut submissions = Vec::with_capacity(compact.records.len());
         for (index, &(key, work)) in (0..).zip(&compact.records) {
             let submission = mempool.find_submission(&key).map(|held| Submission { work, ..*held });
             match &submission {
-                Some(submission) => held.add_record(submission),
+                Some(submission) => {
+                    held.add_record(work.is_some() && mempool.is_work_verified(&key, submission))
+                }
                 // A block that holds a record twice is invalid.
                 None if missing.insert(key, index).is_some() => return None,
                 None => {}
             }
             submissions.push(submission);
         }
-        let digest = compact.header.compute_digest();
         let assembly = Assembly { digest, compact, submissions, missing, is_requested: false };
         self.incomplete.insert(view, assembly);
         self.take_complete_blocks().pop()
@@ -121,12 +128,15 @@ impl ProposalAssembler {
     pub fn offer_records(&mut self, candidates: &[Candidate]) -> Vec<Arc<Block>> {
         costs::record_table_accesses(self.incomplete.len() * candidates.len());
         for (view, assembly) in &mut self.incomplete {
-            let held = self.views.get_mut(view).expect("an incomplete proposal's view is claimed");
+            let (_, held) =
+                self.views.get_mut(view).expect("an incomplete proposal's view is claimed");
             let is_requested = assembly.is_requested;
             for candidate in candidates {
                 if let Some(submission) = assembly.fill_record(candidate).filter(|_| !is_requested)
                 {
-                    held.add_record(submission);
+                    let is_verified =
+                        *submission == candidate.submission && candidate.is_verified(0);
+                    held.add_record(submission.work.is_some() && is_verified);
                 }
             }
         }
@@ -221,9 +231,19 @@ mod tests {
         assert_eq!(assembler.request_missing_records(&digest), None);
         assert_eq!(offer_record(&mut assembler, &submissions[2]), std::slice::from_ref(&block));
         assert_eq!(
-            assembler.get_held_counts(1),
-            RecordCounts { record_count: 3, paid_record_count: 3 }
+            assembler.get_held_counts(1, &digest),
+            RecordCounts { record_count: 3, paid_record_count: 0 }
         );
+    }
+
+    #[test]
+    fn only_verified_work_of_the_proposed_block_counts_as_held() {
+        let (block, mut assembler) = start_assembly(3, 1);
+        offer_record(&mut assembler, &block.body.submissions[1]);
+        assembler.offer_records(&[verify_submission(block.body.submissions[2].clone())]);
+        let held = assembler.get_held_counts(1, &block.header.compute_digest());
+        assert_eq!(held, RecordCounts { record_count: 3, paid_record_count: 1 });
+        assert_eq!(assembler.get_held_counts(1, &block.header.parent), RecordCounts::default());
     }
 
     #[test]

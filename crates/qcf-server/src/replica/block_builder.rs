@@ -12,7 +12,6 @@ use super::{
     costs,
     engine_supervisor::ProposalRequest,
     epoch::Epoch,
-    mempool::Entry,
     pending_pool::PendingPool,
     time::{Time, to_ms},
 };
@@ -26,6 +25,9 @@ const MIN_RECORD_LIMIT: usize = 512;
 /// The CPU time for the work that a block may hold beyond what the voters have recently held. A
 /// voter that lacks these records verifies them within the view.
 const UNPROVEN_WORK_COST: Duration = Duration::from_millis(25);
+/// The CPU time for all the work of a block. A voter that lacks all of it verifies it on two
+/// workers in half this time, and a server that verifies gossip on one could not keep up with more.
+const MAX_WORK_COST: Duration = Duration::from_millis(250);
 
 pub struct BlockBuilder {
     hooks: Arc<dyn Hooks>,
@@ -47,11 +49,10 @@ pub enum BuilderAction {
 
 impl BlockBuilder {
     pub fn new(hooks: Arc<dyn Hooks>) -> Self {
-        let paid_count = UNPROVEN_WORK_COST.div_duration_f64(Work::VERIFICATION_COST) as usize;
         Self {
             hooks,
             record_limiter: BlockSizeLimiter::new(MIN_RECORD_LIMIT),
-            paid_record_limiter: BlockSizeLimiter::new(paid_count),
+            paid_record_limiter: BlockSizeLimiter::new(count_verifications(UNPROVEN_WORK_COST)),
         }
     }
 
@@ -135,9 +136,11 @@ impl BlockBuilder {
         let view_gap = view.saturating_sub(committed_view);
         let record_limit = self.record_limiter.get_record_limit(view_gap, MIN_RECORD_LIMIT);
         // The oldest record of each origin always fits.
-        let mut paid_capacity =
-            self.paid_record_limiter.get_record_limit(view_gap, epoch.get_server_count());
-        for Entry { candidate, .. } in pending.mempool.list_entries() {
+        let mut paid_capacity = self
+            .paid_record_limiter
+            .get_record_limit(view_gap, epoch.get_server_count())
+            .min(count_verifications(MAX_WORK_COST));
+        for candidate in pending.list_proposable_records() {
             let (submission, key) = (&candidate.submission, candidate.get_key());
             if body.submissions.len() == record_limit {
                 break;
@@ -161,6 +164,11 @@ impl BlockBuilder {
         costs::record_records(body.submissions.len());
         executor.build_block(body)
     }
+}
+
+/// Returns the number of records whose work takes `cpu_time` to verify.
+fn count_verifications(cpu_time: Duration) -> usize {
+    cpu_time.div_duration_f64(Work::VERIFICATION_COST) as usize
 }
 
 #[cfg(test)]
@@ -266,6 +274,16 @@ mod tests {
         assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 25 + 10);
         scenario.request.slot.view = 20;
         assert_eq!(scenario.build_block().body.submissions.len(), 4 + 10);
+    }
+
+    #[test]
+    fn no_history_lets_a_block_hold_more_work_than_a_voter_verifies_within_a_view() {
+        let mut scenario = Scenario::with_empty_parent();
+        let counts = RecordCounts { record_count: 8192, paid_record_count: 8192 };
+        (0..100).for_each(|_| scenario.builder.record_commit(counts, counts));
+        scenario.add_records(1000, Some(TRIVIAL_WORK));
+        let record_count = scenario.build_block().body.submissions.len();
+        assert!(Work::VERIFICATION_COST * record_count as u32 <= MAX_WORK_COST, "{record_count}");
     }
 
     #[test]

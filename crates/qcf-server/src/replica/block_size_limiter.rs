@@ -25,9 +25,12 @@ impl BlockSizeLimiter {
     }
 
     /// This server held `held_count` of the `total_count` records of a committed block without
-    /// fetching them.
+    /// fetching them. A faulty leader chooses both counts for its own block, so one commit raises
+    /// the limit no more than an honest leader's can.
     pub fn record_commit(&mut self, total_count: usize, held_count: usize) {
-        let net_count = held_count.saturating_sub(total_count.saturating_sub(held_count));
+        let held_count = held_count.min(total_count);
+        let net_count = (held_count.saturating_sub(total_count - held_count))
+            .min(self.get_record_limit(USUAL_VIEW_GAP, 0));
         self.proven_record_count = net_count.max(self.proven_record_count * 7 / 8);
     }
 
@@ -56,6 +59,15 @@ mod tests {
             [2, 3, 4, 100].map(|gap| limiter.get_record_limit(gap, 512)),
             [8192, 5376, 2688, 512]
         );
+    }
+
+    #[test]
+    fn one_block_of_a_faulty_leader_raises_the_limit_by_one_step_at_most() {
+        for (total_count, expected) in [(0, 512), (MAX_BLOCK_RECORD_COUNT, 640 + 512)] {
+            let mut limiter = BlockSizeLimiter::new(512);
+            limiter.record_commit(total_count, MAX_BLOCK_RECORD_COUNT);
+            assert_eq!(limiter.get_record_limit(2, 512), expected);
+        }
     }
 
     #[test]

@@ -11,7 +11,9 @@ const MESSAGE_COST: Duration = Duration::from_micros(8);
 /// Handing one item to a worker thread and taking its result.
 const JOB_COST: Duration = Duration::from_micros(30);
 /// Copying one record and entering it in the tables of the mempool or a ledger.
-pub const RECORD_COST: Duration = Duration::from_nanos(600);
+const RECORD_COST: Duration = Duration::from_nanos(600);
+/// A little less than one gossiped record costs with its transport, decoding and hashes.
+pub const GOSSIP_REFUND: Duration = Duration::from_nanos(1400);
 /// One lookup in a table that may exceed the CPU's caches.
 const TABLE_ACCESS_COST: Duration = Duration::from_nanos(100);
 /// The reads for the proof and the records of one page, from the page cache.

@@ -13,6 +13,7 @@ use super::{
     Completion, Replica,
     admission::{Expectations, Item, Lane, MessageKind, Verdict, Violation},
     assembler::{LOOKAHEAD_VIEW_COUNT, ProposalAssembler},
+    block_fetcher::Holders,
     chain::Chain,
     costs,
     disk::run_blocking,
@@ -219,7 +220,7 @@ impl<E: Runtime> Replica<E> {
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
         let mut paid = Vec::new();
         for candidate in candidates {
-            self.pending.mempool.promote_entry(&candidate.get_key(), peer, self.time.now_ms);
+            self.pending.observe_peer_record(peer, &candidate, &self.time);
             if candidate.submission.work.is_none() {
                 self.pending.accept_peer_record(peer, candidate, view);
             } else if self.pending.admits_peer_record(peer, &candidate, view) {
@@ -276,7 +277,7 @@ impl<E: Runtime> Replica<E> {
         match checked {
             Checked::Nothing => {}
             Checked::Violation(violation) => self.block_peer(peer, violation),
-            Checked::Proposal(message) => self.receive_proposal(message),
+            Checked::Proposal(message) => self.receive_proposal(peer, message),
             Checked::Response(pending, response) => self.receive_response(peer, pending, response),
             Checked::Records { verified, has_invalid_work } => {
                 let blocks = self.assembler.offer_records(&verified);
@@ -296,7 +297,7 @@ impl<E: Runtime> Replica<E> {
         Ok(())
     }
 
-    fn receive_proposal(&mut self, message: ProposalMessage) {
+    fn receive_proposal(&mut self, leader: PeerKey, message: ProposalMessage) {
         let block = match message {
             ProposalMessage::Whole(block) if block.header.epoch == self.epoch.number => {
                 if self.tuning.dissemination == Dissemination::WholeBlocks {
@@ -305,7 +306,13 @@ impl<E: Runtime> Replica<E> {
                 Some(block)
             }
             ProposalMessage::Compact(compact) if compact.header.epoch == self.epoch.number => {
-                self.assembler.insert_proposal(compact, &self.pending.mempool)
+                let (digest, view) = (compact.header.compute_digest(), compact.header.view);
+                let block = self.assembler.insert_proposal(compact, &self.pending.mempool);
+                // The engine asks only after the leader's vote, which waits for two syncs there.
+                if block.is_none() && view == self.supervisor.get_view() {
+                    self.fetcher.request_block(digest, Holders::Proposer(leader), &self.time);
+                }
+                block
             }
             _ => None,
         };

@@ -105,6 +105,10 @@ impl Candidate {
 }
 
 impl Entry {
+    pub fn get_origin(&self) -> Option<PeerKey> {
+        self.origin
+    }
+
     pub fn is_own(&self) -> bool {
         self.origin.is_none()
     }
@@ -164,6 +168,12 @@ impl Mempool {
         self.get_entry(key).is_some_and(|entry| entry.candidate.submission == *submission)
     }
 
+    /// Returns whether `peer` has more records here than an honest server has waiting, with those
+    /// of a block that it has committed first.
+    pub fn has_excess_records(&self, peer: PeerKey) -> bool {
+        self.get_counts(Some(peer)).all >= MAX_OWN_RECORD_COUNT * 3 / 2
+    }
+
     pub fn has_capacity(&self, origin: Option<PeerKey>) -> bool {
         self.get_counts(origin).all < origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
     }
@@ -200,7 +210,16 @@ impl Mempool {
                 && entry.origin != Some(peer)
                 && 2 * self.get_counts(Some(peer)).all < entry.initial_rank
         });
-        if is_promoted && let Some((_, entry)) = self.remove(key) {
+        if is_promoted {
+            self.move_entry(key, peer, now_ms);
+        }
+    }
+
+    /// Makes the record with `key` the latest entry of `peer`, if that has capacity.
+    pub fn move_entry(&mut self, key: &RecordKey, peer: PeerKey, now_ms: u64) {
+        if self.has_capacity(Some(peer))
+            && let Some((_, entry)) = self.remove(key)
+        {
             self.append_entry(entry, Some(peer), now_ms);
         }
     }
@@ -241,7 +260,7 @@ impl Mempool {
     /// cost.
     pub fn evict_entries(
         &mut self,
-        get_outcome: impl Fn(&Entry) -> Option<Result<u64, Rejection>>,
+        mut get_outcome: impl FnMut(&Entry) -> Option<Result<u64, Rejection>>,
     ) {
         let mut remaining = self.entries.range(self.scan_sequence..).map(|(sequence, _)| *sequence);
         let mut sequences: Vec<_> = remaining.by_ref().take(EVICTION_SCAN_COUNT).collect();

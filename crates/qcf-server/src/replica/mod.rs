@@ -22,6 +22,7 @@ mod engine_supervisor;
 mod epoch;
 mod fence;
 mod finalizer;
+mod flood_detector;
 mod gossip;
 mod handle;
 mod handover;

@@ -9,7 +9,8 @@ use qcf_protocol::{Change, Rejection, Submission, constants::MAX_CLOCK_LEAD_MS};
 use super::{
     chain::Chain,
     epoch::Epoch,
-    mempool::{Candidate, Mempool, PositionReply},
+    flood_detector::FloodDetector,
+    mempool::{Candidate, Entry, Mempool, PositionReply},
     nonces::NoncePool,
     time::{RoundTrips, Time},
 };
@@ -34,6 +35,7 @@ pub struct PendingPool {
     change: Option<Box<Change>>,
     /// Of the last [`MAX_UNPAID_COMMIT_COUNT`] blocks, oldest first.
     commit_times_ms: VecDeque<u64>,
+    flood_detector: FloodDetector,
 }
 
 /// What a record is checked against.
@@ -80,6 +82,30 @@ impl PendingPool {
             self.mempool.insert(candidate, None, view.time.now_ms);
         }
         self.mempool.add_waiter(&key, reply);
+    }
+
+    /// Notes that `peer` has gossiped `candidate`, before any check. If another peer did so first,
+    /// the record may move to the queue of `peer`.
+    pub fn observe_peer_record(&mut self, peer: PeerKey, candidate: &Candidate, time: &Time) {
+        let (key, detector) = (candidate.get_key(), &mut self.flood_detector);
+        match self.mempool.get_entry(&key).map(Entry::get_origin) {
+            None if self.mempool.has_excess_records(peer) => detector.record_waste(peer, time),
+            Some(Some(_)) if detector.is_flooder(&peer) => {}
+            Some(Some(origin)) if detector.is_flooder(&origin) => {
+                self.mempool.move_entry(&key, peer, time.now_ms)
+            }
+            Some(Some(_)) => self.mempool.promote_entry(&key, peer, time.now_ms),
+            None | Some(None) => {}
+        }
+    }
+
+    /// Returns the records for a block, in the order in which it takes them.
+    pub fn list_proposable_records(&self) -> impl Iterator<Item = &Candidate> {
+        let is_flooded = |entry: &Entry| {
+            entry.get_origin().is_some_and(|origin| self.flood_detector.is_flooder(&origin))
+        };
+        let entries = self.mempool.list_entries().into_iter();
+        entries.filter(move |entry| !is_flooded(entry)).map(|entry| &entry.candidate)
     }
 
     /// Returns whether `candidate` from `peer` would enter the mempool if its work is valid.
@@ -145,21 +171,29 @@ impl PendingPool {
         let nth_commit_ms = self.commit_times_ms.iter().nth_back(MAX_UNPAID_COMMIT_COUNT - 1);
         self.mempool.evict_entries(|entry| {
             let Submission { log, record, work } = &entry.candidate.submission;
-            if entry.arrival_ms >= oldest_unpaid_ms {
+            let has_missed_blocks = Some(&entry.arrival_ms) < nth_commit_ms;
+            let outcome = if entry.arrival_ms >= oldest_unpaid_ms {
                 None
             } else if let Some(position) = view.find_position(&entry.candidate) {
                 Some(Ok(position))
             } else if record.is_expired(ledger.time_ms) {
                 Some(Err(Rejection::Expired))
             } else if work.is_none()
-                && Some(&entry.arrival_ms) < nth_commit_ms
+                && has_missed_blocks
                 && !ledger.has_allowance(parameters, *log, ledger.time_ms, 1, 1)
             {
                 Some(Err(Rejection::WorkRequired))
             } else {
                 (entry.arrival_ms < oldest_ms).then_some(Err(Rejection::NoQuorum))
+            };
+            if let (Some(Err(_)), Some(peer), true) =
+                (outcome, entry.get_origin(), has_missed_blocks)
+            {
+                self.flood_detector.record_waste(peer, view.time);
             }
+            outcome
         });
+        self.flood_detector.update_flooders(view.epoch.get_fault_limit(), view.time);
         self.nonces.remove_abandoned(view.time.subtract(MAX_NONCE_ROOT_AGE));
     }
 
@@ -303,6 +337,41 @@ mod tests {
         }
         pool.evict_stale_items(fixture.get_view());
         assert_eq!(outcome.try_recv(), Ok(Err(Rejection::WorkRequired)));
+    }
+
+    #[test]
+    fn no_record_of_a_flooder_is_proposed_unless_another_peer_sends_it_too() {
+        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        let (flood, honest) =
+            (fixture.create_submissions(2000, None), fixture.create_submissions(1024, None));
+        let receive_records = |pool: &mut PendingPool, index, submissions: &[Submission]| {
+            for candidate in submissions.iter().cloned().map(Candidate::new) {
+                pool.observe_peer_record(fixture.get_key(index), &candidate, &fixture.time);
+                pool.accept_peer_record(fixture.get_key(index), candidate, fixture.get_view());
+            }
+            pool.evict_stale_items(fixture.get_view());
+            pool.list_proposable_records().count()
+        };
+        assert_eq!(receive_records(&mut pool, 1, &honest), 1024);
+        assert_eq!(receive_records(&mut pool, 2, &flood), 1024);
+        assert_eq!(receive_records(&mut pool, 1, &flood[..1]), 1025);
+        assert_eq!(receive_records(&mut pool, 2, &honest), 1025);
+    }
+
+    #[test]
+    fn evictions_mark_a_flooder_only_if_blocks_were_committed_meanwhile() {
+        for (commit_count, expected_count) in [(0, 1), (MAX_UNPAID_COMMIT_COUNT, 0)] {
+            let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+            let peer = fixture.get_key(1);
+            (0..1000).for_each(|_| {
+                pool.accept_peer_record(peer, fixture.create_candidate(None), fixture.get_view())
+            });
+            fixture.advance_time(10_001);
+            (0..commit_count).for_each(|_| pool.record_commit(&fixture.time));
+            pool.evict_stale_items(fixture.get_view());
+            pool.accept_peer_record(peer, fixture.create_candidate(None), fixture.get_view());
+            assert_eq!(pool.list_proposable_records().count(), expected_count);
+        }
     }
 
     #[test]

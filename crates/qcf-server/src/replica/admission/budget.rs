@@ -29,6 +29,12 @@ impl Budget {
         self.update_ms = now_ms;
     }
 
+    /// Returns the debt, and makes it independent of `rate`, which is about to change.
+    pub fn settle_debt(&mut self, rate: Rate, now_ms: u64) -> u64 {
+        self.charge(rate, 0, now_ms);
+        self.debt
+    }
+
     pub fn refund(&mut self, amount: u64) {
         self.debt = self.debt.saturating_sub(amount);
     }

@@ -14,14 +14,14 @@ use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound, PeerKey};
 use qcf_protocol::{ServerIndex, constants::PROTOCOL_VERSION};
 
-use self::{
-    budget::{Budget, Rate},
-    kind::Subject,
-    lane::{Dropped, FairQueue},
-};
 pub use self::{
+    budget::{Budget, Rate},
     kind::MessageKind,
     lane::{Lane, LaneLimits},
+};
+use self::{
+    kind::Subject,
+    lane::{Dropped, FairQueue},
 };
 use super::{
     epoch::Epoch,
@@ -36,16 +36,24 @@ const IGNORE_DURATION: RoundTrips = RoundTrips(100.0);
 /// A peer that sent a message this recently counts as connected.
 const CONNECTED_DURATION: RoundTrips = RoundTrips(20.0);
 
-/// The bytes of responses, divided among the peers. At 40 servers, 26 of them refill a server with
-/// 600 MB in about 5 s.
-const RESPONSE_SIZE_PER_S: u64 = 192 << 20;
+/// The bytes of responses that this server sends, divided among the peers that are asking now: a
+/// tenth of a link of 1 Gbit/s. A state transfer draws on every server, so it needs little of each.
+const RESPONSE_SIZE_PER_S: u64 = 12 << 20;
+/// Divided among the servers, it limits what one peer gets from each. At 40 servers, 26 of them
+/// refill a server with 600 MB in about 5 s.
+const TRANSFER_SIZE_PER_S: u64 = 192 << 20;
 /// Limits one peer's part in a small roster.
 const MAX_PEER_RESPONSE_SIZE_PER_S: u64 = 8 << 20;
-const RESPONSE_BURST_S: u64 = 4;
+/// A peer's burst is 1 s of its rate, and at least this.
+const MIN_RESPONSE_BURST: u64 = 1 << 20;
+/// A peer with less debt, such as a voter that has fetched some records, does not count as asking.
+const MIN_ASKING_DEBT: u64 = MIN_RESPONSE_BURST / 4;
 /// The bytes of one peer that may be dropped, each of which was received and decrypted first. The
-/// rate is twice the most that a server can gossip, and the burst holds what it queues for a peer
+/// rate is twice the most that a server can gossip at a round trip of 100 ms, and the burst holds what it queues for a peer
 /// that is paused.
 const DROPPED_SIZE_RATE: Rate = Rate { amount_per_s: 2 << 20, burst: 32 << 20 };
+/// Receiving any message costs about as much as receiving this many bytes.
+const MIN_DROPPED_SIZE: usize = 4 << 10;
 
 /// One crashed leader ends two views before the next finalization.
 const SHEDDING_VIEW_COUNT: u64 = 3;
@@ -93,7 +101,7 @@ pub enum Violation {
     Malformed(Channel),
     #[error("a message of kind {kind:?} has {size} bytes; the limit is {}", kind.get_size_limit())]
     Oversized { kind: MessageKind, size: usize },
-    #[error("more than {} bytes a second of its messages were of no use", DROPPED_SIZE_RATE.amount_per_s)]
+    #[error("more of its messages were of no use than an honest server can send")]
     Flooding,
     #[error("a checkpoint is forged")]
     ForgedCheckpoint,
@@ -138,7 +146,7 @@ impl Default for Admission {
         Self {
             accounts: HashMap::new(),
             lanes: Lane::ALL.map(|lane| FairQueue::new(lane.get_limits())),
-            response_rate: Rate { amount_per_s: 0, burst: 0 },
+            response_rate: Rate { amount_per_s: 0, burst: MIN_RESPONSE_BURST },
             server_count: 0,
             failed_view_count: 0,
             shedding_until_ms: None,
@@ -160,7 +168,7 @@ impl Admission {
             lane.retain_peers(|peer| self.accounts.contains_key(peer));
         }
         self.server_count = epoch.get_server_count();
-        self.update_rates();
+        self.update_lane_rates();
     }
 
     /// `failed_view_count` views have ended since the last finalization. While it keeps reaching
@@ -174,7 +182,8 @@ impl Admission {
             self.shedding_until_ms = Some(time.add(SHEDDING_DURATION));
         }
         self.shedding_until_ms.take_if(|until_ms| *until_ms <= time.now_ms);
-        self.update_rates();
+        self.update_lane_rates();
+        self.divide_response_rate(time);
     }
 
     pub fn admit_message(
@@ -236,6 +245,9 @@ impl Admission {
     pub fn charge_response(&mut self, peer: &PeerKey, size: usize, time: &Time) {
         if let Some(account) = self.accounts.get_mut(peer) {
             account.response_budget.charge(self.response_rate, size as u64, time.now_ms);
+        }
+        if size as u64 >= MIN_ASKING_DEBT {
+            self.divide_response_rate(time);
         }
     }
 
@@ -308,23 +320,42 @@ impl Admission {
             .accounts
             .get_mut(peer)
             .filter(|account| account.blocked_until_ms <= time.now_ms)?;
-        account.dropped_budget.charge(DROPPED_SIZE_RATE, dropped.size as u64, time.now_ms);
-        let has_capacity = account.dropped_budget.has_capacity(DROPPED_SIZE_RATE, time.now_ms);
+        let size = dropped.size.max(dropped.item_count * MIN_DROPPED_SIZE);
+        // A server gossips faster when blocks come faster.
+        let speed_factor = (100 / to_ms(time.timeouts.round_trip).max(1)).max(1);
+        let amount_per_s = DROPPED_SIZE_RATE.amount_per_s * speed_factor;
+        let rate = Rate { amount_per_s, ..DROPPED_SIZE_RATE };
+        account.dropped_budget.charge(rate, size as u64, time.now_ms);
+        let has_capacity = account.dropped_budget.has_capacity(rate, time.now_ms);
         (!has_capacity).then_some(Verdict::Violation(Violation::Flooding))
     }
 
-    fn update_rates(&mut self) {
-        let divisor = if self.shedding_until_ms.is_some() { SHEDDING_DIVISOR } else { 1 };
+    fn update_lane_rates(&mut self) {
+        let divisor = self.get_divisor();
         for (lane, queue) in Lane::ALL.into_iter().zip(&mut self.lanes) {
             // A voter that lacks gossip must fetch it, which would make its views longer still.
             queue
                 .set_part_count(self.server_count * if lane == Lane::Gossip { 1 } else { divisor });
         }
-        let size_per_s =
-            (RESPONSE_SIZE_PER_S / self.server_count as u64).min(MAX_PEER_RESPONSE_SIZE_PER_S);
+    }
+
+    fn divide_response_rate(&mut self, time: &Time) {
+        let mut asking_count = 0;
+        for account in self.accounts.values_mut() {
+            // The time until now is credited at the old rate.
+            let debt = account.response_budget.settle_debt(self.response_rate, time.now_ms);
+            asking_count += u64::from(debt >= MIN_ASKING_DEBT);
+        }
+        let size_per_s = (RESPONSE_SIZE_PER_S / asking_count.max(1))
+            .min(TRANSFER_SIZE_PER_S / self.server_count as u64)
+            .min(MAX_PEER_RESPONSE_SIZE_PER_S);
         self.response_rate = Rate {
-            amount_per_s: size_per_s / divisor as u64,
-            burst: RESPONSE_BURST_S * size_per_s,
+            amount_per_s: size_per_s / self.get_divisor() as u64,
+            burst: size_per_s.max(MIN_RESPONSE_BURST),
         };
+    }
+
+    fn get_divisor(&self) -> usize {
+        if self.shedding_until_ms.is_some() { SHEDDING_DIVISOR } else { 1 }
     }
 }

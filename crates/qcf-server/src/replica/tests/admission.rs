@@ -262,8 +262,8 @@ fn a_peer_that_has_used_up_its_response_budget_is_refused() {
                 .await;
             sent_size += harness.sender.messages.lock().pop().unwrap().2.len();
         }
-        // 4 s of a fortieth of 192 MiB/s, and one block.
-        assert!((20_000_000..23_200_000).contains(&sent_size), "{sent_size}");
+        // Two blocks exceed the burst of 4.8 MiB.
+        assert!((5_700_000..5_900_000).contains(&sent_size), "{sent_size}");
     });
 }
 
@@ -328,6 +328,29 @@ fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
     };
     let [_with_burst, usual_ms, shedding_ms, _, recovered_ms] =
         [0, 2, 3, 3, 3].map(&mut measure_reads);
-    assert_eq!((usual_ms, recovered_ms), (60, 60));
-    assert!((14..=16).contains(&shedding_ms), "{shedding_ms}");
+    assert_eq!((usual_ms, recovered_ms), (40, 40));
+    assert!((9..=11).contains(&shedding_ms), "{shedding_ms}");
+}
+
+#[test]
+fn one_peer_gets_responses_at_the_rate_of_a_transfer_and_thirteen_share_a_tenth_of_the_link() {
+    const RESPONSE_SIZE: usize = 336_000;
+    for (peer_count, expected_mib_per_s) in [(1, 4..6), (13, 12..15)] {
+        let (mut fixture, mut admission) = (Fixture::new(40), Admission::default());
+        admission.set_peers(&fixture.epoch, []);
+        let mut sent_size = 0;
+        for _ in 0..400 {
+            fixture.advance_time(50);
+            admission.adjust_rates(0, &fixture.time);
+            for peer in (1..=peer_count).map(|index| fixture.get_key(index)) {
+                while admission.has_response_capacity(&peer, &fixture.time) {
+                    admission.charge_response(&peer, RESPONSE_SIZE, &fixture.time);
+                    sent_size += RESPONSE_SIZE;
+                }
+            }
+        }
+        let mib_per_s = (sent_size / 20) >> 20;
+        assert!(expected_mib_per_s.contains(&mib_per_s), "{mib_per_s} MiB/s to {peer_count} peers");
+        assert!(admission.has_response_capacity(&fixture.get_key(39), &fixture.time));
+    }
 }
