@@ -8,7 +8,11 @@ use std::{
 };
 
 use futures::FutureExt;
-use qcf_consensus::{Channel, leaders::LeaderSchedule, votes::decode_vote};
+use qcf_consensus::{
+    Channel,
+    leaders::{LeaderSchedule, Penalties},
+    votes::decode_vote,
+};
 use qcf_protocol::{Rejection, VoteSubject, testing::START_MS};
 use qcf_server::replica::messages::{ProposalMessage, decode_message};
 
@@ -71,10 +75,22 @@ fn resumed_servers_with_slow_disks_vote_without_working_through_the_missed_views
 #[test]
 fn servers_that_have_missed_a_penalty_block_no_honest_leader() {
     const PENALIZED_SERVER: usize = 0;
-    const LAGGING_SERVER: usize = 1;
     Setup::new(7).run(async |cluster| {
         cluster.check_convergence().await;
         cluster.run_for(1000).await;
+        // A lagging server would not know that it is the substitute, and so would not propose.
+        let seed = cluster.network.get_config().compute_digest();
+        let (schedule, no_penalties) =
+            (LeaderSchedule { seed, server_count: 7 }, Penalties::default());
+        let turns = (cluster.get_status(0).view..).filter(|&view| {
+            usize::from(schedule.get_leader(&no_penalties, view)) == PENALIZED_SERVER
+        });
+        let turns: Vec<_> = turns.take(4).collect();
+        let penalties = schedule.record_block(&no_penalties, turns[0] - 1, turns[0] + 1);
+        let is_substitute = |server| {
+            turns.iter().any(|&view| usize::from(schedule.get_leader(&penalties, view)) == server)
+        };
+        let lagging_server = (1..7).find(|&server| !is_substitute(server)).unwrap();
         // Both follow the notarizations and commit nothing, and the first loses one turn.
         let proposed_views = Arc::new(Mutex::new(BTreeSet::new()));
         let views = proposed_views.clone();
@@ -84,7 +100,7 @@ fn servers_that_have_missed_a_penalty_block_no_honest_leader() {
                 views.extend(decode_proposal_header(&message).map(|header| header.view));
             }
             let vote = decode_vote(&message.bytes).filter(|_| message.channel == Channel::Votes);
-            let is_lagging = [PENALIZED_SERVER, LAGGING_SERVER].contains(&message.recipient);
+            let is_lagging = [PENALIZED_SERVER, lagging_server].contains(&message.recipient);
             let is_dropped = match vote.map(|vote| (vote.view, vote.subject)) {
                 Some((view, VoteSubject::Notarize { .. })) => {
                     message.sender == PENALIZED_SERVER && views.first() == Some(&view)
