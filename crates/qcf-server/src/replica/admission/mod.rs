@@ -11,7 +11,7 @@ mod lane;
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use qcf_consensus::{BLOCK_DURATION, Channel, Inbound, PeerKey};
+use qcf_consensus::{BLOCK_DURATION, Channel, Inbound, PeerKey, p2p::get_peer_byte_rate};
 use qcf_protocol::{ServerIndex, constants::PROTOCOL_VERSION};
 
 pub use self::{
@@ -39,9 +39,6 @@ const CONNECTED_DURATION: RoundTrips = RoundTrips(20.0);
 /// The bytes of responses that this server sends, divided among the peers that are asking now: a
 /// tenth of a link of 1 Gbit/s. A state transfer draws on every server, so it needs little of each.
 const RESPONSE_SIZE_PER_S: u64 = 12 << 20;
-/// Divided among the servers, it limits what one peer gets from each. At 40 servers, 26 of them
-/// refill a server with 600 MB in about 5 s.
-const TRANSFER_SIZE_PER_S: u64 = 192 << 20;
 /// Limits one peer's part in a small roster.
 const MAX_PEER_RESPONSE_SIZE_PER_S: u64 = 8 << 20;
 /// A peer's burst is 1 s of its rate, and at least this.
@@ -346,8 +343,9 @@ impl Admission {
             let debt = account.response_budget.settle_debt(self.response_rate, time.now_ms);
             asking_count += u64::from(debt >= MIN_ASKING_DEBT);
         }
+        // Responses beyond what the peer reads would wait ahead of this server's votes.
         let size_per_s = (RESPONSE_SIZE_PER_S / asking_count.max(1))
-            .min(TRANSFER_SIZE_PER_S / self.server_count as u64)
+            .min(get_peer_byte_rate(self.server_count) as u64)
             .min(MAX_PEER_RESPONSE_SIZE_PER_S);
         self.response_rate = Rate {
             amount_per_s: size_per_s / self.get_divisor() as u64,

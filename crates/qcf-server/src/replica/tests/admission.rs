@@ -262,8 +262,8 @@ fn a_peer_that_has_used_up_its_response_budget_is_refused() {
                 .await;
             sent_size += harness.sender.messages.lock().pop().unwrap().2.len();
         }
-        // Two blocks exceed the burst of 4.8 MiB.
-        assert!((5_700_000..5_900_000).contains(&sent_size), "{sent_size}");
+        // One block exceeds the burst of 2.4 MiB.
+        assert!((2_800_000..3_000_000).contains(&sent_size), "{sent_size}");
     });
 }
 
@@ -335,7 +335,7 @@ fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
 #[test]
 fn one_peer_gets_responses_at_the_rate_of_a_transfer_and_thirteen_share_a_tenth_of_the_link() {
     const RESPONSE_SIZE: usize = 336_000;
-    for (peer_count, expected_mib_per_s) in [(1, 4..6), (13, 12..15)] {
+    for (peer_count, expected_mib_per_s) in [(1, 2..3), (13, 12..15)] {
         let (mut fixture, mut admission) = (Fixture::new(40), Admission::default());
         admission.set_peers(&fixture.epoch, []);
         let mut sent_size = 0;
