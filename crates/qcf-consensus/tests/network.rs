@@ -23,9 +23,11 @@ fn peer_can_make_a_server_hold_only_a_bounded_number_of_bytes_in_each_direction(
     run_test(async |fixture| {
         let [first, mut second] = fixture.start_connected_pair().await;
         // The rate of the channel admits all of these.
-        let message = Bytes::from(vec![7; 4 * MIB]);
+        let content: Arc<[u8]> = vec![7; 4 * MIB].into();
         for _ in 0..60 {
-            first.sender.send(Channel::Recovery, &[second.key], message.clone());
+            first.sender.send(Channel::Recovery, &[second.key], Bytes::from_owner(content.clone()));
+            let queued_count = Arc::strong_count(&content) - 1;
+            assert!(queued_count <= 4, "{queued_count} messages are queued");
             sleep(Duration::from_millis(10)).await;
         }
         let mut held = Vec::new();
@@ -34,14 +36,11 @@ fn peer_can_make_a_server_hold_only_a_bounded_number_of_bytes_in_each_direction(
         }
         assert!(timeout(QUIET_DURATION, second.inbound.next()).await.is_err(), "over 16 MiB held");
 
-        // What was queued arrives once the receiver frees its memory. The sender dropped the rest.
+        // What was queued arrives once the receiver frees its memory.
         drop(held);
         first.sender.send(Channel::Recovery, &[second.key], Bytes::from_static(b"."));
-        let mut queued_count = 0;
-        while second.inbound.next().await.unwrap().bytes.len() > 1 {
-            queued_count += 1;
-        }
-        assert!((1..=12).contains(&queued_count), "{queued_count} messages were queued");
+        assert_eq!(second.inbound.next().await.unwrap().bytes.len(), content.len());
+        while second.inbound.next().await.unwrap().bytes.len() > 1 {}
     });
 }
 
