@@ -33,7 +33,7 @@ A liar that gossips to the leader alone makes every voter fetch and verify those
 |---|---|
 | Propose only what a quorum has acknowledged | Not built. The 13 liars acknowledge, so 13 honest voters may still lack the records, and their votes are needed. It halves the bytes and adds half a round trip to every record. |
 | A reputation for each origin | Not built. The liar serves the next leaders well and starves one other voter, and no leader sees that. |
-| Skip an origin that has more records waiting than an honest one can | Not built. It stops only a liar that does not read the code. |
+| Leave out an origin whose gossip is mostly wasted | First rejected, because a liar can stay below any such threshold. Added after the run on 40 machines, below. |
 | **Bound what a voter may lack** | Chosen. One fetch on the critical path cannot be prevented, so it must be small and must succeed. |
 
 In 0.1 the fetch did not succeed: while it was in flight the voter evicted other records of the block, and the retry went to random peers. A proposal now copies its records when it arrives.
@@ -45,6 +45,20 @@ In 0.1 the fetch did not succeed: while it was in flight the voter evicted other
 | Records held | 399 ms | 3,836 |
 | **Held less fetched** | 288 ms | 2,387 |
 | Held less three times fetched | 291 ms | 1,902 |
+
+## The first run on 40 machines
+
+The simulation passed at 40 servers, and `hostile` on real machines missed badly: a gap of 3.8 s and a submit p99 of 7.3 s. The simulation has no link capacity and no kernel, and its servers idle at far less than the 0.75 core that a real one uses at peak load.
+
+- A view took 190 ms with 13 servers silent, and 330 to 450 ms as soon as voters had to fetch, although the CPU was half idle. Bounding the fetch was not enough, so a leader now leaves out up to f origins that waste more than 100 records a second. Muting them was the other option. It saves more CPU, but ends the evidence, so the flood returns at each expiry. A liar whose few exclusive records all get committed is still not caught.
+- Each honest server sent the liars 35 to 70 MB of responses a second, which the equal shares allowed. The share had been sized for one peer that transfers the state. Responses now have one pool of 12 MiB/s, divided among the peers that are asking, so a lone transfer keeps its rate.
+- 0.49 of a core for 13 peers was too much beside the network's own cost. It is now 0.27.
+
+A review by reading found that a faulty leader could raise every honest leader's limit: the held counts came from its proposal, whatever block was committed, and included work that nobody had verified. They now belong to one digest and count verified work only, one commit raises the limit by one step, and a block holds 250 ms of work at most.
+
+## Honest load
+
+In the simulation at 40 servers, one run each, no record was fetched or dropped at 14,000 records a second through all servers (p99 0.36 s) or at 4,000 a second through two (0.35 s), nor at 13 servers with 800 paid records a second through two (0.36 s). The first second, in which blocks grow, had a p99 of up to 0.46 s.
 
 ## More faults of this kind
 
