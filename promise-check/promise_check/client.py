@@ -1,0 +1,150 @@
+"""Runs `qcf` commands as a user does, and records each one."""
+
+import itertools
+import json
+import os
+import subprocess
+import sys
+import time
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from .record import Command, Json, RecordWriter
+from .socks_proxy import SocksProxy
+
+# Above the 8 minutes that docs/client.md allows a send.
+COMMAND_TIMEOUT_S = 500
+NOTE_PREFIX = "confidential-note-"
+ADDRESS_DOMAIN = "promise.example"
+ENVIRONMENT = {
+    name: value for name, value in os.environ.items() if not name.startswith("QCF_")
+}
+NOTE_NUMBERS = itertools.count()
+
+
+def run_command(
+    program: list[str],
+    name: str,
+    arguments: list[str],
+    profile: str = "the operator",
+    environment: dict[str, str] | None = None,
+    kill_after_s: float | None = None,
+) -> Command:
+    """Runs `program` with `arguments`, and sends it SIGKILL after `kill_after_s`."""
+    start_s = time.time()
+    process = subprocess.Popen(
+        [*program, *arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        env=ENVIRONMENT | (environment or {}),
+    )
+    is_expired = False
+    try:
+        output, error = process.communicate(timeout=kill_after_s or COMMAND_TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        output, error = process.communicate()
+        is_expired = process.returncode < 0
+    return Command(
+        name,
+        profile,
+        arguments,
+        start_s,
+        time.time(),
+        process.returncode,
+        parse_object(output),
+        error.decode(errors="replace")[-400:],
+        is_killed=is_expired and kill_after_s is not None,
+        is_timed_out=is_expired and kill_after_s is None,
+    )
+
+
+def parse_object(output: bytes) -> Json:
+    try:
+        value = json.loads(output)
+    except ValueError:
+        return {}
+    return value if isinstance(value, dict) else {}
+
+
+@dataclass(frozen=True)
+class Client:
+    """The device with the profile `name`, and the address `name@ADDRESS_DOMAIN` by default."""
+
+    qcf: Path
+    record: RecordWriter
+    directory: Path
+    network_file: Path
+    maildir_root: Path
+    name: str
+    proxy: SocksProxy | None = None
+
+    @property
+    def address(self) -> str:
+        return f"{self.name}@{ADDRESS_DOMAIN}"
+
+    def register(
+        self, address: str | None = None, kill_after_s: float | None = None
+    ) -> Command:
+        arguments = [address or self.address, "--maildir-root", str(self.maildir_root)]
+        return self.run("register", [*arguments, "--timeout-s", "120"], kill_after_s)
+
+    def send(
+        self, address: str, kill_after_s: float | None = None, is_named: bool = False
+    ) -> Command:
+        options = ["--named"] if is_named else []
+        return self._submit("send", address, options, kill_after_s)
+
+    def reply(self, request_id: str, kill_after_s: float | None = None) -> Command:
+        return self._submit("reply", request_id, [], kill_after_s)
+
+    def fetch(
+        self,
+        *arguments: str,
+        kill_after_s: float | None = None,
+        is_success_expected: bool = True,
+    ) -> Command:
+        """Also lists the inbox, which shows what the fetch has stored."""
+        command = self.run("fetch", list(arguments), kill_after_s, is_success_expected)
+        self.run("inbox", [])
+        return command
+
+    def run(
+        self,
+        name: str,
+        arguments: list[str],
+        kill_after_s: float | None = None,
+        is_success_expected: bool = True,
+    ) -> Command:
+        environment = {
+            "QCF_NETWORK": str(self.network_file),
+            "QCF_PROFILE": str(self.directory / "profiles" / self.name),
+            "QCF_THREADS": "1",
+        }
+        if self.proxy:
+            environment["QCF_SOCKS5"] = self.proxy.address
+        program = [str(self.qcf), "--json", *name.split()]
+        command = replace(
+            run_command(program, name, arguments, self.name, environment, kill_after_s),
+            link_round_trip_s=self.proxy.round_trip_s if self.proxy else None,
+            is_success_expected=is_success_expected,
+        )
+        self.record.append(command)
+        return command
+
+    def run_verifier(self, receipt_file: str) -> None:
+        """Verifies `receipt_file` with the `verifier` package, which shares no code with qcf."""
+        program = [sys.executable, "-m", "verifier", str(self.network_file)]
+        self.record.append(run_command(program, "verifier", [receipt_file], self.name))
+
+    def _submit(
+        self, name: str, target: str, options: list[str], kill_after_s: float | None
+    ) -> Command:
+        note = f"{NOTE_PREFIX}{next(NOTE_NUMBERS)}"
+        receipt_file = str(self.directory / "receipts" / note)
+        arguments = [target, "--note", note, "--receipt", receipt_file, *options]
+        command = self.run(name, arguments, kill_after_s)
+        if command.output.get("outcome") == "saved":
+            self.run("receipt verify", [receipt_file])
+        return command

@@ -1,0 +1,128 @@
+"""After the faults: resolves each outbox, completes each inbox, and reads the servers' files."""
+
+import hashlib
+import importlib.util
+import json
+import re
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from .client import ADDRESS_DOMAIN, NOTE_PREFIX, Client
+from .cluster import Cluster, wait_until
+from .period_files import read_logs
+from .record import Command, Disk, FileScan, LieCounts
+from .socks_proxy import SOURCE_HOST
+from .tasks import Tasks
+
+# A record expires within 180 s, and `qcf outbox` can then search the log.
+OUTBOX_TIMEOUT_S = 200
+# Two rounds over the four mailboxes of the largest profile, with a margin.
+MAX_FETCH_COUNT = 12
+CATCH_UP_TIMEOUT_S = 15
+# A pass of the scrub starts 20 s after the previous one.
+REPAIR_TIMEOUT_S = 45
+VERIFIER_SAMPLE_SIZE = 2
+
+
+def settle_clients(
+    cluster: Cluster, create_client: Callable[[str], Client], readers: list[Client]
+) -> None:
+    commands = cluster.record.select(Command)
+    submissions = [item for item in commands if item.name in ("send", "reply")]
+    tasks = Tasks(cluster.record)
+    for name in {command.profile for command in submissions}:
+        tasks.spawn(partial(resolve_outbox, create_client(name)))
+    tasks.join()
+    for client in readers:
+        tasks.spawn(partial(complete_inbox, client))
+    tasks.join()
+    if importlib.util.find_spec("py_ecc"):
+        saved = [item for item in submissions if item.output.get("outcome") == "saved"]
+        for command in saved[-VERIFIER_SAMPLE_SIZE:]:
+            client = create_client(command.profile)
+            receipt_file = str(command.get_option("--receipt"))
+            tasks.spawn(partial(client.run_verifier, receipt_file))
+        tasks.join()
+
+
+def resolve_outbox(client: Client) -> None:
+    deadline_s = time.monotonic() + OUTBOX_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        entries = client.run("outbox", []).output.get("entries", [])
+        if all(entry["final"] for entry in entries):
+            return
+        time.sleep(2)
+
+
+def complete_inbox(client: Client) -> None:
+    """Fetches until a whole round has begun and ended, or the fetches fail."""
+    fresh_count = 0
+    for _ in range(MAX_FETCH_COUNT):
+        command = client.fetch(is_success_expected=False)
+        fresh_count += command.exit_code == 0
+        if fresh_count == 2 or command.end_s - command.start_s > 10:
+            return
+
+
+def record_disks(cluster: Cluster, is_final: bool) -> None:
+    """A final reading waits for each honest server to catch up and to repair its logs."""
+    statuses = map(cluster.get_status, cluster.servers)
+    height = max(status.get("height") or 0 for status in statuses) if is_final else 0
+    start_s = time.monotonic()
+
+    def has_caught_up(index: int) -> bool:
+        # A server reports a height before it has written that block's records.
+        return (cluster.get_status(index).get("height") or 0) > height
+
+    def is_intact(directory: Path) -> bool:
+        return all(None not in log for log in read_logs(directory).values())
+
+    for index in sorted(set(cluster.servers) - set(cluster.byzantine_servers)):
+        directory = cluster.get_directory(index) / "data"
+        if is_final:
+            elapsed_s = time.monotonic() - start_s
+            wait_until(partial(has_caught_up, index), CATCH_UP_TIMEOUT_S - elapsed_s)
+            wait_until(partial(is_intact, directory), REPAIR_TIMEOUT_S - elapsed_s)
+        logs = read_logs(directory)
+        cluster.record.append(Disk(time.time(), index, logs, is_final))
+
+
+def record_lie_counts(cluster: Cluster) -> None:
+    for index in cluster.byzantine_servers:
+        path = cluster.get_directory(index) / "lab-lies.json"
+        counts = json.loads(path.read_text()) if path.exists() else {}
+        cluster.record.append(LieCounts(time.time(), index, counts))
+
+
+def scan_files(cluster: Cluster, addresses: list[str]) -> None:
+    """Searches the stopped servers' and relays' files for user data and for panics."""
+    secrets = [text.encode() for text in (ADDRESS_DOMAIN, NOTE_PREFIX, SOURCE_HOST)]
+    for address in addresses:
+        digest = hashlib.sha256(address.encode())
+        secrets += [digest.digest(), digest.hexdigest().encode()]
+
+    def list_files(*patterns: str) -> list[Path]:
+        paths = (path for item in patterns for path in cluster.directory.glob(item))
+        return [path for path in paths if path.is_file()]
+
+    def find_secrets(paths: list[Path]) -> list[str]:
+        contents = ((path, path.read_bytes()) for path in paths)
+        return [
+            f"{path.relative_to(cluster.directory)} holds {secret!r}"
+            for path, content in contents
+            for secret in secrets
+            if secret in content
+        ]
+
+    paths = list_files("server-*/**/*", "relay-*/**/*")
+    panics = [
+        f"{path.parent.name}: {line}"
+        for path in list_files("server-*/output.log", "relay-*/output.log")
+        for line in re.findall(".*panicked.*", path.read_text(errors="replace"))[:3]
+    ]
+    control_count = len(find_secrets(list_files("mail/**/*")[:10]))
+    cluster.record.append(
+        FileScan(time.time(), len(paths), find_secrets(paths), control_count, panics)
+    )

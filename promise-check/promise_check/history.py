@@ -1,0 +1,189 @@
+"""Indexes a record: which records were saved, for whom, and what each inbox held."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .period_files import format_log
+from .record import Command, Json, Record, Run
+from .timeline import Timeline
+
+# Agreed time may be this far ahead of the clock.
+MAX_CLOCK_LEAD_S = 3
+
+
+@dataclass(frozen=True)
+class SavedRecord:
+    """A request or a reply for which a profile holds a receipt."""
+
+    id: str
+    period: int
+    mailbox: int
+    position: int
+    # When the sender was told, and an upper bound on the agreed time of the record's block.
+    saved_s: float
+    agreed_time_s: float
+    # None if the sender was killed and no output ties the record to its note.
+    submission: Command | None
+    session_key: str | None
+
+    @property
+    def log(self) -> str:
+        return format_log(self.period, self.mailbox)
+
+    def describe(self) -> str:
+        return f"record {self.id[:8]} at {self.log}#{self.position}"
+
+
+@dataclass(frozen=True)
+class ExpectedMessage:
+    """`request_id` names the reply mailbox, and is None for the profile's own mailbox."""
+
+    record: SavedRecord
+    request_id: str | None
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.run = record.select(Run)[0]
+        self.timeline = Timeline(record, self.run)
+        self.commands = sorted(record.select(Command), key=lambda item: item.start_s)
+        self._commands_by_profile: dict[str, list[Command]] = defaultdict(list)
+        for command in self.commands:
+            self._commands_by_profile[command.profile].append(command)
+        self.profiles = list(self._commands_by_profile)
+        self.submissions = {
+            str(command.get_option("--note")): command
+            for command in self.commands
+            if command.name in ("send", "reply")
+        }
+        self.saved_records = self._collect_saved_records()
+        self.expected_messages = self._collect_expected_messages()
+
+    def list_results(self, *names: str, profile: str | None = None) -> list[Command]:
+        """Returns the commands with any of `names` that printed a result, by start time."""
+        commands = self._commands_by_profile[profile] if profile else self.commands
+        return [
+            command
+            for command in commands
+            if command.name in names
+            and command.exit_code in (0, 3, 4, 5)
+            and command.output
+            and "error" not in command.output
+        ]
+
+    def iterate_fetches(self) -> Iterator[tuple[Command, Command]]:
+        """Yields each fetch with the first listing of its inbox that began after it."""
+        for profile in self.profiles:
+            inboxes = self.list_results("inbox", profile=profile)
+            for fetch in self.list_results("fetch", profile=profile):
+                later = (inbox for inbox in inboxes if inbox.start_s >= fetch.end_s)
+                if inbox := next(later, None):
+                    yield fetch, inbox
+
+    def list_dismissed_inboxes(self, command: Command) -> list[Command]:
+        """Returns the listings whose warnings the user had dismissed before `command`."""
+        dismissals = self.list_results("dismiss", profile=command.profile)
+        times_s = [item.end_s for item in dismissals if item.end_s < command.start_s]
+        inboxes = self.list_results("inbox", profile=command.profile) if times_s else []
+        return [inbox for inbox in inboxes if inbox.end_s < max(times_s)]
+
+    def iterate_messages(self) -> Iterator[tuple[Command, Json]]:
+        """Yields each distinct message of each profile, with the first command to list it."""
+        seen: set[tuple[str, str]] = set()
+        for command in self.list_results("fetch", "inbox"):
+            for message in command.output["messages"]:
+                key = (command.profile, repr(message))
+                if key not in seen:
+                    seen.add(key)
+                    yield command, message
+
+    def iterate_outcomes(self) -> Iterator[tuple[Command, Json]]:
+        """Yields each outcome of a record: from its send or reply, and from each outbox."""
+        for command in self.list_results("send", "reply", "outbox"):
+            for entry in command.output.get("entries", [command.output]):
+                yield command, entry
+
+    def find_recipients(self, submission: Command) -> list[str]:
+        """Returns the profiles that may read the record of `submission`."""
+        target = submission.arguments[0]
+        if submission.name == "reply":
+            request = self._find_request(target)
+            return [request.profile] if request else []
+        registrations = (item for item in self.commands if item.name == "register")
+        return sorted({x.profile for x in registrations if x.arguments[0] == target})
+
+    def _find_request(self, request_id: str) -> Command | None:
+        request = self.saved_records.get(request_id)
+        return request.submission if request else None
+
+    def _collect_saved_records(self) -> dict[str, SavedRecord]:
+        receipt_times_s = {
+            command.output["id"]: command.output["time_ms"] / 1000
+            for command in self.list_results("receipt verify")
+        }
+        notes = {
+            message["id"]: message["note"] for _, message in self.iterate_messages()
+        }
+        for command, entry in self.iterate_outcomes():
+            if note := command.get_option("--note") or entry.get("note"):
+                notes[entry["id"]] = note
+        records: dict[str, SavedRecord] = {}
+        for command, entry in self.iterate_outcomes():
+            if entry["outcome"] == "saved" and entry["id"] not in records:
+                records[entry["id"]] = SavedRecord(
+                    entry["id"],
+                    entry["period"],
+                    entry["mailbox"],
+                    entry["position"],
+                    command.end_s,
+                    receipt_times_s.get(entry["id"], command.end_s + MAX_CLOCK_LEAD_S),
+                    self.submissions.get(notes.get(entry["id"], "")),
+                    entry["session_key"],
+                )
+        return records
+
+    def _collect_expected_messages(self) -> dict[str, list[ExpectedMessage]]:
+        expected: dict[str, list[ExpectedMessage]] = defaultdict(list)
+        for record in self.saved_records.values():
+            if not (submission := record.submission):
+                continue
+            for profile in self.find_recipients(submission):
+                if submission.name == "reply":
+                    request_id = submission.arguments[0]
+                    request = self._find_request(request_id)
+                    is_named = request is not None and "--named" in request.arguments
+                    mailbox = None if is_named else request_id
+                    expected[profile].append(ExpectedMessage(record, mailbox))
+                    continue
+                registrations = self.list_results("register", profile=profile)
+                if any(
+                    x.output["first_period"] <= record.period for x in registrations
+                ):
+                    expected[profile].append(ExpectedMessage(record, None))
+        return expected
+
+
+def list_missing_messages(
+    inbox: Command, expected: list[ExpectedMessage], warning_sources: list[Command]
+) -> list[SavedRecord]:
+    """Returns those of `expected` that `inbox` lacks and that no warning covers."""
+    ids = {message["id"] for message in inbox.output["messages"]}
+    return [
+        message.record
+        for message in expected
+        if message.record.id not in ids
+        and not any(has_warning(source, message) for source in warning_sources)
+    ]
+
+
+def has_warning(command: Command, message: ExpectedMessage) -> bool:
+    period = message.record.period
+    if "stored_warnings" not in command.output:
+        return period in command.output.get("missed_periods", [])
+    return any(
+        warning["request_id"] == message.request_id
+        and warning["first_period"] <= period <= warning["last_period"]
+        for warning in command.output["stored_warnings"]
+    )

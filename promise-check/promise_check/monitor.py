@@ -1,0 +1,53 @@
+"""Samples each server's state, memory and disk, and the load of the host."""
+
+import contextlib
+import os
+import time
+from functools import partial
+from pathlib import Path
+
+from .cluster import Cluster, get_pid
+from .record import HostSample, ServerSample
+from .tasks import Tasks
+
+SAMPLE_INTERVAL_S = 0.3
+
+
+def start_monitor(cluster: Cluster) -> Tasks:
+    tasks = Tasks(cluster.record)
+    # The cost of sampling stays that of 10 servers.
+    interval_s = SAMPLE_INTERVAL_S * max(1, len(cluster.servers) / 10)
+    for index in cluster.servers:
+        tasks.repeat(partial(sample_server, cluster, index), interval_s)
+    tasks.repeat(partial(sample_host, cluster), SAMPLE_INTERVAL_S)
+    return tasks
+
+
+def sample_server(cluster: Cluster, index: int) -> None:
+    time_s, directory = time.time(), cluster.get_directory(index)
+    memory_bytes = None
+    if pid := get_pid(directory):
+        with contextlib.suppress(OSError):
+            page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+            memory_bytes = page_count * os.sysconf("SC_PAGE_SIZE")
+    state = cluster.get_status(index).get("state")
+    disk_bytes = measure_size(directory / "data") + measure_size(directory / "keys")
+    cluster.record.append(ServerSample(time_s, index, state, memory_bytes, disk_bytes))
+
+
+def sample_host(cluster: Cluster) -> None:
+    time_s = time.time()
+    runnable_count = int(Path("/proc/loadavg").read_text().split()[3].split("/")[0])
+    with (cluster.directory.parent / "fsync-probe").open("wb", buffering=0) as file:
+        file.write(b"\0")
+        os.fsync(file.fileno())
+    cluster.record.append(HostSample(time_s, runnable_count, time.time() - time_s))
+
+
+def measure_size(directory: Path) -> int:
+    size = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                size += os.stat(os.path.join(parent, name)).st_size
+    return size

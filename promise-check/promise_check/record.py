@@ -1,0 +1,189 @@
+"""The record of a run: JSON Lines, one entry a line. Times are Unix seconds."""
+
+import json
+import lzma
+import threading
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+Json = dict[str, Any]
+T = TypeVar("T")
+
+
+@dataclass
+class Run:
+    """The network under test, and the rules that the scenario must exercise."""
+
+    scenario: str
+    seed: int
+    server_count: int
+    core_count: int
+    schedule_start_ms: int
+    period_ms: int
+    relay_addresses: list[str]
+    required_rules: list[str]
+
+    @property
+    def fault_limit(self) -> int:
+        return (self.server_count - 1) // 3
+
+    @property
+    def quorum(self) -> int:
+        return self.server_count - self.fault_limit
+
+    def get_period(self, time_s: float) -> int:
+        return max(0, int(time_s * 1000 - self.schedule_start_ms) // self.period_ms)
+
+    def get_first_retained_period(self, time_s: float) -> int:
+        """Implements `retained(t)` of docs/protocol.md."""
+        lifetime_s = 6 * min(30, max(1, self.period_ms // 6000))
+        open_period = self.get_period(time_s - lifetime_s - 0.001)
+        return max(open_period - 1, self.get_period(time_s) - 2, 0)
+
+
+@dataclass
+class Command:
+    """One `qcf` process. `output` is empty unless it printed exactly one JSON object."""
+
+    name: str
+    profile: str
+    arguments: list[str]
+    start_s: float
+    end_s: float
+    exit_code: int
+    output: Json
+    error_text: str
+    is_killed: bool = False
+    is_timed_out: bool = False
+    # The round trip that the SOCKS5 proxy adds, or None without a proxy.
+    link_round_trip_s: float | None = None
+    # False for a fetch that may be stale with a quorum, such as one of several mailboxes.
+    is_success_expected: bool = True
+
+    def get_option(self, name: str) -> str | None:
+        if name not in self.arguments:
+            return None
+        return self.arguments[self.arguments.index(name) + 1]
+
+    def describe(self) -> str:
+        return f"`qcf {' '.join([self.name, *self.arguments[:3]])}` of {self.profile}"
+
+
+@dataclass
+class Fault:
+    """An action on the process `index` of `role`, which is `server` or `relay`."""
+
+    time_s: float
+    action: str
+    role: str
+    index: int
+    detail: str = ""
+
+
+@dataclass
+class ServerSample:
+    """`memory_bytes` is None without a process, and `state` without an admin response."""
+
+    time_s: float
+    index: int
+    state: str | None
+    memory_bytes: int | None
+    disk_bytes: int
+
+
+@dataclass
+class HostSample:
+    time_s: float
+    runnable_count: int
+    fsync_s: float
+
+
+@dataclass
+class Disk:
+    """The logs of one server, by `period/mailbox`: id prefixes, or None for a bad checksum."""
+
+    time_s: float
+    index: int
+    logs: dict[str, list[str | None]]
+    is_final: bool
+
+
+@dataclass
+class FileScan:
+    """The files that hold a secret or a panic. `control_match_count` is for the mail sink."""
+
+    time_s: float
+    file_count: int
+    matches: list[str]
+    control_match_count: int
+    panics: list[str]
+
+
+@dataclass
+class ProxyConnection:
+    time_s: float
+    destination: str
+
+
+@dataclass
+class LieCounts:
+    time_s: float
+    index: int
+    counts: dict[str, int]
+
+
+@dataclass
+class ScenarioError:
+    """The scenario could not continue, so it applied only some of its faults."""
+
+    time_s: float
+    message: str
+
+
+ENTRY_TYPES = {
+    entry_type.__name__: entry_type
+    for entry_type in (
+        Run,
+        Command,
+        Fault,
+        ServerSample,
+        HostSample,
+        Disk,
+        FileScan,
+        ProxyConnection,
+        LieCounts,
+        ScenarioError,
+    )
+}
+
+
+@dataclass
+class Record:
+    entries: list[Any] = field(default_factory=list)
+
+    @staticmethod
+    def read(path: Path) -> "Record":
+        content = path.read_bytes()
+        if path.suffix == ".xz":
+            content = lzma.decompress(content)
+        lines = map(json.loads, content.splitlines())
+        return Record([ENTRY_TYPES[line.pop("type")](**line) for line in lines])
+
+    def select(self, entry_type: type[T]) -> list[T]:
+        return [entry for entry in self.entries if isinstance(entry, entry_type)]
+
+
+class RecordWriter(Record):
+    """Appends entries from any thread to the file `path`, and keeps them in memory."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__()
+        self._path = path
+        self._lock = threading.Lock()
+
+    def append(self, entry: Any) -> None:
+        line = json.dumps({"type": type(entry).__name__, **asdict(entry)})
+        with self._lock, self._path.open("a") as file:
+            self.entries.append(entry)
+            file.write(line + "\n")

@@ -1,0 +1,63 @@
+"""The rules, by promise. A rule is a function of the history alone."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ..history import History
+from ..verdict import Verdict
+from . import (
+    completeness,
+    durability,
+    interface,
+    privacy,
+    registration,
+    servers,
+    service,
+    writes,
+)
+
+
+@dataclass(frozen=True)
+class Rule:
+    promise: str
+    name: str
+    check: Callable[[History, Verdict], None]
+
+
+RULES = [
+    Rule("P1", "receipts", durability.check_receipts),
+    Rule("P1", "verifier", durability.check_independent_verification),
+    Rule("P1", "positions", durability.check_positions),
+    Rule("P1", "durability", durability.check_final_disks),
+    Rule("P1", "delivery", durability.check_delivery),
+    Rule("P2", "prefix", completeness.check_prefixes),
+    Rule("P2", "fresh", completeness.check_fresh_fetches),
+    Rule("P2", "complete", completeness.check_complete_profiles),
+    Rule("P2", "warnings", completeness.check_warnings),
+    Rule("P2", "expiry", completeness.check_expired_keys),
+    Rule("P3", "sizes", privacy.check_send_sizes),
+    Rule("P4", "shares", registration.check_shares),
+    Rule("P5", "outbox", writes.check_outboxes),
+    Rule("P5", "refusals", writes.check_refusals),
+    Rule("P5", "outage", writes.check_outages),
+    Rule("P5", "timeouts", writes.check_timeouts),
+    Rule("P6", "availability", service.check_availability),
+    Rule("P6", "stalls", service.check_stalls),
+    Rule("P6", "growth", servers.check_growth),
+    Rule("P7", "files", privacy.check_files),
+    Rule("P7", "proxy", privacy.check_proxy_destinations),
+    Rule("P8", "notices", registration.check_notices),
+    Rule("Servers", "recovery", servers.check_recovery),
+    Rule("Servers", "exits", servers.check_exits),
+    Rule("Commands", "interface", interface.check_outputs),
+    Rule("Run", "scenario", interface.check_scenario),
+    Rule("Run", "lies", servers.check_lie_counts),
+]
+
+# A line moves to `RULES` when the product has the feature, or a record can show the promise.
+NOT_COVERED = [
+    ("P3", "timing and closes on the wire, which `qcf-lab audit` measures"),
+    ("P4", "that f servers cannot derive a key"),
+    ("P8", "notices that last as long as their keys, and notices of certificates"),
+    ("P9", "unlinkability, slots and syncs"),
+]

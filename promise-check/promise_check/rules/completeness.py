@@ -1,0 +1,173 @@
+"""P2: a fetch is a gap-free prefix, `fresh` means complete, and warnings stay."""
+
+from collections import defaultdict
+
+from ..history import (
+    MAX_CLOCK_LEAD_S,
+    ExpectedMessage,
+    History,
+    SavedRecord,
+    list_missing_messages,
+)
+from ..period_files import format_log
+from ..record import Command, Disk
+from ..verdict import Verdict
+
+
+def get_range_ends(fetch: Command) -> dict[str, int]:
+    return {
+        format_log(item["period"], item["mailbox"]): item["end"]
+        for item in fetch.output["mailboxes"]
+    }
+
+
+def describe_missing(records: list[SavedRecord]) -> str:
+    return f"{len(records)} saved messages: {[item.describe() for item in records[:2]]}"
+
+
+def check_prefixes(history: History, verdict: Verdict) -> None:
+    """The inbox has every message below the end of a range, and the log is that long."""
+    final_disks = [disk for disk in history.record.select(Disk) if disk.is_final]
+    for fetch, inbox in history.iterate_fetches():
+        ends = get_range_ends(fetch)
+        for log, end in ends.items():
+            lengths = [len(disk.logs[log]) for disk in final_disks if log in disk.logs]
+            verdict.expect(
+                end <= max(lengths, default=end),
+                fetch.end_s,
+                f"{fetch.describe()} ends at {end}, past the end of log {log}",
+            )
+        is_expired = fetch.output.get("key_status") == "expired"
+        if fetch.output.get("untried_record_count") or is_expired:
+            continue
+        expected = [
+            message
+            for message in history.expected_messages[fetch.profile]
+            if message.request_id == fetch.output["request_id"]
+            and message.record.position < ends.get(message.record.log, 0)
+        ]
+        missing = list_missing_messages(inbox, expected, [fetch, inbox])
+        verdict.expect(
+            not missing,
+            fetch.end_s,
+            f"{fetch.describe()} covers, but did not deliver, {describe_missing(missing)}",
+        )
+
+
+def is_due(message: ExpectedMessage, fetch: Command) -> bool:
+    """Applies the table of `fresh` in docs/client.md."""
+    checked_time_ms = fetch.output.get("checked_time_ms")
+    if message.request_id == fetch.output["request_id"]:
+        return message.record.saved_s < fetch.start_s
+    if fetch.get_option("--request"):
+        return False
+    if checked_time_ms is None:
+        return message.record.saved_s < fetch.start_s
+    return message.record.agreed_time_s * 1000 <= checked_time_ms
+
+
+def check_fresh_fetches(history: History, verdict: Verdict) -> None:
+    records_by_log: dict[str, list[SavedRecord]] = defaultdict(list)
+    for record in history.saved_records.values():
+        records_by_log[record.log].append(record)
+    for fetch, inbox in history.iterate_fetches():
+        if fetch.output["freshness"] != "fresh":
+            continue
+        subject = f"{fetch.describe()} is fresh, but"
+        expected = history.expected_messages[fetch.profile]
+        expected = [message for message in expected if is_due(message, fetch)]
+        warning_sources = [fetch, *history.list_dismissed_inboxes(fetch)]
+        missing = list_missing_messages(inbox, expected, warning_sources)
+        verdict.expect(
+            not missing, fetch.end_s, f"{subject} lacks {describe_missing(missing)}"
+        )
+        for log, end in get_range_ends(fetch).items():
+            earlier = [x for x in records_by_log[log] if x.saved_s < fetch.start_s]
+            verdict.expect(
+                all(record.position < end for record in earlier),
+                fetch.end_s,
+                f"{subject} ends at {log}#{end}, before a record with an earlier receipt",
+            )
+        if not fetch.get_option("--request"):
+            counts = ("unchecked_mailbox_count", "untried_record_count")
+            verdict.expect(
+                not any(fetch.output.get(name) for name in counts),
+                fetch.end_s,
+                f"{subject} has {[(name, fetch.output.get(name)) for name in counts]}",
+            )
+
+
+def check_complete_profiles(history: History, verdict: Verdict) -> None:
+    """`is_complete` allows no exception, not even for a warning."""
+    for inbox in history.list_results("inbox"):
+        output = inbox.output
+        if not output.get("is_complete"):
+            continue
+        subject = f"{inbox.profile} is complete, but"
+        verdict.expect(
+            not output["unchecked_mailbox_count"]
+            and not output["untried_record_count"]
+            and not output["stored_warnings"]
+            and output["key_status"] != "expired"
+            and all(check["state"] == "checked" for check in output["checks"]),
+            inbox.end_s,
+            f"{subject} its other completeness fields disagree",
+        )
+        expected = [
+            message
+            for message in history.expected_messages[inbox.profile]
+            if message.record.agreed_time_s * 1000 <= (output["checked_time_ms"] or 0)
+        ]
+        dismissed = history.list_dismissed_inboxes(inbox)
+        missing = list_missing_messages(inbox, expected, dismissed)
+        verdict.expect(
+            not missing, inbox.end_s, f"{subject} lacks {describe_missing(missing)}"
+        )
+
+
+def check_warnings(history: History, verdict: Verdict) -> None:
+    """A warning stays until it is dismissed, and names only periods that are out of reach."""
+    for profile in history.profiles:
+        reported_s: dict[int, float] = {}
+        for command in history.list_results(
+            "fetch", "inbox", "dismiss", profile=profile
+        ):
+            if command.name == "dismiss":
+                reported_s.clear()
+                continue
+            periods = command.output.get("missed_periods", [])
+            for period, time_s in reported_s.items():
+                verdict.expect(
+                    period in periods or time_s > command.start_s,
+                    command.end_s,
+                    f"{command.describe()} no longer warns of period {period}",
+                )
+            end_s = command.end_s + MAX_CLOCK_LEAD_S
+            for period in set(periods) - set(reported_s):
+                reported_s[period] = command.end_s
+                verdict.expect(
+                    period < history.run.get_first_retained_period(end_s),
+                    command.end_s,
+                    f"{command.describe()} gives up on the retained period {period}",
+                )
+
+
+def check_expired_keys(history: History, verdict: Verdict) -> None:
+    for fetch in history.list_results("fetch"):
+        registrations = history.list_results("register", profile=fetch.profile)
+        last_periods = [
+            registration.output["last_period"]
+            for registration in registrations
+            if registration.start_s < fetch.end_s
+        ]
+        period = history.run.get_period((fetch.output["time_ms"] or 0) / 1000)
+        if last_periods and period > max(last_periods):
+            verdict.expect(
+                fetch.output["freshness"] == "stale"
+                and fetch.output.get("key_status") == "expired"
+                and any("regist" in text.lower() for text in fetch.output["warnings"]),
+                fetch.end_s,
+                f"{fetch.describe()} is {fetch.output['freshness']} in period {period} "
+                f"with keys up to period {max(last_periods)}, and warns "
+                f"{fetch.output['warnings']}",
+            )

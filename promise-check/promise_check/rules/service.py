@@ -1,0 +1,82 @@
+"""P6: with at most f faulty servers, every command succeeds and nothing stalls for long."""
+
+from itertools import pairwise
+
+from ..history import History
+from ..record import Command
+from ..timeline import Interval, find_coverage
+from ..verdict import Verdict
+
+STALL_LIMIT_S = 3
+NETWORK_COMMANDS = ("send", "reply", "fetch", "register")
+
+
+def check_availability(history: History, verdict: Verdict) -> None:
+    for command in history.commands:
+        if command.name not in NETWORK_COMMANDS or command.is_killed:
+            continue
+        if history.timeline.is_service_expected(command.start_s, command.end_s):
+            exit_codes = (0,) if command.is_success_expected else (0, 5)
+            cause = command.output.get("reason") or command.output.get("error") or ""
+            verdict.expect_in_time(
+                command.exit_code in exit_codes,
+                command.start_s,
+                command.end_s,
+                f"{command.describe()} exited with {command.exit_code} after "
+                f"{command.end_s - command.start_s:.1f} s with a quorum: {cause}",
+            )
+
+
+def check_stalls(history: History, verdict: Verdict) -> None:
+    for subject, names in (
+        ("receipt", ("send", "reply")),
+        ("registration", ("register",)),
+    ):
+        commands = [
+            command
+            for command in history.commands
+            if command.name in names
+            and not command.is_killed
+            and command.link_round_trip_s is None
+        ]
+        longest_s = 0.0
+        for gap in find_gaps(history, commands):
+            duration_s = gap.end_s - gap.start_s
+            longest_s = max(longest_s, duration_s)
+            verdict.expect_in_time(
+                duration_s <= STALL_LIMIT_S,
+                gap.start_s,
+                gap.end_s,
+                f"no {subject} for {duration_s:.1f} s with at most f faulty servers",
+            )
+        verdict.notes.append(f"longest {subject} gap {longest_s:.2f} s")
+
+
+def find_gaps(history: History, commands: list[Command]) -> list[Interval]:
+    """Returns the times in service in which a command was overdue and none succeeded.
+
+    A command is overdue once it has run as long as the fastest tenth, so that its own work
+    and round trips do not count.
+    """
+    successes = [command for command in commands if command.exit_code == 0]
+    if not successes:
+        return []
+    durations_s = sorted(command.end_s - command.start_s for command in successes)
+    base_duration_s = durations_s[len(durations_s) // 10]
+    pending = [
+        interval
+        for command in commands
+        if (
+            interval := history.timeline.clip_to_service(command.start_s, command.end_s)
+        )
+    ]
+    ends_s = [0, *sorted(x.end_s for x in successes), max(x.end_s for x in commands)]
+    gaps = []
+    for previous_s, next_s in pairwise(ends_s):
+        overdue = [
+            Interval(max(x.start_s + base_duration_s, previous_s), min(x.end_s, next_s))
+            for x in pending
+            if x.overlaps(previous_s, next_s)
+        ]
+        gaps += find_coverage([[x for x in overdue if x.start_s < x.end_s]], 1)
+    return gaps

@@ -1,0 +1,93 @@
+"""P5: every outcome of a write is true, and nothing succeeds without a quorum."""
+
+from ..history import History
+from ..period_files import ID_PREFIX_LENGTH
+from ..record import Disk
+from ..timeline import MARGIN_S
+from ..verdict import Verdict
+
+# The limits of docs/client.md on a fast link without a quorum.
+TIMEOUTS_S = {"fetch": 12, "send": 27, "reply": 27}
+# For starting the process, connecting, and syncing the profile.
+PROCESS_OVERHEAD_S = 2
+
+
+def check_outboxes(history: History, verdict: Verdict) -> None:
+    """The last outbox of each profile has a final outcome that agrees with all else."""
+    outboxes = {item.profile: item for item in history.list_results("outbox")}
+    outcomes = {}
+    for outbox in outboxes.values():
+        first_period = history.run.get_first_retained_period(outbox.end_s)
+        for entry in outbox.output["entries"]:
+            outcomes[entry["id"]] = entry["outcome"]
+            verdict.expect(
+                entry["outcome"] != "unknown"
+                or (entry["final"] and entry["period"] < first_period),
+                outbox.end_s,
+                f"the outbox of {outbox.profile} leaves {entry['id'][:8]} unknown",
+            )
+    for command in history.list_results("send", "reply"):
+        outcome = command.output["outcome"]
+        final_outcome = outcomes.get(command.output["id"])
+        verdict.expect(
+            final_outcome == outcome
+            or (outcome == "unknown" and final_outcome)
+            or (outcome == "refused" and not final_outcome),
+            command.end_s,
+            f"{command.describe()} was {outcome}, and its outbox says {final_outcome}",
+        )
+    for command, message in history.iterate_messages():
+        verdict.expect(
+            message["kind"] == "notice" or message["id"] in outcomes,
+            command.end_s,
+            f"message {message['id'][:8]} was delivered, and is in no outbox",
+        )
+
+
+def check_refusals(history: History, verdict: Verdict) -> None:
+    messages = [message for _, message in history.iterate_messages()]
+    notes = {message["note"] for message in messages}
+    id_prefixes: set[str | None] = {x["id"][:ID_PREFIX_LENGTH] for x in messages}
+    for disk in history.record.select(Disk):
+        id_prefixes.update(*disk.logs.values())
+    for command, entry in history.iterate_outcomes():
+        if entry["outcome"] == "refused":
+            verdict.expect(
+                (entry["id"] or "")[:ID_PREFIX_LENGTH] not in id_prefixes
+                and (command.get_option("--note") or entry.get("note")) not in notes,
+                command.end_s,
+                f"{command.describe()} refused {entry['id']}, which is in a log",
+            )
+
+
+def check_outages(history: History, verdict: Verdict) -> None:
+    for command in history.commands:
+        start_s = command.start_s - MARGIN_S
+        if command.name in (*TIMEOUTS_S, "register") and any(
+            outage.contains(start_s, command.end_s)
+            for outage in history.timeline.outages
+        ):
+            is_write = command.name in ("send", "reply") and not command.is_killed
+            verdict.expect(
+                command.exit_code == 3 if is_write else command.exit_code != 0,
+                command.end_s,
+                f"{command.describe()} exited with {command.exit_code} without a quorum",
+            )
+
+
+def check_timeouts(history: History, verdict: Verdict) -> None:
+    for outage in history.timeline.outages:
+        for command in history.commands:
+            if command.name not in TIMEOUTS_S or command.link_round_trip_s:
+                continue
+            start_s = max(command.start_s, outage.start_s)
+            limit_s = TIMEOUTS_S[command.name]
+            deadline_s = start_s + limit_s + PROCESS_OVERHEAD_S
+            if command.end_s > outage.start_s and deadline_s < outage.end_s:
+                verdict.expect_in_time(
+                    command.end_s <= deadline_s,
+                    start_s,
+                    command.end_s,
+                    f"{command.describe()} ran for {command.end_s - start_s:.1f} s "
+                    f"without a quorum; the limit is {limit_s} s",
+                )

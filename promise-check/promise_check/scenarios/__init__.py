@@ -1,0 +1,41 @@
+"""The scenarios. Each applies its faults while the common workload runs."""
+
+from functools import partial
+
+from ..scenario import Scenario
+from . import byzantine, crashes, damage, links, periods, roster
+
+REFERENCE_USER_COUNT = 2_000_000
+OUTAGE_RULES = ("outage", "recovery")
+BYZANTINE_RULES = ("growth", "lies")
+
+SCENARIOS = {
+    scenario.name: scenario
+    for scenario in (
+        Scenario("short", crashes.apply_one_of_each, 4, ("recovery", "complete")),
+        Scenario("crashes", crashes.apply_tolerated_faults, 7, ("recovery", "sizes")),
+        Scenario("outages", crashes.apply_outages, 10, (*OUTAGE_RULES, "timeouts")),
+        Scenario("damage", damage.flip_bits, 4, ("recovery",)),
+        Scenario(
+            "periods",
+            periods.apply_rollovers,
+            4,
+            ("warnings", "expiry", "recovery"),
+            user_count=1000,
+            period_s=periods.PERIOD_S,
+        ),
+        Scenario("roster", roster.replace_roster, 7, ("recovery", "proxy")),
+        Scenario("links", links.use_slow_links, 4, ("proxy",)),
+        Scenario("lies", byzantine.apply_lying_modes, 7, BYZANTINE_RULES),
+        *(
+            Scenario(
+                mode,
+                partial(byzantine.apply_hostile_mode, mode),
+                7,
+                (*BYZANTINE_RULES, "recovery"),
+                REFERENCE_USER_COUNT,
+            )
+            for mode in byzantine.HOSTILE_MODES
+        ),
+    )
+}

@@ -1,0 +1,47 @@
+"""f servers that run under `qcf-lab serve`, in the modes of docs/testing.md."""
+
+import time
+
+from ..scenario import Context
+from .crashes import restart_servers
+
+# `equivocate`, `flood` and `garbage` get a server blocked for 30 s, so they come last.
+LYING_MODES = [
+    "forge_share",
+    "slow_share",
+    "stale_read",
+    "truncate_read",
+    "forge_receipt",
+    "false_refusal",
+    "censor",
+    "stall",
+    "withhold",
+    "equivocate",
+    "flood",
+    "garbage",
+]
+HOSTILE_MODES = ["exhaust", "forge_certificate", "flood_records", "invalid_block"]
+LYING_MODE_DURATION_S = 8
+HOSTILE_MODE_DURATION_S = 35
+# Any counter solves a puzzle of this difficulty, so Byzantine servers have unlimited work.
+FREE_RECORD_DIFFICULTY = 4
+
+
+def apply_lying_modes(context: Context) -> None:
+    cluster = context.cluster
+    cluster.corrupt(context.draw_servers(cluster.fault_limit))
+    for mode in LYING_MODES:
+        cluster.set_byzantine_mode(mode)
+        time.sleep(LYING_MODE_DURATION_S)
+
+
+def apply_hostile_mode(mode: str, context: Context) -> None:
+    """The restart of all servers clears what the honest ones know about the others."""
+    cluster = context.cluster
+    cluster.corrupt(context.draw_servers(cluster.fault_limit))
+    # A new epoch also clears the penalties that the restart has cost the Byzantine leaders.
+    cluster.change_parameters(f"--record-difficulty={FREE_RECORD_DIFFICULTY}")
+    cluster.set_byzantine_mode(mode)
+    time.sleep(HOSTILE_MODE_DURATION_S)
+    restart_servers(cluster, cluster.servers, 1)
+    time.sleep(HOSTILE_MODE_DURATION_S / 2)

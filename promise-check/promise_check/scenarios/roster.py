@@ -1,0 +1,35 @@
+"""Replaces every server under load, and then uses the network file of the founding."""
+
+import time
+from functools import partial
+
+from ..scenario import Context
+from ..tasks import Tasks
+from .crashes import restart_relays
+from .links import run_conversation
+
+PARAMETER_CHANGE_COUNT = 6
+
+
+def replace_roster(context: Context) -> None:
+    cluster, limit = context.cluster, context.cluster.fault_limit
+    offline_reader = context.create_client("offline-reader")
+    offline_reader.register()
+    context.workload.readers.append(offline_reader)
+    context.create_client("early-sender").send(offline_reader.address)
+    # This relay has to catch up with a roster of which it knows no server.
+    cluster.kill([0], "relay")
+    for start in range(0, len(cluster.servers), limit):
+        cluster.replace(cluster.servers[start : start + limit])
+        cluster.wait_until_active(cluster.servers)
+        time.sleep(3)
+    cluster.start([0], "relay")
+    for number in range(PARAMETER_CHANGE_COUNT):
+        cluster.change_parameters(f"--overall-allowance-per-s={1001 + number}")
+    time.sleep(3)
+    restart_relays(cluster, [1, 2], 6)
+    offline_reader.fetch()
+    users = Tasks(cluster.record)
+    for name, proxy in (("direct", None), ("proxied", context.create_proxy(1.0))):
+        users.spawn(partial(run_conversation, context, name, proxy))
+    users.join()

@@ -1,0 +1,99 @@
+"""The users who send, fetch, reply and register throughout a scenario."""
+
+import itertools
+import random
+from collections.abc import Callable
+from functools import partial
+
+from .client import ADDRESS_DOMAIN, Client
+from .cluster import ClusterError
+from .record import Command
+from .tasks import Tasks
+
+REPORTER_COUNT = 3
+SENDER_COUNT = 6
+KILL_PROBABILITY = 0.15
+# A command takes about half of this, so a kill falls in any of its steps.
+MAX_KILL_DELAY_S = 1.0
+UNREGISTERED_ADDRESS = f"unregistered@{ADDRESS_DOMAIN}"
+
+
+def require_success(command: Command) -> Command:
+    if command.exit_code != 0:
+        raise ClusterError(
+            f"{command.describe()} exited with {command.exit_code}: {command.error_text}"
+        )
+    return command
+
+
+class Workload:
+    """`readers` are the profiles that must have every message at the end."""
+
+    def __init__(self, create_client: Callable[[str], Client], seed: int) -> None:
+        self._create_client = create_client
+        self._random = random.Random(seed)
+        self._newcomer_numbers = itertools.count()
+        self._request_ids: list[str] = []
+        self._senders = [create_client(f"sender-{n}") for n in range(SENDER_COUNT)]
+        self._source = create_client("source")
+        self._registered_source = create_client("registered-source")
+        self._reporters = [
+            create_client(f"reporter-{n}") for n in range(REPORTER_COUNT)
+        ]
+        self.registered_readers = [*self._reporters, self._registered_source]
+        self.readers = [*self.registered_readers, self._source]
+        self.tasks = Tasks(self._source.record)
+
+    def start(self, sends_per_s: float) -> None:
+        self._open_conversations()
+        self.tasks.repeat_open_loop(self._send_request, 1 / sends_per_s)
+        self.tasks.repeat_open_loop(self._register_newcomer, 1.5)
+        self.tasks.repeat(self._send_reply, 1)
+        # Two loops share the first reporter's profile, and the sources have several mailboxes.
+        shared, *others = self._reporters
+        for client in (shared, shared, self._source, self._registered_source):
+            self.tasks.repeat(partial(self._fetch, client, False), 1)
+        for client in others:
+            self.tasks.repeat(partial(self._fetch, client, True), 1)
+
+    def _open_conversations(self) -> None:
+        for client in self.registered_readers:
+            require_success(client.register())
+        reporter = self._reporters[0]
+        for client, is_named in (
+            (self._source, False),
+            (self._source, False),
+            (self._registered_source, False),
+            (self._registered_source, True),
+        ):
+            request = require_success(client.send(reporter.address, is_named=is_named))
+            self._request_ids.append(request.output["id"])
+        require_success(reporter.fetch())
+
+    def _draw_kill_delay(self) -> float | None:
+        if self._random.random() >= KILL_PROBABILITY:
+            return None
+        return self._random.uniform(0.01, MAX_KILL_DELAY_S)
+
+    def _send_request(self) -> None:
+        addresses = [client.address for client in self.registered_readers]
+        address = self._random.choice([*addresses, UNREGISTERED_ADDRESS])
+        self._random.choice(self._senders).send(address, self._draw_kill_delay())
+
+    def _send_reply(self) -> None:
+        request_id = self._random.choice(self._request_ids)
+        self._reporters[0].reply(request_id, self._draw_kill_delay())
+
+    def _fetch(self, client: Client, is_success_expected: bool) -> None:
+        client.fetch(
+            kill_after_s=self._draw_kill_delay(),
+            is_success_expected=is_success_expected,
+        )
+
+    def _register_newcomer(self) -> None:
+        client = self._create_client(f"newcomer-{next(self._newcomer_numbers)}")
+        command = client.register(kill_after_s=self._draw_kill_delay())
+        if command.is_killed:
+            command = client.register()
+        if command.exit_code == 0:
+            client.fetch()
