@@ -65,8 +65,8 @@ impl<E: Runtime> Replica<E> {
     pub(super) fn update_peers(&mut self) {
         let pending_members: Vec<_> = self.handover.list_members().cloned().collect();
         self.peers.track_pending_members(&pending_members);
-        let guests = [self.epoch.list_replaced_servers(), self.list_new_members()].concat();
-        self.admission.set_peers(&self.epoch, guests);
+        let new_members = self.list_new_members();
+        self.admission.set_peers(&self.epoch, &new_members, &self.epoch.list_replaced_servers());
     }
 
     /// Returns the other members of the pending roster that the current one lacks.

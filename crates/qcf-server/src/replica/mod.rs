@@ -452,6 +452,7 @@ impl<E: Runtime> Replica<E> {
         self.start_repairs();
         self.poll_fence();
         self.poll_handover();
+        self.broadcast_change();
         let committed_view = self.finalizer.get_committed_view(&self.epoch);
         self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit(), &self.time);
         self.publish_status();

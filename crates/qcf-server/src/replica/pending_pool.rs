@@ -24,6 +24,9 @@ const MAX_RECORD_AGE: RoundTrips = RoundTrips(100.0);
 /// before it reaches that leader.
 const MAX_UNPAID_AGE: RoundTrips = RoundTrips(6.0);
 const MAX_UNPAID_COMMIT_COUNT: usize = 4;
+/// The least time between two broadcasts of clients' changes. Anyone can repeat a valid change, and
+/// peers block a server that floods them.
+const CHANGE_BROADCAST_INTERVAL: RoundTrips = RoundTrips(10.0);
 const MAX_NONCE_ROOT_AGE: RoundTrips = RoundTrips(20.0);
 
 #[derive(Default)]
@@ -33,6 +36,9 @@ pub struct PendingPool {
     pub nonces: NoncePool,
     /// Verified, and leads to the next epoch.
     change: Option<Box<Change>>,
+    /// Whether a client has submitted a change since the last broadcast.
+    is_change_unsent: bool,
+    next_change_broadcast_ms: u64,
     /// Of the last [`MAX_UNPAID_COMMIT_COUNT`] blocks, oldest first.
     commit_times_ms: VecDeque<u64>,
     flood_detector: FloodDetector,
@@ -130,8 +136,23 @@ impl PendingPool {
         }
     }
 
-    /// `change` is verified, possibly in an earlier epoch. Returns whether it was kept.
-    pub fn accept_client_change(&mut self, change: Box<Change>, epoch: &Epoch) -> bool {
+    /// `change` is verified, possibly in an earlier epoch.
+    pub fn accept_client_change(&mut self, change: Box<Change>, epoch: &Epoch) {
+        self.is_change_unsent |= self.keep_change(change, epoch);
+    }
+
+    /// Returns the held change if it is to be sent to the peers now.
+    pub fn take_change_broadcast(&mut self, time: &Time) -> Option<Box<Change>> {
+        if !self.is_change_unsent || time.now_ms < self.next_change_broadcast_ms {
+            return None;
+        }
+        self.is_change_unsent = false;
+        self.next_change_broadcast_ms = time.add(CHANGE_BROADCAST_INTERVAL);
+        self.change.clone()
+    }
+
+    /// Returns whether `change` leads to the next epoch, and so was kept.
+    fn keep_change(&mut self, change: Box<Change>, epoch: &Epoch) -> bool {
         let is_next = change.proposal.epoch == epoch.number + 1 && !change.is_legacy();
         if is_next {
             self.change = Some(change);
@@ -145,7 +166,7 @@ impl PendingPool {
         if self.change.as_ref().is_none_or(|held| held.get_deadline_ms() < change.get_deadline_ms())
             && change.check_time(&view.epoch.network, agreed_ms).is_ok()
         {
-            self.accept_client_change(change, view.epoch);
+            self.keep_change(change, view.epoch);
         }
     }
 
@@ -395,6 +416,21 @@ mod tests {
             [const { Ok(Err(Rejection::Unavailable)) }; 2]
         );
         assert!(pool.is_empty());
+    }
+
+    #[test]
+    fn a_change_that_clients_repeat_is_broadcast_once_in_an_interval() {
+        let (fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        let change = fixture.create_change(fixture.get_parameters(), Some(u64::MAX));
+        let mut time = fixture.time;
+        for is_first in [true, false, false] {
+            pool.accept_client_change(change.clone(), &fixture.epoch);
+            assert_eq!(pool.take_change_broadcast(&time).is_some(), is_first);
+        }
+        for is_unsent in [true, false] {
+            time.now_ms = time.add(CHANGE_BROADCAST_INTERVAL);
+            assert_eq!(pool.take_change_broadcast(&time).is_some(), is_unsent);
+        }
     }
 
     #[test]

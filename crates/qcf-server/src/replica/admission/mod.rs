@@ -127,6 +127,9 @@ pub struct Admission {
 struct Account {
     /// `None` for a guest, which may only send queries, responses and readiness statements.
     index: Option<ServerIndex>,
+    /// A guest that an earlier roster had, and no pending one has. It needs only the status, which
+    /// proves its removal.
+    is_replaced: bool,
     /// Shows that the connection works. Whether the peer takes part in consensus, which a fenced
     /// one does not, is known to the engine alone.
     last_received_ms: u64,
@@ -153,12 +156,27 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// Admits the members of `epoch` and the servers `guests` from now on. Each keeps its debts.
-    pub fn set_peers(&mut self, epoch: &Epoch, guests: impl IntoIterator<Item = PeerKey>) {
+    /// Admits the members of `epoch` and these guests from now on. Each keeps its debts.
+    pub fn set_peers(
+        &mut self,
+        epoch: &Epoch,
+        new_members: &[PeerKey],
+        replaced_servers: &[PeerKey],
+    ) {
         let create_account = |key| {
             let previous = self.accounts.get(&key).copied().unwrap_or_default();
-            (key, Account { index: epoch.find_index(&key), ignored_until_ms: 0, ..previous })
+            let is_replaced = replaced_servers.contains(&key) && !new_members.contains(&key);
+            (
+                key,
+                Account {
+                    index: epoch.find_index(&key),
+                    is_replaced,
+                    ignored_until_ms: 0,
+                    ..previous
+                },
+            )
         };
+        let guests = [new_members, replaced_servers].concat();
         self.accounts =
             epoch.list_peer_keys().into_iter().chain(guests).map(create_account).collect();
         for lane in &mut self.lanes {
@@ -292,6 +310,11 @@ impl Admission {
             return Some(Verdict::Violation(Violation::Oversized { kind, size }));
         }
         if account.index.is_none() && !kind.is_open_to_guests() {
+            return None;
+        }
+        if account.is_replaced
+            && matches!(kind, MessageKind::Query(query) if query != QueryKind::Status)
+        {
             return None;
         }
         let Some(lane) = kind.get_lane() else { return account.index.map(Verdict::Deliver) };

@@ -99,10 +99,23 @@ fn a_proposal_is_decoded_only_once_and_from_the_leader_of_a_nearby_view() {
 }
 
 #[test]
+fn a_replaced_server_may_only_ask_for_the_status() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let replaced_server = PublicKey([1; 32]);
+        harness.replica.admission.set_peers(&harness.fixture.epoch, &[], &[replaced_server]);
+        for (query, response_count) in [(Query::Summary, 0), (Query::Status { epoch: 0 }, 1)] {
+            let message = encode_message(&RecoveryMessage::Query(0, query));
+            harness.receive_messages(replaced_server, Channel::Recovery, vec![message]).await;
+            assert_eq!(harness.sender.messages.lock().len(), response_count);
+        }
+    });
+}
+
+#[test]
 fn an_unknown_server_is_ignored_and_a_guest_may_only_query() {
     Harness::run(Fixture::new(4), async |harness| {
         let (guest, unknown_server) = (PublicKey([1; 32]), PublicKey([2; 32]));
-        harness.replica.admission.set_peers(&harness.fixture.epoch, [guest]);
+        harness.replica.admission.set_peers(&harness.fixture.epoch, &[guest], &[]);
         let query = encode_message(&RecoveryMessage::Query(0, Query::Status { epoch: 0 }));
         for sender in [guest, unknown_server] {
             let change = encode_costly_change(&harness.fixture);
@@ -310,7 +323,7 @@ fn a_peer_is_blocked_when_it_sends_useless_bytes_faster_than_an_honest_one_can()
 fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
     let mut fixture = Fixture::new(40);
     let (mut admission, peer) = (Admission::default(), fixture.get_key(1));
-    admission.set_peers(&fixture.epoch, []);
+    admission.set_peers(&fixture.epoch, &[], &[]);
     // Returns the milliseconds of `Reads` that the peer gets in 4 s.
     let mut measure_reads = |failed_view_count| {
         let mut served_ms = 0;
@@ -337,7 +350,7 @@ fn one_peer_gets_responses_at_the_rate_of_a_transfer_and_thirteen_share_a_tenth_
     const RESPONSE_SIZE: usize = 336_000;
     for (peer_count, expected_mib_per_s) in [(1, 2..3), (13, 12..15)] {
         let (mut fixture, mut admission) = (Fixture::new(40), Admission::default());
-        admission.set_peers(&fixture.epoch, []);
+        admission.set_peers(&fixture.epoch, &[], &[]);
         let mut sent_size = 0;
         for _ in 0..400 {
             fixture.advance_time(50);
