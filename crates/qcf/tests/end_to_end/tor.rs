@@ -32,7 +32,7 @@ struct TorNetwork {
 impl TorNetwork {
     /// Returns once the client has a circuit. The exits connect to the ports of `targets` only.
     fn launch(directory: &Path, targets: &[&str]) -> Self {
-        let ports = PortRange::reserve((2 * AUTHORITY_COUNT + 1).into()).unwrap();
+        let ports = PortRange::reserve(2 * AUTHORITY_COUNT + 1).unwrap();
         let name_server = UdpSocket::bind("127.0.0.1:0").unwrap();
         let resolver_file = directory.join("resolv.conf");
         fs::create_dir(directory).unwrap();
