@@ -40,9 +40,10 @@ records take 1.5 s with unlimited bandwidth, 2.9 s at 100 Mbit/s and 52 s at 5 M
 | The fresh checkpoint has a fixed timeout | `stale` at 320 kbit/s, where it queues behind the pages | The timeout applies only while no page is outstanding |
 | Two more servers every 6 round trips, without end | The lab saw a CPU-starved cluster collapse at 625 fetches/s, with p50 17 s | The delay doubles from the third wave, and the stall delay follows the head's latency. Under 20 calls when every answer takes 2 s; not measured again in the lab |
 
-Small fetches on very slow links still pay for the first probes: 580 records cost 1.6 times their bytes at
-1 Mbit/s and 3.0 times at 320 kbit/s. The transport reports no partial responses, so the client cannot tell a
-slow link from a withheld page until one page is complete.
+Small fetches on very slow links paid for the first probes: 580 records cost 1.6 times their bytes at
+1 Mbit/s and 3.0 times at 320 kbit/s, because the client could not tell a slow link from a withheld page until one
+page was complete. The connection now reports partial responses ([slow-links.md](slow-links.md)), and 768 records
+cost under 1.15 times their bytes at 32 kbit/s.
 
 A fetch with nothing new received 23 kB from a real cluster, above the goal of 16 kB. The aligned tail is
 13.5 kB of that ([profile-storage.md](profile-storage.md)), and each head or fresh checkpoint is 3 kB.

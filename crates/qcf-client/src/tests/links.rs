@@ -149,8 +149,7 @@ async fn fetch_is_stale_one_timeout_after_every_server_stops() {
     }
 }
 
-/// Returns a send's outcome and duration if the servers fall silent at the last moment at which
-/// its checkpoint still comes.
+/// Returns a send's outcome and duration if its checkpoint comes late and its receipt never.
 async fn send_without_receipt(simulation: &Arc<Simulation>, source: &User) -> (Outcome, Duration) {
     simulation.set_all(Behavior::Dead);
     let (start, recipient, note) = (Instant::now(), get_ada(), create_note("note"));
