@@ -54,6 +54,8 @@ The simulation passed at 40 servers, and `hostile` on real machines missed badly
 - Each honest server sent the liars 35 to 70 MB of responses a second, which the equal shares allowed. The share had been sized for one peer that transfers the state. Responses now have one pool of 12 MiB/s, divided among the peers that are asking, so a lone transfer keeps its rate.
 - 0.49 of a core for 13 peers was too much beside the network's own cost. It is now 0.27.
 
+With these changes and lower reading rates, one run had no violation, a gap of 2.8 s and a submit p99 of 2.7 s. The gap came from liars whose block had ended: they flooded for a second, were blocked again, and their leftovers were proposed for 10 s. A blocked peer is now left out for a minute. The onset of a flood cost two views, since 13 bursts arrive at once, so the bursts were halved.
+
 A review by reading found that a faulty leader could raise every honest leader's limit: the held counts came from its proposal, whatever block was committed, and included work that nobody had verified. They now belong to one digest and count verified work only, one commit raises the limit by one step, and a block holds 250 ms of work at most.
 
 ## Honest load

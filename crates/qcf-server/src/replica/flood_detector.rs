@@ -1,4 +1,4 @@
-//! Finds the peers whose gossip mostly never enters a block, so that a leader leaves their records
+//! Finds the peers that were blocked or whose gossip mostly never enters a block, so that a leader leaves their records
 //! out. Each voter holds another part of such a flood, and would have to fetch the rest within the
 //! view.
 //!
@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use qcf_consensus::PeerKey;
+use qcf_consensus::{BLOCK_DURATION, PeerKey};
 
 use super::{
     admission::{Budget, Rate},
@@ -34,6 +34,14 @@ impl FloodDetector {
         if budget.get_debt(WASTE_RATE, time.now_ms) < MAX_DEBT {
             budget.charge(WASTE_RATE, 1, time.now_ms);
         }
+    }
+
+    /// `peer` was blocked, so it is faulty. It is left out until well after its block has ended.
+    pub fn record_block(&mut self, peer: PeerKey, time: &Time) {
+        let mut budget = Budget::default();
+        let block_debt = BLOCK_DURATION.as_secs() * WASTE_RATE.amount_per_s;
+        budget.charge(WASTE_RATE, MAX_DEBT + block_debt, time.now_ms);
+        self.budgets.insert(peer, budget);
     }
 
     /// Selects the peers that have exceeded [`WASTE_RATE`] the most, `fault_limit` at most.

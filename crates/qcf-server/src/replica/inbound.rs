@@ -373,6 +373,7 @@ impl<E: Runtime> Replica<E> {
         for peer in self.peers.take_blocked_peers() {
             self.status.blocked_peers_total += 1;
             self.admission.block_peer(&peer, &self.time);
+            self.pending.record_blocked_peer(peer, &self.time);
         }
     }
 }

@@ -105,6 +105,10 @@ impl PendingPool {
         }
     }
 
+    pub fn record_blocked_peer(&mut self, peer: PeerKey, time: &Time) {
+        self.flood_detector.record_block(peer, time);
+    }
+
     /// Returns the records for a block, in the order in which it takes them.
     pub fn list_proposable_records(&self) -> impl Iterator<Item = &Candidate> {
         let is_flooded = |entry: &Entry| {

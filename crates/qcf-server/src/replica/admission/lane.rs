@@ -85,12 +85,12 @@ impl Lane {
     pub const fn get_limits(self) -> LaneLimits {
         let (worker_count, cpu_ms_per_s, burst_ms, max_item_count, max_size) = match self {
             Self::Blocks => (0, 1000, None, 64, 12 * MIB),
-            Self::Queries => (0, 80, Some(30), 64, MIB / 4),
-            Self::Gossip => (0, 160, Some(30), 256, MIB),
+            Self::Queries => (0, 80, Some(15), 64, MIB / 4),
+            Self::Gossip => (0, 160, Some(15), 256, MIB),
             Self::BlockDecoding => (2, 1000, None, 16, 6 * MIB),
-            Self::GossipChecks => (1, 120, Some(200), 256, MIB),
+            Self::GossipChecks => (1, 120, Some(100), 256, MIB),
             Self::RecoveryChecks => (1, 80, Some(30), 8, MIB / 2),
-            Self::Reads => (2, 400, Some(50), 64, MIB / 4),
+            Self::Reads => (2, 400, Some(20), 64, MIB / 4),
         };
         LaneLimits {
             worker_count,

@@ -367,3 +367,21 @@ fn one_peer_gets_responses_at_the_rate_of_a_transfer_and_thirteen_share_a_tenth_
         assert!(admission.has_response_capacity(&fixture.get_key(39), &fixture.time));
     }
 }
+
+#[test]
+fn no_record_of_a_blocked_peer_is_proposed_even_just_after_its_block_has_ended() {
+    Harness::run(Fixture::new(4), async |harness| {
+        harness.receive_message(1, Channel::Recovery, encode_message(&u8::MAX)).await;
+        harness.replica.time.now_ms += to_ms(BLOCK_DURATION) + 1000;
+        for peer in [1, 2] {
+            let records = encode_records(harness.fixture.create_submissions(10, None));
+            harness.receive_message(peer, Channel::Pending, records).await;
+        }
+        harness.replica.run_tick();
+        let pending = &harness.replica.pending;
+        assert_eq!(
+            (pending.mempool.get_count(), pending.list_proposable_records().count()),
+            (20, 10)
+        );
+    });
+}
