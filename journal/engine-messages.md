@@ -56,6 +56,10 @@ On 40 separate machines, the first receipt came 8.8 s after a restart of all, an
 
 Starting the 27 took 1.7 s of each figure. The two changes were not measured apart. Dialing in one direction only would strand a pair of which one has an outdated address, so both dial for 0.4 s after every 2 s.
 
+In two runs on the 40 machines, which also had the replica's smaller budgets, the first receipt then came 1.3 and 2.9 s after the restart. In the second, three faulty leaders followed at once.
+
+**Left.** The first servers to lift their fence time out the current view before the last can vote, so a restart of all can cost one honest leader its turns. Excusing that view would change the agreed penalties.
+
 ## Consecutive faulty leaders
 
 The goal was that no 13 servers stall receipts for over 3 s. It holds for what they send, and not for a run of their views. In the simulation at 100 ms, with leaders that vote for a block and withhold it:
