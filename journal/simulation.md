@@ -6,6 +6,8 @@ The replica takes time, randomness and tasks only from its runtime, so the simul
 unchanged. A wrapper gives each server its own vote storage and clock skew. The data directory is
 real, on `/dev/shm`: an in-memory store would have been a second implementation that tests nothing of
 the first. A crash copies only what was synced. A seed costs about 2.5 s of CPU, mostly BLS.
+[simulated-costs.md](simulated-costs.md) has the costs of work and the Byzantine servers, and
+[mutation-testing.md](mutation-testing.md) what the tests catch. The figures below precede both.
 
 ## What it found
 
@@ -21,8 +23,10 @@ The first 100 seeds passed. Of seeds 100 to 899, 23 failed.
 
 The last two changed the test. [promise-check.md](promise-check.md) reviews them.
 
-The cost of the first two fixes: a peer that sends invalid votes is not disconnected while it has that
-immunity. Its votes are still refused.
+The first two fixes gave a peer immunity, which forgers of certificates then used to stall the network.
+A peer is now blocked only on evidence, never on the engine's accusation. Three seeds were kept as
+regression tests for them. Once work took time, neither those nor seeds 0 to 79 failed with the
+accusation restored, so a scripted run replaced them: a seed is no lasting test.
 
 ## Long run
 

@@ -3,7 +3,8 @@
 use std::fmt::Debug;
 
 use qcf_protocol::{
-    Config, EpochTransition, Genesis, Header, Network, Roster, Signers, VerifyError,
+    Config, EpochTransition, Genesis, Header, LogId, MailboxQuery, Network, PageRequest, Roster,
+    Signers, VerifyError,
     constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS},
     testing::TestNetwork,
 };
@@ -21,6 +22,32 @@ fn a_page_with_a_valid_proof_for_another_number_of_records_is_refused() {
         assert!(head.verify_page(0..end, page.clone()).is_ok());
         assert_refused(head.verify_page(0..32, page), "number of records");
     }
+}
+
+#[test]
+fn a_page_request_is_for_a_nonempty_range_within_its_length_and_one_page() {
+    let cases = [
+        (0, 256, 256, true),
+        (255, 256, 300, true),
+        (256, 300, 300, true),
+        (600, 700, 700, true),
+        (5, 5, 300, false),
+        (0, 0, 300, false),
+        (256, 301, 300, false),
+        (255, 257, 300, false),
+        (0, 257, 300, false),
+    ];
+    for (start, end, length, expected) in cases {
+        let request = PageRequest { log: LogId { period: 0, mailbox: 0 }, length, start, end };
+        assert_eq!(request.is_valid(), expected, "{request:?}");
+    }
+}
+
+#[test]
+fn a_query_names_the_mailbox_of_the_latest_layout_that_has_begun() {
+    let query =
+        MailboxQuery(vec![LogId { period: 2, mailbox: 7 }, LogId { period: 4, mailbox: 9 }]);
+    assert_eq!([1, 3, 4, 5].map(|period| query.get_mailbox(period)), [7, 7, 9, 9].map(Some));
 }
 
 #[test]
