@@ -86,3 +86,7 @@ slow spell the timeouts stayed doubled for 256 commits, so each Byzantine view c
 server, with the configured timeouts, also took an honest leader's slower heartbeat for silence. A
 scripted run then showed one crash stalling for over 3 s, 10 s after a slow network had healed.
 Both are fixed.
+
+After those fixes, seeds 0 to 499 passed both with and without Byzantine servers.
+
+The whole simulation now takes about 270 s of CPU on a busy host.

@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use qcf_protocol::{
-    Config, EpochTransition, Genesis, Header, LogId, MailboxQuery, Network, PageRequest, Roster,
-    Signers, VerifyError,
+    Change, Config, Digest, EpochTransition, Genesis, Header, LogId, MailboxQuery, Network,
+    PageRequest, Proposal, Record, Roster, Signers, VerifyError,
     constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS},
     testing::TestNetwork,
 };
@@ -22,6 +22,16 @@ fn a_page_with_a_valid_proof_for_another_number_of_records_is_refused() {
         assert!(head.verify_page(0..end, page.clone()).is_ok());
         assert_refused(head.verify_page(0..32, page), "number of records");
     }
+}
+
+#[test]
+fn a_verified_page_holds_its_records_at_their_positions() {
+    let (test, head) = create_filled_network(40);
+    let page = head.verify_page(5..12, test.create_page(head.get_log(), 40, 5..12)).unwrap();
+    let records = &test.logs[&head.get_log()][5..12];
+    assert_eq!(page.get_positions(), 5..12);
+    assert!(page.get_records() == records);
+    assert_eq!(page.get_leaves(), records.iter().map(Record::hash_leaf).collect::<Vec<_>>());
 }
 
 #[test]
@@ -158,6 +168,38 @@ fn a_roster_is_refused_for_each_invalid_part() {
         change(&mut roster);
         assert_refused(roster.validate(), expected_reason);
     }
+}
+
+/// A key without a valid proof could cancel the other keys in a certificate.
+#[test]
+fn an_approved_and_endorsed_roster_needs_its_proofs_of_possession_each_time() {
+    let test = TestNetwork::new(4, 3, 1);
+    let config = test.network.get_config();
+    let mut roster = Roster { version: 1, ..config.roster.clone() };
+    let proposal = Proposal {
+        network_id: *test.network.get_id(),
+        epoch: 1,
+        attempt: Digest([0; 32]),
+        expiry_ms: Some(u64::MAX),
+        parameters: config.parameters.clone(),
+        descriptors: Some(roster.members.iter().map(|member| member.descriptor.clone()).collect()),
+    };
+    let verify = |roster: &Roster| {
+        let mut change = Change::create_approved(proposal.clone(), &test.servers);
+        change.add_handover(roster.clone(), &test.servers);
+        change.verify_authorization(&test.network)
+    };
+    assert!(verify(&roster).is_ok());
+    roster.members[0].proof_of_possession = roster.members[1].proof_of_possession;
+    for _ in 0..2 {
+        assert_refused(verify(&roster), "signature");
+    }
+}
+
+#[test]
+fn a_receipt_lists_the_signers_of_its_certificate() {
+    let (test, proof) = create_receipt();
+    assert_eq!(proof.verify(&test.network).unwrap().list_signers(), [0, 1, 2, 3, 4]);
 }
 
 #[test]
