@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -29,8 +30,9 @@ def run_command(
     profile: str = "the operator",
     environment: dict[str, str] | None = None,
     kill_after_s: float | None = None,
+    kill_signal: int = signal.SIGKILL,
 ) -> Command:
-    """Runs `program` with `arguments`, and sends it SIGKILL after `kill_after_s`."""
+    """Runs `program` with `arguments`, and sends it `kill_signal` after `kill_after_s`."""
     start_s = time.time()
     process = subprocess.Popen(
         [*program, *arguments],
@@ -39,13 +41,19 @@ def run_command(
         stderr=subprocess.PIPE,
         env=ENVIRONMENT | (environment or {}),
     )
-    is_expired = False
+    is_signaled = is_timed_out = False
+    if kill_after_s is not None:
+        try:
+            process.communicate(timeout=kill_after_s)
+        except subprocess.TimeoutExpired:
+            process.send_signal(kill_signal)
+            is_signaled = True
     try:
-        output, error = process.communicate(timeout=kill_after_s or COMMAND_TIMEOUT_S)
+        output, error = process.communicate(timeout=COMMAND_TIMEOUT_S)
     except subprocess.TimeoutExpired:
         process.kill()
         output, error = process.communicate()
-        is_expired = process.returncode < 0
+        is_timed_out = True
     return Command(
         name,
         profile,
@@ -55,8 +63,8 @@ def run_command(
         process.returncode,
         parse_object(output),
         error.decode(errors="replace")[-400:],
-        is_killed=is_expired and kill_after_s is not None,
-        is_timed_out=is_expired and kill_after_s is None,
+        is_killed=is_signaled and process.returncode == -kill_signal,
+        is_timed_out=is_timed_out,
     )
 
 
@@ -110,12 +118,17 @@ class Client:
         self.run("inbox", [])
         return command
 
+    def watch(self, duration_s: float, kill_signal: int) -> None:
+        self.run("watch", ["--interval-s", "1"], duration_s, kill_signal=kill_signal)
+        self.run("inbox", [])
+
     def run(
         self,
         name: str,
         arguments: list[str],
         kill_after_s: float | None = None,
         is_success_expected: bool = True,
+        kill_signal: int = signal.SIGKILL,
     ) -> Command:
         environment = {
             "QCF_NETWORK": str(self.network_file),
@@ -126,7 +139,15 @@ class Client:
             environment["QCF_SOCKS5"] = self.proxy.address
         program = [str(self.qcf), "--json", *name.split()]
         command = replace(
-            run_command(program, name, arguments, self.name, environment, kill_after_s),
+            run_command(
+                program,
+                name,
+                arguments,
+                self.name,
+                environment,
+                kill_after_s,
+                kill_signal,
+            ),
             link_round_trip_s=self.proxy.round_trip_s if self.proxy else None,
             is_success_expected=is_success_expected,
         )

@@ -6,13 +6,14 @@ import json
 import re
 import time
 from collections.abc import Callable
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
 from .client import ADDRESS_DOMAIN, NOTE_PREFIX, Client
 from .cluster import Cluster, wait_until
 from .period_files import read_logs
-from .record import Command, Disk, FileScan, LieCounts
+from .record import Command, Disk, FileScan, LieCounts, PeerBlock
 from .socks_proxy import SOURCE_HOST
 from .tasks import Tasks
 
@@ -24,6 +25,9 @@ CATCH_UP_TIMEOUT_S = 15
 # A pass of the scrub starts 20 s after the previous one.
 REPAIR_TIMEOUT_S = 45
 VERIFIER_SAMPLE_SIZE = 2
+PEER_BLOCK_PATTERN = re.compile(
+    r"(?P<time>\S+) +WARN \S+ (?P<line>block\w+ a peer.*? (?:peer|index)=(?P<peer>\d+).*)"
+)
 
 
 def settle_clients(
@@ -76,16 +80,17 @@ def record_disks(cluster: Cluster, is_final: bool) -> None:
         # A server reports a height before it has written that block's records.
         return (cluster.get_status(index).get("height") or 0) > height
 
-    def is_intact(directory: Path) -> bool:
-        return all(None not in log for log in read_logs(directory).values())
-
     for index in sorted(set(cluster.servers) - set(cluster.byzantine_servers)):
         directory = cluster.get_directory(index) / "data"
         if is_final:
             elapsed_s = time.monotonic() - start_s
             wait_until(partial(has_caught_up, index), CATCH_UP_TIMEOUT_S - elapsed_s)
-            wait_until(partial(is_intact, directory), REPAIR_TIMEOUT_S - elapsed_s)
         logs = read_logs(directory)
+        # A read that overlaps an append can also show a gap, which the next read does not.
+        deadline_s = time.monotonic() + (REPAIR_TIMEOUT_S if is_final else 0)
+        while time.monotonic() < deadline_s and any(None in x for x in logs.values()):
+            time.sleep(0.5)
+            logs = read_logs(directory)
         cluster.record.append(Disk(time.time(), index, logs, is_final))
 
 
@@ -94,6 +99,15 @@ def record_lie_counts(cluster: Cluster) -> None:
         path = cluster.get_directory(index) / "lab-lies.json"
         counts = json.loads(path.read_text()) if path.exists() else {}
         cluster.record.append(LieCounts(time.time(), index, counts))
+
+
+def record_peer_blocks(cluster: Cluster) -> None:
+    for index in set(cluster.servers) - set(cluster.byzantine_servers):
+        log = (cluster.get_directory(index) / "output.log").read_text(errors="replace")
+        for match in PEER_BLOCK_PATTERN.finditer(log):
+            time_s = datetime.fromisoformat(match["time"]).timestamp()
+            peer_index = int(match["peer"])
+            cluster.record.append(PeerBlock(time_s, index, peer_index, match["line"]))
 
 
 def scan_files(cluster: Cluster, addresses: list[str]) -> None:

@@ -92,7 +92,7 @@ class History:
     def iterate_messages(self) -> Iterator[tuple[Command, Json]]:
         """Yields each distinct message of each profile, with the first command to list it."""
         seen: set[tuple[str, str]] = set()
-        for command in self.list_results("fetch", "inbox"):
+        for command in self.list_results("fetch", "watch", "inbox"):
             for message in command.output["messages"]:
                 key = (command.profile, repr(message))
                 if key not in seen:

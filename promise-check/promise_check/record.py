@@ -134,6 +134,16 @@ class LieCounts:
 
 
 @dataclass
+class PeerBlock:
+    """The honest server `index` logged that it blocks the server `peer_index`."""
+
+    time_s: float
+    index: int
+    peer_index: int
+    line: str
+
+
+@dataclass
 class ScenarioError:
     """The scenario could not continue, so it applied only some of its faults."""
 
@@ -153,6 +163,7 @@ ENTRY_TYPES = {
         FileScan,
         ProxyConnection,
         LieCounts,
+        PeerBlock,
         ScenarioError,
     )
 }

@@ -110,6 +110,7 @@ def record_scenario(scenario: Scenario, options: Options, directory: Path) -> Pa
     finally:
         cluster.stop()
     evidence.record_lie_counts(cluster)
+    evidence.record_peer_blocks(cluster)
     evidence.scan_files(cluster, [item.address for item in context.workload.readers])
     return record_path
 

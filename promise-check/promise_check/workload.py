@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import signal
 from collections.abc import Callable
 from functools import partial
 
@@ -37,10 +38,15 @@ class Workload:
         self._senders = [create_client(f"sender-{n}") for n in range(SENDER_COUNT)]
         self._source = create_client("source")
         self._registered_source = create_client("registered-source")
+        self._watcher = create_client("watcher")
         self._reporters = [
             create_client(f"reporter-{n}") for n in range(REPORTER_COUNT)
         ]
-        self.registered_readers = [*self._reporters, self._registered_source]
+        self.registered_readers = [
+            *self._reporters,
+            self._registered_source,
+            self._watcher,
+        ]
         self.readers = [*self.registered_readers, self._source]
         self.tasks = Tasks(self._source.record)
 
@@ -49,6 +55,8 @@ class Workload:
         self.tasks.repeat_open_loop(self._send_request, 1 / sends_per_s)
         self.tasks.repeat_open_loop(self._register_newcomer, 1.5)
         self.tasks.repeat(self._send_reply, 1)
+        self.tasks.repeat(self._watch, 0.5)
+        self.tasks.repeat(self._fetch_beside_watch, 1.5)
         # Two loops share the first reporter's profile, and the sources have several mailboxes.
         shared, *others = self._reporters
         for client in (shared, shared, self._source, self._registered_source):
@@ -65,6 +73,7 @@ class Workload:
             (self._source, False),
             (self._registered_source, False),
             (self._registered_source, True),
+            (self._watcher, False),
         ):
             request = require_success(client.send(reporter.address, is_named=is_named))
             self._request_ids.append(request.output["id"])
@@ -88,6 +97,18 @@ class Workload:
         client.fetch(
             kill_after_s=self._draw_kill_delay(),
             is_success_expected=is_success_expected,
+        )
+
+    def _watch(self) -> None:
+        kill_signal = self._random.choice([signal.SIGTERM, signal.SIGKILL])
+        self._watcher.watch(self._random.uniform(1, 3), kill_signal)
+
+    def _fetch_beside_watch(self) -> None:
+        options = [[], ["--request", self._request_ids[-1]], ["--time-budget-s", "1"]]
+        self._watcher.fetch(
+            *self._random.choice(options),
+            kill_after_s=self._draw_kill_delay(),
+            is_success_expected=False,
         )
 
     def _register_newcomer(self) -> None:

@@ -49,6 +49,7 @@ RULES = [
     Rule("P8", "notices", registration.check_notices),
     Rule("Servers", "recovery", servers.check_recovery),
     Rule("Servers", "exits", servers.check_exits),
+    Rule("Servers", "blocks", servers.check_peer_blocks),
     Rule("Commands", "interface", interface.check_outputs),
     Rule("Run", "scenario", interface.check_scenario),
     Rule("Run", "lies", servers.check_lie_counts),

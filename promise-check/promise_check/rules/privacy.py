@@ -1,32 +1,41 @@
 """The parts of P3 and P7 that a client's output and a server's files can show."""
 
 from itertools import pairwise
+from statistics import mean
 
 from ..history import History
 from ..record import FileScan, ProxyConnection
 from ..verdict import Verdict
 
 MIN_PAIR_COUNT = 80
+# About four standard errors at that count.
+MAX_RATE_DIFFERENCE = 0.25
 BYTE_COUNT_FIELDS = ("bytes_sent", "bytes_received")
 
 
 def check_send_sizes(history: History, verdict: Verdict) -> None:
     """Compares sends that are close in time, since a relay's key list shrinks with faults.
 
-    Hedging adds calls at random, so only a majority can be equal.
+    Hedging adds calls at random, so pairs within one group give the expected rate of equality.
     """
     addresses = {x.arguments[0] for x in history.commands if x.name == "register"}
     sends = [send for send in history.list_results("send") if send.exit_code == 0]
-    is_equal = [
-        all(first.output[key] == second.output[key] for key in BYTE_COUNT_FIELDS)
-        for first, second in pairwise(sends)
-        if (first.arguments[0] in addresses) != (second.arguments[0] in addresses)
-    ]
-    if len(is_equal) >= MIN_PAIR_COUNT:
-        summary = f"{sum(is_equal)} of {len(is_equal)} pairs are equal"
+    mixed_pairs: list[bool] = []
+    uniform_pairs: list[bool] = []
+    for first, second in pairwise(sends):
+        is_mixed = (first.arguments[0] in addresses) != (
+            second.arguments[0] in addresses
+        )
+        is_equal = all(
+            first.output[key] == second.output[key] for key in BYTE_COUNT_FIELDS
+        )
+        (mixed_pairs if is_mixed else uniform_pairs).append(is_equal)
+    if min(len(mixed_pairs), len(uniform_pairs)) >= MIN_PAIR_COUNT:
+        mixed_rate, uniform_rate = mean(mixed_pairs), mean(uniform_pairs)
+        summary = f"{mixed_rate:.0%} of mixed pairs are equal, and {uniform_rate:.0%} of others"
         verdict.notes.append(summary)
         verdict.expect(
-            2 * sum(is_equal) > len(is_equal),
+            mixed_rate >= uniform_rate - MAX_RATE_DIFFERENCE,
             sends[-1].end_s,
             f"sends to registered and unregistered addresses differ in size: {summary}",
         )

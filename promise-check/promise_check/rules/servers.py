@@ -1,7 +1,7 @@
 """Honest servers keep running, recover in time, and stay within their memory and disk."""
 
 from ..history import History
-from ..record import Disk, FileScan, LieCounts, ServerSample
+from ..record import Disk, FileScan, LieCounts, PeerBlock, ServerSample
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
 
@@ -88,6 +88,20 @@ def check_growth(history: History, verdict: Verdict) -> None:
             f"{name} grew by {largest_growth / MIB:.0f} of {limit / MIB:.0f} MiB"
         )
     verdict.notes.append(f"{record_count} records")
+
+
+def check_peer_blocks(history: History, verdict: Verdict) -> None:
+    """Only Byzantine servers are blocked. While one is, its mode costs that server nothing."""
+    for block in history.record.select(PeerBlock):
+        verdict.expect(
+            block.peer_index in history.timeline.byzantine_servers,
+            block.time_s,
+            f"server {block.index} blocked an honest one: {block.line}",
+        )
+    if verdict.check_count:
+        verdict.notes.append(
+            f"honest servers blocked a peer {verdict.check_count} times"
+        )
 
 
 def check_lie_counts(history: History, verdict: Verdict) -> None:

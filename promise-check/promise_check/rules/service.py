@@ -15,6 +15,8 @@ def check_availability(history: History, verdict: Verdict) -> None:
     for command in history.commands:
         if command.name not in NETWORK_COMMANDS or command.is_killed:
             continue
+        if command.get_option("--time-budget-s"):
+            continue  # The budget can end before the first response.
         if history.timeline.is_service_expected(command.start_s, command.end_s):
             exit_codes = (0,) if command.is_success_expected else (0, 5)
             cause = command.output.get("reason") or command.output.get("error") or ""

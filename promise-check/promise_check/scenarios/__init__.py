@@ -26,7 +26,13 @@ SCENARIOS = {
         ),
         Scenario("roster", roster.replace_roster, 7, ("recovery", "proxy")),
         Scenario("links", links.use_slow_links, 4, ("proxy",)),
-        Scenario("lies", byzantine.apply_lying_modes, 7, BYZANTINE_RULES),
+        Scenario("lies", byzantine.apply_lying_modes, 7, (*BYZANTINE_RULES, "blocks")),
+        Scenario(
+            "recovery",
+            byzantine.recover_beside_liars,
+            7,
+            (*BYZANTINE_RULES, "recovery"),
+        ),
         *(
             Scenario(
                 mode,

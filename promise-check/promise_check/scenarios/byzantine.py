@@ -1,9 +1,11 @@
 """f servers that run under `qcf-lab serve`, in the modes of docs/testing.md."""
 
 import time
+from functools import partial
 
 from ..scenario import Context
 from .crashes import restart_servers
+from .damage import flip_record_bits
 
 # `equivocate`, `flood` and `garbage` get a server blocked for 30 s, so they come last.
 LYING_MODES = [
@@ -20,6 +22,7 @@ LYING_MODES = [
     "flood",
     "garbage",
 ]
+RECOVERY_MODES = ["stale_read", "truncate_read", "withhold", "exhaust"]
 HOSTILE_MODES = ["exhaust", "forge_certificate", "flood_records", "invalid_block"]
 LYING_MODE_DURATION_S = 8
 HOSTILE_MODE_DURATION_S = 35
@@ -33,6 +36,21 @@ def apply_lying_modes(context: Context) -> None:
     for mode in LYING_MODES:
         cluster.set_byzantine_mode(mode)
         time.sleep(LYING_MODE_DURATION_S)
+
+
+def recover_beside_liars(context: Context) -> None:
+    """f - 1 servers lie while another copies the logs, repairs a record, or is replaced."""
+    cluster = context.cluster
+    *byzantine_servers, recovering = context.draw_servers(cluster.fault_limit)
+    cluster.corrupt(byzantine_servers)
+    for mode in RECOVERY_MODES:
+        cluster.set_byzantine_mode(mode)
+        time.sleep(2)
+        restart_servers(cluster, [recovering], 1, partial(cluster.wipe, [recovering]))
+        flip_record_bits(context)
+        cluster.replace([recovering])
+        cluster.wait_until_active([recovering])
+        time.sleep(4)
 
 
 def apply_hostile_mode(mode: str, context: Context) -> None:

@@ -59,7 +59,7 @@ def apply_tolerated_faults(context: Context) -> None:
     register_second_device(context)
     backed_up = context.draw_servers(limit)
     cluster.back_up(backed_up)
-    time.sleep(3)
+    time.sleep(SETTLE_S)
     for count in (1, 1, limit):
         restart_servers(cluster, context.draw_servers(count), 5)
         pause_servers(cluster, context.draw_servers(count), 5)

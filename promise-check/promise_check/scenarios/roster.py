@@ -19,6 +19,8 @@ def replace_roster(context: Context) -> None:
     context.create_client("early-sender").send(offline_reader.address)
     # This relay has to catch up with a roster of which it knows no server.
     cluster.kill([0], "relay")
+    # The first servers to be replaced are dead, as after a seizure.
+    cluster.kill(cluster.servers[:limit])
     for start in range(0, len(cluster.servers), limit):
         cluster.replace(cluster.servers[start : start + limit])
         cluster.wait_until_active(cluster.servers)

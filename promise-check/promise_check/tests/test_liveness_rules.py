@@ -5,6 +5,7 @@ from ..record import (
     FileScan,
     HostSample,
     LieCounts,
+    PeerBlock,
     Run,
     ScenarioError,
     ServerSample,
@@ -93,6 +94,10 @@ class LivenessTest(EditedRecordTest):
         sample.memory_bytes = sample.disk_bytes = 2**29
         self.assert_failure("growth", "memory_bytes of server 1")
         self.assert_failure("growth", "disk_bytes of server 1")
+
+    def test_blocked_honest_server(self) -> None:
+        self.record.entries.append(PeerBlock(self.kill.time_s, 0, 1, "blocking a peer"))
+        self.assert_failure("blocks", "server 0 blocked an honest one")
 
     def test_mode_without_a_lie(self) -> None:
         self.record.entries += [
