@@ -1,6 +1,6 @@
 //! Decides when this server, as leader, proposes, and builds its block.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use qcf_crypto::work::Work;
 use qcf_protocol::{Block, Body, Digest};
@@ -25,9 +25,9 @@ const MIN_RECORD_LIMIT: usize = 512;
 /// The CPU time for the work that a block may hold beyond what the voters have recently held. A
 /// voter that lacks these records verifies them within the view.
 const UNPROVEN_WORK_COST: Duration = Duration::from_millis(25);
-/// The CPU time for all the work of a block. A voter that lacks all of it verifies it on two
-/// workers in half this time, and a server that verifies gossip on one could not keep up with more.
-const MAX_WORK_COST: Duration = Duration::from_millis(250);
+/// The CPU time for all the work of a block, of which each origin gets an equal part. Committed work
+/// is refunded to its sender, so this part is what limits a peer that has work to spare.
+const MAX_WORK_COST: Duration = Duration::from_millis(100);
 
 pub struct BlockBuilder {
     hooks: Arc<dyn Hooks>,
@@ -136,18 +136,20 @@ impl BlockBuilder {
         let view_gap = view.saturating_sub(committed_view);
         let record_limit = self.record_limiter.get_record_limit(view_gap, MIN_RECORD_LIMIT);
         // The oldest record of each origin always fits.
-        let mut paid_capacity = self
-            .paid_record_limiter
-            .get_record_limit(view_gap, epoch.get_server_count())
-            .min(count_verifications(MAX_WORK_COST));
-        for candidate in pending.list_proposable_records() {
+        let server_count = epoch.get_server_count();
+        let mut paid_capacity = self.paid_record_limiter.get_record_limit(view_gap, server_count);
+        let origin_paid_limit = (count_verifications(MAX_WORK_COST) / server_count).max(1);
+        let mut origin_paid_counts = HashMap::<_, usize>::new();
+        for entry in pending.list_proposable_records() {
+            let candidate = &entry.candidate;
             let (submission, key) = (&candidate.submission, candidate.get_key());
             if body.submissions.len() == record_limit {
                 break;
             }
             costs::record_table_accesses(1);
             let paid_count = usize::from(submission.work.is_some());
-            if paid_count <= paid_capacity
+            let origin_paid_count = origin_paid_counts.entry(entry.get_origin()).or_default();
+            if paid_count <= paid_capacity.min(origin_paid_limit - *origin_paid_count)
                 && !chain.is_included(parent, &key, submission.record.get_expiry_s())
                 && self.hooks.admits_submission(submission)
                 && executor.add_record(submission, key, candidate.leaf).is_ok()
@@ -158,6 +160,7 @@ impl BlockBuilder {
                     epoch.number
                 );
                 paid_capacity -= paid_count;
+                *origin_paid_count += paid_count;
                 body.submissions.push(submission.clone());
             }
         }
@@ -210,9 +213,11 @@ mod tests {
             Self::new(|fixture| fixture.build_branch(1).remove(0))
         }
 
+        /// The four servers are their origins in turn.
         fn add_records(&mut self, count: usize, work: Option<Work>) {
-            for _ in 0..count {
-                self.pending.mempool.insert(self.fixture.create_candidate(work), None, 0);
+            for index in (0..4).cycle().take(count) {
+                let origin = (index > 0).then(|| self.fixture.get_key(index));
+                self.pending.mempool.insert(self.fixture.create_candidate(work), origin, 0);
             }
         }
 
@@ -277,13 +282,17 @@ mod tests {
     }
 
     #[test]
-    fn no_history_lets_a_block_hold_more_work_than_a_voter_verifies_within_a_view() {
+    fn no_history_lets_one_origin_have_more_than_its_part_of_the_work_of_a_block() {
         let mut scenario = Scenario::with_empty_parent();
         let counts = RecordCounts { record_count: 8192, paid_record_count: 8192 };
         (0..100).for_each(|_| scenario.builder.record_commit(counts, counts));
-        scenario.add_records(1000, Some(TRIVIAL_WORK));
+        for _ in 0..1000 {
+            let candidate = scenario.fixture.create_candidate(Some(TRIVIAL_WORK));
+            scenario.pending.mempool.insert(candidate, None, 0);
+        }
         let record_count = scenario.build_block().body.submissions.len();
-        assert!(Work::VERIFICATION_COST * record_count as u32 <= MAX_WORK_COST, "{record_count}");
+        let server_count = scenario.fixture.epoch.get_server_count();
+        assert_eq!(record_count, count_verifications(MAX_WORK_COST) / server_count);
     }
 
     #[test]

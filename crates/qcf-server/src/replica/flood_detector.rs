@@ -44,6 +44,13 @@ impl FloodDetector {
         self.budgets.insert(peer, budget);
     }
 
+    /// `peer` has sent more work than its budget verifies, so each voter dropped another part.
+    pub fn record_max_waste(&mut self, peer: PeerKey, time: &Time) {
+        let budget = self.budgets.entry(peer).or_default();
+        let debt = budget.get_debt(WASTE_RATE, time.now_ms);
+        budget.charge(WASTE_RATE, MAX_DEBT.saturating_sub(debt), time.now_ms);
+    }
+
     /// Selects the peers that have exceeded [`WASTE_RATE`] the most, `fault_limit` at most.
     pub fn update_flooders(&mut self, fault_limit: usize, time: &Time) {
         let get_debt = |budget: &Budget| budget.get_debt(WASTE_RATE, time.now_ms);

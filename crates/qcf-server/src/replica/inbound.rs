@@ -218,7 +218,7 @@ impl<E: Runtime> Replica<E> {
         let blocks = self.assembler.offer_records(&candidates);
         self.insert_blocks(blocks);
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
-        let mut paid = Vec::new();
+        let (mut paid, mut has_overflowed) = (Vec::new(), false);
         for candidate in candidates {
             self.pending.observe_peer_record(peer, &candidate, &self.time);
             if candidate.submission.work.is_none() {
@@ -227,11 +227,14 @@ impl<E: Runtime> Replica<E> {
                 paid.push(candidate);
             }
             if paid.len() == WORK_CHECK_RECORD_COUNT {
-                self.admission.queue_records(peer, std::mem::take(&mut paid));
+                has_overflowed |= self.admission.queue_records(peer, std::mem::take(&mut paid));
             }
         }
         if !paid.is_empty() {
-            self.admission.queue_records(peer, paid);
+            has_overflowed |= self.admission.queue_records(peer, paid);
+        }
+        if has_overflowed {
+            self.pending.mark_flooder(peer, &self.time);
         }
         Ok(())
     }

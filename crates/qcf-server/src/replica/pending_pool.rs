@@ -110,12 +110,17 @@ impl PendingPool {
     }
 
     /// Returns the records for a block, in the order in which it takes them.
-    pub fn list_proposable_records(&self) -> impl Iterator<Item = &Candidate> {
+    pub fn list_proposable_records(&self) -> impl Iterator<Item = &Entry> {
         let is_flooded = |entry: &Entry| {
             entry.get_origin().is_some_and(|origin| self.flood_detector.is_flooder(&origin))
         };
         let entries = self.mempool.list_entries().into_iter();
-        entries.filter(move |entry| !is_flooded(entry)).map(|entry| &entry.candidate)
+        entries.filter(move |entry| !is_flooded(entry))
+    }
+
+    /// Leaves the records of `peer` out of this server's blocks, as those of the worst flooder.
+    pub fn mark_flooder(&mut self, peer: PeerKey, time: &Time) {
+        self.flood_detector.record_max_waste(peer, time);
     }
 
     /// Returns whether `candidate` from `peer` would enter the mempool if its work is valid.

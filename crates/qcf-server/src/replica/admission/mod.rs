@@ -221,10 +221,13 @@ impl Admission {
         }
     }
 
-    /// Queues `records` of `peer` for the verification of their work.
-    pub fn queue_records(&mut self, peer: PeerKey, records: Vec<Candidate>) {
+    /// Queues `records` of `peer` for the verification of their work. Returns whether that dropped
+    /// older items.
+    #[must_use]
+    pub fn queue_records(&mut self, peer: PeerKey, records: Vec<Candidate>) -> bool {
         let size = size_of_val(records.as_slice());
-        self.get_lane(Lane::GossipChecks).push_item(peer, Item::Records(records), size);
+        self.get_lane(Lane::GossipChecks).push_item(peer, Item::Records(records), size).item_count
+            > 0
     }
 
     pub fn get_lane(&mut self, lane: Lane) -> &mut FairQueue<Item> {

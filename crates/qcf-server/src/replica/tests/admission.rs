@@ -385,3 +385,22 @@ fn no_record_of_a_blocked_peer_is_proposed_even_just_after_its_block_has_ended()
         );
     });
 }
+
+#[test]
+fn no_record_is_proposed_of_a_peer_whose_work_overflows_its_queue() {
+    Harness::run(Fixture::new(10), async |harness| {
+        for peer in 2..=3 {
+            let bytes = encode_records(harness.fixture.create_submissions(1, None));
+            harness.receive_message(peer, Channel::Pending, bytes).await;
+        }
+        for _ in 0..4 {
+            let bytes =
+                encode_records(harness.fixture.create_submissions(1024, Some(TRIVIAL_WORK)));
+            harness.receive_message(2, Channel::Pending, bytes).await;
+        }
+        harness.replica.run_tick();
+        let entries = harness.replica.pending.list_proposable_records();
+        let origins = Vec::from_iter(entries.map(|entry| entry.get_origin()));
+        assert_eq!(origins, [Some(harness.fixture.get_key(3))]);
+    });
+}
