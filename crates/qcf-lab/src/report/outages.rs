@@ -33,8 +33,7 @@ pub fn summarize_outages(
 ) -> (Vec<Outage>, InService) {
     let (mut outages, mut excluded_us) = (Vec::new(), Vec::new());
     for &Range { start, end } in outages_us {
-        let receipts_us = sends.iter().filter(|span| span.is_success).map(|span| span.end_us);
-        let receipt_us = receipts_us.filter(|time_us| *time_us > end).min();
+        let receipt_us = list_receipts_us(sends).filter(|time_us| *time_us > end).min();
         outages.push(Outage {
             start_ms: start / 1000,
             end_ms: (end < i64::MAX).then_some(end / 1000),
@@ -43,7 +42,10 @@ pub fn summarize_outages(
         // Without a receipt, the time after the outage counts as a gap in service.
         excluded_us.push(start..receipt_us.unwrap_or(end));
     }
+    // The wait for the very first receipt is that send's latency.
+    let first_receipt_us = list_receipts_us(sends).min();
     let mut gaps = list_gaps_us(sends);
+    gaps.retain(|gap| Some(gap.end) > first_receipt_us);
     for excluded in &excluded_us {
         let split = |gap: Range<i64>| {
             [gap.start..gap.end.min(excluded.start), gap.start.max(excluded.end)..gap.end]
@@ -58,6 +60,10 @@ pub fn summarize_outages(
         submit: summarize_spans(&Vec::from_iter(submits.iter().copied().filter(is_in_service))),
     };
     (outages, in_service)
+}
+
+fn list_receipts_us(sends: &[Span]) -> impl Iterator<Item = i64> {
+    sends.iter().filter(|span| span.is_success).map(|span| span.end_us)
 }
 
 #[cfg(test)]
@@ -77,7 +83,7 @@ mod tests {
 
     #[test]
     fn an_outage_counts_until_the_next_receipt_and_no_longer() {
-        let spans = create_spans(&[(0, 300, true), (1900, 7000, true), (7001, 7900, true)]);
+        let spans = create_spans(&[(0, 1000, true), (1900, 7000, true), (7001, 7900, true)]);
         let (outages, in_service) = summarize_outages(&[OUTAGE_US], &spans, &spans);
         assert_eq!(
             outages,
@@ -87,7 +93,7 @@ mod tests {
             (in_service.longest_write_gap_ms, in_service.longest_write_gap_start_ms),
             (899, 7001)
         );
-        assert_eq!((in_service.submit.count, in_service.submit.max_ms), (2, Some(899.0)));
+        assert_eq!((in_service.submit.count, in_service.submit.max_ms), (2, Some(1000.0)));
     }
 
     #[test]
