@@ -56,11 +56,13 @@ The simulation passed at 40 servers, and `hostile` on real machines missed badly
 
 With these changes and lower reading rates, one run had no violation, a gap of 2.8 s and a submit p99 of 2.7 s. The gap came from liars whose block had ended: they flooded for a second, were blocked again, and their leftovers were proposed for 10 s. A blocked peer is now left out for a minute. The onset of a flood cost two views, since 13 bursts arrive at once, so the bursts were halved.
 
-A review by reading found that a faulty leader could raise every honest leader's limit: the held counts came from its proposal, whatever block was committed, and included work that nobody had verified. They now belong to one digest and count verified work only, one commit raises the limit by one step, and a block holds 250 ms of work at most.
+A review by reading found that a faulty leader could raise every honest leader's limit: the held counts came from its proposal, whatever block was committed, and included work that nobody had verified. They now belong to one digest and count verified work only, one commit raises the limit by one step, and the work in a block has a cap.
+
+That cap was 250 ms for all origins together. But refunds let four liars with work to spare make every server verify 900 records a second, so each origin now gets an n-th of 100 ms. One run then had, while service was expected, a gap of 1.3 s and a submit p99 of 1.53 s. The price is that one honest server passes on only 27 paid records a second at 40 servers, or 330 with work that verifies in 50 µs. A sender of thousands a second must spread them over many servers.
 
 ## Honest load
 
-In the simulation at 40 servers, one run each, no record was fetched or dropped at 14,000 records a second through all servers (p99 0.36 s) or at 4,000 a second through two (0.35 s), nor at 13 servers with 800 paid records a second through two (0.36 s). The first second, in which blocks grow, had a p99 of up to 0.46 s.
+In the simulation at 40 servers, one run each, no record was fetched or dropped at 14,000 records a second through all servers (p99 0.36 s) or at 4,000 a second through two (0.35 s), nor, before the limit on each origin's work, at 13 servers with 800 paid records a second through two (0.36 s). The first second, in which blocks grow, had a p99 of up to 0.46 s.
 
 ## More faults of this kind
 
