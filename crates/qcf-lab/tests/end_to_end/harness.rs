@@ -37,6 +37,13 @@ impl Lab {
         Self { _slot: acquire_slot(CORES_PER_CLUSTER), directory: tempfile::tempdir().unwrap() }
     }
 
+    /// For a trace that needs its restarted servers soon. A starting server syncs its whole file
+    /// system, which can take longer than the trace while other programs write to it.
+    pub fn create_in_memory() -> Self {
+        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        Self { _slot: acquire_slot(CORES_PER_CLUSTER), directory }
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }

@@ -21,7 +21,8 @@ fn replay_mode(
     duration_s: u64,
     mut events: Vec<Value>,
 ) -> Replayed {
-    let lab = Lab::create();
+    let has_restart = events.iter().any(|event| event["action"] == "restart");
+    let lab = if has_restart { Lab::create_in_memory() } else { Lab::create() };
     let send_count = duration_s * 1000 / SEND_INTERVAL_MS;
     events.extend((0..send_count).map(|user| create_send(user * SEND_INTERVAL_MS, user)));
     events.push(create_mode_fault(0, mode, json!(servers)));

@@ -74,7 +74,7 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
 
 #[test]
 fn hosts_restart_all_servers_together_and_keep_their_modes() {
-    let lab = Lab::create();
+    let lab = Lab::create_in_memory();
     let mut events: Vec<_> = (0..110).map(|user| create_send(user * 100, user)).collect();
     events.extend([
         create_fault(1000, "kill", json!([0, 1, 2, 3])),
