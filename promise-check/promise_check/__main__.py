@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 from .cluster import ClusterError
-from .record import Record
+from .record import Record, RecordError
 from .report import judge_record, print_report
 from .scenario import Options, record_scenario
 from .scenarios import SCENARIOS
@@ -76,9 +76,11 @@ def main() -> int:
         if arguments.record:
             return 0 if check_record(arguments.record) else 1
         return 0 if run_scenarios(arguments) else 1
-    except (ClusterError, OSError) as error:
+    except (ClusterError, OSError, RecordError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
 
 
 if __name__ == "__main__":

@@ -169,6 +169,10 @@ ENTRY_TYPES = {
 }
 
 
+class RecordError(Exception):
+    pass
+
+
 @dataclass
 class Record:
     entries: list[Any] = field(default_factory=list)
@@ -178,8 +182,16 @@ class Record:
         content = path.read_bytes()
         if path.suffix == ".xz":
             content = lzma.decompress(content)
-        lines = map(json.loads, content.splitlines())
-        return Record([ENTRY_TYPES[line.pop("type")](**line) for line in lines])
+        record = Record()
+        for number, line in enumerate(content.splitlines(), 1):
+            try:
+                fields = json.loads(line)
+                record.entries.append(ENTRY_TYPES[fields.pop("type")](**fields))
+            except (AttributeError, KeyError, TypeError, ValueError) as error:
+                raise RecordError(f"line {number} of {path}: {error!r}") from error
+        if not {Run, Command} <= set(map(type, record.entries)):
+            raise RecordError(f"{path} has no Run entry, or no Command entry")
+        return record
 
     def select(self, entry_type: type[T]) -> list[T]:
         return [entry for entry in self.entries if isinstance(entry, entry_type)]

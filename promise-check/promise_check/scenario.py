@@ -137,7 +137,8 @@ def run_workload(scenario: Scenario, options: Options, context: Context) -> None
         scenario.apply_faults(context)
     except (ClusterError, OSError) as error:
         cluster.record.append(ScenarioError(time.time(), str(error)))
-    workload.tasks.stop()
+    finally:
+        workload.tasks.stop()
     evidence.settle_clients(cluster, context.create_client, workload.readers)
     evidence.record_disks(cluster, is_final=True)
     monitor.stop()
