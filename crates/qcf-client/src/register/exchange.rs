@@ -65,9 +65,13 @@ impl Session<'_> {
         let operation = self.operation;
         let (call, get_timeout) = (operation.call(index, &request), || operation.get_timeout() / 2);
         match operation.run_with_timeout(operation.start_stopwatch(), get_timeout, call).await? {
-            // If the first or the last is true, a fresh checkpoint soon ends this session.
+            Ok(Response::Registration(RegistrationResponse::Refused(Refusal::OutdatedEpoch))) => {
+                self.later_epoch_servers.send_if_modified(|servers| servers.insert(index));
+                None
+            }
+            // If the second is true, a fresh checkpoint soon ends this session.
             Ok(Response::Registration(RegistrationResponse::Refused(
-                Refusal::OutdatedEpoch | Refusal::FutureTime | Refusal::NoticeExpired,
+                Refusal::FutureTime | Refusal::NoticeExpired,
             ))) => None,
             Ok(Response::Registration(response)) => Some(response),
             _ => None,

@@ -1,6 +1,6 @@
 //! A registration within one epoch: a certificate from the tokens, the notice, and the keys.
 
-use std::{convert::Infallible, future::pending, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible, future::pending, sync::Arc};
 
 use futures::future::join_all;
 use qcf_crypto::{
@@ -10,10 +10,11 @@ use qcf_crypto::{
 use qcf_protocol::{
     Network, ServerIndex,
     registration::{Claim, Notice, OwnershipCertificate, PostedNotice, ShareRequest, to_seconds},
+    roster::get_fault_limit,
 };
 use tokio::{
     sync::{mpsc, watch},
-    time::sleep,
+    time::timeout,
 };
 
 use super::{
@@ -51,6 +52,8 @@ pub(super) struct Session<'a> {
     pub signed_sealing_key: (SealingKey, ed25519::Signature),
     pub challenges: Challenges,
     pub work: WorkSolver,
+    /// The servers that have called this epoch outdated since the last checkpoint.
+    pub later_epoch_servers: watch::Sender<BTreeSet<ServerIndex>>,
 }
 
 /// The unverified answers of the servers, at most one from each.
@@ -103,6 +106,7 @@ impl<'a> Session<'a> {
             signed_sealing_key: (sealing_key, signature),
             challenges,
             work: early_work.filter(|early| early.has_same_puzzle(&work)).unwrap_or(work),
+            later_epoch_servers: watch::Sender::default(),
         }
     }
 
@@ -194,9 +198,15 @@ impl<'a> Session<'a> {
     }
 
     async fn wait_until_outdated(&self) -> Result<(), RegisterError> {
+        let fault_limit = get_fault_limit(self.network.get_config().roster.members.len());
+        let mut servers = self.later_epoch_servers.subscribe();
         loop {
-            sleep(self.operation.get_delay(REFRESH_INTERVAL)).await;
+            // More than f, so that faulty servers cannot cause a reaction and time it.
+            let is_proven =
+                async { servers.wait_for(|servers| servers.len() > fault_limit).await.is_ok() };
+            let _ = timeout(self.operation.get_delay(REFRESH_INTERVAL), is_proven).await;
             let fresh = self.operation.get_fresh_checkpoint().await?;
+            self.later_epoch_servers.send_modify(BTreeSet::clear);
             let epoch = fresh.get_network().get_config().epoch;
             self.state.send_modify(|state| state.fresh = fresh);
             if epoch != self.network.get_config().epoch || has_expired_notice(&self.state.borrow())

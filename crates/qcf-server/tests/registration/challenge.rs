@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 
 use qcf_client::{
-    Client, Error, Profile,
-    register::{Code, FixedCodes, Proof, RegisterError, RegisterOptions, Registered},
+    Client, Core, Error, Profile, Timing,
+    register::{Code, Event, FixedCodes, Proof, RegisterError, RegisterOptions, Registered},
 };
 use qcf_crypto::work::Work;
 use qcf_protocol::{
@@ -16,6 +16,16 @@ use qcf_protocol::{
 };
 
 use crate::fixture::{Fixture, get_reporter, parse_address, query_mailbox};
+
+fn start_next_epoch(fixture: &Fixture) {
+    let mut ledger = fixture.ledger.lock();
+    let mut config = ledger.network.get_config().clone();
+    (config.epoch, config.parameters.challenge_difficulty) = (1, 128);
+    let mut header = ledger.create_heads(&Nonce([0; 32]), &query_mailbox(0)).0.checkpoint.header;
+    header.config_digest = config.compute_digest();
+    let checkpoint = ledger.certify(header);
+    ledger.network.add_link(EpochTransition { checkpoint, config }).unwrap();
+}
 
 fn solve_challenge(fixture: &Fixture, claim: &Claim) -> Step {
     let network = fixture.get_network();
@@ -158,14 +168,7 @@ async fn registration_continues_in_a_new_epoch() {
         if std::mem::replace(&mut is_changed, true) {
             return;
         }
-        let mut ledger = fixture.ledger.lock();
-        let mut config = ledger.network.get_config().clone();
-        (config.epoch, config.parameters.challenge_difficulty) = (1, 128);
-        let mut header =
-            ledger.create_heads(&Nonce([0; 32]), &query_mailbox(0)).0.checkpoint.header;
-        header.config_digest = config.compute_digest();
-        let checkpoint = ledger.certify(header);
-        ledger.network.add_link(EpochTransition { checkpoint, config }).unwrap();
+        start_next_epoch(&fixture);
     };
     let registered = fixture
         .register(Proof::Challenge(&mut fixture.watch_maildir()), change_parameters)
@@ -176,4 +179,30 @@ async fn registration_continues_in_a_new_epoch() {
         (registered.notice_receipt.checkpoint.header.epoch, registered.rejected_servers),
         (1, vec![])
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn registration_notices_a_new_epoch_before_its_next_scheduled_checkpoint() {
+    let fixture = Fixture::start(4).await;
+    let mut is_changed = false;
+    let change_parameters = |event| {
+        if matches!(event, Event::Progress(progress) if progress.token_count > 0)
+            && !std::mem::replace(&mut is_changed, true)
+        {
+            start_next_epoch(&fixture);
+        }
+    };
+    // The scheduled checkpoint is 300 s away, which is after the timeout.
+    let timing = Timing {
+        round_trip: Duration::from_secs(10),
+        timeout: Duration::from_secs(60),
+        ..Timing::default()
+    };
+    let operation = Core::new(fixture.get_network(), fixture.clone(), timing).start_operation();
+    let (mut codes, options) = (fixture.watch_maildir(), RegisterOptions::default());
+    let registered = operation
+        .register(&get_reporter(), Proof::Challenge(&mut codes), &options, change_parameters)
+        .await;
+    fixture.assert_keys(&registered.unwrap());
+    assert_eq!(operation.get_network().get_config().epoch, 1);
 }
