@@ -4,7 +4,7 @@
 
 use qcf_fuzz::{CHECKPOINT, NETWORK};
 use qcf_protocol::registration::verify_notice;
-use qcf_protocol::{EpochRange, Address, LogId, Nonce, ReceiptFile, Request, Response};
+use qcf_protocol::{Address, EpochRange, LogId, Nonce, ReceiptFile, Request, Response};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(request) = Request::decode(bytes) {
@@ -27,7 +27,7 @@ fn check_request(request: Request) {
         }
         Request::SubmitChange(change) => _ = change.verify(&NETWORK),
         Request::Transitions(epoch) => _ = EpochRange::starting_at(epoch).collect_links(&NETWORK),
-        Request::Registration(_) => {}
+        Request::Registration(_) | Request::Readiness(_) => {}
     }
 }
 
@@ -52,6 +52,6 @@ fn check_response(response: Response) {
             let mut network = NETWORK.clone();
             _ = links.into_iter().try_for_each(|link| network.add_link(link));
         }
-        Response::Registration(_) | Response::Rejected(_) => {}
+        Response::Registration(_) | Response::Readiness(_) | Response::Rejected(_) => {}
     }
 }
