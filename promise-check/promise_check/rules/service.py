@@ -18,7 +18,10 @@ def check_availability(history: History, verdict: Verdict) -> None:
         if command.get_option("--time-budget-s"):
             continue  # The budget can end before the first response.
         if history.timeline.is_service_expected(command.start_s, command.end_s):
-            exit_codes = (0,) if command.is_success_expected else (0, 5)
+            may_be_stale = not command.is_success_expected or is_overtaken_by_renewal(
+                history, command
+            )
+            exit_codes = (0, 5) if may_be_stale else (0,)
             cause = command.output.get("reason") or command.output.get("error") or ""
             verdict.expect_in_time(
                 command.exit_code in exit_codes,
@@ -27,6 +30,15 @@ def check_availability(history: History, verdict: Verdict) -> None:
                 f"{command.describe()} exited with {command.exit_code} after "
                 f"{command.end_s - command.start_s:.1f} s with a quorum: {cause}",
             )
+
+
+def is_overtaken_by_renewal(history: History, fetch: Command) -> bool:
+    """New keys make the own mailbox due again, even if its download had just finished."""
+    states = [check["state"] for check in fetch.output.get("checks", [])]
+    return states == ["due"] and any(
+        Interval(renewal.start_s, renewal.end_s).overlaps(fetch.start_s, fetch.end_s)
+        for renewal in history.list_results("register", profile=fetch.profile)
+    )
 
 
 def check_stalls(history: History, verdict: Verdict) -> None:

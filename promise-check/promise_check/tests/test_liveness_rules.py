@@ -66,6 +66,11 @@ class LivenessTest(EditedRecordTest):
         send.exit_code, send.output["outcome"] = 4, "unknown"
         self.assert_failure("availability", "exited with 4")
 
+    def test_stale_fetch_of_a_single_mailbox_with_a_quorum(self) -> None:
+        fetch = self.find_command("fetch", "reporter-2")
+        fetch.exit_code, fetch.output["checks"][0]["state"] = 5, "due"
+        self.assert_failure("availability", "of reporter-2 exited with 5")
+
     def test_receipt_without_a_quorum(self) -> None:
         self.add_outage(4)
         self.assert_failure("outage", "exited with 0 without a quorum")
