@@ -70,3 +70,42 @@ needs several leaders in a row, or a busy machine.
 - *`hostile` at 16 servers found a stall of 39 s.* The same happened on a tmpfs, and `withhold` beside it
   had a gap of 0.5 s. But an honest server's threads ran for 0.34 s of each second and waited 3.8 s for a core.
   It shows how steeply service ends when every honest vote is needed and cores are short, and not what 2 cores carry.
+
+## `hostile` on 40 machines
+Servers pinned to 2 cores of 4-core virtual machines, 100 ms round trip, 3 relays and 6 load machines.
+Every whole run is listed. Gap and submit leave out the restart, which is timed to the next receipt.
+[peer-admission.md](peer-admission.md) has the first run, with seed 1.
+
+| Seed | Code | Violations | Gap | Submit p50 / p99 | Restart |
+|---|---|---|---|---|---|
+| 2 | 78ad938 | 3,915 | 8.5 s | 1.12 / 8.96 s | 9.4 s |
+| 3 | With flooders left out of blocks, smaller budgets, and dialing in one direction | 0 | 2.8 s | 0.69 / 2.68 s | 1.3 s |
+| 4 | With a limit on each origin's work in a block | 0 | 1.3 s | 0.59 / 1.53 s | 3.1 s |
+| 11 | f8a9efa, which halves the bursts; one honest machine starved | 40 | 3.0 s | 0.98 / 3.46 s | 4.2 s |
+| 12 | The same | 950 | 2.7 s | 1.08 / 4.31 s | 3.2 s |
+| 21 | f8a9efa, that machine replaced | 0 | 1.1 s | 0.60 / 1.62 s | 2.3 s |
+| 22 | The same, the second trace on that cluster | 1 | 2.4 s | 0.59 / 2.56 s | 2.4 s |
+| 23 | The same, the third | 20 | 3.2 s | 0.58 / 3.27 s | 1.4 s |
+
+Seed 13 was aborted to replace the machine.
+
+- **The spare CPU is small.** At peak load the median server's cores are 0.75 busy, the tunnel included, and the
+  slowest 1.2. With seed 2, `exhaust` took them to 1.8, and drew 58 MB/s of responses from each server.
+- **One missing record costs a round trip.** A view took 145 ms with 40 voters, 190 ms with 27, and 330 to
+  450 ms once voters had to fetch from the leader, with half of the CPU idle.
+- **Refunds made paid records unlimited.** After the restart with seed 3, four servers with `exhaust` cost each
+  honest one 0.36 core of Argon2, and views took 300 to 530 ms. Their records were committed, so their cost was
+  refunded and they never counted as flooders. Each origin now has an n-th of 100 ms of work in a block;
+  views in that stage then took 170 to 330 ms.
+- **A starved honest server is a 14th fault.** With seeds 11 and 12, the hypervisor took 1.7 of one machine's 4
+  cores. Its cores were 1.8 busy before any fault. Any later run should read the steal time first.
+- **Not traced: the first 15 s of a later trace.** With seeds 22 and 23, the longest gap lies in the stage of
+  `invalid_block`, where honest views failed between those of faulty leaders, and the last server committed 400 ms after
+  the first. A fourth trace, `leader-crash`, had the same lag and lost a view at 3.5 s, before any fault, and the first trace
+  did not. The previous trace's dump may be the cause. Seed 23 also had refusals from overloaded relays.
+- **The p99 has a floor near the goal.** While 13 servers' records are left out, one submit in 130 goes to
+  four of them in a row by the client's model, and takes two hedging delays, about 1.7 s. Many single seconds show that p99. A
+  wider second round would remove it, and was not tried.
+
+`ramp`, once, at 6d25bd6: 8,000 sends a second, and a p99 of 1.28 s at 10,000. The 14,000 of 0.1 had 24
+relays and 15 load machines, and here the generator fell 6 s behind, so the two do not compare.
