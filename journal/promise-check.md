@@ -1,9 +1,94 @@
 # The independent promise check
 
-Done by someone who wrote none of the code, with a recorder and a checker that share nothing with
-`qcf-lab check`. Both are Python scripts outside the repository.
+Every check and review in this entry was done by a model that wrote none of the product's code.
 
-## Promises and rules
+## Release 0.2
+
+The scripts of the first check were not kept, so nobody could repeat it. This one is `promise-check/`, which
+[docs/promise-check.md](../docs/promise-check.md) describes, and CI runs a part of it. Its rules come from the
+brief and the docs. Product code was read for two things only: the lab's undocumented control files and its
+difficulty for free work, and the cause of the stale fetch below.
+
+### Choices
+
+| Choice | Instead of | Why |
+|---|---|---|
+| `qcf inbox` after each fetch | Adding up the fetches' reports | A killed fetch stores messages that it never reports |
+| Its own parser of the period files | The lab's dump | The dump shares the store's code |
+| Open-loop sends | Loops of clients | A client that backs off would lengthen the measured stall, or hide one |
+| The verdict `unproven`, which fails | Skipping time limits on a busy host | Starvation then excuses nothing, and still shows as the likely cause |
+| Tests that edit records of real runs | A synthetic history | A synthetic one repeats the author's reading of the docs. The two records take 180 kB. |
+
+### Positive control: release 0.1 (5630b59)
+
+| Scenario | What it found |
+|---|---|
+| All seven that ran | A registered source is told `fresh` while replies wait, and never gets them |
+| `periods` | One of three users whose fetches were killed was never warned of deleted periods, and the other two only once. `fresh` with expired keys. A renewal without the oldest retained period, and its request lost without a warning. |
+| `damage` | After one flipped bit each, all four servers exited and never became active again |
+| `links` | Sends and registrations failed at round trips of 4 and 6 s (`unproven`: the host was starved, but each ended at 12 s exactly). All 188 proxy connections went to gateways. |
+| `roster` | After the replacements the founding file stopped working: 61 failed commands |
+
+`short`, `outages` and `lies` showed only the first row. The first five scenarios ran before the rule `blocks` and
+the watcher existed. The control did not show the fetch that takes 24 s without a quorum, which needs a kill in mid-download.
+The lab of 0.1 has no hostile modes and its wire format differs, so those four scenarios have no control.
+
+### Results on c4c3aca
+
+Release build, on one machine with 32 cores and up to four scenarios at once. The median count of runnable tasks was
+7 to 29. Each scenario ran once, with seed 0 and 5 sends a second, or with seed 1 and 20 a second where marked *.
+
+| Scenario | Servers | Saved sends | Fresh fetches | Longest gap of receipts; of registrations, s | Memory growth; limit, MiB |
+|---|---|---|---|---|---|
+| `short` | 4 | 193 | 168 | 0.48; 0.36 | |
+| `crashes` | 7 | 391 | 380 | 0.58; 0.53 | |
+| `crashes` * | 40 | 1,634 | 398 | 0.60; 1.08 | |
+| `outages` | 10 | 493 | 319 | 0.31; 0.32 | |
+| `damage` | 4 | 363 | 342 | 0.44; 0.29 | |
+| `periods` | 4 | 473 | 437 | 0.57; 0.45 | |
+| `roster` | 7 | 333 | 323 | 0.59; 2.03 | |
+| `links` | 4 | 599 | 576 | 0.46; 0.70 | |
+| `lies` | 7 | 450 | 413 | 0.64; 0.58 | 47; 230 |
+| `recovery` | 7 | 237 | 229 | 0.44; 1.49 | 34; 209 |
+| `exhaust` | 7 | 298 | 269 | 0.68; 0.58 | 61; 234 |
+| `exhaust` * | 13 | 1,160 | 257 | 0.71; 0.79 | 79; 269 |
+| `forge_certificate` | 7 | 307 | 264 | 0.59; 0.59 | 16; 225 |
+| `forge_certificate` * | 13 | 1,155 | 272 | 0.57; 0.67 | 15; 257 |
+| `flood_records` | 7 | 298 | 283 | 0.57; 0.43 | 32; 226 |
+| `flood_records` * | 13 | 1,196 | 293 | 0.40; 1.57 | 47; 259 |
+| `invalid_block` | 7 | 297 | 291 | 1.03; 0.63 | 29; 225 |
+| `invalid_block` * | 13 | 1,158 | 276 | 0.58; 0.65 | 33; 257 |
+
+No run lost a record or gave a wrong answer, and every server was active within 2.0 s of a start with a quorum. One
+check failed, in `periods`, because its rule was wrong; see below. With a debug build on 2 cores, the tests and `short` took 79 s.
+
+The hostile modes did not run with 13 liars of 40, where runs of faulty leaders occur. Each lasts about a minute, so a slow
+leak would pass. Honest servers blocked the `exhaust` servers 5 and 25 times, so those did not reach every peer throughout.
+
+### Findings
+
+| # | Commit | Finding |
+|---|---|---|
+| 1 | da1e5d2, fb15876 | Six changes of parameters, about 1 s apart, stalled registrations while receipts flowed: for 6.3 s on a starved host, and 3.1 s on an idle one. One registration took 14.5 s. A client noticed a new epoch only at its next checkpoint, after up to 3 s. Fixed in c4c3aca, where the same scenario and seed gave 2.0 s. |
+| 2 | da1e5d2 | Open, seen once, on a starved host. Half a second after all servers were killed, a relay logged that it was overloaded, and limited operations for 5 s. A fetch then failed after 18.5 s instead of 12. It did not recur on fb15876 or c4c3aca. |
+| 3 | da1e5d2 | `exhaust` stalled receipts for 3.2 s and registrations for 4.1 s, with over 100 runnable tasks on 32 cores: `unproven`. Most honest servers had also blocked the liars within 2 s, so the mode tested little. On fb15876, which had already changed the mode, and an idle host, the gaps were under 0.8 s. |
+
+### Rules that were wrong
+
+| Rule | Mistake | Replacement |
+|---|---|---|
+| `fresh`, `notices` | They forgot a warning that the user had dismissed | It still covers its periods |
+| `sizes` | It compared the most frequent byte counts. A relay's key list has 105 bytes less for each dead server, so those follow the faults. A majority of equal neighbors was fragile too: 53 of 82 while clients hedged around liars. | The rate of equal neighbors, against that rate within one group |
+| `durability` | It waited for an intact read of the disk and then recorded another, which overlapped an append and showed a gap. The stopped server's file had none. | It records the read that it waited for |
+| `availability` | It demanded `fresh` of a fetch during which a renewal of the same profile ended. New keys make the mailbox due on purpose. | Such a fetch may be stale if its download finished. The run was not repeated: its record was judged again, and another model checked this change. |
+
+The first three were corrected before the runs on c4c3aca, and nobody else has checked those changes.
+
+## Release 0.1
+
+The recorder and the checker shared nothing with `qcf-lab check`. Both were Python scripts outside the repository.
+
+### Promises and rules
 
 | Promise | Rule on the record |
 |---|---|
@@ -18,7 +103,7 @@ Done by someone who wrote none of the code, with a recorder and a checker that s
 | Recovery | A restarted, wiped or restored server is active within 15 s, and none panics |
 | Commands | One JSON object with the documented fields, the exit code of its outcome, and an end within 30 s. Both sides of a reply have one session key. |
 
-## Method
+### Method
 
 About 20 concurrent loops of real `qcf` commands send, fetch, reply and register. Some are killed at a
 random moment, and some fetches share a profile. That is about 10 sends a second, so P6 is not checked
@@ -40,7 +125,7 @@ Two rules were wrong at first. A fetch need not start at the end of another, bec
 share one cursor; their union must have no gap. And the engine logs `ERROR ... mailbox closed` or
 `receiver closed` when it is stopped on purpose, which breaks no promise but will alarm an operator.
 
-## Findings, all fixed
+### Findings, all fixed
 
 | # | Found by | Finding |
 |---|---|---|
@@ -51,7 +136,7 @@ share one cursor; their union must have no gap. And the engine logs `ERROR ... m
 
 Seeds 0 to 103 of the simulation pass with these fixes.
 
-## Open, from reading only
+### Open, from reading only
 
 - **Inbound bytes have no quota.** A peer may send 256 messages of 5 MB a second on a channel, the replica
   hashes each pending record before it checks for room, and a channel queues 8,256 messages. Liars with
@@ -61,7 +146,7 @@ Seeds 0 to 103 of the simulation pass with these fixes.
   The next leader asks one random peer for it, and three more after two round trips, and then has no time
   left: about one turn in six at 40 servers. The cap of f exclusions keeps most leaders honest.
 
-## Review of changed tests
+### Review of changed tests
 
 | Change | Verdict |
 |---|---|
@@ -70,7 +155,7 @@ Seeds 0 to 103 of the simulation pass with these fixes.
 | A restarted server is faulty until it answers | As strict as the design, which counts it among the f until it has caught up. The checker no longer notices a slow start. |
 | P6 clips operations to the leader's window | Weaker. The window was 5 s and the limit 30 round trips, so from about 200 ms even an endless stall could pass. The window is now the limit plus 2 s, which is unchanged at 100 ms. |
 
-## Repeat after the last fixes
+### Repeat after the last fixes
 
 A second reviewer, who also wrote none of the code, ran the unchanged recorder and checker once on the
 release build of 9ce1470. The five scenarios and the privacy audit ran concurrently, at a load average of
@@ -102,19 +187,19 @@ heavy writers delays a restart.
 The README's "Try it yourself" commands all succeeded on 40 servers, with the prebuilt binary in place of
 `cargo install` and with `--base-port` added.
 
-## Review of a later test change
+### Review of a later test change
 
 Commit 6cbfc61 makes the lying peer the only source of a wiped server for four seconds, because a small
 transfer could end before that peer had connected. Reviewed by someone other than its author: it keeps
 every assertion and adds a partition, so it is at least as strict.
 
-## Repeat after admission control and the failure detector
+### Repeat after admission control and the failure detector
 
 A third reviewer, who wrote none of the code, extended the recorder and the checker, read the changes since
 90ace9f, and ran everything once on the release build of a767aab, at a load average of up to 130. That run found
 finding 5. After its fix everything ran once more, on de4b095, at up to 70.
 
-### Changes to the check
+#### Changes to the check
 
 No rule was loosened for an existing scenario. The recorder now runs `qcf outbox` for profiles that reply,
 and the outage scenario keeps replies in flight: six ended `unknown` in the two runs, and all resolved.
@@ -130,7 +215,7 @@ Five edits of these histories were each caught. Double signing has no rule: a se
 even when liars equivocated, so it could not fail and was removed. The check sees only its effect, logs that
 differ. At first the overload scenarios offered 5,000 sends a second, and overloaded only the load generator.
 
-### Results
+#### Results
 
 Each cell has the run on a767aab, and then the run on de4b095.
 
@@ -151,7 +236,7 @@ No run lost a record or gave a wrong answer. The two violations are findings 5 a
 4,184 ended `unknown` and resolved as saved. The lab's refusals all came before a record was built, so only the
 periods scenario exercises a refusal after a record has left.
 
-### Findings
+#### Findings
 
 | # | Found by | Finding |
 |---|---|---|
@@ -164,7 +249,7 @@ Reading found nothing else that could lose or duplicate a record, sign twice or 
 now lengthens its hedging delays. Decryption runs on other threads, so it can affect that only through contention
 for a core, as it could affect any timing before; the audit does not run on a starved core.
 
-### Changed tests
+#### Changed tests
 
 | Change | Verdict |
 |---|---|
@@ -174,12 +259,12 @@ for a core, as it could affect any timing before; the audit does not run on a st
 | Two hosts became three, with sends 400 ms apart instead of 100 | Every assertion remains, with two more. The kill moved to the first trace, so this test no longer applied a fault to a reused cluster; the second trace has its kill again since. |
 | The backoff, quota and expiring-map tests moved with their code | As strict |
 
-### Privacy audit
+#### Privacy audit
 
 `qcf-lab audit` ran once on each build, and passed. On de4b095 the ten questions with 10,000 pairs had an AUC of
 0.492 to 0.510 (limit 0.52), and whole registrations 0.491 with 1,000 pairs (limit 0.563). Every control scored
 0.99 or more, and the scan of disks and logs found nothing. The audit does not overload its relay.
 
-## After the change to the registration pool
+### After the change to the registration pool
 
 The unchanged check ran once more on 47f5b5d, the last change to the product, with no violation in any of the nine scenarios. The audit passed, with AUCs of 0.496 to 0.506, and 0.536 ± 0.036 for a whole registration on 1,000 pairs. That is near two standard errors, so the question was measured again on 6,000 pairs: 0.498 ± 0.015.
