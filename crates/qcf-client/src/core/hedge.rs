@@ -51,6 +51,8 @@ pub(super) struct HedgedRequest<'a, T> {
     picker: ServerPicker,
     delay: RoundTrips,
     hedge_round_count: usize,
+    /// The servers that the second hedge round adds to its width, unless there is congestion.
+    second_round_extra_width: usize,
     schedule: Schedule,
     rejection_count: usize,
     overload_backoff: Backoff,
@@ -93,6 +95,7 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
             picker,
             delay,
             hedge_round_count: 0,
+            second_round_extra_width: 0,
             schedule: Schedule::Suspended,
             rejection_count: 0,
             is_follower: false,
@@ -176,7 +179,9 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
             self.start_attempts(1);
             self.schedule_hedge();
         } else {
-            self.start_hedge_round(self.operation.get_timing().hedge_width);
+            let is_widened = self.hedge_round_count == 1 && !self.operation.is_congested();
+            let extra_width = if is_widened { self.second_round_extra_width } else { 0 };
+            self.start_hedge_round(self.operation.get_timing().hedge_width + extra_width);
         }
     }
 
@@ -281,6 +286,11 @@ impl Operation {
         self.connect(subject, stopwatch).await?;
         let (picker, width) = (ServerPicker::new(self), self.get_timing().hedge_width);
         let mut request = HedgedRequest::new(self, picker, width, delay, attempt);
+        if delay == COMMIT_DELAY {
+            // With 13 of 40 servers silent, a third round is needed once in 510 requests instead of
+            // once in 130, which is too close to the 99th percentile.
+            request.second_round_extra_width = width / 2;
+        }
         self.run_with_timeout(stopwatch, || self.get_timeout(), request.wait_for_response())
             .await
             .ok_or_else(|| self.describe_timeout(subject))

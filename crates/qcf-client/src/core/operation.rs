@@ -205,7 +205,7 @@ impl Operation {
         self.state.traffic.lock().is_congested
     }
 
-    pub(super) fn record_congestion(&self) {
+    pub(crate) fn record_congestion(&self) {
         self.state.traffic.lock().is_congested = true;
     }
 

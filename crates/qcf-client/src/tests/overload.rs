@@ -81,3 +81,23 @@ async fn timer_that_fires_late_causes_no_hedging() {
     timeout(ROUND_TRIP, request).await.unwrap_err();
     assert_eq!(simulation.take_calls().len(), Timing::default().hedge_width);
 }
+
+#[tokio::test(start_paused = true)]
+async fn second_hedge_round_of_a_send_is_wider_unless_there_is_congestion() {
+    // The second round starts after 6 round trips, or after 18 under congestion.
+    for (is_congested, round_trip_count, expected_count) in [(false, 8, 2 + 3), (true, 24, 2 + 2)] {
+        let (simulation, _) = create_simulation(40, 0);
+        let operation = simulation.create_core().start_operation();
+        let submission = operation.get_fresh_checkpoint().await.unwrap().create_cover(0);
+        if is_congested {
+            operation.record_congestion();
+        }
+        simulation.set_all(Behavior::Silent);
+        simulation.take_calls();
+        let duration = round_trip_count * ROUND_TRIP;
+        assert!(timeout(duration, operation.submit(&submission)).await.is_err());
+        assert_eq!(simulation.take_calls().len(), expected_count);
+        assert!(timeout(duration, operation.get_fresh_checkpoint()).await.is_err());
+        assert_eq!(simulation.take_calls().len(), expected_count);
+    }
+}
