@@ -6,7 +6,7 @@ Every check and review in this entry was done by a model that wrote none of the 
 
 The scripts of the first check were not kept, so nobody could repeat it. This one is `promise-check/`, which
 [docs/promise-check.md](../docs/promise-check.md) describes, and CI runs a part of it. Its rules come from the
-brief and the docs. Product code was read for two things only: the lab's undocumented control files and its
+brief and the docs. Product code was read only for the lab's undocumented control files, its
 difficulty for free work, and the cause of the stale fetch below.
 
 ### Choices
@@ -33,7 +33,7 @@ difficulty for free work, and the cause of the stale fetch below.
 the watcher existed. The control did not show the fetch that takes 24 s without a quorum, which needs a kill in mid-download.
 The lab of 0.1 has no hostile modes and its wire format differs, so those four scenarios have no control.
 
-### Results on c4c3aca
+### Results on 4973af4
 
 Release build, on one machine with 32 cores and up to four scenarios at once. The median count of runnable tasks was
 7 to 29. Each scenario ran once, with seed 0 and 5 sends a second, or with seed 1 and 20 a second where marked *.
@@ -69,9 +69,9 @@ leak would pass. Honest servers blocked the `exhaust` servers 5 and 25 times, so
 
 | # | Commit | Finding |
 |---|---|---|
-| 1 | da1e5d2, fb15876 | Six changes of parameters, about 1 s apart, stalled registrations while receipts flowed: for 6.3 s on a starved host, and 3.1 s on an idle one. One registration took 14.5 s. A client noticed a new epoch only at its next checkpoint, after up to 3 s. Fixed in c4c3aca, where the same scenario and seed gave 2.0 s. |
-| 2 | da1e5d2 | Open, seen once, on a starved host. Half a second after all servers were killed, a relay logged that it was overloaded, and limited operations for 5 s. A fetch then failed after 18.5 s instead of 12. It did not recur on fb15876 or c4c3aca. |
-| 3 | da1e5d2 | `exhaust` stalled receipts for 3.2 s and registrations for 4.1 s, with over 100 runnable tasks on 32 cores: `unproven`. Most honest servers had also blocked the liars within 2 s, so the mode tested little. On fb15876, which had already changed the mode, and an idle host, the gaps were under 0.8 s. |
+| 1 | da1e5d2, fb15876 | Six changes of parameters, about 1 s apart, stalled registrations while receipts flowed: for 6.3 s on a starved host, and 3.1 s on an idle one. One registration took 14.5 s. A client noticed a new epoch only at its next checkpoint, after up to 3 s. Fixed in 4973af4, where the same scenario and seed gave 2.0 s. |
+| 2 | da1e5d2 | Open, seen once, on a starved host. Half a second after all servers were killed, a relay logged that it was overloaded, and limited operations for 5 s. A fetch then failed after 18.5 s instead of 12. It did not recur on fb15876 or 4973af4. |
+| 3 | da1e5d2 | `exhaust` stalled receipts for 3.2 s and registrations for 4.1 s, with over 100 runnable tasks on 32 cores: `unproven`. Two of the five honest servers had also blocked both liars within 2 s, which weakened the mode. On fb15876, which had already changed the mode, and an idle host, the gaps were under 0.8 s. |
 
 ### Rules that were wrong
 
@@ -82,7 +82,7 @@ leak would pass. Honest servers blocked the `exhaust` servers 5 and 25 times, so
 | `durability` | It waited for an intact read of the disk and then recorded another, which overlapped an append and showed a gap. The stopped server's file had none. | It records the read that it waited for |
 | `availability` | It demanded `fresh` of a fetch during which a renewal of the same profile ended. New keys make the mailbox due on purpose. | Such a fetch may be stale if its download finished. The run was not repeated: its record was judged again, and another model checked this change. |
 
-The first three were corrected before the runs on c4c3aca, and nobody else has checked those changes.
+The first three were corrected before the runs on 4973af4, and nobody else has checked those changes.
 
 ## Release 0.1
 
