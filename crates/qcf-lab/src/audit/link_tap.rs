@@ -66,13 +66,7 @@ impl LinkTap {
 
     /// Waits for the client's connections to close, and returns the events since the last call.
     pub async fn take_view(&self) -> LinkView {
-        let is_closed = |view: &LinkView| {
-            view.count_events(EventKind::Open)
-                <= view
-                    .count_events(EventKind::RelayClose)
-                    .min(view.count_events(EventKind::ClientClose))
-        };
-        let _ = timeout(CLOSE_TIMEOUT, self.view.subscribe().wait_for(is_closed)).await;
+        let _ = timeout(CLOSE_TIMEOUT, self.view.subscribe().wait_for(LinkView::is_closed)).await;
         self.view.send_replace(LinkView::default())
     }
 }
@@ -127,6 +121,12 @@ impl LinkView {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    fn is_closed(&self) -> bool {
+        let open_count = self.count_events(EventKind::Open);
+        let closes = [EventKind::ClientClose, EventKind::RelayClose];
+        closes.into_iter().all(|kind| self.count_events(kind) >= open_count)
     }
 
     fn list_events(&self, kind: EventKind) -> impl DoubleEndedIterator<Item = &Event> {
@@ -187,6 +187,11 @@ async fn forward_bytes(
     record_event(view, close_kind, 0);
 }
 
+/// Wakes [`LinkTap::take_view`] only after the last event. A wake-up takes microseconds, so the next
+/// event's time would show whether the operation had already returned.
 fn record_event(view: &watch::Sender<LinkView>, kind: EventKind, size: usize) {
-    view.send_modify(|view| view.0.push(Event { time: Instant::now(), kind, size }));
+    view.send_if_modified(|view| {
+        view.0.push(Event { time: Instant::now(), kind, size });
+        size == 0 && view.is_closed()
+    });
 }
