@@ -86,6 +86,9 @@ Every whole run is listed. Gap and submit leave out the restart, which is timed 
 | 21 | f8a9efa, that machine replaced | 0 | 1.1 s | 0.60 / 1.62 s | 2.3 s |
 | 22 | The same, the second trace on that cluster | 1 | 2.4 s | 0.59 / 2.56 s | 2.4 s |
 | 23 | The same, the third | 20 | 3.2 s | 0.58 / 3.27 s | 1.4 s |
+| 31 | 3bf5d71, with a second hedge round of three; each a first trace | 0 | 1.9 s | 0.59 / 2.55 s | 1.4 s |
+| 32 | The same | 0 | 2.1 s | 0.56 / 2.33 s | 2.1 s |
+| 33 | The same | 0 | 1.3 s | 0.56 / 1.48 s | 2.3 s |
 
 Seed 13 was aborted to replace the machine.
 
@@ -105,7 +108,11 @@ Seed 13 was aborted to replace the machine.
   did not. The previous trace's dump may be the cause. Seed 23 also had refusals from overloaded relays.
 - **The p99 has a floor near the goal.** While 13 servers' records are left out, one submit in 130 goes to
   four of them in a row by the client's model, and takes two hedging delays, about 1.7 s. Many single seconds show that p99. A
-  wider second round would remove it, and was not tried.
+  second round of three, which makes it one in 510, removed most of those seconds, but not the miss.
+- **The rest of the p99 follows the gaps.** The onset of `exhaust` caused a gap of about 2 s with seeds 31 and 32.
+  For about 10 s after such a gap, and after the restart, the median is normal and the p99 of each second is 2.4 to
+  4.7 s. That fits clients that triple their hedging delay after a relay has reported congestion, so that one
+  submit in ten waits 1.8 s behind two Byzantine servers. It was not confirmed.
 
 `ramp`, once, at 6d25bd6: 8,000 sends a second, and a p99 of 1.28 s at 10,000. The 14,000 of 0.1 had 24
 relays and 15 load machines, and here the generator fell 6 s behind, so the two do not compare.
