@@ -120,3 +120,18 @@ sample sizes they did not. A real phone was not measured.
 
 A limit of 0.783 let the test pass any leak that is right in fewer than three of four pairs. It now takes 400 pairs
 (limit 0.6), and 100 for the two costly questions (0.7). That takes 4.6 minutes on 2 cores.
+
+## A leak that was the tap's own
+
+The first full run with the link tap told requests and replies from cover, at an AUC of 0.62. Runs of 400 and 2,500 pairs had
+shown nothing.
+
+| Guess | Test | Result |
+|---|---|---|
+| Storing a request takes longer than the 100 ms that hide it, on a busy disk | Profiles on a tmpfs | 0.529, which seemed to confirm it |
+| The same | Rank each feature by its own AUC | None above 0.513, the time before the submission included: wrong |
+| | Rank by chi-square over the bins | 1,211 for the time from the last download to the close, whose quantiles agreed to 0.7 ms; 58 for the best feature of a question without a signal |
+
+The difference was microseconds, around zero. Cover returns as soon as it has its receipt, so the audit already waited for
+the connection's end, and each further event woke that thread. A real send first stores its outcome, which is quick only on a
+tmpfs. With one wake-up after the last event, the rows are 0.506 and 0.500. The client did not change.
