@@ -41,8 +41,14 @@ impl Socks5Dialer {
         let Self { proxy_address, user_name, password } = self;
         let connect = async {
             let socket = connect_tcp(proxy_address).await?;
-            Socks5Stream::connect_with_password_and_socket(socket, target, user_name, password)
-                .await
+            let result =
+                Socks5Stream::connect_with_password_and_socket(socket, target, user_name, password)
+                    .await;
+            // Some proxies close the connection, without a reply, if they cannot reach the target.
+            result.map_err(|error| match error {
+                SocksError::Io(_) => SocksError::HostUnreachable,
+                error => error,
+            })
         };
         match timeout(CONNECT_TIMEOUT, connect).await {
             Ok(Ok(stream)) => Ok(stream.into_inner()),
@@ -58,5 +64,33 @@ impl Socks5Dialer {
             Ok(Err(error)) => Err(Socks5Error::Proxy(format!("{proxy_address}: {error}"))),
             Err(_) => Err(Socks5Error::Target(format!("no connection within {CONNECT_TIMEOUT:?}"))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn proxy_that_closes_after_the_request_has_failed_to_reach_the_target() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialer = Socks5Dialer::new(listener.local_addr().unwrap().to_string());
+        let close_after_request = async move {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            let mut message = [0; 512];
+            assert!(socket.read(&mut message).await.unwrap() > 0);
+            // Selects no authentication.
+            socket.write_all(&[5, 0]).await.unwrap();
+            assert!(socket.read(&mut message).await.unwrap() > 0);
+        };
+        let (result, ()) = tokio::join!(dialer.connect("relay.example:443"), close_after_request);
+        assert!(matches!(result, Err(Socks5Error::Target(_))), "{result:?}");
+        let result = dialer.connect("relay.example:443").await;
+        assert!(matches!(result, Err(Socks5Error::Proxy(_))), "{result:?}");
     }
 }
