@@ -2,7 +2,7 @@
 
 use qcf_protocol::{AddressError, Digest, constants::MAX_NOTE_SIZE, registration::NoteTooLong};
 
-use crate::{core::Unanswered, profile::ProfileError, register::RegisterError};
+use crate::{core::TimeoutError, profile::ProfileError, register::RegisterError};
 
 /// Why a call of [`Client`](crate::Client) failed. A refused or unknown send and a stale fetch are
 /// results, not errors.
@@ -16,7 +16,7 @@ pub enum Error {
     Profile(#[from] ProfileError),
     /// The network is unreachable.
     #[error(transparent)]
-    Unanswered(#[from] Unanswered),
+    Unanswered(#[from] TimeoutError),
     #[error(transparent)]
     Register(#[from] RegisterError),
     #[error("cannot start the decryption threads: {0}")]

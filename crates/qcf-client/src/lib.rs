@@ -26,23 +26,22 @@
 //! [`Core`] and [`Keyring`] are the same protocol without storage, for load generators and servers.
 //! Every async method needs a tokio runtime.
 
-mod blocking;
 mod client;
-pub mod core;
 mod decrypt;
 mod error;
 mod profile;
+mod records;
 pub mod register;
-pub mod retry;
 #[cfg(test)]
 mod tests;
-pub mod transport;
 
+use qcf_net::blocking;
+pub use qcf_net::{core, retry, transport};
 pub use qcf_protocol::{Address, Digest, Network, Receipt, reply::SessionKey};
 
 pub use self::{
     client::{Client, FetchOptions, FetchProgress, FetchReport, SendReport, WatchEvent},
-    core::{Core, Freshness, Note, Outcome, Timing},
+    core::{Core, Freshness, Outcome, Timing},
     decrypt::{Content, Decryptor, Keyring},
     error::{Error, InputError},
     profile::{
@@ -50,4 +49,5 @@ pub use self::{
         MailboxStatus, Message, MessageKind, OutboxEntry, Profile, ProfileError, ProfileErrorKind,
         Recipient, SendStatus, Warning, WarningCause,
     },
+    records::{CreateRecord, Note},
 };

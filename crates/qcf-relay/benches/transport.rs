@@ -21,7 +21,7 @@ use delay::forward_with_delay;
 use futures::{StreamExt, stream};
 use harness::{Cluster, SERVER_COUNT, fetch_page};
 use node::Node;
-use qcf_client::transport::Pooling;
+use qcf_net::transport::Pooling;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     net::{TcpListener, TcpStream},

@@ -5,7 +5,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use qcf_client::{
+use qcf_net::{
     core::{Core, Timing},
     retry::draw_poisson_interval,
     transport::{Pooling, RelayTransport, Transport},

@@ -8,7 +8,7 @@ use std::{convert::Infallible, time::Duration};
 
 use futures::future::join_all;
 use qcf_channel::{Connection, ConnectionOptions, connect_tcp};
-use qcf_client::core::Core;
+use qcf_net::core::Core;
 use qcf_protocol::{
     Descriptor, Network, Request, Response,
     oblivious::{MAX_SEALED_SIZE, REQUEST_PATH, VerifiedGatewayKey},

@@ -12,7 +12,7 @@ use tokio::{
 use super::Client;
 use crate::{
     Error, InputError, Mailbox,
-    core::{FetchEvent, FetchPlan, Freshness, Operation, PositionSearch, Traffic, Unanswered},
+    core::{FetchEvent, FetchPlan, Freshness, Operation, PositionSearch, TimeoutError, Traffic},
     profile::{
         DownloadEnd, DownloadScope, Identity, Selection, SpoolAllowance, StorageResult, Transaction,
     },
@@ -183,7 +183,7 @@ async fn run_download(
     deadline: Instant,
     sender: mpsc::Sender<Update>,
     mut on_event: impl FnMut(&FetchEvent),
-) -> Result<DownloadEnd, Unanswered> {
+) -> Result<DownloadEnd, TimeoutError> {
     let time_budget = deadline.saturating_duration_since(Instant::now());
     let mut search_time_ms = None;
     let fetch = async {
@@ -194,7 +194,7 @@ async fn run_download(
                 let _ = sender.try_send(Update::Search { period, search });
             };
             let search = operation.find_position(&plan.selector, period, time_ms, search, on_step);
-            let position = timeout_at(deadline, search).await.unwrap_or(Err(Unanswered {
+            let position = timeout_at(deadline, search).await.unwrap_or(Err(TimeoutError {
                 subject: "the start of the mailbox",
                 timeout: time_budget,
                 last_fault: None,

@@ -18,8 +18,8 @@ use tokio::{
 
 use super::Client;
 use crate::{
-    Draft, DraftStatus, Error, InputError, Mailbox, MessageKind, Note, OutboxEntry, Recipient,
-    SendStatus,
+    CreateRecord, Draft, DraftStatus, Error, InputError, Mailbox, MessageKind, Note, OutboxEntry,
+    Recipient, SendStatus,
     core::{FreshCheckpoint, MAX_CALL_DURATION, Outcome, Refusal, Traffic},
     profile::{Identity, InboxEntry, OpenRequest},
 };

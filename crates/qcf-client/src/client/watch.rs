@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Error, FetchReport, Mailbox, Message,
-    core::{MAX_CALL_DURATION, Unanswered},
+    core::{MAX_CALL_DURATION, TimeoutError},
     profile::Selection,
     retry::draw_poisson_interval,
 };
@@ -34,7 +34,7 @@ pub enum WatchEvent {
     /// this report, whose `freshness` is that of its mailbox alone.
     Fetched(Box<FetchReport>),
     /// No server answered. The mailbox is fetched again at its next time.
-    Unreachable(Mailbox, Unanswered),
+    Unreachable(Mailbox, TimeoutError),
 }
 
 /// What the schedule and the decryption of one watch share.

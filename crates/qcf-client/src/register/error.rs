@@ -6,7 +6,7 @@ use qcf_protocol::{
 };
 
 use super::{Progress, SourceError};
-use crate::{ProfileError, core::Unanswered};
+use crate::{ProfileError, core::TimeoutError};
 
 /// With a profile, the registration can be resumed after each of these.
 #[derive(Debug, thiserror::Error)]
@@ -18,7 +18,7 @@ pub enum RegisterError {
     )]
     UnlistedDomain(String),
     #[error("{}{}", if .0.is_link_failure() { "" } else { "no quorum: " }, .0)]
-    Unanswered(#[from] Unanswered),
+    Unanswered(#[from] TimeoutError),
     #[error(
         "no quorum: at most {fault_limit} servers may fail, but servers {unresponsive_servers:?} do not \
          answer, {refusing_servers:?} refuse, and {rejected_servers:?} sent an invalid token or share"

@@ -1,6 +1,6 @@
 //! Registration: proving an address to each server, posting its notice, and collecting key shares.
 //!
-//! [`Client::register`] resumes from the profile and stores the keys there. [`Operation::register`]
+//! [`Client::register`] resumes from the profile and stores the keys there. [`Register::register`]
 //! does the same without storage. `docs/registration.md` describes the exchange.
 
 mod attempt;
@@ -95,9 +95,20 @@ impl ProofEmail {
     }
 }
 
-impl Operation {
+/// Registration without a profile.
+pub trait Register {
     /// Registers `address` under a new device key, and returns the keys without storing them.
-    pub async fn register(
+    fn register(
+        &self,
+        address: &Address,
+        proof: Proof<'_>,
+        options: &RegisterOptions,
+        on_event: impl FnMut(Event) + Send,
+    ) -> impl Future<Output = Result<Registered, RegisterError>> + Send;
+}
+
+impl Register for Operation {
+    async fn register(
         &self,
         address: &Address,
         proof: Proof<'_>,

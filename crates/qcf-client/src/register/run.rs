@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Profile, ProfileError,
-    core::{FreshCheckpoint, MAX_CALL_DURATION, Operation, Unanswered},
+    core::{FreshCheckpoint, MAX_CALL_DURATION, Operation, TimeoutError},
 };
 
 /// A session ends early only if the epoch changes or the notice expires.
@@ -74,7 +74,7 @@ pub(super) async fn run_registration(
             result = run_sessions(operation, &state, challenges, early_work) => result,
             Err(error) = supervise(operation, &state, options, on_event) => Err(error),
             () = sleep(max_duration.saturating_sub(start.elapsed())) => {
-                Err(Unanswered { timeout: max_duration, ..operation.describe_timeout("key shares") }.into())
+                Err(TimeoutError { timeout: max_duration, ..operation.describe_timeout("key shares") }.into())
             }
         };
         state.send_modify(|state| state.is_finished = true);
@@ -92,7 +92,7 @@ async fn start_attempt(
     operation: &Operation,
     address: &Address,
     uses_email: bool,
-) -> Result<(Attempt, FreshCheckpoint, WorkSolver), Unanswered> {
+) -> Result<(Attempt, FreshCheckpoint, WorkSolver), TimeoutError> {
     let (operation, network) = (operation.with_hedge_width(HEDGE_WIDTH), operation.get_network());
     let device_time_ms = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
     let mut attempt =

@@ -10,7 +10,8 @@ use super::{
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, list_notes},
 };
 use crate::{
-    Address, Client, Error, FetchOptions, Freshness, Profile, ProfileError, ProfileErrorKind,
+    Address, Client, CreateRecord, Error, FetchOptions, Freshness, Profile, ProfileError,
+    ProfileErrorKind,
 };
 
 fn create_users() -> (Arc<Simulation>, User, User) {

@@ -13,8 +13,8 @@ use super::{
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, get_bob},
 };
 use crate::{
-    Address, Completeness, Content, Digest, Error, FetchOptions, Freshness, InputError, Keyring,
-    Mailbox, Outcome, ProfileError, ProfileErrorKind, core::FreshCheckpoint,
+    Address, Completeness, Content, CreateRecord, Digest, Error, FetchOptions, Freshness,
+    InputError, Keyring, Mailbox, Outcome, ProfileError, ProfileErrorKind, core::FreshCheckpoint,
 };
 
 const STEP_COUNT: usize = 45;

@@ -8,7 +8,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use qcf_client::{Credential, FetchOptions, Note, Outcome, core::FreshCheckpoint};
+use qcf_client::{CreateRecord, Credential, FetchOptions, Note, Outcome, core::FreshCheckpoint};
 use qcf_protocol::{
     Address, Submission,
     registration::{NamedSender, Notice},

@@ -3,7 +3,7 @@
 use std::{ops::ControlFlow, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use qcf_client::register::{Proof, RegisterOptions};
+use qcf_client::register::{Proof, Register, RegisterOptions};
 use qcf_crypto::{ed25519, work::Work};
 use qcf_protocol::{
     Address, Request, Response, ServerIndex,

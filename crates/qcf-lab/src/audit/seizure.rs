@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
 use qcf_client::{
     Core, FetchOptions, Note, Timing,
-    register::{FixedCodes, Proof, RegisterOptions},
+    register::{FixedCodes, Proof, Register, RegisterOptions},
     transport::{Pooling, RelayTransport},
 };
 use qcf_crypto::{hash::hash_parts, ibe::hash_identity};

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::try_join_all;
-use qcf_client::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
+use qcf_net::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
 
 use crate::{
     harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until},

@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use qcf_channel::StatusCode;
-use qcf_client::transport::{ErrorKind, Pooling, Transport};
+use qcf_net::transport::{ErrorKind, Pooling, Transport};
 use qcf_protocol::{
     oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH, Route, SignedGatewayKey},
     testing::TestNetwork,

@@ -13,7 +13,7 @@ use std::{
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES};
-use qcf_client::transport::{
+use qcf_net::transport::{
     OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
 };
 use qcf_protocol::{

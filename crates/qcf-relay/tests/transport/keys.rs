@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use qcf_channel::StatusCode;
-use qcf_client::transport::Pooling;
+use qcf_net::transport::Pooling;
 use qcf_protocol::oblivious::{KEY_PATH, REQUEST_PATH, Route, VerifiedGatewayKey};
 
 use crate::harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until};

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use qcf_channel::{Connection, HttpResponse, Limits, Reservation, Service, StatusCode};
-use qcf_client::{
-    Core, Timing,
+use qcf_crypto::ed25519::{PublicKey, SigningKey};
+use qcf_net::{
+    core::{Core, Timing},
     transport::{Pooling, RelayTransport},
 };
-use qcf_crypto::ed25519::{PublicKey, SigningKey};
 use qcf_protocol::{
     RelayEntry, codec,
     oblivious::{KEY_PATH, KeyList, MAX_SEALED_SIZE, RelayGreeting, Route, TRANSITIONS_PATH},

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use qcf_client::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
+use qcf_net::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
 use qcf_protocol::{MailboxQuery, Nonce, Request};
 use tokio::task::JoinSet;
 

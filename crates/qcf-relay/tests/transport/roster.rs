@@ -5,11 +5,11 @@ use std::{
     time::Duration,
 };
 
-use qcf_client::{
-    Core, Timing,
+use qcf_crypto::ed25519::SigningKey;
+use qcf_net::{
+    core::{Core, Timing},
     transport::{Pooling, RelayTransport},
 };
-use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{Config, EpochTransition, Nonce, RelayEntry};
 use qcf_server::gateway;
 

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, net::SocketAddr};
 
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
-use qcf_client::transport::RelayTransport;
+use qcf_net::transport::RelayTransport;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -64,7 +64,7 @@ async fn proxy_leads_to_a_relay_by_name_with_one_connection_and_credential_for_e
 async fn microsocks_carries_requests_and_failures_name_their_party() {
     use std::process::Stdio;
 
-    use qcf_client::transport::ErrorKind;
+    use qcf_net::transport::ErrorKind;
     use tokio::process::Command;
 
     use crate::harness::wait_until;

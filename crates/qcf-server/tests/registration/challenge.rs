@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 
 use qcf_client::{
     Client, Core, Error, Profile, Timing,
-    register::{Code, Event, FixedCodes, Proof, RegisterError, RegisterOptions, Registered},
+    register::{
+        Code, Event, FixedCodes, Proof, Register, RegisterError, RegisterOptions, Registered,
+    },
 };
 use qcf_crypto::work::Work;
 use qcf_protocol::{

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use qcf_client::register::{
-    Code, CodeSource, Event, MaildirCodes, Proof, RegisterError, RegisterOptions, SourceError,
+    Code, CodeSource, Event, MaildirCodes, Proof, Register, RegisterError, RegisterOptions,
+    SourceError,
 };
 use qcf_crypto::{multisig, threshold::MasterShare};
 use qcf_protocol::{

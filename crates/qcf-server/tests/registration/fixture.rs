@@ -14,7 +14,8 @@ use qcf_ceremony::RosterKeys;
 use qcf_client::{
     Core, Timing,
     register::{
-        Code, CodeSource, Event, MaildirCodes, Proof, RegisterError, RegisterOptions, Registered,
+        Code, CodeSource, Event, MaildirCodes, Proof, Register, RegisterError, RegisterOptions,
+        Registered,
     },
     transport::{OperationContext, Transport, TransportError, TransportResponse},
 };

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use qcf_client::{
-    core::{Core, FreshCheckpoint, Timing, Unanswered},
+    core::{Core, FreshCheckpoint, TimeoutError, Timing},
     transport::{Pooling, RelayTransport},
 };
 use qcf_protocol::{Change, ChangeError, Config, Network, VerifyError};
@@ -28,7 +28,7 @@ pub enum SubmitError {
     #[error("another change started epoch {0}, so this one can never apply; propose it again")]
     Superseded(u64),
     #[error("the change is unconfirmed and may still apply; submitting it again is safe: {0}")]
-    Unconfirmed(#[from] Unanswered),
+    Unconfirmed(#[from] TimeoutError),
 }
 
 /// Uses the relays of `network`, through `socks5_proxy` if it is given. Does no I/O.

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use qcf_client::{
     Credential,
     core::Operation,
-    register::{Code, CodeSource, Proof, RegisterOptions, SourceError},
+    register::{Code, CodeSource, Proof, Register, RegisterOptions, SourceError},
 };
 use qcf_protocol::Address;
 

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use qcf_client::core::{FreshCheckpoint, Note, Operation, Outcome};
+use qcf_client::{
+    CreateRecord, Note,
+    core::{FreshCheckpoint, Operation, Outcome},
+};
 use qcf_protocol::{Address, Digest, Submission};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::Instant;

@@ -178,13 +178,13 @@ impl Call<'_> {
             }
             ErrorKind::QuorumUnreachable => {
                 self.connector.record_failure(relay_index);
-                selection.lock().leave_relay(relay_index);
+                selection.lock().exclude_relay(relay_index);
             }
             // A relay can garble a response as well as it can report a server as unreachable.
             ErrorKind::ServerUnreachable | ErrorKind::InvalidResponse(_) => {
                 let Target::Server(server, _) = self.target else { return None };
                 selection.lock().record_reachability(relay_index, server.identity_key, false);
-                self.connector.leave_if_narrowing(connection).then_some(())?;
+                self.connector.exclude_if_over_unreachable_limit(connection).then_some(())?;
             }
         }
         Some(1)

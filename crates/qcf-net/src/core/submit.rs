@@ -16,7 +16,7 @@ use qcf_protocol::{
 };
 use tokio::sync::OnceCell;
 
-use super::{Fault, Operation, PositionSearch, Unanswered, hedge::COMMIT_DELAY};
+use super::{Fault, Operation, PositionSearch, TimeoutError, hedge::COMMIT_DELAY};
 
 /// What is known of a submitted record.
 #[derive(Clone, Debug)]
@@ -26,7 +26,7 @@ pub enum Outcome {
     /// The record will never appear.
     Refused(Refusal),
     /// The record may or may not appear. [`Operation::resolve`] tells later.
-    Unknown(Unanswered),
+    Unknown(TimeoutError),
     /// The record's period was deleted before its outcome was learned, so it stays unknown.
     Unresolvable,
 }
@@ -35,7 +35,7 @@ pub enum Outcome {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Refusal {
     #[error("the record never left this device: {0}")]
-    NeverSent(Unanswered),
+    NeverSent(TimeoutError),
     /// The checkpoint is past the record's expiry, and the log under it lacks the record.
     #[error("the record has expired, and the verified mailbox log lacks it")]
     Expired(Box<super::MailboxHeads>),
@@ -79,12 +79,12 @@ impl Operation {
 
     /// Like [`Self::submit`], for an operation that began with the record's fresh checkpoint. It
     /// ends 2.25 step timeouts after that beginning, which leaves a little for a search of the log.
-    pub(crate) async fn complete_send(&self, submission: &Submission) -> Outcome {
+    pub async fn complete_send(&self, submission: &Submission) -> Outcome {
         let get_timeout = || self.get_timeout() * 9 / 4;
         let outcome =
             self.run_with_timeout(self.state.stopwatch, get_timeout, self.submit(submission));
         outcome.await.unwrap_or_else(|| {
-            Outcome::Unknown(Unanswered {
+            Outcome::Unknown(TimeoutError {
                 timeout: get_timeout(),
                 ..self.describe_timeout("a receipt")
             })
@@ -99,7 +99,7 @@ impl Operation {
 
     /// Like [`Self::resolve`], but continues `search` in the log and passes each new state to
     /// `on_step`, which must return at once.
-    pub(crate) async fn resolve_from(
+    pub async fn resolve_from(
         &self,
         submission: &Submission,
         search: PositionSearch,

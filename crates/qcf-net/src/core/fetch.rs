@@ -18,7 +18,7 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
-    MAX_CALL_DURATION, MailboxHeads, Operation, Unanswered,
+    MAX_CALL_DURATION, MailboxHeads, Operation, TimeoutError,
     download::Download,
     head_requests::{Arrival, HeadRequests},
 };
@@ -108,7 +108,7 @@ impl Operation {
         &self,
         plan: &FetchPlan,
         mut on_event: impl FnMut(FetchEvent),
-    ) -> Result<Fetched, Unanswered> {
+    ) -> Result<Fetched, TimeoutError> {
         let mut timeout = plan.time_budget.unwrap_or(MAX_CALL_DURATION);
         let budget_end = Instant::now() + timeout.min(MAX_TIME_BUDGET);
         let stopwatch = self.start_stopwatch();
@@ -176,7 +176,7 @@ impl Operation {
         }
 
         let mailbox_heads =
-            best.ok_or_else(|| Unanswered { timeout, ..self.describe_timeout("a checkpoint") })?;
+            best.ok_or_else(|| TimeoutError { timeout, ..self.describe_timeout("a checkpoint") })?;
         let is_truncated = mailbox_heads.heads.iter().any(|head| {
             logs.get(&head.get_log()).is_some_and(|log| log.enqueued_end < head.get_length())
         });

@@ -38,11 +38,11 @@ pub struct Timing {
 
 /// A delay of this many [`Timing::round_trip`]s, plus what the measured link adds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RoundTrips(pub u32);
+pub struct RoundTrips(pub u32);
 
 /// The start of a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Stopwatch {
+pub struct Stopwatch {
     start: Instant,
     link_time: Duration,
 }
@@ -77,7 +77,7 @@ impl Operation {
         self.get_timing().timeout + TIMEOUT_EXCESS_FACTOR * self.get_excess()
     }
 
-    pub(crate) fn get_delay(&self, round_trips: RoundTrips) -> Duration {
+    pub fn get_delay(&self, round_trips: RoundTrips) -> Duration {
         round_trips.0 * self.get_timing().round_trip + self.get_link_margin()
     }
 
@@ -93,7 +93,7 @@ impl Operation {
         factor * self.get_timing().round_trip
     }
 
-    pub(crate) fn create_backoff(&self, [initial, cap]: [RoundTrips; 2]) -> Backoff {
+    pub fn create_backoff(&self, [initial, cap]: [RoundTrips; 2]) -> Backoff {
         Backoff::new(self.get_delay(initial), self.get_delay(cap))
     }
 
@@ -107,7 +107,7 @@ impl Operation {
         measured.saturating_sub(self.get_timing().round_trip)
     }
 
-    pub(crate) fn start_stopwatch(&self) -> Stopwatch {
+    pub fn start_stopwatch(&self) -> Stopwatch {
         Stopwatch { start: Instant::now(), link_time: self.get_link_time() }
     }
 
@@ -116,7 +116,7 @@ impl Operation {
         stopwatch.start + duration + MAX_LINK_TIME.min(self.get_link_time() - stopwatch.link_time)
     }
 
-    pub(crate) fn has_expired(&self, stopwatch: Stopwatch, duration: Duration) -> bool {
+    pub fn has_expired(&self, stopwatch: Stopwatch, duration: Duration) -> bool {
         self.get_expiry(stopwatch, duration) <= Instant::now()
     }
 
@@ -132,7 +132,7 @@ impl Operation {
     }
 
     /// Returns `None` if `get_duration()` passes on `stopwatch` before `future` ends.
-    pub(crate) async fn run_with_timeout<T>(
+    pub async fn run_with_timeout<T>(
         &self,
         stopwatch: Stopwatch,
         get_duration: impl Fn() -> Duration,

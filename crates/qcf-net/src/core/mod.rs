@@ -15,7 +15,6 @@ mod health;
 mod hedge;
 mod operation;
 mod picker;
-mod records;
 mod search;
 mod sources;
 mod submit;
@@ -29,16 +28,14 @@ use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 
 use self::certificates::CertificateCache;
-pub(crate) use self::timing::{RoundTrips, Stopwatch};
 pub use self::{
     fetch::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
-    operation::{Fault, LastFault, Operation, Traffic, Unanswered},
-    records::Note,
+    operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
     search::PositionSearch,
     submit::{Outcome, Refusal, solve_work},
-    timing::{MAX_CALL_DURATION, Timing},
+    timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
 };
 use crate::transport::{Pooling, RelayTransport, Transport};
 
@@ -95,7 +92,7 @@ impl Core {
     }
 
     /// Returns a receiver that is notified whenever links have been verified.
-    pub(crate) fn subscribe_to_network(&self) -> watch::Receiver<Arc<Network>> {
+    pub fn subscribe_to_network(&self) -> watch::Receiver<Arc<Network>> {
         self.0.network.subscribe()
     }
 
@@ -127,13 +124,13 @@ impl Core {
     }
 
     /// Returns an independent generator for the choice of servers and delays.
-    pub(crate) fn create_schedule_rng(&self) -> StdRng {
+    pub fn create_schedule_rng(&self) -> StdRng {
         StdRng::from_rng(&mut *self.0.schedule_rng.lock())
     }
 
     /// Makes the choice of servers and delays reproducible.
-    #[cfg(test)]
-    pub(crate) fn seed_schedule(&self, seed: u64) {
+    #[cfg(any(test, feature = "testing"))]
+    pub fn seed_schedule(&self, seed: u64) {
         *self.0.schedule_rng.lock() = StdRng::seed_from_u64(seed);
     }
 }

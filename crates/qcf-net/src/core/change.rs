@@ -3,14 +3,14 @@
 use qcf_protocol::{Change, Config, Digest, Request, Response, change::readiness::ReadinessMap};
 
 use super::{
-    Fault, Operation, Unanswered,
+    Fault, Operation, TimeoutError,
     hedge::{COMMIT_DELAY, READ_DELAY},
 };
 
 impl Operation {
     /// Submits `change` until a verified link starts its epoch, and returns that epoch's
     /// configuration. Another change may have taken the epoch, so the caller compares the two.
-    pub async fn submit_change(&self, change: &Change) -> Result<Config, Unanswered> {
+    pub async fn submit_change(&self, change: &Change) -> Result<Config, TimeoutError> {
         let epoch = change.proposal.epoch;
         let (submit, get_link) =
             (&Request::SubmitChange(Box::new(change.clone())), &Request::Transitions(epoch));
@@ -34,7 +34,7 @@ impl Operation {
 
     /// Returns one server's list of statements on the handover of the proposal `digest`. It is not
     /// verified and may be incomplete, so the caller merges several.
-    pub async fn fetch_readiness(&self, digest: Digest) -> Result<ReadinessMap, Unanswered> {
+    pub async fn fetch_readiness(&self, digest: Digest) -> Result<ReadinessMap, TimeoutError> {
         let attempt = |server| async move {
             match self.call(server, &Request::Readiness(digest)).await? {
                 Response::Readiness(statements) => Ok(statements),

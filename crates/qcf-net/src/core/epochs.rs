@@ -12,7 +12,7 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Fault, Operation, Unanswered,
+    Fault, Operation, TimeoutError,
     hedge::SILENCE_TIMEOUT,
     picker::create_retry_backoff,
     timing::{MAX_LINK_TIME, Stopwatch},
@@ -31,7 +31,7 @@ pub(super) struct EpochWitnesses(BTreeSet<ServerIndex>);
 impl Operation {
     /// Connects to a relay, and verifies the links up to that relay's epoch. Every other method
     /// does so first.
-    pub async fn update_network(&self) -> Result<(), Unanswered> {
+    pub async fn update_network(&self) -> Result<(), TimeoutError> {
         self.connect("the network's latest configuration", self.start_stopwatch()).await
     }
 
@@ -50,7 +50,7 @@ impl Operation {
                 witnesses.0.insert(server);
                 if witnesses.0.len() > self.get_fault_limit() {
                     witnesses.0.clear();
-                    self.get_context().leave_relay();
+                    self.get_context().exclude_relay();
                 }
             }
         }
@@ -63,7 +63,7 @@ impl Operation {
         &self,
         subject: &'static str,
         stopwatch: Stopwatch,
-    ) -> Result<(), Unanswered> {
+    ) -> Result<(), TimeoutError> {
         let (mut backoff, mut rng) = (create_retry_backoff(self), None);
         let retry = async {
             while let Err(error) = self.try_connect().await {
@@ -88,14 +88,14 @@ impl Operation {
         &self,
         subject: &'static str,
         timeout: Duration,
-    ) -> Unanswered {
+    ) -> TimeoutError {
         if !self.describe_timeout(subject).is_link_failure() {
             self.record_link_failure(ErrorKind::RelayUnavailable(format!(
                 "connecting and downloading the links after epoch {} took over {timeout:.0?}",
                 self.get_epoch()
             )));
         }
-        Unanswered { timeout, ..self.describe_timeout(subject) }
+        TimeoutError { timeout, ..self.describe_timeout(subject) }
     }
 
     /// Follows the epoch that a relay has claimed, if any, and leaves that relay if it cannot prove

@@ -78,13 +78,13 @@ impl RelaySelection {
         self.order.sort_by_key(|&index| index == relay_index);
     }
 
-    pub fn leave_current_relay(&mut self) {
+    pub fn exclude_current_relay(&mut self) {
         if let Some(&relay_index) = self.list_candidates(&[]).first() {
-            self.leave_relay(relay_index);
+            self.exclude_relay(relay_index);
         }
     }
 
-    pub fn leave_relay(&mut self, relay_index: usize) {
+    pub fn exclude_relay(&mut self, relay_index: usize) {
         self.demote_relay(relay_index);
         if !self.left_relays.contains(&relay_index) {
             self.left_relays.push(relay_index);
@@ -126,7 +126,7 @@ impl RelaySelection {
 
     /// Returns whether the relay reports more than f servers of `roster` as unreachable.
     /// `is_listed` stands in for the servers that have not been called through it.
-    pub fn is_narrowing(
+    pub fn exceeds_unreachable_limit(
         &self,
         relay_index: usize,
         roster: &Roster,

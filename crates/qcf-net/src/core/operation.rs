@@ -62,7 +62,7 @@ pub enum Fault {
 
 /// No verifiable response came within the timeout.
 #[derive(Clone, Debug, thiserror::Error)]
-pub struct Unanswered {
+pub struct TimeoutError {
     /// What was asked for.
     pub subject: &'static str,
     pub timeout: Duration,
@@ -87,14 +87,14 @@ impl Fault {
     }
 }
 
-impl Unanswered {
+impl TimeoutError {
     /// Returns whether the device's link, the proxy or the relays are at fault, and not the servers.
     pub fn is_link_failure(&self) -> bool {
         matches!(self.last_fault, Some(LastFault::Link(_)))
     }
 }
 
-impl fmt::Display for Unanswered {
+impl fmt::Display for TimeoutError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (subject, timeout) = (self.subject, self.timeout);
         match &self.last_fault {
@@ -123,7 +123,7 @@ impl Operation {
     }
 
     /// Returns a handle on this operation that asks `hedge_width` servers at once.
-    pub(crate) fn with_hedge_width(&self, hedge_width: usize) -> Self {
+    pub fn with_hedge_width(&self, hedge_width: usize) -> Self {
         Self {
             core: self.core.clone(),
             timing: Timing { hedge_width, ..self.timing },
@@ -205,7 +205,7 @@ impl Operation {
         self.state.traffic.lock().is_congested
     }
 
-    pub(crate) fn record_congestion(&self) {
+    pub fn record_congestion(&self) {
         self.state.traffic.lock().is_congested = true;
     }
 
@@ -223,7 +223,7 @@ impl Operation {
         }
     }
 
-    pub(crate) fn describe_timeout(&self, subject: &'static str) -> Unanswered {
+    pub fn describe_timeout(&self, subject: &'static str) -> TimeoutError {
         let last_fault = match self.state.last_fault.lock().clone() {
             None | Some(LastFault::Server(..)) if self.get_context().is_link_silent() => {
                 let cause = "the connection to the relay is silent or closed".into();
@@ -231,6 +231,6 @@ impl Operation {
             }
             last_fault => last_fault,
         };
-        Unanswered { subject, timeout: self.get_timeout(), last_fault }
+        TimeoutError { subject, timeout: self.get_timeout(), last_fault }
     }
 }

@@ -4,15 +4,14 @@ use std::fmt;
 
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Address, LogId, Plaintext, Record, RecordKind, Submission,
+    Address, Plaintext, Record, RecordKind, Submission,
     constants::MAX_NOTE_SIZE,
     registration::NamedSender,
     reply::{ReplyKey, ReplyTicket, SessionKey},
 };
 use zeroize::Zeroizing;
 
-use super::FreshCheckpoint;
-use crate::InputError;
+use crate::{InputError, core::FreshCheckpoint};
 
 /// Text of at most 256 bytes of UTF-8.
 #[derive(Clone, Default)]
@@ -43,15 +42,35 @@ impl fmt::Debug for Note {
     }
 }
 
-impl FreshCheckpoint {
+/// Creates records whose period and expiry follow a fresh checkpoint.
+pub trait CreateRecord {
     /// Encrypts an anonymous request. The key reads its replies.
-    pub fn create_request(&self, recipient: &Address, note: &Note) -> (Submission, ReplyKey) {
-        let ephemeral = Ephemeral::generate(&mut rand::rng());
-        self.encrypt_request(recipient, &ephemeral, &note.to_plaintext(RecordKind::Request))
-    }
+    fn create_request(&self, recipient: &Address, note: &Note) -> (Submission, ReplyKey);
 
     /// Encrypts a request that proves the address of `sender`.
-    pub fn create_named_request(
+    fn create_named_request(
+        &self,
+        sender: NamedSender,
+        recipient: &Address,
+        note: &Note,
+    ) -> Result<(Submission, ReplyKey), InputError>;
+
+    /// Seals a reply to the request of `ticket`. `sender` is that of a named request.
+    fn create_reply(
+        &self,
+        ticket: &ReplyTicket,
+        sender: Option<&Address>,
+        note: &Note,
+    ) -> Result<(Submission, SessionKey), InputError>;
+}
+
+impl CreateRecord for FreshCheckpoint {
+    fn create_request(&self, recipient: &Address, note: &Note) -> (Submission, ReplyKey) {
+        let ephemeral = Ephemeral::generate(&mut rand::rng());
+        encrypt_request(self, recipient, &ephemeral, &note.to_plaintext(RecordKind::Request))
+    }
+
+    fn create_named_request(
         &self,
         sender: NamedSender,
         recipient: &Address,
@@ -71,11 +90,10 @@ impl FreshCheckpoint {
             &ephemeral.get_point(),
             note.0.as_bytes(),
         )?;
-        Ok(self.encrypt_request(recipient, &ephemeral, &plaintext))
+        Ok(encrypt_request(self, recipient, &ephemeral, &plaintext))
     }
 
-    /// Seals a reply to the request of `ticket`. `sender` is that of a named request.
-    pub fn create_reply(
+    fn create_reply(
         &self,
         ticket: &ReplyTicket,
         sender: Option<&Address>,
@@ -95,31 +113,26 @@ impl FreshCheckpoint {
             .map_err(|_| InputError::NotARequest)?;
         Ok((Submission { log, record, work: None }, session_key))
     }
+}
 
-    /// Creates a record for `mailbox` that nobody can decrypt.
-    pub fn create_cover(&self, mailbox: u32) -> Submission {
-        let mut rng = rand::rng();
-        let record = Record::create_cover(
-            &Ephemeral::generate(&mut rng).get_point(),
-            self.choose_expiry_s(),
-            &mut rng,
-        );
-        Submission { log: LogId { period: self.get_period(), mailbox }, record, work: None }
-    }
-
-    fn encrypt_request(
-        &self,
-        recipient: &Address,
-        ephemeral: &Ephemeral,
-        plaintext: &Plaintext,
-    ) -> (Submission, ReplyKey) {
-        let network = self.get_network();
-        let log = self.select_log(&network.select_mailbox(recipient));
-        let (record, secret) =
-            Record::encrypt(network, recipient, log, self.choose_expiry_s(), ephemeral, plaintext);
-        (
-            Submission { log, record, work: None },
-            ReplyKey::new(ReplyTicket::new(&record, &secret), ephemeral),
-        )
-    }
+fn encrypt_request(
+    checkpoint: &FreshCheckpoint,
+    recipient: &Address,
+    ephemeral: &Ephemeral,
+    plaintext: &Plaintext,
+) -> (Submission, ReplyKey) {
+    let network = checkpoint.get_network();
+    let log = checkpoint.select_log(&network.select_mailbox(recipient));
+    let (record, secret) = Record::encrypt(
+        network,
+        recipient,
+        log,
+        checkpoint.choose_expiry_s(),
+        ephemeral,
+        plaintext,
+    );
+    (
+        Submission { log, record, work: None },
+        ReplyKey::new(ReplyTicket::new(&record, &secret), ephemeral),
+    )
 }

@@ -19,7 +19,7 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    Fault, Operation, RoundTrips, Stopwatch, Unanswered,
+    Fault, Operation, RoundTrips, Stopwatch, TimeoutError,
     hedge::{READ_DELAY, SILENCE_TIMEOUT},
     sources::Sources,
 };
@@ -158,7 +158,7 @@ impl<'a> Download<'a> {
     }
 
     /// Returns the next page in the order of [`Self::enqueue`]. Cancelling it loses nothing.
-    pub async fn wait_for_page(&mut self) -> Result<VerifiedPage, Unanswered> {
+    pub async fn wait_for_page(&mut self) -> Result<VerifiedPage, TimeoutError> {
         loop {
             if let Some(page) = self.slots.front_mut().and_then(|slot| slot.page.take()) {
                 self.slots.pop_front();
@@ -185,7 +185,7 @@ impl<'a> Download<'a> {
         if needs_probe {
             self.probe_count += 1;
             if self.is_relay_saturated() {
-                self.operation.get_context().leave_relay();
+                self.operation.get_context().exclude_relay();
                 self.relay_probe_count = 0;
             } else {
                 self.relay_probe_count += 1;

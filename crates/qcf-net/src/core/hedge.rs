@@ -16,7 +16,7 @@ use qcf_protocol::{Rejection, ServerIndex};
 use rand::{RngExt, rngs::StdRng};
 use tokio::time::{Instant, sleep_until};
 
-use super::{Fault, Operation, RoundTrips, Stopwatch, Unanswered, picker::ServerPicker};
+use super::{Fault, Operation, RoundTrips, Stopwatch, TimeoutError, picker::ServerPicker};
 use crate::retry::Backoff;
 
 /// The hedging delay of a request that a server answers at once.
@@ -173,7 +173,7 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
             return self.operation.record_congestion();
         }
         if self.is_relay_saturated() {
-            self.operation.get_context().leave_relay();
+            self.operation.get_context().exclude_relay();
         }
         if self.is_backing_off() {
             self.start_attempts(1);
@@ -281,7 +281,7 @@ impl Operation {
         subject: &'static str,
         delay: RoundTrips,
         attempt: impl Fn(ServerIndex) -> F + Send + Sync + 'a,
-    ) -> Result<(ServerIndex, T), Unanswered> {
+    ) -> Result<(ServerIndex, T), TimeoutError> {
         let stopwatch = self.start_stopwatch();
         self.connect(subject, stopwatch).await?;
         let (picker, width) = (ServerPicker::new(self), self.get_timing().hedge_width);

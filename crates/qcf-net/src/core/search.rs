@@ -10,7 +10,7 @@ use qcf_protocol::{
     constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT},
 };
 
-use super::{Operation, Outcome, Refusal, Unanswered, download::Download, hedge::READ_DELAY};
+use super::{Operation, Outcome, Refusal, TimeoutError, download::Download, hedge::READ_DELAY};
 
 /// The state of a search for a time or a record in one log. It stays valid as the log grows, so a later call
 /// can resume from it.
@@ -47,7 +47,7 @@ impl Operation {
         time_ms: u64,
         search: PositionSearch,
         mut on_step: impl FnMut(PositionSearch, u64),
-    ) -> Result<u64, Unanswered> {
+    ) -> Result<u64, TimeoutError> {
         if time_ms <= self.get_network().get_schedule().get_period_start_ms(period) {
             return Ok(0);
         }
@@ -72,7 +72,7 @@ impl Operation {
         submission: &Submission,
         search: PositionSearch,
         mut on_step: impl FnMut(PositionSearch),
-    ) -> Result<Option<Outcome>, Unanswered> {
+    ) -> Result<Option<Outcome>, TimeoutError> {
         let record = &submission.record;
         let selector = select_log(&self.get_network(), submission.log);
         let (server, mailbox_heads) = self.get_fresh_heads(Some(&selector)).await?;
@@ -120,7 +120,7 @@ async fn bisect_log(
     time_ms: u64,
     search: PositionSearch,
     mut on_step: impl FnMut(PositionSearch),
-) -> Result<u64, Unanswered> {
+) -> Result<u64, TimeoutError> {
     let length = head.get_length();
     let first_step = if length > PAGE_RECORD_COUNT { 1 << length.ilog2() } else { 0 };
     let (mut position, mut step) = (search.position, search.step.unwrap_or(first_step));

@@ -69,12 +69,12 @@ impl OperationContext {
 
     /// Leaves the relay that made `claim`.
     pub(crate) fn reject_epoch_claim(&self, claim: EpochClaim) {
-        self.selection.lock().leave_relay(claim.relay_index);
+        self.selection.lock().exclude_relay(claim.relay_index);
     }
 
     /// Sends later calls through another relay, because the current one withholds responses.
-    pub(crate) fn leave_relay(&self) {
-        self.selection.lock().leave_current_relay();
+    pub(crate) fn exclude_relay(&self) {
+        self.selection.lock().exclude_current_relay();
     }
 
     /// Returns the number of relays that the operation has left, or `None` if it has no further

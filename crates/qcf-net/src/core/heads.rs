@@ -2,14 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
+use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Request,
-    Response, ServerIndex, VerifiedCheckpoint, VerifiedHead, mailbox::verify_heads,
+    Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Record,
+    Request, Response, ServerIndex, Submission, VerifiedCheckpoint, VerifiedHead,
+    mailbox::verify_heads,
 };
 use rand::RngExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Fault, Operation, Unanswered, hedge::COMMIT_DELAY};
+use super::{Fault, Operation, TimeoutError, hedge::COMMIT_DELAY};
 use crate::retry::draw_poisson_interval;
 
 /// Exceeds the usual time to encrypt a record and sync it to the outbox.
@@ -81,6 +83,17 @@ impl FreshCheckpoint {
         sleep_until(self.arrival_time + MIN_SUBMIT_DELAY + jitter).await;
     }
 
+    /// Creates a record for `mailbox` that nobody can decrypt.
+    pub fn create_cover(&self, mailbox: u32) -> Submission {
+        let mut rng = rand::rng();
+        let record = Record::create_cover(
+            &Ephemeral::generate(&mut rng).get_point(),
+            self.choose_expiry_s(),
+            &mut rng,
+        );
+        Submission { log: LogId { period: self.get_period(), mailbox }, record, work: None }
+    }
+
     /// Returns the log for a record to `selector` that is created now.
     pub fn select_log(&self, selector: &MailboxSelector) -> LogId {
         LogId { period: self.get_period(), mailbox: self.get_layout().get_mailbox(selector) }
@@ -89,7 +102,7 @@ impl FreshCheckpoint {
 
 impl Operation {
     /// Gets a fresh checkpoint without naming a mailbox.
-    pub async fn get_fresh_checkpoint(&self) -> Result<FreshCheckpoint, Unanswered> {
+    pub async fn get_fresh_checkpoint(&self) -> Result<FreshCheckpoint, TimeoutError> {
         let mailbox_heads = self.get_fresh_heads(None).await?.1;
         Ok(FreshCheckpoint {
             mailbox_heads,
@@ -101,7 +114,7 @@ impl Operation {
     pub(super) async fn get_fresh_heads(
         &self,
         selector: Option<&MailboxSelector>,
-    ) -> Result<(ServerIndex, MailboxHeads), Unanswered> {
+    ) -> Result<(ServerIndex, MailboxHeads), TimeoutError> {
         self.run_hedged("a fresh checkpoint", COMMIT_DELAY, |server| {
             self.request_fresh(server, selector)
         })

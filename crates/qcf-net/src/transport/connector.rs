@@ -62,7 +62,7 @@ impl<'a> Connector<'a> {
             let (relay_index, epoch) = (connection.relay_index, connection.greeting.epoch);
             if epoch > self.context.get_network().get_config().epoch
                 || selection.lock().is_outage()
-                || !self.leave_if_narrowing(&connection)
+                || !self.exclude_if_over_unreachable_limit(&connection)
             {
                 selection.lock().record_epoch_claim(EpochClaim { relay_index, epoch });
                 return Ok(connection);
@@ -72,19 +72,20 @@ impl<'a> Connector<'a> {
 
     /// Leaves the relay if its key list and its responses together report more than f servers as
     /// unreachable, and returns whether they do.
-    pub fn leave_if_narrowing(self, connection: &RelayConnection) -> bool {
+    pub fn exclude_if_over_unreachable_limit(self, connection: &RelayConnection) -> bool {
         let relay_index = connection.relay_index;
         // The key list of a shared connection may be hours old.
         let is_shared = self.pool.pooling != Pooling::PerOperation;
         let (network, mut selection) = (self.context.get_network(), self.context.selection.lock());
-        let is_narrowing =
-            selection.is_narrowing(relay_index, &network.get_config().roster, |server| {
-                is_shared || connection.greeting.keys.has_entry(server)
-            });
-        if is_narrowing {
-            selection.leave_relay(relay_index);
+        let exceeds_unreachable_limit = selection.exceeds_unreachable_limit(
+            relay_index,
+            &network.get_config().roster,
+            |server| is_shared || connection.greeting.keys.has_entry(server),
+        );
+        if exceeds_unreachable_limit {
+            selection.exclude_relay(relay_index);
         }
-        is_narrowing
+        exceeds_unreachable_limit
     }
 
     /// Makes this and other operations try the relay last.
