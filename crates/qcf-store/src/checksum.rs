@@ -6,19 +6,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{Error, Result};
 
-pub(crate) const CHECKSUM_SIZE: usize = 4;
+pub const CHECKSUM_SIZE: usize = 4;
 /// That of CRC-32, with the constant term in the highest bit.
 const POLYNOMIAL: u32 = 0xedb8_8320;
 
 /// Appends `content` and its checksum to `output`. `seed` binds the frame to its location, so that
 /// an intact frame in the wrong location fails verification.
-pub(crate) fn write_frame(output: &mut Vec<u8>, seed: u32, content: &[u8]) {
+pub fn write_frame(output: &mut Vec<u8>, seed: u32, content: &[u8]) {
     output.extend_from_slice(content);
     output.extend_from_slice(&compute_checksum(seed, content).to_le_bytes());
 }
 
 /// Returns the content of `frame` if its checksum under `seed` is correct.
-pub(crate) fn verify_frame(seed: u32, frame: &[u8]) -> Option<&[u8]> {
+pub fn verify_frame(seed: u32, frame: &[u8]) -> Option<&[u8]> {
     let (content, checksum) = frame.split_last_chunk::<CHECKSUM_SIZE>()?;
     (compute_checksum(seed, content).to_le_bytes() == *checksum && !is_erased(frame))
         .then_some(content)
@@ -51,7 +51,7 @@ pub(crate) fn compute_checksum(seed: u32, content: &[u8]) -> u32 {
 
 /// The magic number and version that start a file.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Format {
+pub struct Format {
     pub magic: [u8; 4],
     pub version: u32,
 }

@@ -15,7 +15,7 @@ pub enum Error {
     #[error("{} is corrupt: {reason}", path.display())]
     Corrupt { path: PathBuf, reason: String },
     /// A write found no space. Nothing that was synced is affected.
-    #[error("the disk is full: cannot write {}: {cause}; free some space and start the server again", path.display())]
+    #[error("the disk is full: cannot write {}: {cause}; free some space and start the process again", path.display())]
     DiskFull { path: PathBuf, cause: io::Error },
     /// The operating system refused an operation for another reason.
     #[error("I/O error on {}: {cause}", path.display())]

@@ -4,12 +4,12 @@
 //! Every call is synchronous, and the crate starts no thread. `docs/storage.md` gives the formats.
 
 mod block_log;
-mod checksum;
+pub mod checksum;
 mod damage;
 mod error;
 #[cfg(feature = "fault-injection")]
 pub mod fault_injection;
-mod file;
+pub mod file;
 mod index;
 mod layout;
 mod os;
