@@ -12,6 +12,7 @@ use crate::{
     constants::PAGE_RECORD_COUNT,
     error::require,
     merkle::{PartialTree, hash_leaf},
+    read::VerifiedIndex,
 };
 
 /// The log of one mailbox in one period.
@@ -82,10 +83,19 @@ pub struct Page {
 /// Consecutive records of an agreed log.
 #[derive(Clone, Debug)]
 pub struct VerifiedPage {
-    head: VerifiedHead,
+    proof: PageProof,
     start: u64,
-    page: Page,
+    records: Vec<Record>,
     leaves: Vec<Digest>,
+    /// The leading records that only the proof still needs.
+    skipped_count: usize,
+}
+
+/// What proves a [`VerifiedPage`].
+#[derive(Clone, Debug)]
+enum PageProof {
+    Path(VerifiedHead, Vec<Digest>),
+    Index(VerifiedIndex),
 }
 
 /// Cuts `positions` at every multiple of [`PAGE_RECORD_COUNT`].
@@ -193,7 +203,8 @@ impl VerifiedHead {
         let leaves: Vec<_> = page.records.iter().map(Record::hash_leaf).collect();
         PartialTree::new(self.get_length(), positions.start, &leaves, &page.proof)?
             .verify(&self.proof.head.root)?;
-        Ok(VerifiedPage { head: self.clone(), start: positions.start, page, leaves })
+        let (proof, records) = (PageProof::Path(self.clone(), page.proof), page.records);
+        Ok(VerifiedPage { proof, start: positions.start, records, leaves, skipped_count: 0 })
     }
 }
 
@@ -229,34 +240,55 @@ impl PageRequest {
 }
 
 impl VerifiedPage {
+    pub(crate) fn from_chunk(
+        index: VerifiedIndex,
+        start: u64,
+        records: Vec<Record>,
+        leaves: Vec<Digest>,
+    ) -> Self {
+        Self { proof: PageProof::Index(index), start, records, leaves, skipped_count: 0 }
+    }
+
     pub fn get_head(&self) -> &VerifiedHead {
-        &self.head
+        match &self.proof {
+            PageProof::Path(head, _) => head,
+            PageProof::Index(index) => index.get_head(),
+        }
     }
 
     pub fn get_positions(&self) -> Range<u64> {
-        self.start..self.start + self.leaves.len() as u64
+        self.start + self.skipped_count as u64..self.start + self.leaves.len() as u64
     }
 
     pub fn get_records(&self) -> &[Record] {
-        &self.page.records
+        &self.records[self.skipped_count..]
     }
 
     /// Returns [`Record::hash_leaf`] of each record.
     pub fn get_leaves(&self) -> &[Digest] {
-        &self.leaves
+        &self.leaves[self.skipped_count..]
+    }
+
+    /// Returns the page without its records before `position`.
+    pub fn skip_to(self, position: u64) -> Self {
+        let positions = self.get_positions();
+        let skipped_count = (position.clamp(positions.start, positions.end) - self.start) as usize;
+        Self { skipped_count, ..self }
     }
 
     /// Returns a receipt for `record` if this page holds it.
     pub fn find_receipt(&self, record: &Record) -> Option<ReceiptProof> {
-        let position =
-            self.start + self.page.records.iter().position(|held| held == record)? as u64;
-        let tree =
-            PartialTree::new(self.head.get_length(), self.start, &self.leaves, &self.page.proof)
-                .ok()?;
+        let position = self.start + self.records.iter().position(|held| held == record)? as u64;
+        let proof = match &self.proof {
+            PageProof::Path(_, proof) => proof,
+            PageProof::Index(index) => &index.prove_chunk(self.start),
+        };
+        let head = self.get_head();
+        let tree = PartialTree::new(head.get_length(), self.start, &self.leaves, proof).ok()?;
         Some(ReceiptProof {
-            checkpoint: self.head.checkpoint.get_checkpoint().clone(),
-            log: self.head.log,
-            head: self.head.proof.clone(),
+            checkpoint: head.checkpoint.get_checkpoint().clone(),
+            log: head.log,
+            head: head.proof.clone(),
             position,
             record: *record,
             path: tree.prove_leaf(position),

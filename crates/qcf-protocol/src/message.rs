@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Change, Checkpoint, Digest, EpochTransition, FormatError, HeadProof, MailboxQuery, Nonce,
-    NonceProof, Page, PageRequest, ReceiptProof, Submission,
+    NonceProof, Page, PageRequest, ReadRequest, ReceiptProof, Submission,
     change::readiness::ReadinessMap,
-    codec::{check_size, encode, to_malformed},
+    codec::{check_size, to_malformed},
     constants::{
         CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
         REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
@@ -32,6 +32,8 @@ pub enum Request {
     SubmitChange(Box<Change>),
     /// Asks for the statements of the roster that the proposal with this digest would hand over to.
     Readiness(Digest),
+    /// Answered with a stream of [`ReadChunk`](crate::ReadChunk)s, and not with a [`Response`].
+    Read(ReadRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,13 +116,18 @@ impl Response {
 }
 
 /// Pads with zeros to `base_size` plus the fewest multiples of `step_size`.
-fn encode_padded(message: &impl BorshSerialize, base_size: usize, step_size: usize) -> Vec<u8> {
-    let mut bytes = encode(&(PROTOCOL_VERSION, message));
+pub(crate) fn encode_padded(
+    message: &impl BorshSerialize,
+    base_size: usize,
+    step_size: usize,
+) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(base_size);
+    (PROTOCOL_VERSION, message).serialize(&mut bytes).expect("a vector accepts every write");
     bytes.resize(base_size + bytes.len().saturating_sub(base_size).next_multiple_of(step_size), 0);
     bytes
 }
 
-fn decode_padded<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, FormatError> {
+pub(crate) fn decode_padded<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, FormatError> {
     check_size(bytes.len(), MAX_MESSAGE_SIZE)?;
     match bytes.split_first() {
         Some((&PROTOCOL_VERSION, mut content)) => {

@@ -18,6 +18,7 @@ use crate::{
     Schedule, VoteSubject,
     constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS, PROTOCOL_VERSION},
     merkle::{Tree, compute_root, hash_leaf, list_proof_subtrees},
+    read::{CHUNK_RECORD_COUNT, Index, RangeRequest, ReadChunk},
     roster::get_quorum,
 };
 
@@ -170,6 +171,18 @@ impl TestNetwork {
                 .collect(),
             records: self.logs[&log][positions.start as usize..positions.end as usize].to_vec(),
         }
+    }
+
+    /// Returns the chunks with which a server answers `range`.
+    pub fn create_range(&self, range: &RangeRequest) -> Vec<ReadChunk> {
+        let Page { proof, records } =
+            self.create_page(range.log, range.length, range.start..range.end);
+        let chunks = records.chunks(CHUNK_RECORD_COUNT as usize);
+        let hash_chunk =
+            |chunk: &[Record]| compute_root(&Vec::from_iter(chunk.iter().map(Record::hash_leaf)));
+        let index = Index { roots: chunks.clone().map(hash_chunk).collect(), proof };
+        let chunks = chunks.map(|chunk| ReadChunk::Records(chunk.to_vec()));
+        std::iter::once(ReadChunk::Index(index)).chain(chunks).collect()
     }
 
     fn compute_head(&self, log: LogId) -> Head {

@@ -55,6 +55,7 @@ impl Service {
             Request::Readiness(digest) => {
                 Response::Readiness(self.replica.list_readiness(digest).await?)
             }
+            Request::Read(_) => return Err(Rejection::Invalid),
             Request::Registration(request) => {
                 let (index, keys) = tip.membership.clone().ok_or(Rejection::Unavailable)?;
                 let context = Context {

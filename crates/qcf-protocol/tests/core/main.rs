@@ -4,6 +4,7 @@ mod changes;
 mod merkle;
 mod messages;
 mod network;
+mod read;
 mod receipts;
 mod records;
 mod rules;
