@@ -1,6 +1,10 @@
 //! Decides when this server, as leader, proposes, and builds its block.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use qcf_crypto::work::Work;
 use qcf_protocol::{Block, Body, Digest};
@@ -140,7 +144,8 @@ impl BlockBuilder {
         let mut paid_capacity = self.paid_record_limiter.get_record_limit(view_gap, server_count);
         let origin_paid_limit = (count_verifications(MAX_WORK_COST) / server_count).max(1);
         let mut origin_paid_counts = HashMap::<_, usize>::new();
-        for entry in pending.list_proposable_records() {
+        let mut examined_keys = HashSet::new();
+        for (origin, entry) in pending.list_proposable_records() {
             let candidate = &entry.candidate;
             let (submission, key) = (&candidate.submission, candidate.get_key());
             if body.submissions.len() == record_limit {
@@ -148,8 +153,9 @@ impl BlockBuilder {
             }
             costs::record_table_accesses(1);
             let paid_count = usize::from(submission.work.is_some());
-            let origin_paid_count = origin_paid_counts.entry(entry.get_origin()).or_default();
+            let origin_paid_count = origin_paid_counts.entry(origin).or_default();
             if paid_count <= paid_capacity.min(origin_paid_limit - *origin_paid_count)
+                && examined_keys.insert(key)
                 && !chain.is_included(parent, &key, submission.record.get_expiry_s())
                 && self.hooks.admits_submission(submission)
                 && executor.add_record(submission, key, candidate.leaf).is_ok()
@@ -177,11 +183,15 @@ fn count_verifications(cpu_time: Duration) -> usize {
 #[cfg(test)]
 mod tests {
     use qcf_consensus::Slot;
+    use qcf_protocol::Submission;
 
     use super::*;
     use crate::{
         hooks::NoHooks,
-        replica::testing::{Fixture, TRIVIAL_WORK},
+        replica::{
+            mempool::Candidate,
+            testing::{Fixture, TRIVIAL_WORK},
+        },
     };
 
     struct Scenario {
@@ -293,6 +303,26 @@ mod tests {
         let record_count = scenario.build_block().body.submissions.len();
         let server_count = scenario.fixture.epoch.get_server_count();
         assert_eq!(record_count, count_verifications(MAX_WORK_COST) / server_count);
+    }
+
+    #[test]
+    fn records_that_every_server_holds_get_the_parts_of_all_origins() {
+        let mut scenario = Scenario::with_empty_parent();
+        let counts = RecordCounts { record_count: 8192, paid_record_count: 8192 };
+        (0..100).for_each(|_| scenario.builder.record_commit(counts, counts));
+        let Scenario { fixture, pending, .. } = &mut scenario;
+        for _ in 0..200 {
+            let candidate = fixture.create_candidate(Some(TRIVIAL_WORK));
+            let gossiped = Candidate::new(candidate.submission.clone());
+            pending.mempool.insert(candidate, None, 0);
+            for peer in fixture.epoch.list_peer_keys() {
+                assert!(!pending.precheck_peer_record(peer, &gossiped, fixture.get_view()));
+            }
+        }
+        let block = scenario.build_block();
+        let ids: HashSet<_> = block.body.submissions.iter().map(Submission::compute_id).collect();
+        let expected_count = count_verifications(MAX_WORK_COST) / 4 * 4;
+        assert_eq!([block.body.submissions.len(), ids.len()], [expected_count; 2]);
     }
 
     #[test]

@@ -117,19 +117,20 @@ impl Gossip {
             return None;
         }
         self.next_flush_ms = time.add(FLUSH_INTERVAL);
-        let create_message =
-            |((first_sequence, has_nonce_root), recipients): ((Option<_>, _), _)| {
-                let submissions = first_sequence
-                    .map(|first| pending.mempool.list_own_submissions(first))
-                    .unwrap_or_default();
-                assert!(
-                    submissions.len() <= MAX_PENDING_RECORD_COUNT,
-                    "peers would refuse the message"
-                );
-                let nonce_root = nonce_root.filter(|_| has_nonce_root);
-                (recipients, PendingMessage { change: None, nonce_root, submissions })
-            };
-        Some(GossipAction::Send(groups.into_iter().map(create_message).collect()))
+        let mut messages = Vec::new();
+        for ((first_sequence, has_nonce_root), recipients) in groups {
+            let mut submissions = first_sequence
+                .map(|first| pending.mempool.list_own_submissions(first))
+                .unwrap_or_default();
+            while submissions.len() > MAX_PENDING_RECORD_COUNT {
+                let submissions = submissions.drain(..MAX_PENDING_RECORD_COUNT).collect();
+                let message = PendingMessage { submissions, ..PendingMessage::default() };
+                messages.push((recipients.clone(), message));
+            }
+            let nonce_root = nonce_root.filter(|_| has_nonce_root);
+            messages.push((recipients, PendingMessage { change: None, nonce_root, submissions }));
+        }
+        Some(GossipAction::Send(messages))
     }
 }
 
@@ -157,7 +158,7 @@ mod tests {
     use tokio::sync::oneshot;
 
     use super::*;
-    use crate::replica::testing::Fixture;
+    use crate::replica::testing::{Fixture, TRIVIAL_WORK};
 
     struct Scenario {
         fixture: Fixture,
@@ -213,6 +214,16 @@ mod tests {
         assert_eq!(scenario.list_messages(1), [((1..7).collect(), 2, false)]);
         scenario.fixture.advance_time(20);
         assert_eq!(scenario.list_messages(2), []);
+    }
+
+    #[test]
+    fn records_beyond_the_limit_of_a_message_go_in_another() {
+        let mut scenario = Scenario::new(Dissemination::Gossip);
+        (0..MAX_PENDING_RECORD_COUNT).for_each(|_| scenario.add_record(None));
+        let paid = scenario.fixture.create_candidate(Some(TRIVIAL_WORK));
+        scenario.pending.mempool.insert(paid, None, 0);
+        let counts = Vec::from_iter(scenario.list_messages(1).iter().map(|message| message.1));
+        assert_eq!(counts, [MAX_PENDING_RECORD_COUNT, 1]);
     }
 
     #[test]

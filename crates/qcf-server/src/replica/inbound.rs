@@ -163,7 +163,7 @@ impl<E: Runtime> Replica<E> {
             Item::Records(mut candidates) => {
                 let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
                 costs::record_table_accesses(2 * candidates.len());
-                candidates.retain(|record| self.pending.admits_peer_record(peer, record, view));
+                candidates.retain(|record| self.pending.precheck_peer_record(peer, record, view));
                 (!candidates.is_empty()).then_some(Job::VerifyRecords(candidates))
             }
             Item::Response(pending, bytes) => self.create_response_job(pending, bytes),
@@ -223,7 +223,7 @@ impl<E: Runtime> Replica<E> {
             self.pending.observe_peer_record(peer, &candidate, &self.time);
             if candidate.submission.work.is_none() {
                 self.pending.accept_peer_record(peer, candidate, view);
-            } else if self.pending.admits_peer_record(peer, &candidate, view) {
+            } else if self.pending.precheck_peer_record(peer, &candidate, view) {
                 paid.push(candidate);
             }
             if paid.len() == WORK_CHECK_RECORD_COUNT {

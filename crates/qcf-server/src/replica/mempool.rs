@@ -1,7 +1,11 @@
 //! The records that wait for a block, and the clients that wait for them.
+//!
+//! Each server that sends records, this one included, has two queues here: one for those with work
+//! and one for those without. A record is stored once, and is in a queue of every server that sent
+//! it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     time::Duration,
 };
 
@@ -14,10 +18,11 @@ use tokio::sync::oneshot;
 use super::costs;
 use crate::ledger::{RecordKey, to_record_key};
 
-/// The records of its own clients that a server holds at once. A quorum of servers at this limit
+/// The capacity of each queue of this server's own clients. A quorum of servers at this limit
 /// fills several blocks, so a longer queue would only add latency.
 pub const MAX_OWN_RECORD_COUNT: usize = 1024;
-/// A peer may be a few blocks ahead, and so have replaced records that this server still holds.
+/// The capacity of each queue of a peer, which may be a few blocks ahead, and so have replaced
+/// records that this server still holds.
 const MAX_PEER_RECORD_COUNT: usize = 4 * MAX_OWN_RECORD_COUNT;
 const MAX_WAITER_COUNT: usize = 4;
 /// The evicted records that stay available for rebuilding a proposal: two of the largest blocks.
@@ -39,38 +44,38 @@ pub struct Candidate {
 
 pub struct Entry {
     pub candidate: Candidate,
+    /// When this server's client last submitted it, or else when it last entered a peer's queue.
     pub arrival_ms: u64,
-    /// The peer in whose turn a block takes it, or `None` for this server's own client.
-    origin: Option<PeerKey>,
     /// The peer that was charged for it.
     pub payer: Option<PeerKey>,
-    /// The entries of `origin` that came before it when it was appended.
-    initial_rank: usize,
+    /// The queues that hold it, one of each origin at most, with its sequence number in each.
+    queue_items: Vec<(QueueId, u64)>,
     waiters: Vec<PositionReply>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueueId {
+    /// The peer that sent the records, or `None` for this server's own clients.
+    origin: Option<PeerKey>,
+    /// Whether `origin` sent them with work.
+    is_paid: bool,
 }
 
 #[derive(Default)]
 pub struct Mempool {
-    /// By sequence number, which is the order of arrival.
+    /// By entry number, which is the order of arrival.
     entries: BTreeMap<u64, Entry>,
-    sequences: HashMap<RecordKey, u64>,
+    entry_numbers: HashMap<RecordKey, u64>,
+    /// Each maps sequence numbers to entry numbers. None is empty.
+    queues: BTreeMap<QueueId, BTreeMap<u64, u64>>,
+    /// Shared by all queues. An entry's number is its first sequence number.
     next_sequence: u64,
-    /// The sequence numbers of the entries of this server's clients.
-    own_sequences: BTreeSet<u64>,
-    origin_counts: HashMap<Option<PeerKey>, Counts>,
     /// The entries without work in each log.
     free_counts: HashMap<LogId, u64>,
-    /// The sequence number at which the next eviction scan starts.
-    scan_sequence: u64,
+    /// The entry number at which the next eviction scan starts.
+    scan_start: u64,
     /// Oldest first. Another server may propose a record just after this one has evicted it.
     evicted: LinkedHashMap<RecordKey, Submission>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Counts {
-    all: usize,
-    /// The entries without work.
-    free: u64,
 }
 
 impl Candidate {
@@ -102,15 +107,20 @@ impl Candidate {
     pub fn get_key(&self) -> RecordKey {
         to_record_key(&self.id)
     }
+
+    /// Returns the queue that it enters when `origin` sends it.
+    pub fn select_queue(&self, origin: Option<PeerKey>) -> QueueId {
+        QueueId { origin, is_paid: self.submission.work.is_some() }
+    }
 }
 
 impl Entry {
-    pub fn get_origin(&self) -> Option<PeerKey> {
-        self.origin
+    pub fn is_own(&self) -> bool {
+        self.has_origin(None)
     }
 
-    pub fn is_own(&self) -> bool {
-        self.origin.is_none()
+    fn has_origin(&self, origin: Option<PeerKey>) -> bool {
+        self.queue_items.iter().any(|(queue, _)| queue.origin == origin)
     }
 }
 
@@ -120,7 +130,7 @@ impl Mempool {
     }
 
     pub fn get_entry(&self, key: &RecordKey) -> Option<&Entry> {
-        self.entries.get(self.sequences.get(key)?)
+        self.entries.get(self.entry_numbers.get(key)?)
     }
 
     /// Also finds a record that was recently evicted.
@@ -128,106 +138,113 @@ impl Mempool {
         self.get_entry(key).map(|entry| &entry.candidate.submission).or(self.evicted.get(key))
     }
 
-    /// Returns the entries in the order in which a block takes them: the oldest of each origin in
-    /// turn. One server's flood then takes neither the room nor the free allowance of the
-    /// others.
-    pub fn list_entries(&self) -> Vec<&Entry> {
-        costs::record_table_accesses(self.entries.len());
-        let mut ranks = HashMap::<_, usize>::new();
-        let mut take_rank =
-            |origin| *ranks.entry(origin).and_modify(|rank| *rank += 1).or_default();
-        let mut ranked: Vec<_> =
-            self.entries.values().map(|entry| (take_rank(entry.origin), entry)).collect();
-        ranked.sort_by_key(|&(rank, _)| rank);
-        ranked.into_iter().map(|(_, entry)| entry).collect()
+    /// Returns the entries in the order in which a block takes them: the oldest of each queue in
+    /// turn, with the queue's origin. An entry appears once for each origin. One server's flood then
+    /// takes neither the capacity nor the free allowance of the others, and delays no record that
+    /// another has sent too.
+    pub fn list_entries(&self) -> impl Iterator<Item = (Option<PeerKey>, &Entry)> {
+        let mut queues = Vec::from_iter(&self.queues);
+        queues.sort_by_key(|(_, items)| items.keys().next());
+        let mut cursors: VecDeque<_> =
+            queues.into_iter().map(|(queue, items)| (queue.origin, items.values())).collect();
+        std::iter::from_fn(move || {
+            let (origin, mut numbers) = cursors.pop_front()?;
+            costs::record_table_accesses(1);
+            let entry = &self.entries[numbers.next().expect("no queue is empty")];
+            cursors.extend((numbers.len() > 0).then_some((origin, numbers)));
+            Some((origin, entry))
+        })
     }
 
     /// Returns the sequence number after that of the latest entry of this server's clients.
     pub fn get_own_end(&self) -> u64 {
-        self.own_sequences.last().map_or(0, |sequence| sequence + 1)
+        let last_items = self.list_own_queues().filter_map(BTreeMap::last_key_value);
+        last_items.map(|(sequence, _)| sequence + 1).max().unwrap_or(0)
     }
 
     /// Returns the submissions of this server's clients from `first_sequence` on.
     pub fn list_own_submissions(&self, first_sequence: u64) -> Vec<Submission> {
-        self.own_sequences
-            .range(first_sequence..)
-            .map(|sequence| self.entries[sequence].candidate.submission.clone())
+        (self.list_own_queues().flat_map(|items| items.range(first_sequence..)))
+            .map(|(_, number)| self.entries[number].candidate.submission.clone())
             .collect()
     }
 
-    /// Returns how many entries without work are in `log`, and how many in all come before the next
-    /// one of this server's clients.
+    /// Returns how many entries without work are in `log`, and how many at most come before the
+    /// next one of this server's clients.
     pub fn get_free_counts(&self, log: LogId) -> (u64, u64) {
-        let turn_count = self.get_counts(None).free + 1;
-        let overall_count =
-            self.origin_counts.values().map(|counts| counts.free.min(turn_count)).sum();
-        (self.free_counts.get(&log).copied().unwrap_or(0), overall_count)
+        let turn_count = self.get_length(QueueId { origin: None, is_paid: false }) + 1;
+        let free_queues = self.queues.iter().filter(|(queue, _)| !queue.is_paid);
+        let item_count: usize = free_queues.map(|(_, items)| items.len().min(turn_count)).sum();
+        (self.free_counts.get(&log).copied().unwrap_or(0), item_count.min(self.get_count()) as u64)
     }
 
     pub fn is_work_verified(&self, key: &RecordKey, submission: &Submission) -> bool {
         self.get_entry(key).is_some_and(|entry| entry.candidate.submission == *submission)
     }
 
-    /// Returns whether `peer` has more records here than an honest server has waiting, with those
-    /// of a block that it has committed first.
-    pub fn has_excess_records(&self, peer: PeerKey) -> bool {
-        self.get_counts(Some(peer)).all >= MAX_OWN_RECORD_COUNT * 3 / 2
+    /// Returns whether a peer's `queue` has more records than an honest server has waiting, with
+    /// those of a block that it has committed first.
+    pub fn has_excess_records(&self, queue: QueueId) -> bool {
+        self.get_length(queue) >= MAX_OWN_RECORD_COUNT * 3 / 2
     }
 
-    pub fn has_capacity(&self, origin: Option<PeerKey>) -> bool {
-        self.get_counts(origin).all < origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
+    pub fn has_capacity(&self, queue: QueueId) -> bool {
+        self.get_length(queue)
+            < queue.origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
     }
 
-    /// Adds `candidate` as the latest entry of `origin`.
-    ///
-    /// If the record is here already, its entry gains the work that it lacked. It moves only if
-    /// `origin` is this server's own client, so no peer can put a record behind its flood.
+    /// Stores `candidate`, and calls [`Self::enqueue_entry`] for `origin`. If the record is here
+    /// already, its entry gains the work that it lacked.
     pub fn insert(&mut self, candidate: Candidate, origin: Option<PeerKey>, now_ms: u64) {
+        let (key, queue) = (candidate.get_key(), candidate.select_queue(origin));
         assert!(candidate.is_verified(0), "a record with unverified work entered the mempool");
-        assert!(self.has_capacity(origin), "the mempool is full for origin {origin:?}");
-        let key = candidate.get_key();
-        let Some((sequence, mut entry)) = self.remove(&key) else {
-            let (payer, waiters) = (origin, Vec::new());
-            let entry =
-                Entry { candidate, arrival_ms: now_ms, origin, payer, initial_rank: 0, waiters };
-            return self.append_entry(entry, origin, now_ms);
+        assert!(self.has_capacity(queue), "{queue:?} is full");
+        let log = candidate.submission.log;
+        let number = *self.entry_numbers.entry(key).or_insert(self.next_sequence);
+        match self.entries.get_mut(&number) {
+            None => {
+                if !queue.is_paid {
+                    *self.free_counts.entry(log).or_default() += 1;
+                }
+                let (payer, queue_items, waiters) = (origin, Vec::new(), Vec::new());
+                let entry = Entry { candidate, arrival_ms: now_ms, payer, queue_items, waiters };
+                self.entries.insert(number, entry);
+            }
+            Some(entry) if queue.is_paid && entry.candidate.submission.work.is_none() => {
+                (entry.candidate, entry.payer) = (candidate, origin);
+                self.decrement_free_count(log);
+            }
+            Some(_) => {}
+        }
+        self.enqueue_entry(&key, queue, now_ms);
+    }
+
+    /// Appends the entry with `key`, if there is one, to `queue`, unless that is full. A peer's
+    /// repeat changes nothing. A client's repeat gets a new sequence number, so it is gossiped again.
+    pub fn enqueue_entry(&mut self, key: &RecordKey, queue: QueueId, now_ms: u64) {
+        let Some(&number) = self.entry_numbers.get(key).filter(|_| self.has_capacity(queue)) else {
+            return;
         };
-        if entry.candidate.submission.work.is_none() && candidate.submission.work.is_some() {
-            (entry.candidate, entry.payer) = (candidate, origin);
+        let entry = self.entries.get_mut(&number).expect("each key has an entry");
+        if queue.origin.is_some() && entry.has_origin(queue.origin) {
+            return;
         }
-        match origin {
-            None => self.append_entry(entry, None, now_ms),
-            Some(_) => self.insert_entry(sequence, entry),
+        if queue.origin.is_none() || !entry.is_own() {
+            entry.arrival_ms = now_ms;
         }
-    }
-
-    /// `peer` has sent the record with `key` too. Its entry moves to `peer` if that more than halves
-    /// its rank, so a record that a faulty server put behind its flood is not delayed once an honest
-    /// one has it. Each move lowers the bound on its rank, so faulty servers gain little by moves.
-    pub fn promote_entry(&mut self, key: &RecordKey, peer: PeerKey, now_ms: u64) {
-        let is_promoted = self.get_entry(key).is_some_and(|entry| {
-            !entry.is_own()
-                && entry.origin != Some(peer)
-                && 2 * self.get_counts(Some(peer)).all < entry.initial_rank
-        });
-        if is_promoted {
-            self.move_entry(key, peer, now_ms);
-        }
-    }
-
-    /// Makes the record with `key` the latest entry of `peer`, if that has capacity.
-    pub fn move_entry(&mut self, key: &RecordKey, peer: PeerKey, now_ms: u64) {
-        if self.has_capacity(Some(peer))
-            && let Some((_, entry)) = self.remove(key)
-        {
-            self.append_entry(entry, Some(peer), now_ms);
-        }
+        let replaced =
+            entry.queue_items.extract_if(.., |item| item.0.origin == queue.origin).next();
+        entry.queue_items.reserve_exact(1);
+        entry.queue_items.push((queue, self.next_sequence));
+        self.queues.entry(queue).or_default().insert(self.next_sequence, number);
+        self.next_sequence += 1;
+        replaced.into_iter().for_each(|item| self.remove_queue_item(item));
     }
 
     /// Drops `reply` if the record is not here or has too many waiters.
     pub fn add_waiter(&mut self, key: &RecordKey, reply: PositionReply) {
         if let Some(entry) =
-            self.sequences.get(key).and_then(|sequence| self.entries.get_mut(sequence))
+            self.entry_numbers.get(key).and_then(|number| self.entries.get_mut(number))
         {
             entry.waiters.retain(|waiter| !waiter.is_closed());
             if entry.waiters.len() < MAX_WAITER_COUNT {
@@ -242,7 +259,7 @@ impl Mempool {
         key: &RecordKey,
         outcome: Result<u64, Rejection>,
     ) -> Option<Entry> {
-        let (_, mut entry) = self.remove(key)?;
+        let mut entry = self.remove(key)?;
         for waiter in entry.waiters.drain(..) {
             let _ = waiter.send(outcome);
         }
@@ -262,13 +279,13 @@ impl Mempool {
         &mut self,
         mut get_outcome: impl FnMut(&Entry) -> Option<Result<u64, Rejection>>,
     ) {
-        let mut remaining = self.entries.range(self.scan_sequence..).map(|(sequence, _)| *sequence);
-        let mut sequences: Vec<_> = remaining.by_ref().take(EVICTION_SCAN_COUNT).collect();
-        self.scan_sequence = remaining.next().unwrap_or(0);
-        sequences.extend(&self.own_sequences);
-        costs::record_table_accesses(sequences.len());
-        for sequence in sequences {
-            if let Some(entry) = self.entries.get(&sequence)
+        let mut remaining = self.entries.range(self.scan_start..).map(|(number, _)| *number);
+        let mut numbers: Vec<_> = remaining.by_ref().take(EVICTION_SCAN_COUNT).collect();
+        self.scan_start = remaining.next().unwrap_or(0);
+        numbers.extend(self.list_own_queues().flat_map(BTreeMap::values));
+        costs::record_table_accesses(numbers.len());
+        for number in numbers {
+            if let Some(entry) = self.entries.get(&number)
                 && let Some(outcome) = get_outcome(entry)
             {
                 self.resolve_entry(&entry.candidate.get_key(), outcome);
@@ -285,47 +302,36 @@ impl Mempool {
         }
     }
 
-    fn get_counts(&self, origin: Option<PeerKey>) -> Counts {
-        self.origin_counts.get(&origin).copied().unwrap_or_default()
+    fn get_length(&self, queue: QueueId) -> usize {
+        self.queues.get(&queue).map_or(0, BTreeMap::len)
     }
 
-    fn append_entry(&mut self, entry: Entry, origin: Option<PeerKey>, now_ms: u64) {
-        let initial_rank = self.get_counts(origin).all;
-        self.insert_entry(
-            self.next_sequence,
-            Entry { arrival_ms: now_ms, origin, initial_rank, ..entry },
-        );
-        self.next_sequence += 1;
+    fn list_own_queues(&self) -> impl Iterator<Item = &BTreeMap<u64, u64>> {
+        self.queues.iter().take_while(|(queue, _)| queue.origin.is_none()).map(|(_, items)| items)
     }
 
-    fn insert_entry(&mut self, sequence: u64, entry: Entry) {
-        self.own_sequences.extend(entry.is_own().then_some(sequence));
-        let counts = self.origin_counts.entry(entry.origin).or_default();
-        counts.all += 1;
+    fn remove(&mut self, key: &RecordKey) -> Option<Entry> {
+        let number = self.entry_numbers.remove(key)?;
+        let entry = self.entries.remove(&number).expect("each key has an entry");
+        entry.queue_items.iter().for_each(|&item| self.remove_queue_item(item));
         if entry.candidate.submission.work.is_none() {
-            *self.free_counts.entry(entry.candidate.submission.log).or_default() += 1;
-            counts.free += 1;
+            self.decrement_free_count(entry.candidate.submission.log);
         }
-        self.sequences.insert(entry.candidate.get_key(), sequence);
-        self.entries.insert(sequence, entry);
+        Some(entry)
     }
 
-    /// Returns the entry with its sequence number.
-    fn remove(&mut self, key: &RecordKey) -> Option<(u64, Entry)> {
-        let sequence = self.sequences.remove(key)?;
-        let entry = self.entries.remove(&sequence).expect("each key has an entry");
-        self.own_sequences.remove(&sequence);
-        let counts = self.origin_counts.entry(entry.origin).or_default();
-        counts.all -= 1;
-        let Submission { log, work, .. } = &entry.candidate.submission;
-        if work.is_none() {
-            counts.free -= 1;
-            match self.free_counts.remove(log) {
-                Some(count) if count > 1 => drop(self.free_counts.insert(*log, count - 1)),
-                _ => {}
-            }
+    fn remove_queue_item(&mut self, (queue, sequence): (QueueId, u64)) {
+        let items = self.queues.get_mut(&queue).expect("each item has a queue");
+        items.remove(&sequence);
+        if items.is_empty() {
+            self.queues.remove(&queue);
         }
-        Some((sequence, entry))
+    }
+
+    fn decrement_free_count(&mut self, log: LogId) {
+        if let Some(count @ 2..) = self.free_counts.remove(&log) {
+            self.free_counts.insert(log, count - 1);
+        }
     }
 }
 
@@ -341,7 +347,7 @@ mod tests {
         for origin in [flooder; 100].into_iter().chain([peer, None]) {
             mempool.insert(fixture.create_candidate(None), origin, 0);
         }
-        let origins: Vec<_> = mempool.list_entries().iter().map(|entry| entry.origin).collect();
+        let origins: Vec<_> = mempool.list_entries().map(|(origin, _)| origin).collect();
         assert_eq!(origins[..4], [flooder, peer, None, flooder]);
         assert_eq!(mempool.get_free_counts(LogId { period: 0, mailbox: 0 }), (102, 4));
     }
@@ -352,21 +358,35 @@ mod tests {
         let [flooder, peer] = [1, 2].map(|index| fixture.get_key(index));
         (0..100).for_each(|_| mempool.insert(fixture.create_candidate(None), Some(flooder), 0));
         let find_index = |mempool: &Mempool, key| {
-            mempool.list_entries().iter().position(|entry| entry.candidate.get_key() == key)
+            mempool.list_entries().position(|(_, entry)| entry.candidate.get_key() == key)
         };
         let candidate = fixture.create_candidate(None);
         let (key, submission) = (candidate.get_key(), candidate.submission.clone());
         mempool.insert(candidate, Some(flooder), 0);
         assert_eq!(find_index(&mempool, key), Some(100));
-        mempool.promote_entry(&key, peer, 0);
+        mempool.insert(Candidate::new(submission.clone()), Some(peer), 0);
         assert_eq!(find_index(&mempool, key), Some(1));
 
-        mempool.promote_entry(&key, flooder, 0);
         let paid = Submission { work: Some(TRIVIAL_WORK), ..submission };
         mempool.insert(verify_submission(paid.clone()), Some(flooder), 0);
         assert_eq!(find_index(&mempool, key), Some(1));
         assert!(mempool.is_work_verified(&key, &paid));
         assert_eq!(mempool.get_free_counts(paid.log).0, 100);
+        assert_eq!(mempool.list_entries().count(), 102);
+        mempool.resolve_entry(&key, Ok(0));
+        assert_eq!(mempool.list_entries().count(), 100);
+    }
+
+    #[test]
+    fn a_repeat_of_a_client_is_listed_for_gossip_again_and_queued_once() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
+        let submissions = fixture.create_submissions(1, None);
+        for _ in 0..2 {
+            let own_end = mempool.get_own_end();
+            mempool.insert(Candidate::new(submissions[0].clone()), None, 0);
+            assert_eq!(mempool.list_own_submissions(own_end), submissions);
+            assert_eq!(mempool.list_entries().count(), 1);
+        }
     }
 
     #[test]

@@ -90,18 +90,12 @@ impl PendingPool {
         self.mempool.add_waiter(&key, reply);
     }
 
-    /// Notes that `peer` has gossiped `candidate`, before any check. If another peer did so first,
-    /// the record may move to the queue of `peer`.
+    /// Notes that `peer` has gossiped `candidate`, before any check.
     pub fn observe_peer_record(&mut self, peer: PeerKey, candidate: &Candidate, time: &Time) {
-        let (key, detector) = (candidate.get_key(), &mut self.flood_detector);
-        match self.mempool.get_entry(&key).map(Entry::get_origin) {
-            None if self.mempool.has_excess_records(peer) => detector.record_waste(peer, time),
-            Some(Some(_)) if detector.is_flooder(&peer) => {}
-            Some(Some(origin)) if detector.is_flooder(&origin) => {
-                self.mempool.move_entry(&key, peer, time.now_ms)
-            }
-            Some(Some(_)) => self.mempool.promote_entry(&key, peer, time.now_ms),
-            None | Some(None) => {}
+        if self.mempool.has_excess_records(candidate.select_queue(Some(peer)))
+            && self.mempool.get_entry(&candidate.get_key()).is_none()
+        {
+            self.flood_detector.record_waste(peer, time);
         }
     }
 
@@ -109,13 +103,10 @@ impl PendingPool {
         self.flood_detector.record_block(peer, time);
     }
 
-    /// Returns the records for a block, in the order in which it takes them.
-    pub fn list_proposable_records(&self) -> impl Iterator<Item = &Entry> {
-        let is_flooded = |entry: &Entry| {
-            entry.get_origin().is_some_and(|origin| self.flood_detector.is_flooder(&origin))
-        };
-        let entries = self.mempool.list_entries().into_iter();
-        entries.filter(move |entry| !is_flooded(entry))
+    /// Returns [`Mempool::list_entries`] without the queues of flooders.
+    pub fn list_proposable_records(&self) -> impl Iterator<Item = (Option<PeerKey>, &Entry)> {
+        let is_flooder = |peer| self.flood_detector.is_flooder(&peer);
+        self.mempool.list_entries().filter(move |(origin, _)| !origin.is_some_and(is_flooder))
     }
 
     /// Leaves the records of `peer` out of this server's blocks, as those of the worst flooder.
@@ -123,15 +114,20 @@ impl PendingPool {
         self.flood_detector.record_max_waste(peer, time);
     }
 
-    /// Returns whether `candidate` from `peer` would enter the mempool if its work is valid.
-    pub fn admits_peer_record(
-        &self,
+    /// Returns whether `candidate` from `peer` would enter the mempool if its work is valid. A record
+    /// that is there already needs no check: it enters the queue of `peer`, and this returns `false`.
+    pub fn precheck_peer_record(
+        &mut self,
         peer: PeerKey,
         candidate: &Candidate,
         view: ChainView,
     ) -> bool {
-        self.mempool.has_capacity(Some(peer))
-            && self.is_new_or_adds_work(candidate)
+        let queue = candidate.select_queue(Some(peer));
+        if !self.is_new_or_adds_work(candidate) {
+            self.mempool.enqueue_entry(&candidate.get_key(), queue, view.time.now_ms);
+            return false;
+        }
+        self.mempool.has_capacity(queue)
             && view.get_validity_delay_ms(&candidate.submission).is_ok()
             && view.find_position(candidate).is_none()
     }
@@ -139,7 +135,7 @@ impl PendingPool {
     /// Drops `candidate` unless it is admitted and its work, if any, is verified.
     pub fn accept_peer_record(&mut self, peer: PeerKey, candidate: Candidate, view: ChainView) {
         if candidate.is_verified(view.epoch.get_record_difficulty())
-            && self.admits_peer_record(peer, &candidate, view)
+            && self.precheck_peer_record(peer, &candidate, view)
         {
             self.mempool.insert(candidate, Some(peer), view.time.now_ms);
         }
@@ -217,7 +213,7 @@ impl PendingPool {
                 (entry.arrival_ms < oldest_ms).then_some(Err(Rejection::NoQuorum))
             };
             if let (Some(Err(_)), Some(peer), true) =
-                (outcome, entry.get_origin(), has_missed_blocks)
+                (outcome, entry.payer, has_missed_blocks && !entry.is_own())
             {
                 self.flood_detector.record_waste(peer, view.time);
             }
@@ -242,7 +238,7 @@ impl PendingPool {
         {
             return Err(Rejection::Unavailable);
         }
-        if !self.mempool.has_capacity(None) {
+        if !self.mempool.has_capacity(candidate.select_queue(None)) {
             return Err(Rejection::Overloaded);
         }
         if work.is_some() || self.mempool.get_entry(&candidate.get_key()).is_some() {
@@ -296,7 +292,10 @@ mod tests {
     use tokio::sync::oneshot;
 
     use super::*;
-    use crate::replica::testing::{Fixture, TRIVIAL_WORK, verify_submission};
+    use crate::replica::{
+        mempool::MAX_OWN_RECORD_COUNT,
+        testing::{Fixture, TRIVIAL_WORK, verify_submission},
+    };
 
     type Outcome = oneshot::Receiver<Result<u64, Rejection>>;
 
@@ -315,13 +314,13 @@ mod tests {
         let mut outcome = submit_record(&mut pool, &fixture, submission.clone());
         assert_eq!(outcome.try_recv(), Ok(Err(Rejection::Unavailable)));
         let peer = fixture.get_key(1);
-        assert!(pool.admits_peer_record(
+        assert!(pool.precheck_peer_record(
             peer,
             &Candidate::new(submission.clone()),
             fixture.get_view()
         ));
         submission.log.period = 2;
-        assert!(!pool.admits_peer_record(peer, &Candidate::new(submission), fixture.get_view()));
+        assert!(!pool.precheck_peer_record(peer, &Candidate::new(submission), fixture.get_view()));
     }
 
     #[test]
@@ -347,6 +346,19 @@ mod tests {
         pool.evict_stale_items(fixture.get_view());
         assert_eq!(outcomes[9].try_recv(), Ok(Err(Rejection::NoQuorum)));
         assert!(pool.is_empty());
+    }
+
+    #[test]
+    fn a_full_queue_of_records_with_work_refuses_no_record_without() {
+        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        for _ in 0..MAX_OWN_RECORD_COUNT {
+            pool.mempool.insert(fixture.create_candidate(Some(TRIVIAL_WORK)), None, 0);
+        }
+        let outcomes = [Some(TRIVIAL_WORK), None].map(|work| {
+            let submission = fixture.create_submissions(1, work).remove(0);
+            submit_record(&mut pool, &fixture, submission).try_recv().ok()
+        });
+        assert_eq!(outcomes, [Some(Err(Rejection::Overloaded)), None]);
     }
 
     #[test]

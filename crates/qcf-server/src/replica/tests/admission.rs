@@ -288,7 +288,7 @@ fn a_record_behind_a_flood_moves_up_when_another_peer_gossips_it() {
         harness.receive_message(1, Channel::Pending, encode_records(flood)).await;
         harness.receive_message(2, Channel::Pending, encode_records(vec![repeated.clone()])).await;
         assert_eq!(
-            harness.replica.pending.mempool.list_entries()[1].candidate.submission,
+            harness.replica.pending.mempool.list_entries().nth(1).unwrap().1.candidate.submission,
             repeated
         );
     });
@@ -400,7 +400,7 @@ fn no_record_is_proposed_of_a_peer_whose_work_overflows_its_queue() {
         }
         harness.replica.run_tick();
         let entries = harness.replica.pending.list_proposable_records();
-        let origins = Vec::from_iter(entries.map(|entry| entry.get_origin()));
+        let origins = Vec::from_iter(entries.map(|(origin, _)| origin));
         assert_eq!(origins, [Some(harness.fixture.get_key(3))]);
     });
 }
