@@ -2,9 +2,10 @@
 
 #![no_main]
 
+use qcf_crypto::ed25519::Signature;
 use qcf_fuzz::{CHECKPOINT, NETWORK};
 use qcf_protocol::registration::verify_notice;
-use qcf_protocol::{Address, EpochRange, LogId, Nonce, ReceiptFile, Request, Response};
+use qcf_protocol::{Address, EpochRange, GroupReceipts, LogId, Nonce, ReceiptFile, Record, RecordGroup, Request, Response};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(request) = Request::decode(bytes) {
@@ -24,6 +25,12 @@ fn check_request(request: Request) {
         Request::Submit(submission) => {
             let (time_ms, period) = (CHECKPOINT.get_header().time_ms, submission.log.period);
             NETWORK.get_schedule().admits_record(time_ms, period, submission.record.get_expiry_s());
+        }
+        Request::SubmitGroup(submission) => {
+            let server = &NETWORK.get_config().roster.members[0].descriptor.identity_key;
+            let _ = submission.verify_recipient(&NETWORK, server);
+            let _ = submission.group.check_records(&NETWORK);
+            let _ = submission.group.verify_pass(&NETWORK, &submission.group.compute_id());
         }
         Request::SubmitChange(change) => _ = change.verify(&NETWORK),
         Request::Transitions(epoch) => _ = EpochRange::starting_at(epoch).collect_links(&NETWORK),
@@ -47,6 +54,13 @@ fn check_response(response: Response) {
             let receipt = file.unwrap().proof;
             let head = receipt.head.verify(&NETWORK, &CHECKPOINT, receipt.log).unwrap();
             let _ = head.verify_page(0..page.records.len() as u64, page);
+        }
+        Response::GroupReceipts(receipts) => {
+            let record = (LogId { period: 0, mailbox: 0 }, Record([0; _]));
+            let records = vec![record; receipts.proofs.len()];
+            let group = RecordGroup { slot: 0, records, pass: Signature([0; _]) };
+            let receipts = GroupReceipts { checkpoint: CHECKPOINT.get_checkpoint().clone(), ..*receipts };
+            let _ = receipts.verify_under(&NETWORK, CHECKPOINT.clone(), &group);
         }
         Response::Transitions(links) => {
             let mut network = NETWORK.clone();

@@ -99,6 +99,7 @@ impl ChangeFile {
         self.links.iter().try_for_each(|link| network.add_link(link.clone()))?;
         self.proposal.check_epoch(&network)?;
         self.proposal.parameters.validate(network.get_genesis().max_mailbox_bits)?;
+        network.get_schedule().check_slot_length(self.proposal.parameters.slot_s)?;
         if let Some(plan) = self.build_plan(&network) {
             self.verify_members(&plan, &network.get_config().roster)?;
         }
@@ -289,11 +290,15 @@ impl ChangeFile {
 }
 
 impl Document for ChangeFile {
-    const FORMAT: &'static str = "qcf-change-2";
-    const EARLIER_FORMATS: &'static [&'static str] = &["qcf-change-1"];
+    const FORMAT: &'static str = "qcf-change-3";
+    const EARLIER_FORMATS: &'static [&'static str] = &["qcf-change-1", "qcf-change-2"];
 
     fn get_format(&self) -> &'static str {
-        if self.proposal.get_version() == 1 { Self::EARLIER_FORMATS[0] } else { Self::FORMAT }
+        match self.proposal.get_version() {
+            1 => Self::EARLIER_FORMATS[0],
+            _ if self.proposal.parameters.is_legacy() => Self::EARLIER_FORMATS[1],
+            _ => Self::FORMAT,
+        }
     }
 
     fn validate(&self) -> Result<(), Error> {

@@ -60,7 +60,7 @@ impl Founding {
         let genesis = Genesis {
             max_mailbox_bits: self.max_mailbox_bits,
             schedule: self.schedule,
-            config: Config { epoch: 0, parameters: self.parameters.clone(), roster: result.roster },
+            config: Config::create_genesis(self.parameters.clone(), result.roster),
         };
         Ok((Network::new(genesis, self.relays.clone())?, linger))
     }
@@ -82,7 +82,12 @@ impl Founding {
 }
 
 impl Document for Founding {
-    const FORMAT: &'static str = "qcf-founding-1";
+    const FORMAT: &'static str = "qcf-founding-2";
+    const EARLIER_FORMATS: &'static [&'static str] = &["qcf-founding-1"];
+
+    fn get_format(&self) -> &'static str {
+        if self.parameters.is_legacy() { Self::EARLIER_FORMATS[0] } else { Self::FORMAT }
+    }
 
     fn validate(&self) -> Result<(), Error> {
         if self.max_mailbox_bits > MAX_MAILBOX_BITS {
@@ -92,6 +97,7 @@ impl Document for Founding {
             return Err(Error::Invalid(format!("period_ms is below {MIN_PERIOD_MS}")));
         }
         self.parameters.validate(self.max_mailbox_bits)?;
+        self.schedule.check_slot_length(self.parameters.slot_s)?;
         validate_members(&self.list_descriptors())?;
         self.servers.iter().try_for_each(Document::validate)
     }

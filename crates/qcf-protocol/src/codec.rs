@@ -21,6 +21,10 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8], limit: usize) -> Result<T, Form
     borsh::from_slice(bytes).map_err(to_malformed)
 }
 
+pub fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
+}
+
 /// Reads the length of a list, and refuses one above `max_length`.
 pub fn read_length(reader: &mut impl Read, max_length: usize) -> io::Result<usize> {
     match u32::deserialize_reader(reader)? as usize {
@@ -53,13 +57,21 @@ pub fn parse_versioned_toml<T: DeserializeOwned>(
     text: &str,
     expected_version: u32,
 ) -> Result<T, FormatError> {
+    parse_toml_of_versions(text, &[expected_version])
+}
+
+/// Parses a TOML file whose top-level `version` must be one of `expected_versions`.
+pub fn parse_toml_of_versions<T: DeserializeOwned>(
+    text: &str,
+    expected_versions: &[u32],
+) -> Result<T, FormatError> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
     }
     check_size(text.len(), MAX_FILE_SIZE)?;
     match toml::from_str(text).map_err(to_malformed)? {
-        Versioned { version } if version == expected_version => {
+        Versioned { version } if expected_versions.contains(&version) => {
             toml::from_str(text).map_err(to_malformed)
         }
         Versioned { version } => Err(FormatError::UnsupportedVersion(version)),

@@ -32,6 +32,24 @@ pub const MAX_EXPIRY_STEPS: u64 = 6;
 /// A server votes for a block only once its own clock is within this much of the block's time.
 pub const MAX_CLOCK_LEAD_MS: u64 = 3000;
 
+/// A slot's records expire this long after its end, unless their period closes earlier.
+pub const SLOT_LIFETIME_MS: u64 = 3600 * 1000;
+/// The longest slot. With the lifetime, it bounds how long a server must recognize a replay.
+pub const MAX_SLOT_S: u32 = 3600;
+/// Mixes offer this many slots after the current one. With four mixes, a dead one costs two.
+pub const OFFER_LEAD_SLOT_COUNT: u64 = 4;
+/// Mixes offer short slots this far ahead, which leaves a slow client time for its work.
+pub const MIN_OFFER_LEAD_MS: u64 = 120 * 1000;
+/// A removed mix stays reachable this long after its last slot expires, since it holds answers.
+pub const MIX_DRAIN_MS: u64 = 7 * 24 * 3600 * 1000;
+/// Each exit has its own queue at every server.
+pub const MAX_MIX_COUNT: usize = 16;
+/// The records under one pass. Their receipts fit one response.
+pub const MAX_GROUP_RECORD_COUNT: usize = 128;
+/// The servers' quotas of a block add up to this many groups, and as many records with work: 34,000
+/// records a second at the default block interval, and 24 ms of verification.
+pub const BLOCK_QUOTA_SUM: usize = 40;
+
 /// A page never crosses a multiple of this many records: 84 kB.
 pub const PAGE_RECORD_COUNT: u64 = 256;
 /// A fetch starts at a multiple of this position, so that its start does not name the fetch before
@@ -53,6 +71,8 @@ pub const EMAIL_PADDING_SIZE: usize = 32 * 1024;
 pub const RESPONSE_SIZE: usize = 3072;
 /// The encoded size limit of a change, and so of a roster with its parameters.
 pub const MAX_CHANGE_SIZE: usize = 192 * 1024;
+/// The encoded size limit of a configuration's slot history: about 100 changes in an hour.
+pub const MAX_SLOT_HISTORY_SIZE: usize = 16 * 1024;
 /// No request or response is larger.
 pub const MAX_MESSAGE_SIZE: usize = 256 * 1024;
 /// The size limit of a network file or receipt file.

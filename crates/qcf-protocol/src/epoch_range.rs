@@ -4,11 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     EpochTransition, Network,
-    constants::{MAX_CHANGE_SIZE, RESPONSE_SIZE},
+    constants::{MAX_CHANGE_SIZE, MAX_SLOT_HISTORY_SIZE, RESPONSE_SIZE},
 };
 
 /// Holds the largest configuration with its checkpoint, and leaves a message room for its padding.
-const MAX_BATCH_SIZE: usize = MAX_CHANGE_SIZE + RESPONSE_SIZE;
+const MAX_BATCH_SIZE: usize = MAX_CHANGE_SIZE + MAX_SLOT_HISTORY_SIZE + RESPONSE_SIZE;
 
 /// The epochs from `first` to `last`, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,8 +1,10 @@
 //! The two ways in which bytes from another party can be wrong.
 
+use std::ops::RangeInclusive;
+
 use qcf_crypto::CryptoError;
 
-use crate::ChangeError;
+use crate::{ChangeError, SlotError};
 
 /// Bytes or text that do not follow a format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +29,10 @@ pub enum VerifyError {
     Crypto(#[from] CryptoError),
     #[error("{0}")]
     Change(#[from] ChangeError),
+    #[error("{0}")]
+    Slot(#[from] SlotError),
+    #[error("{name} is {value}, and must be from {min} to {max}")]
+    OutOfRange { name: &'static str, value: u64, min: u64, max: u64 },
     #[error("Merkle proof does not lead to the expected root")]
     InvalidProof,
     #[error("{0}")]
@@ -36,4 +42,18 @@ pub enum VerifyError {
 /// Returns [`VerifyError::Invalid`] with `reason` unless `condition` holds.
 pub fn require(condition: bool, reason: &'static str) -> Result<(), VerifyError> {
     if condition { Ok(()) } else { Err(VerifyError::Invalid(reason)) }
+}
+
+/// Returns [`VerifyError::OutOfRange`] unless `range` contains `value`.
+pub fn require_range(
+    name: &'static str,
+    value: u64,
+    range: RangeInclusive<u64>,
+) -> Result<(), VerifyError> {
+    let (min, max) = (*range.start(), *range.end());
+    if range.contains(&value) {
+        Ok(())
+    } else {
+        Err(VerifyError::OutOfRange { name, value, min, max })
+    }
 }

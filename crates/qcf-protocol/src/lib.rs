@@ -15,6 +15,7 @@ pub mod message;
 pub mod network;
 pub mod oblivious;
 pub mod parameters;
+pub mod pass;
 pub mod read;
 pub mod receipt;
 pub mod record;
@@ -22,6 +23,7 @@ pub mod registration;
 pub mod reply;
 pub mod roster;
 pub mod schedule;
+pub mod slot;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -38,9 +40,11 @@ pub use merkle::Frontier;
 pub use message::{Heads, Rejection, Request, Response};
 pub use network::{Config, EpochTransition, Genesis, Network, RelayEntry};
 pub use parameters::{Layout, MailboxSelector, Parameters};
+pub use pass::{GroupReceipts, GroupSubmission, InclusionProof, RecordGroup};
 pub use qcf_crypto::Digest;
 pub use read::{ReadChunk, ReadRequest};
 pub use receipt::{Receipt, ReceiptFile, ReceiptProof};
 pub use record::{Plaintext, Record, RecordKind, Submission};
 pub use roster::{Descriptor, Member, Roster, ServerIndex, Signers};
 pub use schedule::Schedule;
+pub use slot::{MixDescriptor, Slot, SlotError, SlotHistory, SlotSettings, WorkTerms};

@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Change, Checkpoint, Digest, EpochTransition, FormatError, HeadProof, MailboxQuery, Nonce,
-    NonceProof, Page, PageRequest, ReadRequest, ReceiptProof, Submission,
+    Change, Checkpoint, Digest, EpochTransition, FormatError, GroupReceipts, GroupSubmission,
+    HeadProof, MailboxQuery, Nonce, NonceProof, Page, PageRequest, ReadRequest, ReceiptProof,
+    Submission,
     change::readiness::ReadinessMap,
     codec::{check_size, to_malformed},
     constants::{
@@ -34,6 +35,9 @@ pub enum Request {
     Readiness(Digest),
     /// Answered with a stream of [`ReadChunk`](crate::ReadChunk)s, and not with a [`Response`].
     Read(ReadRequest),
+    /// From an exit. Answered with [`Response::GroupReceipts`] once a checkpoint holds every record
+    /// of the group. Repeating it is safe.
+    SubmitGroup(Box<GroupSubmission>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,6 +52,7 @@ pub enum Response {
     Rejected(Rejection),
     /// Not verified, and empty unless the server consents to that handover.
     Readiness(ReadinessMap),
+    GroupReceipts(Box<GroupReceipts>),
 }
 
 /// A checkpoint with the queried mailbox's head in each retained period, oldest first.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    io::{self, Read, Write},
     sync::{Arc, Mutex, OnceLock},
 };
 
@@ -16,21 +17,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Checkpoint, FormatError, MailboxSelector, Parameters, Roster, Schedule, Signers,
-    VerifyError,
-    codec::{parse_versioned_toml, to_malformed},
-    constants::{MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_PERIOD_MS, MIN_SERVER_COUNT},
+    SlotHistory, VerifyError,
+    codec::{parse_toml_of_versions, read_value, to_malformed},
+    constants::{
+        MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_PERIOD_MS, MIN_SERVER_COUNT, SLOT_LIFETIME_MS,
+    },
     error::require,
+    slot::SlotTable,
 };
 
-const NETWORK_FILE_VERSION: u32 = 1;
+/// Of a file whose parameters all have version 1.
+const LEGACY_FILE_VERSION: u32 = 1;
+const NETWORK_FILE_VERSION: u32 = 2;
 
 /// The roster and parameters of one epoch. Every change starts a new epoch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub epoch: u64,
     pub parameters: Parameters,
     pub roster: Roster,
+    /// Empty, and not encoded, with parameters of version 1.
+    #[serde(default, skip_serializing_if = "SlotHistory::is_empty")]
+    pub slot_history: SlotHistory,
 }
 
 /// The founding state of a network. Its hash is the network id.
@@ -75,6 +84,7 @@ pub struct Network {
 #[derive(Debug)]
 struct Epoch {
     config: Config,
+    slot_table: SlotTable,
     /// The checkpoint of the link; epoch 0 has none.
     checkpoint: Option<Checkpoint>,
     signing_keys: OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>,
@@ -96,8 +106,29 @@ struct NetworkFile {
 }
 
 impl Config {
+    pub fn create_genesis(parameters: Parameters, roster: Roster) -> Self {
+        Self { epoch: 0, parameters, roster, slot_history: SlotHistory::default() }
+    }
+
     pub fn compute_digest(&self) -> Digest {
         hash_labeled("qcf-v1-config", self)
+    }
+}
+
+impl BorshSerialize for Config {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { epoch, parameters, roster, slot_history } = self;
+        borsh::to_writer(&mut *writer, &(epoch, parameters, roster))?;
+        if parameters.is_legacy() { Ok(()) } else { borsh::to_writer(writer, slot_history) }
+    }
+}
+
+impl BorshDeserialize for Config {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, parameters, roster): (_, Parameters, _) = read_value(reader)?;
+        let slot_history =
+            if parameters.is_legacy() { SlotHistory::default() } else { read_value(reader)? };
+        Ok(Self { epoch, parameters, roster, slot_history })
     }
 }
 
@@ -126,7 +157,8 @@ impl Network {
 
     /// Reads a network file.
     pub fn parse(text: &str) -> Result<Self, FormatError> {
-        let file: NetworkFile = parse_versioned_toml(text, NETWORK_FILE_VERSION)?;
+        let file: NetworkFile =
+            parse_toml_of_versions(text, &[LEGACY_FILE_VERSION, NETWORK_FILE_VERSION])?;
         let mut network = Self::new(file.genesis, file.relays).map_err(to_malformed)?;
         if network.id != file.network_id {
             return Err(to_malformed("the genesis does not hash to network_id"));
@@ -137,8 +169,9 @@ impl Network {
 
     /// Returns the text of the network file.
     pub fn to_toml(&self) -> String {
+        let is_legacy = self.get_config().parameters.is_legacy();
         let file = NetworkFile {
-            version: NETWORK_FILE_VERSION,
+            version: if is_legacy { LEGACY_FILE_VERSION } else { NETWORK_FILE_VERSION },
             network_id: self.id,
             relays: self.relays.clone(),
             genesis: Genesis::clone(&self.genesis),
@@ -206,6 +239,25 @@ impl Network {
         Ok(&self.get_epoch(epoch)?.config)
     }
 
+    /// Returns how far the expiry of a record of any known epoch may lie ahead of its block's time.
+    pub fn get_max_record_lifetime_ms(&self) -> u64 {
+        let slot_s = self.epochs.iter().map(|epoch| epoch.config.parameters.slot_s).max();
+        match slot_s.filter(|_| !self.get_config().parameters.is_legacy()) {
+            Some(slot_s) => SLOT_LIFETIME_MS + u64::from(slot_s) * 1000,
+            None => self.get_schedule().get_max_lifetime_ms(),
+        }
+    }
+
+    pub(crate) fn list_slot_tables(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (&Config, &SlotTable)> {
+        self.epochs.iter().map(|epoch| (&epoch.config, &epoch.slot_table))
+    }
+
+    pub(crate) fn get_slot_table(&self) -> &SlotTable {
+        &self.epochs[self.epochs.len() - 1].slot_table
+    }
+
     /// Returns the IBE identity of `address` in `period`.
     pub fn encode_identity(&self, period: u32, address: &Address) -> Vec<u8> {
         encode_labeled("qcf-v1-identity", &(self.id, period, address))
@@ -261,7 +313,13 @@ impl Network {
             roster.polynomial.first() == self.genesis.config.roster.polynomial.first(),
             "the master public key changed",
         )?;
-        config.parameters.validate(self.genesis.max_mailbox_bits)
+        let has_slots = self.epochs.last().is_some_and(|last| !last.config.parameters.is_legacy());
+        require(
+            !config.parameters.is_legacy() || (!has_slots && config.slot_history.is_empty()),
+            "parameters of version 1 cannot follow a configuration with slots",
+        )?;
+        config.parameters.validate(self.genesis.max_mailbox_bits)?;
+        self.get_schedule().check_slot_length(config.parameters.slot_s)
     }
 
     /// Calls [`Roster::validate`] unless `roster` has passed it in the latest epoch.
@@ -284,6 +342,7 @@ impl Network {
     ) -> Result<(), VerifyError> {
         self.check_next_config(&config)?;
         self.epochs.push(Arc::new(Epoch {
+            slot_table: SlotTable::new(self.get_schedule(), &config),
             config,
             checkpoint,
             signing_keys: OnceLock::new(),

@@ -98,11 +98,7 @@ pub fn validate_descriptors<'a>(
 
 impl Descriptor {
     pub fn validate(&self) -> Result<(), VerifyError> {
-        let is_printable = !self.name.chars().any(char::is_control);
-        require(
-            (1..=64).contains(&self.name.len()) && is_printable,
-            "a server name needs 1 to 64 printable bytes",
-        )?;
+        require(is_valid_name(&self.name), "a server name needs 1 to 64 printable bytes")?;
         for address in [&self.peer_address, &self.gateway_address, &self.ceremony_address] {
             require(is_endpoint(address), "a server address must have the form host:port")?;
         }
@@ -203,7 +199,11 @@ impl TryFrom<Vec<ServerIndex>> for Signers {
     }
 }
 
-fn are_distinct<T: Eq + Hash>(values: impl IntoIterator<Item = T>) -> bool {
+pub(crate) fn is_valid_name(name: &str) -> bool {
+    (1..=64).contains(&name.len()) && !name.chars().any(char::is_control)
+}
+
+pub(crate) fn are_distinct<T: Eq + Hash>(values: impl IntoIterator<Item = T>) -> bool {
     let mut seen = HashSet::new();
     values.into_iter().all(|value| seen.insert(value))
 }

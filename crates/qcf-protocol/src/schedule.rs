@@ -5,7 +5,11 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::constants::{EXPIRY_LEAD_STEPS, MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS};
+use crate::{
+    VerifyError,
+    constants::{EXPIRY_LEAD_STEPS, MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS},
+    error::require,
+};
 
 /// Fixed at the founding. Times are Unix milliseconds.
 #[derive(
@@ -46,6 +50,11 @@ impl Schedule {
         // Periods below 6 s are shorter than the lifetime of a record; three exist at most all the
         // same.
         first_open_period.saturating_sub(1).max(period.saturating_sub(2))..=period
+    }
+
+    /// Mixes offer two periods ahead at most, and that must include the next slot.
+    pub fn check_slot_length(&self, slot_s: u32) -> Result<(), VerifyError> {
+        require(u64::from(slot_s) * 1000 <= self.period_ms, "slot_s is longer than a period")
     }
 
     /// Returns the expiry of a record that is created at agreed time `time_ms`.

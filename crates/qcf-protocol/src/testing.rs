@@ -13,9 +13,10 @@ use qcf_crypto::{
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
-    Address, Certificate, Checkpoint, Config, Descriptor, Genesis, Head, HeadProof, Header, Heads,
-    LogId, MailboxQuery, Member, Network, Nonce, NonceProof, Page, Parameters, Record, Roster,
-    Schedule, VoteSubject,
+    Address, Certificate, Change, Checkpoint, Config, Descriptor, EpochTransition, Genesis,
+    GroupReceipts, Head, HeadProof, Header, Heads, InclusionProof, LogId, MailboxQuery, Member,
+    MixDescriptor, Network, Nonce, NonceProof, Page, Parameters, Proposal, Record, RecordGroup,
+    Roster, Schedule, SlotSettings, VerifyError, VoteSubject,
     constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS, PROTOCOL_VERSION},
     merkle::{Tree, compute_root, hash_leaf, list_proof_subtrees},
     read::{CHUNK_RECORD_COUNT, Index, RangeRequest, ReadChunk},
@@ -42,10 +43,32 @@ pub struct TestNetwork {
     master_secret: Scalar,
 }
 
+/// Returns the identity key of the mix at `index` of [`create_mixes`].
+pub fn create_mix_key(index: usize) -> ed25519::SigningKey {
+    ed25519::SigningKey::from_bytes(&[index as u8; 32])
+}
+
+pub fn create_mixes(count: usize) -> Vec<MixDescriptor> {
+    let create_mix = |index| MixDescriptor {
+        name: format!("mix-{index}"),
+        identity_key: create_mix_key(index).get_public_key(),
+        address: format!("127.0.0.1:{}", 400 + index),
+    };
+    (0..count).map(create_mix).collect()
+}
+
 impl TestNetwork {
     pub fn new(server_count: usize, mailbox_bits: u8, seed: u64) -> Self {
         let schedule = Schedule { start_ms: START_MS, period_ms: DEFAULT_PERIOD_MS };
         Self::with_parameters(server_count, Parameters::new(mailbox_bits), schedule, seed)
+    }
+
+    /// Has the mixes of [`create_mixes`], and [`SlotSettings::LOCAL`].
+    pub fn with_mixes(server_count: usize, mailbox_bits: u8, mix_count: usize, seed: u64) -> Self {
+        let parameters =
+            Parameters::new(mailbox_bits).with_mixes(create_mixes(mix_count), SlotSettings::LOCAL);
+        let schedule = Schedule { start_ms: START_MS, period_ms: DEFAULT_PERIOD_MS };
+        Self::with_parameters(server_count, parameters, schedule, seed)
     }
 
     pub fn with_parameters(
@@ -91,7 +114,7 @@ impl TestNetwork {
         let genesis = Genesis {
             max_mailbox_bits: MAX_MAILBOX_BITS,
             schedule,
-            config: Config { epoch: 0, parameters, roster },
+            config: Config::create_genesis(parameters, roster),
         };
         let network = Network::new(genesis, Vec::new()).expect("the test genesis is valid");
         Self {
@@ -183,6 +206,51 @@ impl TestNetwork {
         let index = Index { roots: chunks.clone().map(hash_chunk).collect(), proof };
         let chunks = chunks.map(|chunk| ReadChunk::Records(chunk.to_vec()));
         std::iter::once(ReadChunk::Index(index)).chain(chunks).collect()
+    }
+
+    /// Starts an epoch with `parameters` by a change at `time_ms`.
+    pub fn change_parameters(&mut self, parameters: Parameters) -> Result<(), VerifyError> {
+        let proposal = Proposal {
+            network_id: *self.network.get_id(),
+            epoch: self.network.get_config().epoch + 1,
+            attempt: Digest([0; 32]),
+            expiry_ms: Some(self.time_ms),
+            parameters,
+            descriptors: None,
+        };
+        let config =
+            Change::create_approved(proposal, &self.servers).apply(&self.network, self.time_ms)?;
+        let header = self.prove_mailbox(0).checkpoint.header;
+        let checkpoint = self.certify(Header { config_digest: config.compute_digest(), ..header });
+        self.network.add_link(EpochTransition { checkpoint, config })
+    }
+
+    /// Appends the records of `group` that `logs` lack, without any check, and returns what a
+    /// server answers at `time_ms`.
+    pub fn save_group(&mut self, group: &RecordGroup) -> GroupReceipts {
+        let append_record = |(log, record): &(LogId, Record)| {
+            let records = self.logs.entry(*log).or_default();
+            let index = records.iter().position(|saved| saved == record).unwrap_or_else(|| {
+                records.push(*record);
+                records.len() - 1
+            });
+            (*log, index as u64)
+        };
+        let positions: Vec<_> = group.records.iter().map(append_record).collect();
+        let first_period = *self.network.get_schedule().get_retained_periods(self.time_ms).start();
+        let mut heads = BTreeMap::new();
+        let prove_record = |(log, position): (LogId, u64)| {
+            let heads = heads.entry(log.mailbox).or_insert_with(|| self.prove_mailbox(log.mailbox));
+            let head = heads.proofs[(log.period - first_period) as usize].clone();
+            let path = self.create_page(log, head.head.length, position..position + 1).proof;
+            InclusionProof { head, position, path }
+        };
+        let proofs = positions.into_iter().map(prove_record).collect();
+        GroupReceipts { checkpoint: self.prove_mailbox(0).checkpoint, proofs }
+    }
+
+    fn prove_mailbox(&self, mailbox: u32) -> Heads {
+        self.create_heads(&Nonce([0; 32]), &MailboxQuery(vec![LogId { period: 0, mailbox }])).0
     }
 
     fn compute_head(&self, log: LogId) -> Head {

@@ -49,6 +49,7 @@ impl Service {
             Request::Submit(submission) => Response::Receipt(Box::new(
                 self.wait_for_commit(self.replica.submit_record(*submission)).await?,
             )),
+            Request::SubmitGroup(_) => return Err(Rejection::Unavailable),
             Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,
             ]),

@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Change, Proposal};
+use crate::codec::read_value;
 
 /// The first byte of a block's change field if it has none. Any other value is a version.
 const NO_CHANGE_TAG: u8 = 0;
@@ -34,7 +35,7 @@ impl BorshSerialize for Change {
 
 impl BorshDeserialize for Change {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        read_change(read(reader)?, reader)
+        read_change(read_value(reader)?, reader)
     }
 }
 
@@ -51,7 +52,7 @@ pub(crate) fn write_block_field<W: Write>(
 
 /// Reads the change field of a block, for a decoder that limits the size of each field.
 pub fn read_block_field<R: Read>(reader: &mut R) -> io::Result<Option<Box<Change>>> {
-    match read(reader)? {
+    match read_value(reader)? {
         NO_CHANGE_TAG => Ok(None),
         version => Ok(Some(Box::new(read_change(version, reader)?))),
     }
@@ -63,21 +64,17 @@ fn read_change<R: Read>(version: u8, reader: &mut R) -> io::Result<Change> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     let proposal = Proposal {
-        network_id: read(reader)?,
-        epoch: read(reader)?,
-        attempt: read(reader)?,
-        expiry_ms: (version >= 2).then(|| read(reader)).transpose()?,
-        parameters: read(reader)?,
-        descriptors: read(reader)?,
+        network_id: read_value(reader)?,
+        epoch: read_value(reader)?,
+        attempt: read_value(reader)?,
+        expiry_ms: (version >= 2).then(|| read_value(reader)).transpose()?,
+        parameters: read_value(reader)?,
+        descriptors: read_value(reader)?,
     };
     Ok(Change {
         proposal,
-        approvals: read(reader)?,
-        handover: read(reader)?,
-        readiness: if version >= 2 { read(reader)? } else { Default::default() },
+        approvals: read_value(reader)?,
+        handover: read_value(reader)?,
+        readiness: if version >= 2 { read_value(reader)? } else { Default::default() },
     })
-}
-
-fn read<T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<T> {
-    T::deserialize_reader(reader)
 }

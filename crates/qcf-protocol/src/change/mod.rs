@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use self::readiness::{ReadinessMap, ReadinessSubject, check_coverage};
 use crate::{
-    Config, Descriptor, Network, Parameters, Roster, ServerIndex, VerifyError, codec::encode,
-    constants::MAX_CHANGE_SIZE, error::require,
+    Config, Descriptor, Network, Parameters, Roster, ServerIndex, SlotHistory, VerifyError,
+    codec::encode,
+    constants::{MAX_CHANGE_SIZE, MAX_SLOT_HISTORY_SIZE},
+    error::require,
 };
 
 /// An operator key signs [`Proposal::compute_digest`] under this label.
@@ -33,10 +35,15 @@ pub enum ChangeError {
     #[error("the proposal expired at {expiry_ms} ms, and the agreed time is {time_ms} ms")]
     Expired { expiry_ms: u64, time_ms: u64 },
     #[error(
-        "mailbox_bits and desks may change only for a period that has not started, \
-        and period {period} has"
+        "mailbox_bits and desks may change only for a period that has not started and has no \
+        slot that mixes may have offered, which excludes period {period}"
     )]
     PeriodStarted { period: u32 },
+    #[error(
+        "the slot history would have {size} bytes, and the limit is {MAX_SLOT_HISTORY_SIZE}; \
+        wait until the slots and mixes of earlier changes have expired"
+    )]
+    HistoryTooLarge { size: usize },
     #[error("the proposal has version 1, which has no expiry, so it is refused; propose it again")]
     Legacy,
     #[error("member {index} of the new roster is not ready for the handover")]
@@ -125,7 +132,7 @@ impl Proposal {
     }
 
     /// Checks that this proposal has not expired at agreed time `time_ms`, and changes the layout of
-    /// no period that exists then.
+    /// no period that exists then or that an offered slot has.
     pub fn check_time(&self, network: &Network, time_ms: u64) -> Result<(), VerifyError> {
         if let Some(expiry_ms) = self.expiry_ms.filter(|&expiry_ms| time_ms > expiry_ms) {
             return Err(ChangeError::Expired { expiry_ms, time_ms }.into());
@@ -138,7 +145,9 @@ impl Proposal {
             );
             (old.mailbox_bits, &old.desks) != (new.mailbox_bits, &new.desks)
         };
-        match network.get_schedule().get_retained_periods(time_ms).find(is_changed) {
+        let schedule = network.get_schedule();
+        let last_period = schedule.get_period(network.get_offer_horizon_ms(time_ms));
+        match (*schedule.get_retained_periods(time_ms).start()..=last_period).find(is_changed) {
             Some(period) => Err(ChangeError::PeriodStarted { period }.into()),
             None => Ok(()),
         }
@@ -165,44 +174,60 @@ impl Change {
         if time_ms > deadline_ms && !self.is_legacy() {
             return Err(ChangeError::ReadinessExpired { deadline_ms, time_ms }.into());
         }
-        Ok(())
+        match encode(&SlotHistory::derive_next(network, &self.proposal.parameters, time_ms)).len() {
+            size if size > MAX_SLOT_HISTORY_SIZE => {
+                Err(ChangeError::HistoryTooLarge { size }.into())
+            }
+            _ => Ok(()),
+        }
     }
 
-    /// Returns the next configuration. A block must also pass [`Self::check_time`].
+    /// Returns the configuration after a block at agreed time `time_ms` that holds this change.
+    pub fn apply(&self, network: &Network, time_ms: u64) -> Result<Config, VerifyError> {
+        self.check_time(network, time_ms)?;
+        self.verify(network)?;
+        let history = SlotHistory::derive_next(network, &self.proposal.parameters, time_ms);
+        Ok(self.build_config(network, history))
+    }
+
+    /// Checks the rules that do not depend on the time of the block.
     ///
     /// It verifies one Ed25519 signature for each approval, endorsement and statement. The pairing
     /// checks of a new roster need all endorsements, and `network` remembers their success.
-    pub fn verify(&self, network: &Network) -> Result<Config, VerifyError> {
+    pub fn verify(&self, network: &Network) -> Result<(), VerifyError> {
         let Some(Handover { roster, .. }) = self.handover.as_ref().filter(|_| !self.is_legacy())
         else {
             require(self.readiness.is_empty(), "only a handover has readiness statements")?;
             return self.verify_authorization(network);
         };
-        let config = self.verify_authorization(network)?;
+        self.verify_authorization(network)?;
         check_coverage(&self.readiness, &network.get_config().roster, roster)?;
         let subject = ReadinessSubject::new(self.proposal.compute_digest(), roster);
         for (&index, readiness) in &self.readiness {
             subject.verify(roster, index, readiness)?;
         }
-        Ok(config)
+        Ok(())
     }
 
     /// Verifies what a change file holds: everything but `readiness`.
-    pub fn verify_authorization(&self, network: &Network) -> Result<Config, VerifyError> {
+    pub fn verify_authorization(&self, network: &Network) -> Result<(), VerifyError> {
         let size = encode(self).len();
         if size > MAX_CHANGE_SIZE {
             return Err(ChangeError::TooLarge { size }.into());
         }
         self.verify_signatures(network)?;
+        network.check_next_config(&self.build_config(network, SlotHistory::default()))
+    }
+
+    fn build_config(&self, network: &Network, slot_history: SlotHistory) -> Config {
         let current_roster = &network.get_config().roster;
         let roster = self.handover.as_ref().map_or(current_roster, |handover| &handover.roster);
-        let config = Config {
+        Config {
             epoch: self.proposal.epoch,
             parameters: self.proposal.parameters.clone(),
             roster: roster.clone(),
-        };
-        network.check_next_config(&config)?;
-        Ok(config)
+            slot_history,
+        }
     }
 
     fn verify_signatures(&self, network: &Network) -> Result<(), VerifyError> {

@@ -48,7 +48,7 @@ fn handover_needs_every_new_member_and_a_quorum_to_be_ready() {
     let verify_without = |indexes: &[u16]| {
         let mut change = change.clone();
         change.readiness.retain(|index, _| !indexes.contains(index));
-        change.verify(&network).map(drop)
+        change.verify(&network)
     };
     assert_eq!(verify_without(&[0, 1]), Ok(()));
     assert_eq!(verify_without(&[6]), Err(ChangeError::NotReady { index: 6 }.into()));
@@ -102,7 +102,8 @@ fn change_needs_a_quorum_of_operators_and_a_link_needs_its_checkpoint() {
         approve_proposal(&test, create_proposal(&test), 4).verify(&test.network),
         Err(VerifyError::TooFewSigners { count: 4, required: 5 })
     );
-    let config = approve_proposal(&test, create_proposal(&test), 5).verify(&test.network).unwrap();
+    let config =
+        approve_proposal(&test, create_proposal(&test), 5).apply(&test.network, START_MS).unwrap();
 
     let mut network = test.network.clone();
     let link = EpochTransition { checkpoint: receipt.checkpoint.clone(), config: config.clone() };

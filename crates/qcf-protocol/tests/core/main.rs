@@ -8,6 +8,7 @@ mod read;
 mod receipts;
 mod records;
 mod rules;
+mod slots;
 
 use proptest::test_runner::{Config, RngSeed};
 use qcf_crypto::ibe::G1Bytes;

@@ -164,9 +164,8 @@ impl<'a> Executor<'a> {
         )?;
         let mut next_config = None;
         if let Some(change) = &body.change {
-            change.check_time(self.network, self.ledger.time_ms)?;
-            self.ledger.config_digest =
-                next_config.insert(change.verify(self.network)?).compute_digest();
+            let config = change.apply(self.network, self.ledger.time_ms)?;
+            self.ledger.config_digest = next_config.insert(config).compute_digest();
             self.ledger.control.penalties = Penalties::default();
         }
         self.update_tables();

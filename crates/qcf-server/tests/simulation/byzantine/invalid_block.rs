@@ -223,7 +223,7 @@ impl Violation {
             }
             Self::UnapprovedChange => {
                 let mut change = cluster.create_change(None);
-                let config = change.verify(&cluster.network);
+                let config = change.apply(&cluster.network, header.time_ms);
                 header.config_digest = config.map_or(digest, |config| config.compute_digest());
                 change.approvals.split_off(&1);
                 body.change = Some(Box::new(change));

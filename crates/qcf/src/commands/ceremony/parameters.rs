@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use qcf_protocol::{Address, Layout, Parameters, address::canonicalize_domain};
+use qcf_protocol::{Address, Layout, MixDescriptor, Parameters, address::canonicalize_domain};
 
 #[derive(Args)]
 #[command(next_help_heading = "Parameters")]
@@ -91,18 +91,36 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
     let Parameters {
         overall_allowance_per_s,
         mailbox_allowance_per_s,
+        slot_s,
         record_difficulty,
+        pass_limit_per_s,
+        cover_per_mailbox_per_hour,
+        mixes,
         challenge_difficulty,
         dkim_domains,
         intake_addresses,
         layouts,
     } = parameters;
-    let mut lines = vec![
-        format!("overall allowance: {overall_allowance_per_s} records/s"),
-        format!("mailbox allowance: {mailbox_allowance_per_s} records/s"),
+    let mut lines = match parameters.is_legacy() {
+        true => vec![
+            format!("overall allowance: {overall_allowance_per_s} records/s"),
+            format!("mailbox allowance: {mailbox_allowance_per_s} records/s"),
+        ],
+        false => vec![
+            format!("slot: {slot_s} s"),
+            format!("pass limit: {pass_limit_per_s} records/s"),
+            format!("cover of each mix: {cover_per_mailbox_per_hour} records/h in each mailbox"),
+        ],
+    };
+    lines.extend(mixes.iter().enumerate().map(
+        |(index, MixDescriptor { name, identity_key, address })| {
+            format!("mix {index}: {name} at {address} key {identity_key}")
+        },
+    ));
+    lines.extend([
         format!("record difficulty: {record_difficulty}"),
         format!("challenge difficulty: {challenge_difficulty}"),
-    ];
+    ]);
     lines.extend(dkim_domains.iter().map(|domain| format!("DKIM domain: {domain}")));
     lines.extend(intake_addresses.iter().map(|intake| format!("intake: {}", intake.as_str())));
     for Layout { first_period, mailbox_bits, desks } in layouts {

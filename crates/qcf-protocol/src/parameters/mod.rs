@@ -1,5 +1,7 @@
 //! The settings that the operators change through the log.
 
+mod encoding;
+
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,9 +9,12 @@ use qcf_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, VerifyError,
-    constants::{MAX_LAYOUT_COUNT, MAX_MAILBOX_BITS, MIN_USERS_PER_MAILBOX},
-    error::require,
+    Address, MixDescriptor, SlotSettings, VerifyError,
+    constants::{
+        MAX_LAYOUT_COUNT, MAX_MAILBOX_BITS, MAX_MIX_COUNT, MAX_SLOT_S, MIN_USERS_PER_MAILBOX,
+    },
+    error::{require, require_range},
+    roster::are_distinct,
 };
 
 /// Twice the reference peak of 500 requests a second.
@@ -20,19 +25,33 @@ const DEFAULT_MAILBOX_ALLOWANCE_PER_S: u32 = 30;
 /// About a quarter of a second on one server core.
 const DEFAULT_RECORD_DIFFICULTY: u32 = 2048;
 const DEFAULT_CHALLENGE_DIFFICULTY: u32 = 1024;
-/// Bounds the work that a lying server can make a sender do: about 10 s.
+/// 16 s of one server core.
 const MAX_DIFFICULTY: u32 = 1 << 17;
+/// Above what blocks can take at any round trip.
+const MAX_PASS_LIMIT_PER_S: u64 = 1_000_000;
+/// The pass limit exceeds twice the mean rate of cover by this much, which the random excess of a
+/// short slot's cover does not reach.
+const MIN_SPARE_PASS_COUNT_PER_S: u64 = 64;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "encoding::TextFields", try_from = "encoding::TextFields")]
 pub struct Parameters {
-    /// Records a second that need no work, in all mailboxes together.
+    /// Records a second that need no work, in all mailboxes together. Only version 1 has
+    /// allowances, and it has no slots or mixes.
     pub overall_allowance_per_s: u32,
     /// Records a second that need no work, in one mailbox. The desk mailbox has the overall
     /// allowance.
     pub mailbox_allowance_per_s: u32,
-    /// The mean number of Argon2id evaluations for a record past the allowance.
+    /// The length of a slot.
+    pub slot_s: u32,
+    /// The mean number of Argon2id evaluations for an envelope or a notice.
     pub record_difficulty: u32,
+    /// The records that an exit may release for each second of a slot, cover included.
+    pub pass_limit_per_s: u32,
+    /// The mean rate of cover that the entry adds, and the exit again.
+    pub cover_per_mailbox_per_hour: u32,
+    /// In the order from which routes follow.
+    pub mixes: Vec<MixDescriptor>,
     /// The mean number of Argon2id evaluations for the challenge mails of one registration.
     pub challenge_difficulty: u32,
     /// The domains, in canonical form, whose users may register with one DKIM-signed email.
@@ -73,12 +92,57 @@ impl Parameters {
         Self {
             overall_allowance_per_s: DEFAULT_OVERALL_ALLOWANCE_PER_S,
             mailbox_allowance_per_s: DEFAULT_MAILBOX_ALLOWANCE_PER_S.max(even_share_per_s),
+            slot_s: 0,
             record_difficulty: DEFAULT_RECORD_DIFFICULTY,
+            pass_limit_per_s: 0,
+            cover_per_mailbox_per_hour: 0,
+            mixes: Vec::new(),
             challenge_difficulty: DEFAULT_CHALLENGE_DIFFICULTY,
             dkim_domains: BTreeSet::new(),
             intake_addresses: Vec::new(),
             layouts: vec![Layout { first_period: 0, mailbox_bits, desks: BTreeSet::new() }],
         }
+    }
+
+    /// Returns parameters of version 1 for one hashed mailbox.
+    pub fn create_legacy(
+        overall_allowance_per_s: u32,
+        mailbox_allowance_per_s: u32,
+        record_difficulty: u32,
+    ) -> Self {
+        Self { overall_allowance_per_s, mailbox_allowance_per_s, record_difficulty, ..Self::new(0) }
+    }
+
+    /// Returns these parameters in the latest version, with `mixes` and `settings`.
+    pub fn with_mixes(self, mixes: Vec<MixDescriptor>, settings: SlotSettings) -> Self {
+        let SlotSettings {
+            slot_s,
+            record_difficulty,
+            pass_limit_per_s,
+            cover_per_mailbox_per_hour,
+        } = settings;
+        Self {
+            overall_allowance_per_s: 0,
+            mailbox_allowance_per_s: 0,
+            slot_s,
+            record_difficulty,
+            pass_limit_per_s,
+            cover_per_mailbox_per_hour,
+            mixes,
+            ..self
+        }
+    }
+
+    /// Returns whether these parameters have version 1.
+    pub fn is_legacy(&self) -> bool {
+        self.overall_allowance_per_s > 0
+    }
+
+    pub fn get_slot_settings(&self) -> SlotSettings {
+        let Self {
+            slot_s, record_difficulty, pass_limit_per_s, cover_per_mailbox_per_hour, ..
+        } = *self;
+        SlotSettings { slot_s, record_difficulty, pass_limit_per_s, cover_per_mailbox_per_hour }
     }
 
     /// Returns the layout of `period`. The parameters must have passed [`Self::validate`].
@@ -100,12 +164,33 @@ impl Parameters {
         let is_within_limit =
             self.layouts.iter().all(|layout| layout.mailbox_bits <= max_mailbox_bits);
         require(is_within_limit, "mailbox_bits exceeds the network's max_mailbox_bits")?;
-        let has_allowance = self.overall_allowance_per_s > 0 && self.mailbox_allowance_per_s > 0;
-        require(has_allowance, "each allowance must be 1 or more")?;
         require(
             self.record_difficulty.max(self.challenge_difficulty) <= MAX_DIFFICULTY,
             "a difficulty exceeds 131072",
-        )
+        )?;
+        if !self.is_legacy() {
+            return self.validate_slots();
+        }
+        require(self.mailbox_allowance_per_s > 0, "each allowance must be 1 or more")?;
+        require(self.mixes.is_empty(), "parameters with allowances list no mix")
+    }
+
+    fn validate_slots(&self) -> Result<(), VerifyError> {
+        require_range("slot_s", self.slot_s.into(), 1..=MAX_SLOT_S.into())?;
+        let mailbox_count = self.layouts.iter().map(Layout::get_mailbox_count).max().unwrap_or(0);
+        let cover_per_hour =
+            2 * u64::from(self.cover_per_mailbox_per_hour) * u64::from(mailbox_count);
+        let min_limit = 2 * cover_per_hour / 3600 + MIN_SPARE_PASS_COUNT_PER_S;
+        require_range(
+            "pass_limit_per_s",
+            self.pass_limit_per_s.into(),
+            min_limit..=MAX_PASS_LIMIT_PER_S,
+        )?;
+        require_range("the number of mixes", self.mixes.len() as u64, 0..=MAX_MIX_COUNT as u64)?;
+        self.mixes.iter().try_for_each(MixDescriptor::validate)?;
+        let keys = self.mixes.iter().map(|mix| mix.identity_key);
+        require(are_distinct(keys), "a mix's identity key appears twice")?;
+        require(are_distinct(self.mixes.iter().map(|mix| &mix.name)), "a mix name appears twice")
     }
 }
 

@@ -1,0 +1,149 @@
+//! The Borsh and TOML forms of the parameters, by version.
+//!
+//! Version 1 is frozen: its bytes enter network ids, links and approvals. It starts with
+//! `overall_allowance_per_s`, which is never 0, so later versions start with 0 and their number.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, Read, Write},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{Layout, Parameters};
+use crate::{
+    Address, MixDescriptor, SlotSettings,
+    codec::{read_list, read_value},
+    constants::MAX_MIX_COUNT,
+};
+
+const VERSION_MARKER: u32 = 0;
+const VERSION: u8 = 2;
+
+/// The fields of both versions. Version 1 has no `version`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TextFields {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overall_allowance_per_s: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mailbox_allowance_per_s: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slot_s: Option<u32>,
+    record_difficulty: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pass_limit_per_s: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cover_per_mailbox_per_hour: Option<u32>,
+    challenge_difficulty: u32,
+    dkim_domains: BTreeSet<String>,
+    intake_addresses: Vec<Address>,
+    layouts: Vec<Layout>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mixes: Option<Vec<MixDescriptor>>,
+}
+
+impl BorshSerialize for Parameters {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.is_legacy() {
+            let allowances = (self.overall_allowance_per_s, self.mailbox_allowance_per_s);
+            borsh::to_writer(&mut *writer, &(allowances, self.record_difficulty))?;
+        } else {
+            let prefix = (VERSION_MARKER, VERSION, self.get_slot_settings(), &self.mixes);
+            borsh::to_writer(&mut *writer, &prefix)?;
+        }
+        let Self { challenge_difficulty, dkim_domains, intake_addresses, layouts, .. } = self;
+        borsh::to_writer(writer, &(challenge_difficulty, dkim_domains, intake_addresses, layouts))
+    }
+}
+
+impl BorshDeserialize for Parameters {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = match read_value(reader)? {
+            VERSION_MARKER => {
+                check_version(read_value(reader)?).map_err(io::Error::other)?;
+                let settings = read_value(reader)?;
+                Self::new(0).with_mixes(read_list::<_, _, MAX_MIX_COUNT>(reader)?, settings)
+            }
+            overall => Self::create_legacy(overall, read_value(reader)?, read_value(reader)?),
+        };
+        Ok(Self {
+            challenge_difficulty: read_value(reader)?,
+            dkim_domains: read_value(reader)?,
+            intake_addresses: read_value(reader)?,
+            layouts: read_value(reader)?,
+            ..prefix
+        })
+    }
+}
+
+impl From<Parameters> for TextFields {
+    fn from(parameters: Parameters) -> Self {
+        let is_legacy = parameters.is_legacy();
+        Self {
+            version: (!is_legacy).then_some(VERSION),
+            overall_allowance_per_s: is_legacy.then_some(parameters.overall_allowance_per_s),
+            mailbox_allowance_per_s: is_legacy.then_some(parameters.mailbox_allowance_per_s),
+            slot_s: (!is_legacy).then_some(parameters.slot_s),
+            record_difficulty: parameters.record_difficulty,
+            pass_limit_per_s: (!is_legacy).then_some(parameters.pass_limit_per_s),
+            cover_per_mailbox_per_hour: (!is_legacy)
+                .then_some(parameters.cover_per_mailbox_per_hour),
+            challenge_difficulty: parameters.challenge_difficulty,
+            dkim_domains: parameters.dkim_domains,
+            intake_addresses: parameters.intake_addresses,
+            layouts: parameters.layouts,
+            mixes: (!is_legacy).then_some(parameters.mixes),
+        }
+    }
+}
+
+impl TryFrom<TextFields> for Parameters {
+    type Error = String;
+
+    fn try_from(fields: TextFields) -> Result<Self, String> {
+        fields.version.map(check_version).transpose()?;
+        let version = fields.version.unwrap_or(1);
+        for (name, is_present, field_version) in [
+            ("overall_allowance_per_s", fields.overall_allowance_per_s.is_some(), 1),
+            ("mailbox_allowance_per_s", fields.mailbox_allowance_per_s.is_some(), 1),
+            ("slot_s", fields.slot_s.is_some(), VERSION),
+            ("pass_limit_per_s", fields.pass_limit_per_s.is_some(), VERSION),
+            ("cover_per_mailbox_per_hour", fields.cover_per_mailbox_per_hour.is_some(), VERSION),
+            ("mixes", fields.mixes.is_some(), VERSION),
+        ] {
+            if is_present != (field_version == version) {
+                let verb = if is_present { "have no field" } else { "need the field" };
+                return Err(format!("parameters of version {version} {verb} `{name}`"));
+            }
+        }
+        let record_difficulty = fields.record_difficulty;
+        let prefix = match fields.overall_allowance_per_s.zip(fields.mailbox_allowance_per_s) {
+            Some((overall, mailbox)) => Self::create_legacy(overall, mailbox, record_difficulty),
+            None => Self::new(0).with_mixes(
+                fields.mixes.unwrap_or_default(),
+                SlotSettings {
+                    slot_s: fields.slot_s.unwrap_or_default(),
+                    record_difficulty,
+                    pass_limit_per_s: fields.pass_limit_per_s.unwrap_or_default(),
+                    cover_per_mailbox_per_hour: fields
+                        .cover_per_mailbox_per_hour
+                        .unwrap_or_default(),
+                },
+            ),
+        };
+        let TextFields { challenge_difficulty, dkim_domains, intake_addresses, layouts, .. } =
+            fields;
+        Ok(Self { challenge_difficulty, dkim_domains, intake_addresses, layouts, ..prefix })
+    }
+}
+
+fn check_version(version: u8) -> Result<(), String> {
+    match version {
+        VERSION => Ok(()),
+        _ => Err(format!("parameters of version {version} are not supported by this release")),
+    }
+}

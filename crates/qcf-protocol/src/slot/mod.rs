@@ -1,0 +1,120 @@
+//! Slots of agreed time, their routes through the mixes, and the price of a record.
+
+mod history;
+mod table;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::ed25519;
+use serde::{Deserialize, Serialize};
+
+pub use self::history::{DrainingMix, SlotHistory};
+pub(crate) use self::table::SlotTable;
+use crate::{
+    LogId, Record, VerifyError, endpoint::is_endpoint, error::require, roster::is_valid_name,
+};
+
+/// What an operator publishes about a mix.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MixDescriptor {
+    pub name: String,
+    /// Authenticates connections, and signs offers, batches and passes.
+    pub identity_key: ed25519::PublicKey,
+    /// `host:port`.
+    pub address: String,
+}
+
+/// The [`Parameters`](crate::Parameters) of the same names. A change of them applies only to the
+/// slots that no mix can have offered.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct SlotSettings {
+    pub slot_s: u32,
+    pub record_difficulty: u32,
+    pub pass_limit_per_s: u32,
+    pub cover_per_mailbox_per_hour: u32,
+}
+
+/// An interval of agreed time whose records take one route and are released together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Slot {
+    /// Counted from the schedule's `start_ms`, across all changes of `slot_s`.
+    pub number: u64,
+    pub start_ms: u64,
+    /// The first time that is no longer in the slot, and the first at which its passes count.
+    pub end_ms: u64,
+    /// The period of `end_ms`, and of every record of the slot.
+    pub period: u32,
+    /// The expiry of every record of the slot.
+    pub expiry_s: u32,
+    pub entry: ed25519::PublicKey,
+    /// Equals `entry` only in a network with one mix.
+    pub exit: ed25519::PublicKey,
+    /// The price of an envelope.
+    pub record_difficulty: u32,
+    /// The most records that the slot's passes may cover, both mixes' cover included.
+    pub pass_limit: u64,
+    /// The mean rate of cover that each of the route's mixes adds.
+    pub cover_per_mailbox_per_hour: u32,
+    /// The number of mailboxes of `period`, the desk mailbox included.
+    pub mailbox_count: u32,
+}
+
+/// What a record that goes straight to the servers must have: a notice, or a server's cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WorkTerms {
+    pub period: u32,
+    pub expiry_s: u32,
+    /// The earliest time of a block that holds the record.
+    pub start_ms: u64,
+    pub difficulty: u32,
+}
+
+/// Why a slot has no route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SlotError {
+    #[error("the network lists no mix, and takes no request or reply until its operators add one")]
+    NoMix,
+    #[error("slot {number} lies beyond the range of agreed time")]
+    Unknown { number: u64 },
+}
+
+impl MixDescriptor {
+    pub fn validate(&self) -> Result<(), VerifyError> {
+        require(is_valid_name(&self.name), "a mix name needs 1 to 64 printable bytes")?;
+        require(is_endpoint(&self.address), "a mix address must have the form host:port")?;
+        Ok(self.identity_key.validate()?)
+    }
+}
+
+impl SlotSettings {
+    /// The price is 4 s of one server core, and the pass limit twice the reference peak of sends.
+    pub const DEFAULT: Self = Self {
+        slot_s: 600,
+        record_difficulty: 1 << 15,
+        pass_limit_per_s: 1000,
+        cover_per_mailbox_per_hour: 24,
+    };
+    /// For a local cluster: a send takes seconds and a few milliseconds of work, and hides little.
+    pub const LOCAL: Self =
+        Self { slot_s: 1, record_difficulty: 32, pass_limit_per_s: 100_000, ..Self::DEFAULT };
+}
+
+impl Slot {
+    /// Returns the latest time of a block that holds a record of this slot.
+    pub fn get_expiry_ms(&self) -> u64 {
+        u64::from(self.expiry_s) * 1000
+    }
+
+    /// Checks that a pass of this slot may cover `record` in `log`.
+    pub fn check_record(&self, log: LogId, record: &Record) -> Result<(), VerifyError> {
+        require(log.period == self.period, "the record's period differs from its slot's")?;
+        require(log.mailbox < self.mailbox_count, "the mailbox does not exist")?;
+        require(
+            record.get_expiry_s() == self.expiry_s,
+            "the record's expiry differs from its slot's",
+        )
+    }
+}

@@ -1,0 +1,158 @@
+//! Looks up slots by number, by time and by a record's expiry.
+
+use super::{MixDescriptor, Slot, SlotError, WorkTerms, history::SlotTerms};
+use crate::{
+    Config, Network, Schedule,
+    constants::{MIN_OFFER_LEAD_MS, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
+};
+
+/// The slots of one configuration.
+#[derive(Debug)]
+pub(crate) struct SlotTable {
+    start_ms: u64,
+    /// Oldest first. Empty for parameters of version 1.
+    terms: Vec<SlotTerms>,
+    /// The listed mixes, and then the draining ones.
+    mixes: Vec<MixDescriptor>,
+}
+
+/// The times of a slot, which may have no route.
+pub(super) struct SlotSpan<'a> {
+    pub number: u64,
+    pub start_ms: u64,
+    end_ms: u64,
+    terms: &'a SlotTerms,
+}
+
+impl Network {
+    /// Also finds a slot that expired in an earlier epoch.
+    pub fn get_slot(&self, number: u64) -> Result<Slot, SlotError> {
+        let has_slot =
+            |table: &SlotTable| table.terms.first().is_some_and(|terms| terms.first_slot <= number);
+        let (config, table) =
+            self.list_slot_tables().rfind(|(_, table)| has_slot(table)).ok_or(SlotError::NoMix)?;
+        let SlotSpan { start_ms, end_ms, terms, .. } =
+            table.find_span(number).ok_or(SlotError::Unknown { number })?;
+        let (entry, exit) =
+            select_route(number, terms.mix_keys.len() as u64).ok_or(SlotError::NoMix)?;
+        let (period, settings) = (self.get_schedule().get_period(end_ms), terms.settings);
+        Ok(Slot {
+            number,
+            start_ms,
+            end_ms,
+            period,
+            expiry_s: compute_expiry_s(self.get_schedule(), period, end_ms),
+            entry: terms.mix_keys[entry],
+            exit: terms.mix_keys[exit],
+            record_difficulty: settings.record_difficulty,
+            pass_limit: u64::from(settings.pass_limit_per_s) * u64::from(settings.slot_s),
+            cover_per_mailbox_per_hour: settings.cover_per_mailbox_per_hour,
+            mailbox_count: config.parameters.get_layout(period).get_mailbox_count(),
+        })
+    }
+
+    /// Returns the slot that contains `time_ms`, or the first known slot if that is later.
+    pub fn get_slot_at(&self, time_ms: u64) -> Result<Slot, SlotError> {
+        self.get_slot(self.get_slot_table().find_span_at(time_ms).ok_or(SlotError::NoMix)?.number)
+    }
+
+    /// Returns the latest `end_ms` of a slot that a mix may offer under a checkpoint at `time_ms`.
+    /// No change in a block at `time_ms` or later alters such a slot, or the layout of its period.
+    pub fn get_offer_horizon_ms(&self, time_ms: u64) -> u64 {
+        let table = self.get_slot_table();
+        let current = table.find_span_at(time_ms);
+        let last = current.and_then(|span| table.find_span(span.number + OFFER_LEAD_SLOT_COUNT));
+        let max_lead_ms = self.get_schedule().period_ms.saturating_mul(2);
+        last.map_or(time_ms, |span| {
+            (span.end_ms.max(time_ms.saturating_add(MIN_OFFER_LEAD_MS)))
+                .min(time_ms.saturating_add(max_lead_ms))
+        })
+    }
+
+    /// Returns every mix that a client may have to reach: the listed ones, and then the draining ones.
+    pub fn get_mixes(&self) -> &[MixDescriptor] {
+        &self.get_slot_table().mixes
+    }
+
+    pub fn find_mix(
+        &self,
+        identity_key: &qcf_crypto::ed25519::PublicKey,
+    ) -> Option<&MixDescriptor> {
+        self.get_mixes().iter().find(|mix| mix.identity_key == *identity_key)
+    }
+
+    /// Returns the terms of a record with work that is created at agreed time `time_ms`, or `None`
+    /// under parameters of version 1. Its period is that of `time_ms`, whose logs exist already.
+    pub fn get_work_terms_at(&self, time_ms: u64) -> Option<WorkTerms> {
+        let (span, schedule) = (self.get_slot_table().find_span_at(time_ms)?, self.get_schedule());
+        let period = schedule.get_period(time_ms);
+        self.find_work_terms(period, compute_expiry_s(schedule, period, span.end_ms))
+    }
+
+    /// Returns the terms of the first slot that gives `expiry_s` to a record with work in `period`.
+    /// No change alters them between their `start_ms` and their expiry.
+    pub fn find_work_terms(&self, period: u32, expiry_s: u32) -> Option<WorkTerms> {
+        let schedule = self.get_schedule();
+        let time_ms = (u64::from(expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
+        let time_ms = time_ms.max(schedule.get_period_start_ms(period));
+        let SlotSpan { start_ms, end_ms, terms, .. } =
+            self.get_slot_table().find_span_at(time_ms)?;
+        let difficulty = terms.settings.record_difficulty;
+        (compute_expiry_s(schedule, period, end_ms) == expiry_s).then_some(WorkTerms {
+            period,
+            expiry_s,
+            start_ms,
+            difficulty,
+        })
+    }
+}
+
+impl SlotTable {
+    pub(crate) fn new(schedule: &Schedule, config: &Config) -> Self {
+        let Config { parameters, slot_history: history, .. } = config;
+        let latest = (!parameters.is_legacy()).then(|| history.build_terms(parameters));
+        let draining_mixes = history.draining_mixes.iter().map(|mix| &mix.descriptor);
+        Self {
+            start_ms: schedule.start_ms,
+            terms: history.earlier_terms.iter().cloned().chain(latest).collect(),
+            mixes: parameters.mixes.iter().chain(draining_mixes).cloned().collect(),
+        }
+    }
+
+    /// Returns the slot that contains `time_ms`, or the first known slot if that is later.
+    pub(super) fn find_span_at(&self, time_ms: u64) -> Option<SlotSpan<'_>> {
+        let offset_ms = time_ms.saturating_sub(self.start_ms).max(self.terms.first()?.offset_ms);
+        let terms = self.terms.iter().rfind(|terms| terms.offset_ms <= offset_ms)?;
+        let index = (offset_ms - terms.offset_ms).checked_div(get_length_ms(terms))?;
+        self.find_span(terms.first_slot.checked_add(index)?)
+    }
+
+    fn find_span(&self, number: u64) -> Option<SlotSpan<'_>> {
+        let terms = self.terms.iter().rfind(|terms| terms.first_slot <= number)?;
+        let elapsed_ms = (number - terms.first_slot).checked_mul(get_length_ms(terms))?;
+        let start_ms = self.start_ms.checked_add(terms.offset_ms)?.checked_add(elapsed_ms)?;
+        Some(SlotSpan {
+            number,
+            start_ms,
+            end_ms: start_ms.checked_add(get_length_ms(terms))?,
+            terms,
+        })
+    }
+}
+
+fn get_length_ms(terms: &SlotTerms) -> u64 {
+    u64::from(terms.settings.slot_s) * 1000
+}
+
+/// Returns the indexes of the entry and the exit. Every ordered pair of mixes takes its turn.
+fn select_route(number: u64, mix_count: u64) -> Option<(usize, usize)> {
+    let entry = number.checked_rem(mix_count)?;
+    let distance = 1 + (number / mix_count).checked_rem(mix_count - 1).unwrap_or(0);
+    Some((entry as usize, ((entry + distance) % mix_count) as usize))
+}
+
+fn compute_expiry_s(schedule: &Schedule, period: u32, end_ms: u64) -> u32 {
+    let expiry_ms =
+        end_ms.saturating_add(SLOT_LIFETIME_MS).min(schedule.get_closing_time_ms(period));
+    (expiry_ms / 1000).try_into().unwrap_or(u32::MAX)
+}

@@ -1,0 +1,235 @@
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use qcf_crypto::ibe::G1Bytes;
+use qcf_protocol::{
+    ChangeError, GroupSubmission, Layout, LogId, Network, Parameters, Record, RecordGroup, Request,
+    Response, Schedule, Slot, SlotError, SlotHistory, SlotSettings,
+    codec::{decode, encode},
+    constants::{MAX_GROUP_RECORD_COUNT, MIX_DRAIN_MS, SLOT_LIFETIME_MS},
+    testing::{START_MS, TestNetwork, create_mix_key, create_mixes},
+};
+use rand::{SeedableRng, rngs::StdRng};
+
+fn create_network(period_s: u64, mix_count: usize, slot_s: u32) -> TestNetwork {
+    let settings = SlotSettings { slot_s, ..SlotSettings::DEFAULT };
+    let parameters = Parameters::new(2).with_mixes(create_mixes(mix_count), settings);
+    let schedule = Schedule { start_ms: START_MS + 123, period_ms: period_s * 1000 };
+    TestNetwork::with_parameters(4, parameters, schedule, 1)
+}
+
+fn create_records(slot: &Slot, count: usize) -> Vec<(LogId, Record)> {
+    let mut rng = StdRng::seed_from_u64(1);
+    let create_record = |mailbox| {
+        let record = Record::create_cover(&G1Bytes([0; 48]), slot.expiry_s, &mut rng);
+        (LogId { period: slot.period, mailbox }, record)
+    };
+    (0..slot.mailbox_count).cycle().take(count).map(create_record).collect()
+}
+
+#[test]
+fn every_ordered_pair_of_mixes_is_a_route_and_one_of_four_is_on_two_in_a_row_at_most() {
+    for (mix_count, expected_count) in [(1, 1), (2, 2), (3, 6), (4, 12)] {
+        let network = create_network(86_400, mix_count, 600).network;
+        let slots = (0..36).map(|number| network.get_slot(number).unwrap());
+        let routes: Vec<_> = slots.map(|slot| [slot.entry, slot.exit]).collect();
+        assert_eq!(BTreeSet::from_iter(&routes).len(), expected_count);
+        assert!(routes.iter().all(|[entry, exit]| (entry == exit) == (mix_count == 1)));
+        if mix_count == 4 {
+            let has_common_mix = |run: &[[_; 2]]| {
+                run[0].iter().any(|key| run.iter().all(|route| route.contains(key)))
+            };
+            assert!(!routes.windows(3).any(has_common_mix));
+        }
+    }
+}
+
+#[test]
+fn a_slot_has_the_period_of_its_end_and_expires_when_that_period_closes_at_the_latest() {
+    let network = create_network(86_400, 2, 600).network;
+    let describe_slot = |number| {
+        let slot = network.get_slot(number).unwrap();
+        (slot.period, u64::from(slot.expiry_s) - START_MS / 1000)
+    };
+    assert_eq!([0, 142, 143].map(describe_slot), [(0, 4200), (0, 86_580), (1, 90_000)]);
+    let last_ms = network.get_slot(143).unwrap().end_ms - 1;
+    let terms = network.get_work_terms_at(last_ms).unwrap();
+    assert_eq!((terms.period, terms.expiry_s), (0, network.get_slot(142).unwrap().expiry_s));
+    assert_eq!(network.find_work_terms(0, terms.expiry_s - 1), None);
+    assert_eq!(network.get_slot(u64::MAX), Err(SlotError::Unknown { number: u64::MAX }));
+}
+
+#[test]
+fn the_first_mixes_serve_at_once_and_a_removed_one_stays_reachable_for_its_answers() {
+    let legacy = Parameters::create_legacy(1000, 30, 2048);
+    let schedule = Schedule { start_ms: START_MS, period_ms: 86_400_000 };
+    for mut test in
+        [TestNetwork::with_parameters(4, legacy, schedule, 1), create_network(86_400, 0, 600)]
+    {
+        test.time_ms += 1_000_000;
+        assert_eq!(test.network.get_slot_at(test.time_ms), Err(SlotError::NoMix));
+        let parameters = test.network.get_config().parameters.clone();
+        let with_mixes =
+            |count| parameters.clone().with_mixes(create_mixes(count), SlotSettings::DEFAULT);
+        test.change_parameters(with_mixes(2)).unwrap();
+        assert_eq!(test.network.get_slot_at(test.time_ms).unwrap().number, 1);
+
+        test.change_parameters(with_mixes(1)).unwrap();
+        let slots = [5, 6].map(|number| test.network.get_slot(number).unwrap());
+        assert_eq!(slots.map(|slot| slot.entry == slot.exit), [false, true]);
+        let drained_ms = slots[0].end_ms + SLOT_LIFETIME_MS + MIX_DRAIN_MS;
+        for (time_ms, expected_count) in [(drained_ms, 2), (drained_ms + 1, 1)] {
+            test.time_ms = time_ms;
+            test.change_parameters(with_mixes(1)).unwrap();
+            assert_eq!(test.network.get_mixes(), create_mixes(expected_count));
+        }
+        assert_eq!(test.network.get_slot(5), Ok(slots[0]));
+        let history = &test.network.get_config().slot_history;
+        assert_eq!(encode(history).len(), encode(&SlotHistory::default()).len());
+
+        let parsed = Network::parse(&test.network.to_toml()).unwrap();
+        assert_eq!(parsed.list_links(), test.network.list_links());
+        assert_eq!(decode(&encode(&parsed.list_links()), usize::MAX), Ok(parsed.list_links()));
+    }
+}
+
+#[test]
+fn a_layout_changes_only_for_a_period_that_no_offered_slot_has() {
+    for (lead_s, is_allowed) in [(3001, true), (3000, false)] {
+        let mut test = create_network(86_400, 2, 600);
+        test.time_ms = test.network.get_schedule().get_period_start_ms(1) - lead_s * 1000;
+        let mut parameters = test.network.get_config().parameters.clone();
+        parameters.layouts.push(Layout {
+            first_period: 1,
+            mailbox_bits: 3,
+            desks: BTreeSet::new(),
+        });
+        let expected = (!is_allowed).then(|| ChangeError::PeriodStarted { period: 1 }.into());
+        assert_eq!(test.change_parameters(parameters).err(), expected);
+    }
+}
+
+#[test]
+fn invalid_slot_parameters_are_refused_with_their_cause() {
+    type Edit = fn(&mut Parameters);
+    let edits: [(Edit, &str); 6] = [
+        (|parameters| parameters.slot_s = 3601, "slot_s is 3601"),
+        (|parameters| parameters.slot_s = 1001, "longer than a period"),
+        (|parameters| parameters.cover_per_mailbox_per_hour = 200_000, "pass_limit_per_s is 1000"),
+        (|parameters| parameters.mixes[1] = parameters.mixes[0].clone(), "twice"),
+        (|parameters| parameters.mixes[0].address = "mix.example".into(), "host:port"),
+        (|parameters| parameters.mixes = create_mixes(17), "number of mixes is 17"),
+    ];
+    for (edit, expected) in edits {
+        let mut test = create_network(1000, 2, 600);
+        let mut parameters = test.network.get_config().parameters.clone();
+        edit(&mut parameters);
+        let error = test.change_parameters(parameters).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    let mut test = create_network(1000, 2, 600);
+    let layouts = test.network.get_config().parameters.layouts.clone();
+    let error =
+        test.change_parameters(Parameters { layouts, ..Parameters::create_legacy(1, 1, 1) });
+    assert!(error.unwrap_err().to_string().contains("version 1"));
+    let error = Network::parse(&test.network.to_toml().replace("slot_s = 600\n", "")).unwrap_err();
+    assert!(error.to_string().contains("need the field `slot_s`"), "{error}");
+}
+
+#[test]
+fn a_pass_counts_only_from_the_exit_for_its_network_slot_and_records() {
+    let [network, other] = [1, 2].map(|seed| TestNetwork::with_mixes(4, 2, 2, seed).network);
+    let records = create_records(&network.get_slot(0).unwrap(), 3);
+    let sign_group =
+        |index| RecordGroup::sign(&network, 0, records.clone(), &create_mix_key(index));
+    let is_valid =
+        |group: RecordGroup, network| group.verify_pass(network, &group.compute_id()).is_ok();
+    assert!(is_valid(sign_group(1), &network));
+    assert!(!is_valid(sign_group(0), &network));
+    assert!(!is_valid(sign_group(1), &other));
+    assert!(!is_valid(RecordGroup { slot: 2, ..sign_group(1) }, &network));
+    assert!(!is_valid(RecordGroup { records: records[1..].to_vec(), ..sign_group(1) }, &network));
+
+    let members = &network.get_config().roster.members;
+    let [server, other_server] = [0, 1].map(|index| members[index].descriptor.identity_key);
+    let address_group =
+        |index| GroupSubmission::new(&network, sign_group(1), &server, &create_mix_key(index));
+    assert_eq!(address_group(1).verify_recipient(&network, &server), Ok(()));
+    assert!(address_group(1).verify_recipient(&network, &other_server).is_err());
+    assert!(address_group(0).verify_recipient(&network, &server).is_err());
+}
+
+#[test]
+fn the_largest_group_and_its_receipts_fit_their_messages_and_each_receipt_is_verified() {
+    let mut test = TestNetwork::with_mixes(4, 2, 1, 1);
+    let (network, key) = (test.network.clone(), create_mix_key(0));
+    let records = create_records(&network.get_slot(0).unwrap(), MAX_GROUP_RECORD_COUNT);
+    let group = RecordGroup::sign(&network, 0, records, &key);
+    let submission = GroupSubmission::new(&network, group.clone(), &key.get_public_key(), &key);
+    let request = Request::SubmitGroup(Box::new(submission));
+    assert_eq!(Request::decode(&request.encode()), Ok(request));
+
+    let receipts = test.save_group(&group);
+    let checkpoint = receipts.checkpoint.clone().verify(&network).unwrap();
+    let verified = receipts.clone().verify_under(&network, checkpoint.clone(), &group).unwrap();
+    let proofs = verified.iter().map(|receipt| receipt.get_proof());
+    assert_eq!(Vec::from_iter(proofs.map(|proof| (proof.log, proof.record))), group.records);
+    let [mut swapped, mut short, mut largest] = [(); 3].map(|()| receipts.clone());
+    swapped.proofs.swap(122, 127);
+    short.proofs.pop();
+    for forged in [swapped, short] {
+        assert!(forged.verify_under(&network, checkpoint.clone(), &group).is_err());
+    }
+    // The largest table of mailboxes, and logs of 2^40 records.
+    for proof in &mut largest.proofs {
+        (proof.head.path, proof.path) = (vec![*network.get_id(); 16], vec![*network.get_id(); 40]);
+    }
+    let response = Response::GroupReceipts(Box::new(largest));
+    assert_eq!(Response::decode(&response.encode()), Ok(response));
+}
+
+proptest! {
+    #![proptest_config(proptest::test_runner::Config { cases: 48, ..crate::get_seeded_config() })]
+
+    #[test]
+    fn no_sequence_of_changes_alters_an_offered_slot_or_the_price_of_an_unexpired_record(
+        period_s in prop_oneof![6..400u64, 400..20_000u64],
+        changes in prop::collection::vec(
+            (prop_oneof![1..200_000u64, 1..5_000_000u64], prop_oneof![1..10u32, 1..3600u32], 1..4usize),
+            1..8,
+        ),
+    ) {
+        let mut test = create_network(period_s, 2, 5);
+        let (mut slots, mut prices) = (Vec::new(), Vec::new());
+        for (delay_ms, slot_s, mix_count) in changes {
+            test.time_ms += delay_ms;
+            let (network, time_ms) = (&test.network, test.time_ms);
+            let current = network.get_slot_at(time_ms).unwrap();
+            prop_assert!((current.start_ms..current.end_ms).contains(&time_ms));
+            let horizon_ms = network.get_offer_horizon_ms(time_ms);
+            let later_slots = (current.number..).map(|number| network.get_slot(number).unwrap());
+            let offered: Vec<_> = later_slots.take_while(|slot| slot.end_ms <= horizon_ms).collect();
+            prop_assert!(offered.len() >= 2);
+            prop_assert!(offered.windows(2).all(|pair| pair[0].end_ms == pair[1].start_ms));
+            slots.extend(offered);
+            let terms = network.get_work_terms_at(time_ms).unwrap();
+            prop_assert!(terms.start_ms <= time_ms && time_ms + 5000 <= u64::from(terms.expiry_s) * 1000);
+            prop_assert!(u64::from(terms.expiry_s) * 1000 - terms.start_ms <= network.get_max_record_lifetime_ms());
+            prices.push(terms);
+
+            let parameters = network.get_config().parameters.clone();
+            let settings = SlotSettings {
+                slot_s: slot_s.min(period_s as u32),
+                record_difficulty: parameters.record_difficulty + 1,
+                ..SlotSettings::DEFAULT
+            };
+            test.change_parameters(parameters.with_mixes(create_mixes(mix_count), settings)).unwrap();
+            for slot in slots.iter().filter(|slot| slot.get_expiry_ms() >= time_ms) {
+                prop_assert_eq!(test.network.get_slot(slot.number), Ok(*slot));
+            }
+            for terms in prices.iter().filter(|terms| u64::from(terms.expiry_s) * 1000 >= time_ms) {
+                prop_assert_eq!(test.network.find_work_terms(terms.period, terms.expiry_s), Some(*terms));
+            }
+        }
+    }
+}
