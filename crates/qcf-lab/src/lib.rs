@@ -7,6 +7,7 @@ pub mod commands;
 mod flood;
 mod generate;
 pub mod history;
+pub mod phone;
 mod reference;
 pub mod replay;
 mod report;

@@ -1,6 +1,7 @@
 //! The trace format: a header, then operations and faults sorted by time, as JSON Lines.
 
 use std::{
+    collections::BTreeSet,
     io::{BufRead, Write},
     path::Path,
 };
@@ -10,6 +11,8 @@ use qcf_protocol::{
     constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MIN_SERVER_COUNT},
 };
 use serde::{Deserialize, Serialize};
+
+use crate::phone::Impairments;
 
 /// At this difficulty every counter solves a record's puzzle. Verifying costs as much as at any other.
 pub const FREE_RECORD_DIFFICULTY: u32 = 4;
@@ -48,6 +51,19 @@ pub struct Header {
     pub reporters: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ramp: Option<Ramp>,
+    /// The addresses that share the desk mailbox.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub desks: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference_phones: Option<ReferencePhones>,
+}
+
+/// How many of a trace's phones are reference phones, and their link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReferencePhones {
+    pub count: usize,
+    #[serde(flatten)]
+    pub impairments: Impairments,
 }
 
 /// Makes the send rate react to latency: see docs/lab.md.
@@ -282,7 +298,7 @@ impl Fault {
 }
 
 fn parse_header(line: &str) -> Result<Header, String> {
-    let HeaderLine::Config(header) = serde_json::from_str(line)
+    let HeaderLine::Config(mut header) = serde_json::from_str(line)
         .map_err(|error| format!("expected the header with \"op\":\"config\": {error}"))?;
     if !(MIN_SERVER_COUNT..=MAX_SERVER_COUNT).contains(&header.nodes) {
         let nodes = header.nodes;
@@ -299,6 +315,14 @@ fn parse_header(line: &str) -> Result<Header, String> {
     if header.ramp.is_some_and(|ramp| ramp.step_s == 0) {
         return Err("ramp.step_s must be at least 1".into());
     }
+    if let Some(phones) = header.reference_phones {
+        phones.impairments.validate().map_err(|error| error.to_string())?;
+    }
+    let canonicalize = |text: &String| match Address::parse(text) {
+        Ok(address) => Ok(address.as_str().to_owned()),
+        Err(error) => Err(format!("desk {text:?}: {error}")),
+    };
+    header.desks = header.desks.iter().map(canonicalize).collect::<Result<_, _>>()?;
     Ok(header)
 }
 

@@ -7,11 +7,19 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_consensus::Inbound;
 use qcf_consensus::PeerSender;
-use qcf_protocol::Submission;
+use qcf_protocol::{Network, Submission};
 
-use crate::{Handler, ReplicaHandle, ledger::Ledger};
+use crate::{
+    Handler, ReplicaHandle,
+    ledger::{InitialLogs, Ledger},
+};
 
 pub trait Hooks: Send + Sync + 'static {
+    /// Returns the records that the logs hold before block 1. Called at a start without a snapshot.
+    fn take_initial_logs(&self, _network: &Network) -> anyhow::Result<Option<InitialLogs>> {
+        Ok(None)
+    }
+
     /// Wraps everything that the server sends to its peers.
     fn wrap_peer_sender(&self, peer_sender: Arc<dyn PeerSender>) -> Arc<dyn PeerSender> {
         peer_sender

@@ -17,7 +17,7 @@ pub use gateway::Handler;
 #[cfg(feature = "fault-injection")]
 pub use hooks::{Hooks, NoHooks};
 #[cfg(feature = "fault-injection")]
-pub use ledger::{Executed, Executor, Ledger, execute_block};
+pub use ledger::{Executed, Executor, InitialLogs, Ledger, execute_block};
 pub use process::run;
 #[cfg(feature = "fault-injection")]
 pub use process::run_with_hooks;

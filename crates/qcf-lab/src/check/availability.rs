@@ -6,12 +6,15 @@ use super::{
     evidence::{Evidence, get_final_outcome},
     verdict::Findings,
 };
-use crate::history::{Call, FetchEntry, FetchOutcome, SendEntry, SendOutcome};
+use crate::history::{Call, FetchOutcome, SendEntry, SendOutcome};
 
 pub fn check_outcomes(evidence: &Evidence) -> Findings {
     let mut findings = Findings::default();
     findings.check_lines(&evidence.sends, |send| check_send(evidence, send));
-    findings.check_lines(&evidence.fetches, |fetch| check_fetch(evidence, fetch));
+    findings
+        .check_lines(&evidence.fetches, |fetch| check_fetch(evidence, &fetch.call, fetch.outcome));
+    findings
+        .check_lines(&evidence.phones, |phone| check_fetch(evidence, &phone.call, phone.outcome));
     if let Some(error) = &evidence.run.restore_error {
         findings
             .add_result(Err(anyhow::anyhow!("service did not resume after the faults: {error}")));
@@ -56,15 +59,15 @@ fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
     }
 }
 
-fn check_fetch(evidence: &Evidence, fetch: &FetchEntry) -> Result<()> {
-    match fetch.outcome {
-        FetchOutcome::Fresh if evidence.timeline.lacks_quorum(&fetch.call) => {
+fn check_fetch(evidence: &Evidence, call: &Call, outcome: FetchOutcome) -> Result<()> {
+    match outcome {
+        FetchOutcome::Fresh if evidence.timeline.lacks_quorum(call) => {
             bail!("the fetch was fresh while no quorum was connected")
         }
-        FetchOutcome::Stale if is_service_expected(evidence, &fetch.call) => {
+        FetchOutcome::Stale if is_service_expected(evidence, call) => {
             bail!("the fetch was stale although at most f servers were faulty")
         }
-        FetchOutcome::Failed if is_service_expected(evidence, &fetch.call) => {
+        FetchOutcome::Failed if is_service_expected(evidence, call) => {
             bail!("the fetch failed although at most f servers were faulty")
         }
         _ => Ok(()),

@@ -11,8 +11,8 @@ use rayon::prelude::*;
 use super::{logs::AgreedLogs, timeline::Timeline};
 use crate::history::{
     Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, InvalidBlockEntry, LogEntry,
-    ProcessKind, ReceiptEvidence, RegisterEntry, Run, SampleEntry, SendEntry, SendOutcome,
-    ServerEntry, VotesEntry,
+    PhoneEntry, ProcessKind, ReceiptEvidence, RegisterEntry, Run, SampleEntry, SendEntry,
+    SendOutcome, ServerEntry, VotesEntry,
 };
 
 /// An entry with its line number in the history file.
@@ -27,6 +27,7 @@ pub struct Evidence {
     pub checkpoints: HashMap<CheckpointId, Line<Result<VerifiedCheckpoint, VerifyError>>>,
     pub sends: Vec<Line<SendEntry>>,
     pub fetches: Vec<Line<FetchEntry>>,
+    pub phones: Vec<Line<PhoneEntry>>,
     pub registrations: Vec<Line<RegisterEntry>>,
     pub faults: Vec<Line<FaultEntry>>,
     pub crashes: Vec<Line<CrashEntry>>,
@@ -72,6 +73,7 @@ impl Evidence {
             checkpoints: HashMap::new(),
             sends: Vec::new(),
             fetches: Vec::new(),
+            phones: Vec::new(),
             registrations: Vec::new(),
             faults: Vec::new(),
             crashes: Vec::new(),
@@ -95,6 +97,7 @@ impl Evidence {
                 Entry::Checkpoint { id, checkpoint } => checkpoints.push((id, number, checkpoint)),
                 Entry::Send(entry) => evidence.sends.push(Line { number, entry }),
                 Entry::Fetch(entry) => evidence.fetches.push(Line { number, entry }),
+                Entry::Phone(entry) => evidence.phones.push(Line { number, entry }),
                 Entry::Register(entry) => evidence.registrations.push(Line { number, entry }),
                 Entry::Fault(entry) => evidence.faults.push(Line { number, entry }),
                 Entry::Crash(entry) => evidence.crashes.push(Line { number, entry }),

@@ -1,4 +1,4 @@
-//! The end of P1: a sampled phone decrypts exactly what was sent to it, once.
+//! The end of P1: a sampled or reference phone decrypts exactly what was sent to it, once.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -9,7 +9,10 @@ use super::{
     evidence::{Evidence, Line, get_final_outcome},
     verdict::Findings,
 };
-use crate::history::{DecryptedMessage, FetchEntry, Inbox, SendOutcome, digest_note};
+use crate::{
+    history::{Call, DecryptedMessage, FetchedRange, SendOutcome, digest_note},
+    phone::ReadRange,
+};
 
 /// What the history says was sent to one address.
 #[derive(Default)]
@@ -24,10 +27,18 @@ struct Recipient {
 
 pub fn check_inboxes(evidence: &Evidence, findings: &mut Findings) {
     let (recipients, unknown_recipient) = (index_recipients(evidence), Recipient::default());
+    let find_recipient =
+        |call: &Call| recipients.get(call.address.as_str()).unwrap_or(&unknown_recipient);
     let sampled = evidence.fetches.iter().filter(|line| line.entry.inbox.is_some());
     findings.check_lines(sampled, |fetch| {
-        let recipient = recipients.get(fetch.call.address.as_str()).unwrap_or(&unknown_recipient);
-        fetch.inbox.iter().try_for_each(|inbox| check_inbox(evidence, recipient, fetch, inbox))
+        let convert =
+            |&FetchedRange { log, cursor, end, .. }| ReadRange { log, start: cursor, end };
+        let ranges = Vec::from_iter(fetch.ranges.iter().map(convert));
+        let messages = fetch.inbox.as_ref().map_or(&[][..], |inbox| &inbox.messages);
+        check_inbox(evidence, find_recipient(&fetch.call), &ranges, messages)
+    });
+    findings.check_lines(&evidence.phones, |phone| {
+        check_inbox(evidence, find_recipient(&phone.call), &phone.ranges, &phone.messages)
     });
 }
 
@@ -58,11 +69,11 @@ fn index_recipients(evidence: &Evidence) -> HashMap<&str, Recipient> {
 fn check_inbox(
     evidence: &Evidence,
     recipient: &Recipient,
-    fetch: &FetchEntry,
-    inbox: &Inbox,
+    ranges: &[ReadRange],
+    messages: &[DecryptedMessage],
 ) -> Result<()> {
     let mut decrypted = HashMap::new();
-    for message in &inbox.messages {
+    for message in messages {
         let DecryptedMessage { log, position, .. } = *message;
         let is_new = decrypted.insert((log, position), message).is_none();
         ensure!(is_new, "the phone decrypted position {position} of {log:?} twice");
@@ -73,8 +84,8 @@ fn check_inbox(
     }
     // With short periods, the keys of a phone run out.
     let has_key = |period| recipient.key_periods.iter().all(|periods| periods.contains(&period));
-    for range in fetch.ranges.iter().filter(|range| has_key(range.log.period)) {
-        let positions = (range.log, range.cursor)..(range.log, range.end.max(range.cursor));
+    for range in ranges.iter().filter(|range| has_key(range.log.period)) {
+        let positions = (range.log, range.start)..(range.log, range.end.max(range.start));
         for (&(log, position), _) in recipient.messages.range(positions) {
             ensure!(
                 decrypted.contains_key(&(log, position)),

@@ -9,6 +9,7 @@ mod evidence;
 mod growth;
 mod inbox;
 mod logs;
+mod phones;
 mod reads;
 mod registration;
 mod servers;

@@ -8,6 +8,7 @@ use rayon::prelude::*;
 
 use super::{
     evidence::{Evidence, Line, parse_address},
+    phones::check_phone_reads,
     verdict::Findings,
 };
 use crate::history::{Encoded, FetchEntry, FetchOutcome, FetchedRange, digest_leaves};
@@ -32,6 +33,7 @@ pub fn check_reads(evidence: &Evidence) -> Findings {
     let answered =
         evidence.fetches.iter().filter(|line| line.entry.outcome != FetchOutcome::Failed);
     findings.check_lines(answered, |fetch| validator.check_fetch(fetch));
+    check_phone_reads(evidence, &mut findings);
 
     let mut nonces = HashSet::new();
     for line @ Line { entry, .. } in &evidence.fetches {

@@ -2,10 +2,10 @@
 
 use std::io::{self, BufWriter};
 
-use qcf::outcome::{CommandResult, Report};
-use qcf_protocol::constants::{MAX_SERVER_COUNT, MIN_SERVER_COUNT};
+use qcf::outcome::{CommandResult, OrBadInput, Report};
 
-use crate::generate::{Profile, generate_trace};
+use super::options::parse_server_count;
+use crate::generate::{Profile, Variant, generate_variant};
 
 /// A trace is built in memory; `ramp` at this scale has 20 million lines.
 const MAX_SCALE: f64 = 20.0;
@@ -19,13 +19,16 @@ pub struct Arguments {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The server count. Fault counts follow it: 13 of 40 becomes f of this many
-    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(MIN_SERVER_COUNT as i64..=MAX_SERVER_COUNT as i64))]
+    #[arg(long, default_value_t = 40, value_parser = parse_server_count())]
     servers: u16,
+    #[command(flatten)]
+    variant: Variant,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { profile, scale, seed, servers } = arguments;
-    let trace = generate_trace(profile, scale, seed, servers.into());
+    let Arguments { profile, scale, seed, servers, variant } = arguments;
+    variant.impairments.validate().or_bad_input()?;
+    let trace = generate_variant(profile, scale, seed, servers.into(), variant);
     match trace.write(BufWriter::new(io::stdout().lock())) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(Report::new(serde_json::json!({}), "")),

@@ -11,11 +11,11 @@ use serde_json::json;
 
 use super::{
     get_exit,
-    options::{DelayArguments, check_writable},
+    options::{RunArguments, check_writable},
     replay::get_trace_name,
 };
 use crate::{
-    replay::{HostOptions, Job, Outputs, files::copy_directory, plan::Plan, run_host},
+    replay::{Job, Outputs, files::copy_directory, plan::Plan, run_host},
     trace::Trace,
 };
 
@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIRECTORY")]
     histories: Option<PathBuf>,
     #[command(flatten)]
-    delays: DelayArguments,
+    run: RunArguments,
     /// Time 0 of the first trace in Unix seconds, if every host is ready by then [default: when
     /// they are]
     #[arg(long, value_name = "S")]
@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     }
     clear_outputs(&outputs).or_bad_input()?;
     let start_unix_ms = arguments.start_at.map(|start_s| u64::from(start_s) * 1000);
-    let options = HostOptions { name, delays: arguments.delays.into(), start_unix_ms };
+    let options = arguments.run.into_options(name, start_unix_ms);
     let reports = run_host(&arguments.directory, options, jobs)?;
 
     let (mut text, mut violations) = (String::new(), BTreeMap::new());

@@ -6,6 +6,7 @@ mod flood;
 mod generate;
 mod host;
 mod options;
+mod phone;
 mod prepare;
 mod replay;
 mod report;
@@ -35,6 +36,8 @@ enum Command {
     Replay(replay::Arguments),
     /// Check a history against each promise; exit with 1 on any violation
     Check(check::Arguments),
+    /// Time one reference phone on an idle cluster, for each given `qcf` executable
+    Phone(phone::Arguments),
     /// Measure what servers, relays and sources learn; exit with 1 on a leak
     Audit(audit::Arguments),
     /// Measure what proof of work costs honest senders and a flooder
@@ -70,6 +73,7 @@ impl Command {
             Self::Generate(arguments) => generate::run(arguments),
             Self::Replay(arguments) => replay::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::Phone(arguments) => phone::run(arguments),
             Self::Audit(arguments) => audit::run(arguments),
             Self::Flood(arguments) => flood::run(arguments),
             Self::Prepare(arguments) => prepare::run(arguments),

@@ -1,22 +1,28 @@
 //! The options that several commands share.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use clap::value_parser;
-use qcf::cluster::ClusterSpec;
-use qcf_protocol::constants::DEFAULT_PERIOD_MS;
+use clap::{builder::RangedI64ValueParser, value_parser};
+use qcf::cluster::{ClusterSpec, Program};
+use qcf_protocol::constants::{DEFAULT_PERIOD_MS, MAX_SERVER_COUNT, MIN_SERVER_COUNT};
 
-use crate::replay::plan::Delays;
+use crate::replay::{HostOptions, plan::Delays};
 
 #[derive(clap::Args)]
-pub struct DelayArguments {
+pub struct RunArguments {
     /// The round trip to add between any two servers, and between clients and servers
     #[arg(long, value_name = "MS", default_value_t = 0, value_parser = value_parser!(u64).range(..=5000))]
     rtt_ms: u64,
     /// The mean of the relays' deliberate delay in each direction
     #[arg(long, value_name = "MEAN", default_value_t = ClusterSpec::default().relay_delay_ms, value_parser = value_parser!(u64).range(..=5000))]
     relay_delay_ms: u64,
+    /// Have the servers of a new cluster write the backlog into their logs, without agreeing on it
+    #[arg(long)]
+    direct_backlog: bool,
+    /// The executable that reference phones run [default: the `qcf` within this one]
+    #[arg(long, value_name = "FILE", value_parser = parse_executable)]
+    qcf: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -26,9 +32,18 @@ pub struct PeriodArgument {
     period_s: Option<u32>,
 }
 
-impl From<DelayArguments> for Delays {
-    fn from(arguments: DelayArguments) -> Self {
-        Self { added_round_trip_ms: arguments.rtt_ms, relay_delay_ms: arguments.relay_delay_ms }
+impl RunArguments {
+    pub fn into_options(self, name: String, start_unix_ms: Option<u64>) -> HostOptions {
+        HostOptions {
+            name,
+            delays: Delays {
+                added_round_trip_ms: self.rtt_ms,
+                relay_delay_ms: self.relay_delay_ms,
+            },
+            start_unix_ms,
+            is_backlog_direct: self.direct_backlog,
+            phone_program: self.qcf.map(|path| Program::new(path, &[])),
+        }
     }
 }
 
@@ -36,6 +51,15 @@ impl PeriodArgument {
     pub fn get_period_ms(&self) -> u64 {
         self.period_s.map_or(DEFAULT_PERIOD_MS, |period_s| u64::from(period_s) * 1000)
     }
+}
+
+pub fn parse_server_count() -> RangedI64ValueParser<u16> {
+    value_parser!(u16).range(MIN_SERVER_COUNT as i64..=MAX_SERVER_COUNT as i64)
+}
+
+pub fn parse_executable(text: &str) -> Result<PathBuf, &'static str> {
+    let path = Path::new(".").join(text);
+    if path.is_file() { Ok(path) } else { Err("expected the path of an executable file") }
 }
 
 /// Creates the directory of an output file, and fails now if the file could not be written later.

@@ -13,11 +13,11 @@ use qcf::{
 
 use super::{
     get_exit,
-    options::{DelayArguments, PeriodArgument, check_writable},
+    options::{PeriodArgument, RunArguments, check_writable},
 };
 use crate::{
     replay::{
-        HostOptions, Job, Outputs,
+        Job, Outputs,
         plan::{Hosts, Plan},
         run_host,
     },
@@ -35,7 +35,7 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     #[command(flatten)]
-    delays: DelayArguments,
+    run: RunArguments,
     #[command(flatten)]
     period: PeriodArgument,
     /// Run on the cluster in the directory, with its backlog, instead of a new one
@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let plan = Plan::new(hosts, Ipv4Addr::LOCALHOST.into(), base_port, trace.header.users);
         plan.create_directory(directory, arguments.period.get_period_ms()).or_bad_input()?;
     }
-    let options = HostOptions { name, delays: arguments.delays.into(), start_unix_ms: None };
+    let options = arguments.run.into_options(name, None);
     let outputs = Outputs {
         name: get_trace_name(&arguments.trace),
         history_file: arguments.history,

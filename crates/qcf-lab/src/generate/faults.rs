@@ -12,6 +12,8 @@ use rand::{
 use crate::trace::{Action, Event, Fault, Mode, Operation, Role, Target};
 
 const STORM_FAULT_MS: u64 = 10_000;
+/// When no server of `outage-storm` runs.
+pub const OUTAGE_S: Range<u64> = 15..75;
 /// When all Byzantine servers of `hostile` switch to these modes, which they take in turn. Invalid
 /// blocks come first, while no penalty excludes their leaders. Forged certificates get a server
 /// disconnected, so they come with the restart, which forgets that, and at the end.
@@ -64,6 +66,16 @@ impl FaultSchedule {
         let servers = self.draw_servers(self.fault_limit - 1);
         self.push(STORM_FAULT_MS, Action::Kill, Target::Indexes(servers), None);
         self.push(STORM_FAULT_MS, Action::Kill, Target::Role(Role::Leader), None);
+        self.events
+    }
+
+    /// Kills all servers, restarts 28 after [`OUTAGE_S`], and then kills their leader.
+    pub fn build_outage_storm(mut self) -> Vec<Event> {
+        let (everyone, restart_ms) = ((0..self.server_count).collect(), OUTAGE_S.end * 1000);
+        self.push(OUTAGE_S.start * 1000, Action::Kill, Target::Indexes(everyone), None);
+        let servers = self.draw_servers(self.server_count - self.fault_limit + 1);
+        self.push(restart_ms, Action::Restart, Target::Indexes(servers), None);
+        self.push(restart_ms + STORM_FAULT_MS, Action::Kill, Target::Role(Role::Leader), None);
         self.events
     }
 

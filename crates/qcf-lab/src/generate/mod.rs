@@ -9,12 +9,13 @@ use qcf_protocol::constants::MAX_NOTE_SIZE;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
-    faults::FaultSchedule,
+    faults::{FaultSchedule, OUTAGE_S},
     recipients::{RecipientModel, format_user_address},
 };
 use crate::{
+    phone::Impairments,
     reference,
-    trace::{Event, Header, Operation, Ramp, Trace},
+    trace::{Event, Header, Operation, Ramp, ReferencePhones, Trace},
 };
 
 // The reference setting, at scale 1. Rates are per second.
@@ -27,7 +28,9 @@ const RECOVERY_S: u64 = 60;
 const PEAK_S: u64 = 120;
 const STORM_S: u64 = 60;
 const STORM_PHONE_COUNT: f64 = 300_000.0;
-const STORM_OFFLINE_S: u64 = 3_600;
+const REFERENCE_PHONE_COUNT: f64 = 1_000.0;
+/// Fetches and registrations stop this long before an outage, so that none of them has to fail.
+const OUTAGE_MARGIN_S: u64 = 5;
 const RAMP_STEP_S: u64 = 5;
 const RAMP_RATES: [f64; 12] = [5e2, 1e3, 2e3, 4e3, 6e3, 8e3, 10e3, 12e3, 14e3, 16e3, 18e3, 20e3];
 const RAMP_OVERLOAD_S: u64 = 10;
@@ -42,6 +45,8 @@ pub enum Profile {
     StormByzantine,
     /// The storm on servers that have just restarted with an empty page cache
     StormCold,
+    /// All servers are killed at the peak; 60 s later 28 restart, and the storm begins
+    OutageStorm,
     /// 500 sends, 200 fetches and 20 registrations a second for 120 s
     Peak,
     /// The peak while leaders and then 11 more servers fail
@@ -58,11 +63,41 @@ pub enum Profile {
     Hostile,
 }
 
+/// How a trace differs from the reference setting.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Variant {
+    /// List no reporter as a desk [default: the 300 busiest]
+    #[arg(long)]
+    no_desks: bool,
+    /// The length of the backlog, for which a storm's phones were offline [default: 1]
+    #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u64).range(1..=24))]
+    offline_hours: Option<u64>,
+    /// Multiplies the phones of a storm, and nothing else [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=6))]
+    phone_factor: Option<u8>,
+    #[command(flatten)]
+    pub impairments: Impairments,
+}
+
 /// Builds the trace of `profile`. `scale` multiplies users, rates and backlog.
-pub fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usize) -> Trace {
-    let mut generator = Generator::new(scale, seed, server_count);
+pub fn generate_variant(
+    profile: Profile,
+    scale: f64,
+    seed: u64,
+    server_count: usize,
+    variant: Variant,
+) -> Trace {
+    let mut generator = Generator::new(scale, seed, server_count, variant);
     match profile {
-        Profile::Storm | Profile::StormByzantine | Profile::StormCold => generator.add_storm(),
+        Profile::Storm | Profile::StormByzantine | Profile::StormCold => {
+            generator.add_storm(0, |quantile| quantile)
+        }
+        Profile::OutageStorm => {
+            generator.add_peak(OUTAGE_S.start - OUTAGE_MARGIN_S);
+            generator.add_sends(OUTAGE_S.start - OUTAGE_MARGIN_S..OUTAGE_S.end, SEND_RATE);
+            // The rate falls linearly from twice its mean to zero.
+            generator.add_storm(OUTAGE_S.end, |quantile| 1.0 - (1.0 - quantile).sqrt());
+        }
         Profile::Peak | Profile::LeaderCrash | Profile::Chaos | Profile::Hostile => {
             generator.add_peak(PEAK_S)
         }
@@ -86,6 +121,7 @@ pub fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usi
         Profile::Recovery => schedule.build_recovery(),
         Profile::Storm | Profile::StormCold => schedule.build_storm(),
         Profile::StormByzantine => schedule.build_byzantine_storm(),
+        Profile::OutageStorm => schedule.build_outage_storm(),
         Profile::LeaderCrash => schedule.build_leader_crash(),
         Profile::Chaos => schedule.build_chaos(PEAK_S * 1000),
         Profile::Peak | Profile::Ramp => Vec::new(),
@@ -98,40 +134,57 @@ pub fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usi
 struct Generator {
     rng: StdRng,
     scale: f64,
+    variant: Variant,
     recipients: RecipientModel,
+    registration_count: u64,
     trace: Trace,
 }
 
 impl Generator {
-    fn new(scale: f64, seed: u64, nodes: usize) -> Self {
+    fn new(scale: f64, seed: u64, nodes: usize, variant: Variant) -> Self {
         let users = (reference::USER_COUNT as f64 * scale).round().max(1.0) as u64;
         let reporters = (reference::REPORTER_COUNT as f64 * scale).round().max(1.0) as u64;
-        let header = Header { nodes, users, seed, reporters: Some(reporters), ..Header::default() };
+        let desk_count = if variant.no_desks { 0 } else { reference::DESK_COUNT };
+        let desks = (0..(desk_count as f64 * scale) as u64).map(format_user_address).collect();
+        let header =
+            Header { nodes, users, seed, desks, reporters: Some(reporters), ..Header::default() };
         Self {
             rng: StdRng::seed_from_u64(seed),
             scale,
+            variant,
             recipients: RecipientModel::new(users, reporters),
+            registration_count: 0,
             trace: Trace { header, events: Vec::new() },
         }
     }
 
     fn add_backlog(&mut self) {
         let header = &mut self.trace.header;
-        header.history_s = STORM_OFFLINE_S;
+        header.history_s = self.variant.offline_hours.unwrap_or(1) * 3600;
         header.history_rate = SEND_RATE * self.scale;
         header.history_skewed = true;
     }
 
-    fn add_storm(&mut self) {
+    /// `get_fraction` maps a quantile of the phones to the fraction of the storm that has passed
+    /// when it reconnects.
+    fn add_storm(&mut self, start_s: u64, get_fraction: fn(f64) -> f64) {
         self.add_backlog();
-        let user_count = self.trace.header.users as usize;
-        let phone_count = (STORM_PHONE_COUNT * self.scale).round() as usize;
+        let (header, impairments) = (&mut self.trace.header, self.variant.impairments);
+        let count = (REFERENCE_PHONE_COUNT * self.scale).ceil() as usize;
+        header.reference_phones = Some(ReferencePhones { count, impairments });
+        // The desks are the first users, and have no phones.
+        let (desk_count, offline_s) = (header.desks.len(), header.history_s);
+        let user_count = header.users as usize - desk_count;
+        let factor = f64::from(self.variant.phone_factor.unwrap_or(1));
+        let phone_count = (STORM_PHONE_COUNT * self.scale * factor).round() as usize;
         for user in rand::seq::index::sample(&mut self.rng, user_count, phone_count) {
-            let address = format_user_address(user as u64);
-            self.push(0..STORM_S, Operation::Fetch { address, offline_s: STORM_OFFLINE_S });
+            let address = format_user_address((desk_count + user) as u64);
+            let at_s = start_s as f64 + STORM_S as f64 * get_fraction(self.rng.random());
+            let operation = Operation::Fetch { address, offline_s };
+            self.trace.events.push(Event { at_ms: (at_s * 1e3) as u64, operation });
         }
-        self.add_sends(0..STORM_S, SEND_RATE);
-        self.add_registrations(0..STORM_S, REGISTRATION_RATE);
+        self.add_sends(start_s..start_s + STORM_S, SEND_RATE);
+        self.add_registrations(start_s..start_s + STORM_S, REGISTRATION_RATE);
     }
 
     fn add_peak(&mut self, duration_s: u64) {
@@ -169,8 +222,9 @@ impl Generator {
     }
 
     fn add_registrations(&mut self, window_s: Range<u64>, rate: f64) {
-        for index in 0..self.count_arrivals(window_s.clone(), rate) {
-            let address = format_user_address(self.trace.header.users + index);
+        for _ in 0..self.count_arrivals(window_s.clone(), rate) {
+            let address = format_user_address(self.trace.header.users + self.registration_count);
+            self.registration_count += 1;
             self.push(window_s.clone(), Operation::Register { address });
         }
     }
@@ -194,6 +248,10 @@ mod tests {
 
     use super::*;
     use crate::trace::{Action, Mode, Target};
+
+    fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usize) -> Trace {
+        generate_variant(profile, scale, seed, server_count, Variant::default())
+    }
 
     fn count_events(trace: &Trace, predicate: impl Fn(&Operation) -> bool) -> usize {
         trace.events.iter().filter(|event| predicate(&event.operation)).count()
@@ -234,6 +292,30 @@ mod tests {
     }
 
     #[test]
+    fn outage_storm_restarts_28_servers_when_its_phones_begin_to_reconnect() {
+        let trace = generate_trace(Profile::OutageStorm, 0.1, 1, 40);
+        assert_eq!(trace.header, generate_trace(Profile::Storm, 0.1, 1, 40).header);
+        assert_eq!(
+            (trace.header.desks.len(), trace.header.reference_phones.unwrap().count),
+            (30, 100)
+        );
+        let describe_fault = |(at_ms, fault): (u64, crate::trace::Fault)| match fault.nodes {
+            Some(Target::Indexes(indexes)) => (at_ms, fault.action, indexes.len()),
+            _ => (at_ms, fault.action, 1),
+        };
+        assert_eq!(
+            Vec::from_iter(trace.list_faults().into_iter().map(describe_fault)),
+            [(15_000, Action::Kill, 40), (75_000, Action::Restart, 28), (85_000, Action::Kill, 1)]
+        );
+        let count_fetches = |times_ms: Range<u64>| {
+            let events = trace.events.iter().filter(|event| times_ms.contains(&event.at_ms));
+            events.filter(|event| matches!(event.operation, Operation::Fetch { .. })).count()
+        };
+        assert_eq!([10_000..75_000, 75_000..135_000].map(count_fetches), [0, 30_000]);
+        assert!((22_000..23_000).contains(&count_fetches(75_000..105_000)));
+    }
+
+    #[test]
     fn cold_storm_differs_from_the_storm_only_in_its_start() {
         let mut expected = generate_trace(Profile::Storm, 0.01, 1, 40);
         expected.header.cold_start = true;
@@ -258,7 +340,8 @@ mod tests {
     #[test]
     fn recovery_wipes_one_server_that_holds_the_storm_backlog() {
         let trace = generate_trace(Profile::Recovery, 0.1, 1, 40);
-        assert_eq!(trace.header, generate_trace(Profile::Storm, 0.1, 1, 40).header);
+        let storm_header = generate_trace(Profile::Storm, 0.1, 1, 40).header;
+        assert_eq!(trace.header, Header { reference_phones: None, ..storm_header });
         assert_eq!(count_events(&trace, |op| matches!(op, Operation::Fetch { .. })), 1_200);
         let faults = trace.list_faults();
         let actions = Vec::from_iter(faults.iter().map(|(_, fault)| fault.action));

@@ -24,8 +24,9 @@ use serde::{Deserialize, Serialize};
 pub use self::{encoded::Encoded, operations::*, servers::*, votes::*, writer::HistoryWriter};
 use crate::trace;
 
-/// Version 2 adds the `votes` and `invalid_block` lines, and the samples' `disk_bytes`.
-pub const HISTORY_VERSION: u32 = 2;
+/// Version 2 adds the `votes` and `invalid_block` lines, and the samples' `disk_bytes`. Version 3
+/// adds the `phone` lines.
+pub const HISTORY_VERSION: u32 = 3;
 /// In lines.
 const PARSE_BATCH_SIZE: usize = 8192;
 
@@ -42,6 +43,7 @@ pub enum Entry {
     Checkpoint { id: CheckpointId, checkpoint: Checkpoint },
     Send(SendEntry),
     Fetch(FetchEntry),
+    Phone(PhoneEntry),
     Register(RegisterEntry),
     Shard(ShardEntry),
     Fault(FaultEntry),

@@ -7,6 +7,7 @@ use qcf_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Encoded};
+use crate::phone::ReadRange;
 
 /// What every operation has. Times are microseconds from time 0 on the shard's clock. All
 /// operations on one mailbox run on one shard, so their times compare exactly.
@@ -103,6 +104,16 @@ pub struct FetchEntry {
     /// Present for a sampled phone, also when the fetch failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inbox: Option<Inbox>,
+}
+
+/// What `qcf fetch` printed on a reference phone. `call` spans the life of the process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PhoneEntry {
+    #[serde(flatten)]
+    pub call: Call,
+    pub outcome: FetchOutcome,
+    pub ranges: Vec<ReadRange>,
+    pub messages: Vec<DecryptedMessage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,12 @@ impl Clock {
     }
 
     pub fn get_time_us(&self) -> i64 {
-        self.created_us + self.created.elapsed().as_micros() as i64
+        self.convert_instant(std::time::Instant::now())
+    }
+
+    /// `instant` is not before the creation of this clock.
+    pub fn convert_instant(&self, instant: std::time::Instant) -> i64 {
+        self.created_us + (instant - self.created.into_std()).as_micros() as i64
     }
 
     pub async fn sleep_until_us(&self, time_us: i64) {

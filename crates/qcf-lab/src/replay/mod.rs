@@ -28,17 +28,18 @@ use qcf::{
     cluster::{Cleanup, Cluster, Guard, Process, Program},
     progress::Progress,
 };
+use qcf_ceremony::{Document, Founding};
 use qcf_crypto::hash::hash_parts;
-use qcf_protocol::{Digest, Network};
+use qcf_protocol::{Address, Digest, Network};
 use tokio::{net::TcpListener, runtime::Runtime, sync::OnceCell, task::JoinSet};
 
-pub use self::results::Outputs;
 use self::{
     exchange::{Exchange, Session, Topic, serve_exchange},
     mail::MailSink,
     plan::{Delays, Plan, WORK_DIRECTORY},
     results::ResultWriter,
 };
+pub use self::{results::Outputs, shard::backlog::generate_initial_logs};
 use crate::{report::Report, trace::Trace};
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,6 +56,10 @@ pub struct HostOptions {
     pub delays: Delays,
     /// The earliest time 0 of the first trace.
     pub start_unix_ms: Option<u64>,
+    /// Whether the servers of a new network write the cover of the first trace's backlog themselves.
+    pub is_backlog_direct: bool,
+    /// The `qcf` of the reference phones. `None` selects the one in this executable.
+    pub phone_program: Option<Program>,
 }
 
 /// What the roles on one host share.
@@ -101,6 +106,9 @@ pub fn run_host(directory: &Path, options: HostOptions, jobs: Vec<Job>) -> Resul
         network: OnceCell::new(),
         results: ResultWriter::default(),
     });
+
+    host.check_direct_backlog()?;
+    host.configure_desks()?;
 
     // The load has its own threads, so that it cannot delay a fault.
     let control_runtime =
@@ -218,7 +226,46 @@ impl Host {
     fn compute_input_digest(&self) -> Digest {
         let describe_job = |job: &Job| (job.trace.header.clone(), job.trace.events.len());
         let jobs = Vec::from_iter(self.jobs.iter().map(describe_job));
-        hash_parts(&[format!("{:?}", (self.plan.id, self.options.delays, jobs)).as_bytes()])
+        let inputs = (self.plan.id, self.options.delays, self.options.is_backlog_direct, jobs);
+        hash_parts(&[format!("{inputs:?}").as_bytes()])
+    }
+
+    /// Fails if the backlog that would be preloaded cannot be in the logs before block 1.
+    fn check_direct_backlog(&self) -> Result<()> {
+        let has_backlog = |job: &Job| job.trace.header.count_backlog_records() > 0;
+        let is_possible = !self.cluster.get_layout().get_network_file().exists()
+            && !self.has_short_periods()
+            && self.jobs.iter().position(has_backlog).is_none_or(|index| index == 0);
+        ensure!(
+            is_possible || !self.options.is_backlog_direct,
+            "--direct-backlog needs a new cluster with the default period, and the backlog in its first trace"
+        );
+        Ok(())
+    }
+
+    fn has_short_periods(&self) -> bool {
+        self.cluster.get_spec().period_ms < qcf_protocol::constants::DEFAULT_PERIOD_MS
+    }
+
+    /// Lists the first trace's desks in the founding of a new network, and fails unless every trace
+    /// has the network's desks.
+    fn configure_desks(&self) -> Result<()> {
+        let layout = self.cluster.get_layout();
+        let mut founding = Founding::load(&layout.get_founding_file())?;
+        let mut is_founded = layout.get_network_file().exists();
+        for Job { trace, outputs } in &self.jobs {
+            let desks = trace.header.desks.iter().map(|text| Address::parse(text));
+            let desks = desks.collect::<Result<_, _>>()?;
+            let listed = &mut founding.parameters.layouts[0].desks;
+            if *listed != desks {
+                let (name, count) = (&outputs.name, listed.len());
+                ensure!(!is_founded, "the desks of {name} differ from the {count} of the cluster");
+                *listed = desks;
+                founding.save(&layout.get_founding_file())?;
+            }
+            is_founded = true;
+        }
+        Ok(())
     }
 
     /// Returns the jobs that are not done, each with its part of the exchange. Jobs are done

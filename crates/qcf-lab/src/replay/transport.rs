@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use qcf_client::{
     core::{Core, Timing},
-    transport::{OperationContext, RelayTransport, Transport, TransportError, TransportResponse},
+    transport::{
+        OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
+    },
 };
 use qcf_protocol::{Descriptor, EpochRange, Network, Request};
 
@@ -49,22 +51,22 @@ impl Transport for DelayedTransport {
 }
 
 impl Host {
-    /// Returns the core that the simulated phones of a shard share, and its transport.
+    /// Returns the core that the senders and registrations of a shard share, and its transport.
     pub(super) fn create_phone_core(
         &self,
         network: &Network,
         is_work_free: bool,
     ) -> (Core, Arc<WorkTap>) {
-        let inner = create_relay_transport(network);
-        let transport: Arc<dyn Transport> = match self.options.delays.added_round_trip_ms {
-            0 => Arc::new(inner),
-            ms => {
-                Arc::new(DelayedTransport { inner, one_way_delay: Duration::from_millis(ms) / 2 })
-            }
-        };
+        let transport = self.add_delay(create_relay_transport(network));
         let solve_time = if is_work_free { DEFAULT_SOLVE_TIME } else { Duration::ZERO };
         let tap = Arc::new(WorkTap::with_solve_time(transport, solve_time));
         (Core::new(network.clone(), tap.clone(), self.get_timing()), tap)
+    }
+
+    /// Returns the core of the simulated phones. Each fetch opens a connection of its own.
+    pub(super) fn create_fetch_core(&self, network: &Network) -> Core {
+        let transport = RelayTransport::new(network.get_relays(), Pooling::PerOperation);
+        Core::new(network.clone(), self.add_delay(transport), self.get_timing())
     }
 
     /// Returns a core for the lab's own calls, which has no added delay and hedges late.
@@ -72,6 +74,13 @@ impl Host {
         let timing = self.get_timing();
         let timing = Timing { hedge_width: 1, round_trip: timing.round_trip * 4, ..timing };
         Core::new(network.clone(), Arc::new(create_relay_transport(network)), timing)
+    }
+
+    fn add_delay(&self, inner: RelayTransport) -> Arc<dyn Transport> {
+        match Duration::from_millis(self.options.delays.added_round_trip_ms) / 2 {
+            Duration::ZERO => Arc::new(inner),
+            one_way_delay => Arc::new(DelayedTransport { inner, one_way_delay }),
+        }
     }
 
     fn get_timing(&self) -> Timing {

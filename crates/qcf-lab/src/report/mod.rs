@@ -23,8 +23,9 @@ use self::{
 use crate::{
     check::{Timeline, Verdict, Verdicts, check_entries},
     history::{
-        Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, ProcessKind,
-        Run, SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry, read_history,
+        Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, PhoneEntry,
+        ProcessKind, Run, SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry,
+        read_history,
     },
     statistics::{compute_ratio, get_percentile},
     trace::{Action, Header},
@@ -47,6 +48,8 @@ pub struct Report {
     pub latency: ByOperation<Summary>,
     /// The records after a fetch's cursor.
     pub fetch_records: Percentiles,
+    /// The records that a reference phone read.
+    pub phone_records: Percentiles,
     pub fetch_bytes: Percentiles,
     /// The bytes that a fetch received beyond 1.1 times its new records.
     pub fetch_excess_bytes: Percentiles,
@@ -75,6 +78,7 @@ pub struct ByOperation<T> {
     pub submit: T,
     pub fetch: T,
     pub inbox: T,
+    pub phone: T,
     pub register: T,
 }
 
@@ -137,6 +141,7 @@ struct Accumulator {
     send_calls: Vec<i64>,
     fetch_calls: Vec<i64>,
     fetch_records: Vec<i64>,
+    phone_records: Vec<i64>,
     fetch_bytes: Vec<i64>,
     fetch_excess_bytes: Vec<i64>,
     outcomes: Outcomes,
@@ -167,6 +172,7 @@ impl<T> ByOperation<T> {
             submit: convert(&self.submit),
             fetch: convert(&self.fetch),
             inbox: convert(&self.inbox),
+            phone: convert(&self.phone),
             register: convert(&self.register),
         }
     }
@@ -177,6 +183,7 @@ impl Accumulator {
         match entry {
             Entry::Send(send) if !send.call.is_setup => self.add_send(send),
             Entry::Fetch(fetch) if !fetch.call.is_setup => self.add_fetch(fetch),
+            Entry::Phone(phone) => self.add_phone(phone),
             Entry::Register(register) if !register.call.is_setup => {
                 let span = self.add_call(&register.call, register.credential.is_some());
                 self.spans.register.push(span);
@@ -241,6 +248,17 @@ impl Accumulator {
         }
     }
 
+    fn add_phone(&mut self, phone: &PhoneEntry) {
+        let span = self.add_call(&phone.call, phone.outcome == FetchOutcome::Fresh);
+        self.spans.phone.push(span);
+        self.outcomes.stale_fetches += usize::from(phone.outcome == FetchOutcome::Stale);
+        self.outcomes.decrypted_messages += phone.messages.len();
+        if span.is_success {
+            let counts = phone.ranges.iter().map(|range| range.end.saturating_sub(range.start));
+            self.phone_records.push(counts.sum::<u64>() as i64);
+        }
+    }
+
     fn finish(mut self, run: Run, verdicts: Verdicts) -> Result<Report> {
         let network = Network::parse(&run.network).context("the history's network file")?;
         let parameters = &network.get_config().parameters;
@@ -281,6 +299,7 @@ impl Accumulator {
             servers: self.summarize_processes(ProcessKind::Server),
             relays: self.summarize_processes(ProcessKind::Relay),
             fetch_records: compute_percentiles(self.fetch_records),
+            phone_records: compute_percentiles(self.phone_records),
             fetch_bytes: compute_percentiles(self.fetch_bytes),
             fetch_excess_bytes: compute_percentiles(self.fetch_excess_bytes),
             send_calls: compute_percentiles(self.send_calls),

@@ -23,13 +23,14 @@ impl Report {
         parts.join("; ")
     }
 
-    fn list_latencies(&self) -> [(&str, &Summary); 5] {
+    fn list_latencies(&self) -> [(&str, &Summary); 6] {
         let latency = &self.latency;
         [
             ("send", &latency.send),
             ("submit", &latency.submit),
             ("fetch", &latency.fetch),
             ("inbox", &latency.inbox),
+            ("phone", &latency.phone),
             ("register", &latency.register),
         ]
     }

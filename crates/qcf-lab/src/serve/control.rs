@@ -51,6 +51,8 @@ pub type DumpResult = Result<u64, String>;
 #[derive(Clone)]
 pub struct ControlFiles {
     pub settings: PathBuf,
+    /// The trace whose backlog the server writes at its first start, when it removes this file.
+    pub backlog_trace: PathBuf,
     pub lie_counts: PathBuf,
     /// One `CommitEntry` a line.
     pub commits: PathBuf,
@@ -80,6 +82,7 @@ impl ControlFiles {
         let get_path = |name| server_directory.join(format!("lab-{name}"));
         Self {
             settings: get_path("settings.json"),
+            backlog_trace: get_path("backlog-trace.jsonl"),
             lie_counts: get_path("lies.json"),
             commits: get_path("commits.jsonl"),
             votes: get_path("votes.jsonl"),

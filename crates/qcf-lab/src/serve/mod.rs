@@ -10,8 +10,8 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use qcf_consensus::{Inbound, PeerSender};
-use qcf_protocol::Submission;
-use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
+use qcf_protocol::{Network, Submission};
+use qcf_server::{Handler, Hooks, InitialLogs, Ledger, ReplicaHandle};
 
 pub use self::commits::get_leader_schedule;
 use self::{
@@ -19,7 +19,7 @@ use self::{
     control::{Control, ControlFiles, DumpRequest, DumpResult, read_json, write_json},
     link::SimulatedLinks,
 };
-use crate::byzantine::ByzantineHooks;
+use crate::{byzantine::ByzantineHooks, replay::generate_initial_logs, trace::Trace};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// With short periods, a log can be deleted while it is being read.
@@ -40,6 +40,16 @@ impl LabHooks {
 }
 
 impl Hooks for LabHooks {
+    fn take_initial_logs(&self, network: &Network) -> Result<Option<InitialLogs>> {
+        if !self.files.backlog_trace.exists() {
+            return Ok(None);
+        }
+        let trace = Trace::load(&self.files.backlog_trace)?;
+        // A wiped server must copy the backlog from its peers.
+        std::fs::remove_file(&self.files.backlog_trace)?;
+        generate_initial_logs(&trace, network).map(Some)
+    }
+
     fn wrap_peer_sender(&self, peer_sender: Arc<dyn PeerSender>) -> Arc<dyn PeerSender> {
         self.byzantine
             .wrap_peer_sender(Arc::new(SimulatedLinks::new(peer_sender, self.control.clone())))

@@ -1,5 +1,8 @@
 use qcf::cluster::{Layout, count_running};
-use qcf_lab::history::{Entry, FetchOutcome, SendOutcome};
+use qcf_lab::{
+    history::{Entry, FetchOutcome, SendOutcome},
+    phone::Phone,
+};
 use serde_json::json;
 
 use crate::harness::*;
@@ -56,6 +59,42 @@ fn sampled_phones_decrypt_the_backlog_while_every_action_is_applied() {
 }
 
 #[test]
+fn reference_phones_read_a_direct_backlog_over_their_link() {
+    let lab = Lab::create();
+    let mut events: Vec<_> = (1..=4).map(|user| create_fetch(0, user, 100)).collect();
+    events.push(create_send(0, 0));
+    // Of the 750 records, about 150 go to the desks, and 75 to each phone.
+    let desks = ["User0@Example.org", "user5@example.org"];
+    let header = json!({"nodes": 4, "users": 10, "history_s": 100, "history_rate": 7.5,
+        "desks": desks, "reference_phones": {"count": 2, "proxy_rtt_ms": 200}});
+    lab.write_trace("phones", header, events);
+    let replayed = lab.replay("phones", "--direct-backlog");
+
+    // Without root, the replay simulates every phone.
+    let phone_count = Phone::create(Default::default()).map_or(0, |_| 2);
+    expect_no_failure(
+        &replayed,
+        &[("phone", phone_count), ("fetch", 4 - phone_count), ("inbox", 2)],
+    );
+    expect_holds(&replayed, &["P1", "P2", "P5"]);
+    let report = &replayed.report;
+    assert!(report["generator"]["preloaded_record_count"].as_u64() < Some(375), "{report}");
+    for entry in &replayed.entries {
+        match entry {
+            Entry::Phone(phone) => {
+                assert!(phone.ranges[0].end > 550 && phone.messages.len() > 50, "{phone:?}");
+                // Three round trips of 300 ms, and 180 kB at 5 Mbit/s.
+                assert!(phone.call.end_us - phone.call.start_us > 1_180_000, "{:?}", phone.call);
+            }
+            Entry::Send(send) if !send.call.is_setup => {
+                assert_eq!(send.receipt.as_ref().unwrap().log.mailbox, 1);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
 fn partition_without_a_quorum_refuses_sends_and_labels_fetches_stale() {
     let lab = Lab::create();
     let events = vec![
@@ -89,6 +128,8 @@ fn bad_input_exits_with_2_and_names_the_cause() {
     lab.write_trace("good", json!({"nodes": 4, "users": 1}), Vec::new());
     for (arguments, cause) in [
         ("generate peak --scale 0", "above 0"),
+        ("generate storm --loss-percent 101", "loss_percent 101"),
+        ("phone absent", "executable file"),
         ("replay bad.jsonl --dir d --history h --report r", "line 2"),
         ("replay absent.jsonl --dir d --history h --report r", "absent.jsonl"),
         ("replay good.jsonl --dir d --history good.jsonl/h --report r", "cannot write"),

@@ -5,6 +5,7 @@
 
 mod allowance;
 mod executor;
+mod initial;
 mod record_index;
 mod summary;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::sync::Arc;
 pub use allowance::Allowance;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use executor::{Executed, Executor, Invalid, execute_block};
+pub use initial::InitialLogs;
 use qcf_consensus::leaders::Penalties;
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{

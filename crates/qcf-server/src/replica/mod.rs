@@ -101,7 +101,10 @@ use self::{
     transfer::{StateTransfer, Transferred},
     voter::{Voter, WorkCheckResult},
 };
-use crate::hooks::{Hooks, NoHooks};
+use crate::{
+    hooks::{Hooks, NoHooks},
+    ledger::{Ledger, RecordIndex},
+};
 
 const COMMAND_QUEUE_CAPACITY: usize = 4096;
 /// The checkpoints that may wait for the disk. Beyond them the replica falls behind instead.
@@ -228,6 +231,15 @@ impl<E: Runtime> Replica<E> {
             Disk::open(&data_directory, network).with_context(|| {
                 format!("cannot open data_directory {}", data_directory.display())
             })?;
+        let initial_logs = (ledger.height == 0).then(|| hooks.take_initial_logs(&network));
+        let (ledger, index) = match initial_logs.transpose()?.flatten() {
+            Some(logs) => {
+                let initial = Ledger::write_initial_logs(&network, &disk.store, logs)?;
+                let index = RecordIndex::collect(&network, &disk.store, &ledger, &initial)?;
+                (initial, index)
+            }
+            None => (ledger, index),
+        };
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
         let (storage_errors, mut error_receiver) = mpsc::channel(1);
         let (commits, commit_receiver) = mpsc::channel(COMMIT_QUEUE_CAPACITY);

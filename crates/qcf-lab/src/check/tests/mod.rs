@@ -2,6 +2,7 @@
 
 mod fixture;
 mod growth;
+mod phones;
 mod stalls;
 mod votes;
 

@@ -1,4 +1,4 @@
-//! A phone that reconnects: it verifies its pages and, if it is sampled, trial-decrypts them.
+//! A simulated phone that reconnects: it verifies its pages and, if it is sampled, trial-decrypts them.
 
 use std::{
     collections::BTreeMap,
@@ -49,7 +49,7 @@ impl Shard {
             tokio::task::spawn_blocking(move || shard.decrypt_pages(&credential, &cursors, pages))
         });
 
-        let operation = self.core.start_operation();
+        let operation = self.fetch_core.start_operation();
         let mut deliveries = Deliveries::new();
         let has_decryption = decryption.is_some();
         let receive_page = |event| {

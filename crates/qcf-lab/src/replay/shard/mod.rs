@@ -1,8 +1,10 @@
 //! The role that plays the sources and phones of every mailbox whose index is its own modulo the
 //! shard count.
 
+pub(super) mod backlog;
 mod cover;
 mod fetch;
+mod phone;
 mod positions;
 mod preload;
 mod ramp;
@@ -32,10 +34,11 @@ use tokio::task::JoinSet;
 
 use self::{
     cover::CoverPool,
+    phone::{ReferencePhone, prepare_phones},
     positions::Positions,
     preload::Preloader,
     ramp::RampGovernor,
-    workload::{Task, TaskKind, Workload},
+    workload::{BacklogRecord, Task, TaskKind, Workload},
 };
 use super::{
     Host, Job,
@@ -53,6 +56,7 @@ const RESOLUTION_CONCURRENCY: usize = 512;
 struct Shard {
     index: usize,
     core: Core,
+    fetch_core: Core,
     clock: Clock,
     exchange: Exchange,
     writer: Arc<HistoryWriter>,
@@ -95,8 +99,12 @@ async fn run_job(
 
     let preloader = Preloader::start(host, network, index, &exchange, &writer, &cover).await?;
     let credentials = preloader.register_phones(&workload.sampled_phones).await?;
+    let phone_credentials = preloader.register_phones(&workload.reference_phones).await?;
     let needs_preload: bool = exchange.wait_for(Topic::Open).await?;
-    let backlog = if needs_preload { workload.backlog.as_slice() } else { &[] };
+    let is_unsaved = |record: &&BacklogRecord| {
+        needs_preload && (record.recipient.is_some() || !host.options.is_backlog_direct)
+    };
+    let backlog = &Vec::from_iter(workload.backlog.iter().filter(is_unsaved).cloned());
     let preload_start = Instant::now();
     preloader.save_backlog(backlog).await?;
     let preload_ms = preload_start.elapsed().as_millis() as u64;
@@ -106,6 +114,10 @@ async fn run_job(
     // Each epoch that the phones do not know costs a round trip, and the warm-up is short.
     let current_network = preloader.get_network();
     drop(preloader);
+    let impairments = header.reference_phones.unwrap_or_default().impairments;
+    let reference_phones = tokio::task::block_in_place(|| {
+        prepare_phones(host, &current_network, &phone_credentials, impairments)
+    })?;
     exchange.publish(Topic::Ready(index), &()).await?;
 
     let sends = workload.tasks.iter().filter(|task| matches!(task.kind, TaskKind::Send { .. }));
@@ -116,6 +128,7 @@ async fn run_job(
         index,
         ramp: header.ramp.map(create_governor).map(|governor| (governor, cover)),
         core,
+        fetch_core: host.create_fetch_core(&current_network),
         clock: Clock::new(exchange.wait_for(Topic::Start).await?),
         exchange: exchange.clone(),
         writer,
@@ -125,7 +138,7 @@ async fn run_job(
     shard.warm_up().await;
     let read_cpu_ms = || read_usage(std::process::id() as i32).map_or(0, |(cpu_ms, _)| cpu_ms);
     let start_cpu_ms = read_cpu_ms();
-    shard.dispatch_tasks(workload.tasks, credentials).await?;
+    shard.dispatch_tasks(workload.tasks, credentials, reference_phones).await?;
     shard.writer.write_entry(&Entry::Shard(ShardEntry {
         shard: index,
         initial_lengths,
@@ -154,9 +167,11 @@ async fn run_job(
 impl Shard {
     /// Opens the shared connections and learns the current epoch, until time 0.
     async fn warm_up(&self) {
-        let get_checkpoint = |_| async { self.core.start_operation().get_fresh_checkpoint().await };
+        let get_checkpoint =
+            |operation: Operation| async move { operation.get_fresh_checkpoint().await };
         let server_count = self.core.get_network().get_config().roster.members.len();
-        let calls = futures::future::join_all((0..2 * server_count).map(get_checkpoint));
+        let cores = std::iter::repeat_n(&self.core, 2 * server_count).chain([&self.fetch_core]);
+        let calls = futures::future::join_all(cores.map(Core::start_operation).map(get_checkpoint));
         self.clock.sleep_until_us(-1_500_000).await;
         tokio::select! {
             _ = calls => self.clock.sleep_until_us(0).await,
@@ -169,13 +184,14 @@ impl Shard {
         self: &Arc<Self>,
         tasks: Vec<Task>,
         credentials: Vec<Credential>,
+        mut reference_phones: HashMap<Address, ReferencePhone>,
     ) -> Result<()> {
         let wrap = |credential: Credential| {
             (credential.address.clone(), ready(Some(Arc::new(credential))).boxed().shared())
         };
         let mut phones: HashMap<Address, PendingCredential> =
             credentials.into_iter().map(wrap).collect();
-        let mut running = JoinSet::new();
+        let (mut running, mut running_phones) = (JoinSet::new(), JoinSet::new());
         for task in tasks {
             self.clock.sleep_until_us(task.at_us).await;
             match task.kind {
@@ -184,6 +200,11 @@ impl Shard {
                     for _ in 0..ramp.map_or(1, |(governor, _)| governor.count_repeats(task.at_us)) {
                         running.spawn(self.clone().run_send(task.clone(), body_size));
                     }
+                }
+                TaskKind::Fetch { .. }
+                    if let Some(phone) = reference_phones.remove(&task.address) =>
+                {
+                    running_phones.spawn(self.clone().run_phone(task, phone));
                 }
                 TaskKind::Fetch { since_us } => {
                     let credential = phones.get(&task.address).cloned();
@@ -203,7 +224,7 @@ impl Shard {
         while let Some(result) = running.join_next().await {
             result?;
         }
-        Ok(())
+        running_phones.join_all().await.into_iter().collect()
     }
 
     fn start_call(&self, task: &Task) -> Call {

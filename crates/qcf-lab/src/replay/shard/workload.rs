@@ -1,5 +1,5 @@
 //! One shard's part of a trace: the operations and backlog of its mailboxes, and its sampled
-//! phones.
+//! and reference phones.
 
 use std::collections::{HashMap, HashSet};
 
@@ -18,8 +18,8 @@ const SAMPLE_INTERVAL: usize = 300;
 /// A trace with this many phones or fewer samples all of them.
 const MIN_SAMPLE_SIZE: usize = 32;
 /// Backlog records are encrypted for the addresses in this lowest fraction of ranks at least, which
-/// covers the sampled phones of the large traces that may follow on the same cluster.
-const MIN_ENCRYPTED_RANK: u64 = u64::MAX / 200;
+/// covers the decrypting phones of the large traces that may follow on the same cluster.
+const MIN_ENCRYPTED_RANK: u64 = u64::MAX / 140;
 
 pub struct Workload {
     pub tasks: Vec<Task>,
@@ -30,6 +30,7 @@ pub struct Workload {
     pub share: f64,
     /// The sampled phones that count as registered before time 0.
     pub sampled_phones: Vec<Address>,
+    pub reference_phones: Vec<Address>,
 }
 
 #[derive(Clone)]
@@ -102,16 +103,20 @@ impl Workload {
         let phone_count = phones.values().filter(|(mailbox, _)| mailbox.is_some()).count();
         let mut sample = Vec::from_iter(phones);
         sample.sort_unstable_by_key(|(_, (_, rank))| *rank);
-        sample.truncate(sample.len().div_ceil(SAMPLE_INTERVAL).max(MIN_SAMPLE_SIZE));
+        let reference_count =
+            trace.header.reference_phones.unwrap_or_default().count.min(sample.len());
+        let sample_size = sample.len().div_ceil(SAMPLE_INTERVAL).max(MIN_SAMPLE_SIZE);
+        sample.truncate(reference_count + sample_size);
         let sampled: HashSet<&str> = (sample.iter().map(|(address, _)| address.as_str()))
             .chain(registered.iter().map(|text| text.as_str()))
             .collect();
         let backlog = draw_backlog(trace, &placement, &sampled)?;
         let is_local =
             |(address, (mailbox, _)): (Address, (Option<u32>, u64))| mailbox.map(|_| address);
+        let reference_phones = sample.drain(..reference_count).filter_map(is_local).collect();
         let sampled_phones = sample.into_iter().filter_map(is_local).collect();
         let share = tasks.len() as f64 / trace.events.len().max(1) as f64;
-        Ok(Self { tasks, backlog, phone_count, share, sampled_phones })
+        Ok(Self { tasks, backlog, phone_count, share, sampled_phones, reference_phones })
     }
 }
 
@@ -154,7 +159,8 @@ fn draw_backlog(
         let address = Address::parse(&text)?;
         if let (Some(mailbox), rank) = placement.locate_address(&address) {
             let age_s = (record_count - index) as f64 / header.history_rate;
-            let is_encrypted = rank < MIN_ENCRYPTED_RANK || sampled.contains(text.as_str());
+            let is_encrypted = (rank < MIN_ENCRYPTED_RANK && !header.desks.contains(&text))
+                || sampled.contains(text.as_str());
             let recipient = is_encrypted.then_some(address);
             backlog.push(BacklogRecord { at_us: (-age_s * 1e6) as i64, mailbox, recipient });
         }

@@ -55,6 +55,7 @@ pub(super) async fn run_supervisor(
     let status_client = StatusClient::new(config.admin_listen)?;
     let supervisor = Supervisor { host, index, process, config, files, status_client };
     supervisor.write_settings(Settings::default())?;
+    supervisor.request_initial_logs()?;
     supervisor.start_server().await?;
     supervisor.watch_process(supervisor.publish_network(&exchange)).await?;
     for (job, exchange) in supervisor.host.list_pending_jobs(&exchange).await? {
@@ -64,6 +65,14 @@ pub(super) async fn run_supervisor(
 }
 
 impl Supervisor {
+    fn request_initial_logs(&self) -> Result<()> {
+        let is_needed = self.host.options.is_backlog_direct && !self.config.network_file.exists();
+        if let Some(job) = self.host.jobs.first().filter(|_| is_needed) {
+            job.trace.write(std::io::BufWriter::new(File::create(&self.files.backlog_trace)?))?;
+        }
+        Ok(())
+    }
+
     async fn publish_network(&self, exchange: &Exchange) -> Result<()> {
         while !self.config.network_file.exists() {
             tokio::time::sleep(POLL_INTERVAL).await;

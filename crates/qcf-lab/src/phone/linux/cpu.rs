@@ -1,0 +1,135 @@
+//! Slows a process to the CPU of a phone: it is pinned to 4 cores, and stopped for a part of every
+//! few milliseconds.
+
+use std::{
+    fs::File,
+    hint::black_box,
+    io::{Read, Seek},
+    os::{fd::AsFd, unix::process::CommandExt},
+    process::{Child, Command, Output},
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use nix::{
+    errno::Errno,
+    poll::{PollFd, PollFlags, ppoll},
+    sched::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
+use qcf_crypto::ibe::{Ephemeral, IdentityKey, hash_identity};
+use qcf_protocol::{LogId, Record};
+use rustix::{
+    process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal, setpriority_process},
+    time::{ClockId, clock_gettime},
+};
+
+use crate::phone::Execution;
+
+const CORE_COUNT: usize = 4;
+/// One trial decryption on one core.
+const RECORD_DURATION: Duration = Duration::from_millis(2);
+const RUN_SLICE: Duration = Duration::from_millis(1);
+const CALIBRATION_RECORD_COUNT: usize = 201;
+/// A process that runs longer is killed.
+const PROCESS_TIMEOUT: Duration = Duration::from_secs(240);
+const HIGHEST_PRIORITY: i32 = -20;
+const CALLING_THREAD: nix::unistd::Pid = nix::unistd::Pid::from_raw(0);
+
+/// How many times as long as this machine a phone takes.
+static SLOWDOWN: LazyLock<f64> = LazyLock::new(measure_slowdown);
+/// Disjoint sets of cores. Each running process holds a reference to its set.
+static CORE_SETS: LazyLock<Vec<Arc<[usize]>>> = LazyLock::new(list_core_sets);
+
+/// Measures this machine unless that is done, so that no phone does it under load.
+pub fn calibrate() {
+    LazyLock::force(&SLOWDOWN);
+    LazyLock::force(&CORE_SETS);
+}
+
+/// Lets the calling thread and its children preempt the load generator. Where a container forbids
+/// that, a phone can only be slower.
+pub fn raise_priority() {
+    let _ = setpriority_process(None, HIGHEST_PRIORITY);
+}
+
+/// Changes the priority and the affinity of the calling thread.
+pub fn run_throttled(mut command: Command) -> Result<Execution> {
+    let cores = CORE_SETS.iter().min_by_key(|cores| Arc::strong_count(cores));
+    let cores = cores.context("cannot read this process's CPU affinity")?.clone();
+    let (previous_affinity, mut affinity) = (sched_getaffinity(CALLING_THREAD)?, CpuSet::new());
+    cores.iter().try_for_each(|core| affinity.set(*core))?;
+    let (stdout, stderr) = (tempfile::tempfile()?, tempfile::tempfile()?);
+    // If this process dies, the kernel ends a stopped process whose group it has orphaned.
+    command.stdout(stdout.try_clone()?).stderr(stderr.try_clone()?).process_group(0);
+    raise_priority();
+    sched_setaffinity(CALLING_THREAD, &affinity)?;
+
+    let start = Instant::now();
+    let mut child = command
+        .spawn()
+        .with_context(|| format!("cannot run {}", command.get_program().display()))?;
+    let result = sched_setaffinity(CALLING_THREAD, &previous_affinity)
+        .map_err(Into::into)
+        .and_then(|()| throttle_process(&child, start));
+    let end = Instant::now();
+    child.kill()?;
+    let status = child.wait()?;
+    result?;
+    let output = Output { status, stdout: read_file(stdout)?, stderr: read_file(stderr)? };
+    Ok(Execution { start, end, output })
+}
+
+/// Returns when `child` has exited, or at the timeout. Each stop is in proportion to the time that
+/// the process has really run, so late timers do not change its speed.
+fn throttle_process(child: &Child, start: Instant) -> Result<()> {
+    let descriptor = pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
+    let (mut slice_start, mut run_duration) = (start, Duration::ZERO);
+    while start.elapsed() < PROCESS_TIMEOUT {
+        let mut descriptors = [PollFd::new(descriptor.as_fd(), PollFlags::POLLIN)];
+        match ppoll(&mut descriptors, Some(RUN_SLICE.into()), None) {
+            Ok(0) | Err(Errno::EINTR) => {}
+            result => return Ok(result.map(drop)?),
+        }
+        run_duration += slice_start.elapsed();
+        let stop_duration = run_duration.mul_f64(*SLOWDOWN).saturating_sub(start.elapsed());
+        if !stop_duration.is_zero() {
+            pidfd_send_signal(&descriptor, Signal::STOP)?;
+            std::thread::sleep(stop_duration);
+        }
+        slice_start = Instant::now();
+        pidfd_send_signal(&descriptor, Signal::CONT)?;
+    }
+    Ok(())
+}
+
+fn read_file(mut file: File) -> std::io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    file.rewind()?;
+    file.read_to_end(&mut bytes).map(|_| bytes)
+}
+
+fn measure_slowdown() -> f64 {
+    let key = IdentityKey::from_bytes(&hash_identity(b"calibration").to_compressed());
+    let (key, mut rng) = (key.expect("a hash is in the subgroup").prepare(b""), rand::rng());
+    let record = Record::create_cover(&Ephemeral::generate(&mut rng).get_point(), 0, &mut rng);
+    let read_cpu_time =
+        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let mut durations = [(); CALIBRATION_RECORD_COUNT].map(|()| {
+        let start = read_cpu_time();
+        black_box(record.decrypt(&key, LogId { period: 0, mailbox: 0 }));
+        read_cpu_time() - start
+    });
+    let median = *durations.select_nth_unstable(CALIBRATION_RECORD_COUNT / 2).1;
+    tracing::info!(
+        "A trial decryption takes {median:.0?} here, and {RECORD_DURATION:?} on a phone"
+    );
+    RECORD_DURATION.div_duration_f64(median.max(Duration::from_micros(1)))
+}
+
+fn list_core_sets() -> Vec<Arc<[usize]>> {
+    let affinity = sched_getaffinity(CALLING_THREAD).unwrap_or_default();
+    let cores =
+        Vec::from_iter((0..CpuSet::count()).filter(|core| affinity.is_set(*core) == Ok(true)));
+    cores.rchunks_exact(cores.len().clamp(1, CORE_COUNT)).map(Arc::from).collect()
+}

@@ -1,0 +1,31 @@
+//! The emulation on a system without network namespaces: it cannot be created.
+
+use std::{ops::Range, process::Command};
+
+use anyhow::{Result, bail};
+
+use super::{Execution, Impairments};
+
+pub enum Phone {}
+
+pub enum Backbone {}
+
+impl Phone {
+    pub fn create(_: Impairments) -> Result<Self> {
+        bail!("a reference phone needs Linux")
+    }
+
+    pub fn run_command(&self, _: Command) -> Result<Execution> {
+        match *self {}
+    }
+}
+
+impl Backbone {
+    pub fn start(_: Range<u16>) -> Result<Self> {
+        bail!("a reference phone needs Linux")
+    }
+
+    pub fn run_inside<T>(&self, _: impl FnOnce() -> Result<T>) -> Result<T> {
+        match *self {}
+    }
+}

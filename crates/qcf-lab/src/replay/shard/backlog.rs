@@ -1,0 +1,35 @@
+//! The part of a backlog that every server writes into its own logs before block 1.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use qcf_crypto::ibe::Ephemeral;
+use qcf_protocol::{Network, Record};
+use qcf_server::InitialLogs;
+use rand::{SeedableRng, rngs::StdRng};
+
+use super::workload::Workload;
+use crate::trace::Trace;
+
+/// A phone pairs each record's point, whether or not it repeats.
+const POINT_COUNT: usize = 64;
+
+/// Returns cover for each backlog record that no phone of `trace` decrypts. Each expires as if it
+/// had arrived at its time before the founding. The result depends only on the arguments.
+pub fn generate_initial_logs(trace: &Trace, network: &Network) -> Result<InitialLogs> {
+    let schedule = network.get_schedule();
+    let last_expiry_ms = schedule.start_ms + schedule.get_max_lifetime_ms();
+    let mut expiries_s = BTreeMap::<u32, Vec<u32>>::new();
+    for record in Workload::new(trace, network, (0, 1))?.backlog {
+        if record.recipient.is_none() {
+            let expiry_ms = last_expiry_ms.saturating_add_signed(record.at_us / 1000);
+            expiries_s.entry(record.mailbox).or_default().push((expiry_ms / 1000) as u32);
+        }
+    }
+    let mut rng = StdRng::from_seed(network.get_id().0);
+    let points = [(); POINT_COUNT].map(|()| Ephemeral::generate(&mut rng).get_point());
+    Ok(Box::new(expiries_s.into_iter().map(move |(mailbox, expiries_s)| {
+        let create = |(point, expiry_s)| Record::create_cover(point, expiry_s, &mut rng);
+        (mailbox, points.iter().cycle().zip(expiries_s).map(create).collect())
+    })))
+}

@@ -1,0 +1,82 @@
+//! The reference phones of a shard.
+
+use std::{collections::HashMap, process::Command, sync::Arc};
+
+use anyhow::Result;
+use qcf_client::{Credential, Profile};
+use qcf_protocol::{Address, Network};
+
+use super::{Shard, workload::Task};
+use crate::{
+    history::{DecryptedMessage, Entry, FetchOutcome, PhoneEntry, digest_note},
+    phone::{Impairments, MessageOutput, Phone, build_client_command},
+    replay::{Host, run_blocking},
+};
+
+/// A registered phone whose process has yet to start.
+pub struct ReferencePhone {
+    phone: Phone,
+    fetch_command: Command,
+}
+
+/// Gives each of `credentials` a profile on disk and a link. Returns none, with a warning, on a
+/// machine that cannot emulate a phone; their fetches are then simulated.
+pub fn prepare_phones(
+    host: &Host,
+    network: &Network,
+    credentials: &[Credential],
+    impairments: Impairments,
+) -> Result<HashMap<Address, ReferencePhone>> {
+    let directory = tempfile::tempdir_in(&host.work_directory)?.keep();
+    let network_file = directory.join("network.toml");
+    qcf_ceremony::save_network(&network_file, network)?;
+    let own_program = || host.program.clone().with_arguments(&["qcf"]);
+    let qcf = host.options.phone_program.clone().unwrap_or_else(own_program);
+    let mut phones = HashMap::new();
+    // A profile's keys would expire within the trace.
+    for credential in credentials.iter().filter(|_| !host.has_short_periods()) {
+        let phone = match Phone::create(impairments) {
+            Err(error) if phones.is_empty() => {
+                tracing::warn!("Every phone is simulated: {error:#}");
+                break;
+            }
+            result => result?,
+        };
+        let profile = directory.join(format!("profile-{}", phones.len()));
+        Profile::open(&profile, None)?.store_credential(network, credential)?;
+        let fetch_command = build_client_command(&qcf, &["fetch"], &network_file, &profile);
+        phones.insert(credential.address.clone(), ReferencePhone { phone, fetch_command });
+    }
+    Ok(phones)
+}
+
+impl Shard {
+    /// Fails if the emulation does, and not if the fetch does.
+    pub(super) async fn run_phone(
+        self: Arc<Self>,
+        task: Task,
+        phone: ReferencePhone,
+    ) -> Result<()> {
+        let (call, outcome) = (self.start_call(&task), FetchOutcome::Failed);
+        let mut entry = PhoneEntry { call, outcome, ranges: Vec::new(), messages: Vec::new() };
+        let execution = run_blocking(move || phone.phone.run_command(phone.fetch_command)).await?;
+        entry.call.start_us = self.clock.convert_instant(execution.start);
+        entry.call.end_us = self.clock.convert_instant(execution.end);
+        match execution.parse_fetch_output() {
+            Ok(output) => {
+                (entry.outcome, entry.ranges) = (output.freshness, output.mailboxes);
+                entry.messages = output.messages.into_iter().map(convert_message).collect();
+            }
+            Err(error) => entry.call.error = Some(format!("qcf fetch ended with {error}")),
+        }
+        self.writer.write_entry(&Entry::Phone(entry));
+        Ok(())
+    }
+}
+
+fn convert_message(message: MessageOutput) -> DecryptedMessage {
+    let MessageOutput { kind, log, position, note } = message;
+    let is_notice = kind == "notice";
+    let note_digest = digest_note(if is_notice { b"" } else { note.as_bytes() });
+    DecryptedMessage { log, position, is_notice, note_digest }
+}
