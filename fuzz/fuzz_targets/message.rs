@@ -34,7 +34,7 @@ fn check_request(request: Request) {
         }
         Request::SubmitChange(change) => _ = change.verify(&NETWORK),
         Request::Transitions(epoch) => _ = EpochRange::starting_at(epoch).collect_links(&NETWORK),
-        Request::Registration(_) | Request::Readiness(_) => {}
+        Request::Mix(_) | Request::Registration(_) | Request::Readiness(_) => {}
     }
 }
 
@@ -66,6 +66,6 @@ fn check_response(response: Response) {
             let mut network = NETWORK.clone();
             _ = links.into_iter().try_for_each(|link| network.add_link(link));
         }
-        Response::Registration(_) | Response::Readiness(_) | Response::Rejected(_) => {}
+        Response::Mix(_) | Response::Registration(_) | Response::Readiness(_) | Response::Rejected(_) => {}
     }
 }

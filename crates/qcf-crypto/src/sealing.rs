@@ -1,18 +1,20 @@
 //! HPKE (RFC 9180) in base mode with X25519, HKDF-SHA-256 and ChaCha20-Poly1305, for key shares in
-//! transit.
+//! transit and for envelopes.
 
-use hpke::{
-    Deserializable, Kem as _, OpModeR, OpModeS, Serializable, aead::ChaCha20Poly1305,
-    kdf::HkdfSha256,
-};
-use rand::CryptoRng;
+use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable};
+use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use zeroize::Zeroizing;
 
 use crate::CryptoError;
 
 type Kem = hpke::kem::X25519HkdfSha256;
+type Kdf = hpke::kdf::HkdfSha256;
+type Aead = hpke::aead::ChaCha20Poly1305;
 
 const ENCAPSULATED_KEY_SIZE: usize = 32;
+/// The bytes that sealing adds to a plaintext.
+pub const OVERHEAD_SIZE: usize = ENCAPSULATED_KEY_SIZE + crate::aead::TAG_SIZE;
+const EXPORTER_CONTEXT: &[u8] = b"qcf-v1-export";
 
 define_byte_array!(
     /// An X25519 public key.
@@ -23,6 +25,9 @@ define_byte_array!(
 /// The secret key of a [`SealingKey`], zeroized on drop.
 pub struct OpeningKey(<Kem as hpke::Kem>::PrivateKey);
 
+/// The secret that both ends of one HPKE context derive from it.
+pub type Export = Zeroizing<[u8; 32]>;
+
 impl SealingKey {
     /// Returns the encapsulated key followed by the ciphertext. Refuses a key of small order.
     pub fn seal(
@@ -31,16 +36,30 @@ impl SealingKey {
         plaintext: &[u8],
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<u8>, CryptoError> {
-        let key = Deserializable::from_bytes(&self.0).map_err(|_| CryptoError::InvalidPoint)?;
-        let (encapsulated_key, ciphertext) = hpke::single_shot_seal_with_rng::<
-            ChaCha20Poly1305,
-            HkdfSha256,
-            Kem,
-        >(
-            &OpModeS::Base, &key, info, plaintext, &[], rng
-        )
-        .map_err(|_| CryptoError::InvalidPoint)?;
-        Ok([encapsulated_key.to_bytes().as_slice(), &ciphertext].concat())
+        self.seal_with_export(info, plaintext, rng).map(|(sealed, _)| sealed)
+    }
+
+    /// Like [`Self::seal`], and returns the context's export too.
+    pub fn seal_with_export(
+        &self,
+        info: &[u8],
+        plaintext: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<(Vec<u8>, Export), CryptoError> {
+        let mut seal = || {
+            let key = Deserializable::from_bytes(&self.0)?;
+            let (encapsulated_key, mut context) =
+                hpke::setup_sender_with_rng::<Aead, Kdf, Kem>(&OpModeS::Base, &key, info, rng)?;
+            let (ciphertext, mut export) = (context.seal(plaintext, &[])?, Export::default());
+            context.export(EXPORTER_CONTEXT, export.as_mut_slice())?;
+            Ok(([encapsulated_key.to_bytes().as_slice(), &ciphertext].concat(), export))
+        };
+        seal().map_err(|_: HpkeError| CryptoError::InvalidPoint)
+    }
+
+    /// Refuses a key of small order, which is all that [`Self::seal`] refuses.
+    pub fn validate(&self) -> Result<(), CryptoError> {
+        self.seal(&[], &[], &mut StdRng::seed_from_u64(0)).map(drop)
     }
 }
 
@@ -49,31 +68,44 @@ impl OpeningKey {
         Self(Kem::gen_keypair_with_rng(rng).0)
     }
 
+    /// `DeriveKeyPair` of RFC 9180.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(Kem::derive_keypair(seed).0)
+    }
+
     pub fn get_sealing_key(&self) -> SealingKey {
         SealingKey(Kem::sk_to_pk(&self.0).to_bytes().into())
     }
 
     /// Returns `None` unless `sealed` was sealed to this key under `info`.
     pub fn open(&self, info: &[u8], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        self.open_with_export(info, sealed).map(|(plaintext, _)| plaintext)
+    }
+
+    /// Like [`Self::open`], and returns the context's export too.
+    pub fn open_with_export(
+        &self,
+        info: &[u8],
+        sealed: &[u8],
+    ) -> Option<(Zeroizing<Vec<u8>>, Export)> {
         let (encapsulated_key, ciphertext) = sealed.split_at_checked(ENCAPSULATED_KEY_SIZE)?;
         let encapsulated_key = Deserializable::from_bytes(encapsulated_key).ok()?;
-        hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, Kem>(
+        let mut context = hpke::setup_receiver::<Aead, Kdf, Kem>(
             &OpModeR::Base,
             &self.0,
             &encapsulated_key,
             info,
-            ciphertext,
-            &[],
         )
-        .ok()
-        .map(Zeroizing::new)
+        .ok()?;
+        let plaintext = Zeroizing::new(context.open(ciphertext, &[]).ok()?);
+        let mut export = Export::default();
+        context.export(EXPORTER_CONTEXT, export.as_mut_slice()).ok()?;
+        Some((plaintext, export))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::{SeedableRng, rngs::StdRng};
-
     use super::*;
 
     #[test]

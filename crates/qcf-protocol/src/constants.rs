@@ -40,8 +40,20 @@ pub const MAX_SLOT_S: u32 = 3600;
 pub const OFFER_LEAD_SLOT_COUNT: u64 = 4;
 /// Mixes offer short slots this far ahead, which leaves a slow client time for its work.
 pub const MIN_OFFER_LEAD_MS: u64 = 120 * 1000;
+/// An entry keeps a slot open this long after its end while an offer that it served is unused.
+pub const UPLOAD_GRACE_MS: u64 = 10 * 1000;
+/// An entry keeps an answer that nobody collects this long after its slot's end.
+pub const ANSWER_LIFETIME_MS: u64 = 7 * 24 * 3600 * 1000;
 /// A removed mix stays reachable this long after its last slot expires, since it holds answers.
-pub const MIX_DRAIN_MS: u64 = 7 * 24 * 3600 * 1000;
+pub const MIX_DRAIN_MS: u64 = ANSWER_LIFETIME_MS;
+/// HPKE around a mailbox (4) and a record.
+pub const INNER_ENVELOPE_SIZE: usize = qcf_crypto::sealing::OVERHEAD_SIZE + 4 + RECORD_SIZE;
+/// HPKE around a ticket's hash (32), the work (16) and an inner envelope.
+pub const ENVELOPE_SIZE: usize = qcf_crypto::sealing::OVERHEAD_SIZE + 32 + 16 + INNER_ENVELOPE_SIZE;
+/// It holds the receipt of a record in a log of 2^33 records, under the largest layout.
+pub const ANSWER_SIZE: usize = 2048;
+/// The envelopes or answers of one message between two mixes.
+pub const MAX_PART_SIZE: usize = 192 * 1024;
 /// Each exit has its own queue at every server.
 pub const MAX_MIX_COUNT: usize = 16;
 /// The records under one pass. Their receipts fit one response.
@@ -63,6 +75,8 @@ pub const ALLOWANCE_BURST_S: u64 = 10;
 
 /// The padded size of every send and fetch request.
 pub const REQUEST_SIZE: usize = 384;
+/// The padded size of every request from a client to a mix.
+pub const MIX_REQUEST_SIZE: usize = 512;
 /// The padded size of every registration request.
 pub const REGISTRATION_REQUEST_SIZE: usize = 4096;
 /// A registration request whose email does not fit that size is larger by this much.

@@ -7,6 +7,7 @@ pub mod checkpoint;
 pub mod codec;
 pub mod constants;
 pub mod endpoint;
+pub mod envelope;
 pub mod epoch_range;
 pub mod error;
 pub mod mailbox;

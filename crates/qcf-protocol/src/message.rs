@@ -9,9 +9,10 @@ use crate::{
     change::readiness::ReadinessMap,
     codec::{check_size, to_malformed},
     constants::{
-        CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
-        REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
+        CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, MIX_REQUEST_SIZE, PROTOCOL_VERSION,
+        RECORD_SIZE, REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
     },
+    envelope::{MixRequest, MixResponse},
     registration::{RegistrationRequest, RegistrationResponse},
 };
 
@@ -38,6 +39,8 @@ pub enum Request {
     /// From an exit. Answered with [`Response::GroupReceipts`] once a checkpoint holds every record
     /// of the group. Repeating it is safe.
     SubmitGroup(Box<GroupSubmission>),
+    /// The only request that a mix takes.
+    Mix(Box<MixRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,6 +56,7 @@ pub enum Response {
     /// Not verified, and empty unless the server consents to that handover.
     Readiness(ReadinessMap),
     GroupReceipts(Box<GroupReceipts>),
+    Mix(MixResponse),
 }
 
 /// A checkpoint with the queried mailbox's head in each retained period, oldest first.
@@ -99,6 +103,7 @@ impl Request {
             Self::SubmitChange(_) => {
                 encode_padded(self, REGISTRATION_REQUEST_SIZE, REGISTRATION_REQUEST_SIZE)
             }
+            Self::Mix(_) => encode_padded(self, MIX_REQUEST_SIZE, MIX_REQUEST_SIZE),
             _ => encode_padded(self, REQUEST_SIZE, REQUEST_SIZE),
         }
     }

@@ -1,6 +1,7 @@
 //! Tests of the formats and verification rules that every party shares.
 
 mod changes;
+mod envelopes;
 mod merkle;
 mod messages;
 mod network;
