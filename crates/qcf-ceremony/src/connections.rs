@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use qcf_crypto::Digest;
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     sync::{mpsc, watch},
     task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
@@ -84,7 +84,7 @@ impl Connections {
         let mut delay = MIN_REDIAL_DELAY;
         loop {
             let connect = async {
-                let stream = TcpStream::connect(&self.addresses[peer]).await?;
+                let stream = qcf_dial::connect_endpoint(&self.addresses[peer]).await?;
                 Channel::dial(stream, &self.identity, &self.identity_keys[peer]).await
             };
             if let Ok(Ok(channel)) = timeout(HANDSHAKE_TIMEOUT, connect).await

@@ -14,7 +14,7 @@ use h2::{Ping, PingPong, client::SendRequest};
 use http::Request;
 use qcf_crypto::ed25519::PublicKey;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader},
+    io::{AsyncRead, AsyncWrite, BufReader},
     sync::{Notify, Semaphore, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout},
@@ -22,8 +22,8 @@ use tokio::{
 use tokio_util::io::InspectReader;
 
 use crate::{
-    ChannelError, HttpResponse, LinkMeter, MAX_FRAME_BYTES, MAX_GREETING_BYTES,
-    MAX_HEADER_LIST_BYTES, MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, tls,
+    ChannelError, HttpResponse, LinkMeter, MAX_FRAME_BYTES, MAX_HEADER_LIST_BYTES,
+    MAX_STREAMS_PER_CONNECTION, Reservation, body::read_body, greeting::read_greeting, tls,
 };
 
 /// 160 MB/s at a 100 ms round trip, so TCP limits a connection before HTTP/2 does.
@@ -90,6 +90,7 @@ impl Connection {
         let mut stream = tls::create_connector(pinned_key)?
             .connect(Ipv4Addr::UNSPECIFIED.into(), stream)
             .await?;
+        tls::check_application_protocol(stream.get_ref().1.alpn_protocol())?;
         let greeting = read_greeting(&mut stream).await?;
         activity.meter.record_round_trip(start.elapsed());
         activity.meter.record_response();
@@ -199,16 +200,6 @@ impl Drop for Connection {
     fn drop(&mut self) {
         self.driver.abort();
     }
-}
-
-async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> Result<Bytes, ChannelError> {
-    let byte_count = stream.read_u32().await? as usize;
-    if byte_count > MAX_GREETING_BYTES {
-        return Err(ChannelError::TooLarge { limit_bytes: MAX_GREETING_BYTES });
-    }
-    let mut greeting = vec![0; byte_count];
-    stream.read_exact(&mut greeting).await?;
-    Ok(greeting.into())
 }
 
 #[derive(Default)]

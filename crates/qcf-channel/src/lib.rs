@@ -8,6 +8,7 @@ mod body;
 mod budget;
 mod connection;
 mod descriptors;
+mod greeting;
 mod idle;
 mod listener;
 mod meter;
@@ -23,6 +24,7 @@ pub use descriptors::{DescriptorLimitError, get_spare_descriptor_count};
 pub use http::StatusCode;
 pub use listener::{Limits, Service, serve};
 pub use meter::{LinkMeter, MAX_ROUND_TRIP};
+use qcf_protocol::version::VersionMismatch;
 pub use socket::{bind_listener, connect_tcp};
 
 /// The largest greeting, in bytes.
@@ -66,6 +68,8 @@ pub enum ChannelError {
     Http2(#[from] h2::Error),
     #[error(transparent)]
     InvalidRequest(#[from] http::Error),
+    #[error(transparent)]
+    Version(#[from] VersionMismatch),
     #[error("the message exceeds the limit of {limit_bytes} bytes")]
     TooLarge { limit_bytes: usize },
     #[error("the memory budget is exhausted")]

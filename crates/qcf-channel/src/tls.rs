@@ -7,8 +7,9 @@
 use std::sync::{Arc, LazyLock};
 
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
+use qcf_protocol::version::VersionMismatch;
 use tokio_rustls::{
-    TlsAcceptor, TlsConnector,
+    TlsConnector,
     rustls::{
         CertificateError, ClientConfig, DigitallySignedStruct, Error, PeerIncompatible,
         ServerConfig, SignatureScheme,
@@ -27,8 +28,11 @@ use tokio_rustls::{
 };
 use zeroize::Zeroizing;
 
-/// Names the version of the greeting and of the routes.
-const APPLICATION_PROTOCOL: &[u8] = b"qcf/2";
+/// The ALPN value of every wire protocol version from 3 on. The greeting holds the version.
+pub const APPLICATION_PROTOCOL: &[u8] = b"qcf";
+/// The ALPN values of versions 1 and 2. They are negotiated only to report the mismatch: the alert
+/// of a failed negotiation is not authenticated.
+const RETIRED_PROTOCOLS: [&[u8]; 2] = [b"qcf/1", b"qcf/2"];
 /// The DER bytes before an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER bytes before an Ed25519 seed in a PKCS #8 document (RFC 8410, section 7).
@@ -43,7 +47,10 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-pub fn create_acceptor(key: &SigningKey) -> Result<TlsAcceptor, Error> {
+pub fn create_listener_config(
+    key: &SigningKey,
+    accepts_version_2: bool,
+) -> Result<Arc<ServerConfig>, Error> {
     let document = Zeroizing::new([PRIVATE_KEY_PREFIX, key.to_bytes().as_slice()].concat());
     let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(document.as_slice()))?;
     let certified =
@@ -53,9 +60,10 @@ pub fn create_acceptor(key: &SigningKey) -> Result<TlsAcceptor, Error> {
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::new(certified))));
     config.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
+    config.alpn_protocols.extend(accepts_version_2.then(|| RETIRED_PROTOCOLS[1].to_vec()));
     config.send_tls13_tickets = 0;
     config.send_half_rtt_data = true;
-    Ok(Arc::new(config).into())
+    Ok(Arc::new(config))
 }
 
 pub fn create_connector(pinned_key: &PublicKey) -> Result<TlsConnector, Error> {
@@ -67,9 +75,17 @@ pub fn create_connector(pinned_key: &PublicKey) -> Result<TlsConnector, Error> {
         ))))
         .with_no_client_auth();
     config.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
+    config.alpn_protocols.extend(RETIRED_PROTOCOLS.map(<[u8]>::to_vec));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Ok(Arc::new(config).into())
+}
+
+pub fn check_application_protocol(negotiated: Option<&[u8]>) -> Result<(), VersionMismatch> {
+    match (1..).zip(RETIRED_PROTOCOLS).find(|(_, protocol)| negotiated == Some(protocol)) {
+        Some((remote_version, _)) => Err(VersionMismatch { remote_version }),
+        None => Ok(()),
+    }
 }
 
 fn encode_public_key(key: &PublicKey) -> Vec<u8> {

@@ -53,6 +53,11 @@ pub trait PeerSender: Send + Sync + 'static {
 
     /// Disconnects, for [`BLOCK_DURATION`], a peer that provably broke the protocol.
     fn block_peer(&self, peer: &PeerKey);
+
+    /// Returns how many peers had another wire protocol version at their last connection.
+    fn count_version_mismatches(&self) -> usize {
+        0
+    }
 }
 
 impl Channel {

@@ -98,6 +98,7 @@ impl Forwarder {
         upstream.get_session().ok_or_else(|| {
             // Without a quorum the fault may be this relay's, so the client tries another.
             match reaches_quorum(&self.upstreams.borrow()) {
+                _ if upstream.has_other_version() => StatusCode::HTTP_VERSION_NOT_SUPPORTED,
                 true => StatusCode::BAD_GATEWAY,
                 false => StatusCode::SERVICE_UNAVAILABLE,
             }
@@ -124,6 +125,10 @@ impl Service for Forwarder {
         }
         let epoch = self.network.borrow().get_config().epoch;
         codec::encode(&RelayGreeting { epoch, keys }).into()
+    }
+
+    fn has_client_dialers(&self) -> bool {
+        true
     }
 
     async fn answer_request(

@@ -22,7 +22,11 @@ pub use forward::sample_delay;
 pub use key_file::{create_key_file, load_key_file};
 use qcf_channel::{Limits, get_spare_descriptor_count};
 use qcf_crypto::ed25519;
-use qcf_protocol::{constants::MAX_SERVER_COUNT, oblivious::MAX_SEALED_SIZE};
+use qcf_protocol::{
+    constants::MAX_SERVER_COUNT,
+    oblivious::MAX_SEALED_SIZE,
+    version::{RELEASE, WIRE_VERSION},
+};
 use roster::RosterFollower;
 use tokio::{
     net::TcpListener,
@@ -62,7 +66,7 @@ impl Relay {
             let mut terminate = signal(SignalKind::terminate())?;
             let address = self.config.listen;
             let listener = qcf_channel::bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
-            tracing::info!(%address, key = %self.key.get_public_key(), delay_ms = self.config.delay_ms, "relay started");
+            tracing::info!(version = RELEASE, wire_version = WIRE_VERSION, %address, key = %self.key.get_public_key(), delay_ms = self.config.delay_ms, "relay started");
             tokio::select! {
                 result = self.serve(listener) => match result? {},
                 _ = interrupt.recv() => Ok(()),

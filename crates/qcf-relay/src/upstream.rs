@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    mem::discriminant,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -53,6 +54,8 @@ enum State {
     Starting,
     Connected(Arc<Session>),
     Disconnected,
+    /// The server has another wire protocol version.
+    Mismatched,
 }
 
 /// A set of connections to one run of a server. If one closes, all are replaced.
@@ -83,6 +86,10 @@ impl Upstream {
         }
     }
 
+    pub fn has_other_version(&self) -> bool {
+        matches!(*self.state.borrow(), State::Mismatched)
+    }
+
     /// Returns once the first connection attempt has succeeded or failed.
     pub async fn wait_for_first_attempt(&self) {
         let mut state = self.state.subscribe();
@@ -104,7 +111,11 @@ impl Upstream {
                 }
                 Err(error) => error,
             };
-            if !matches!(self.state.send_replace(State::Disconnected), State::Disconnected) {
+            let state = match error.downcast_ref() {
+                Some(ChannelError::Version(_)) => State::Mismatched,
+                _ => State::Disconnected,
+            };
+            if discriminant(&state) != discriminant(&self.state.send_replace(state)) {
                 tracing::warn!(server, "a server is unreachable: {error:#}");
             }
             sleep(RECONNECT_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;

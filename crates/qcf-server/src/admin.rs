@@ -13,7 +13,9 @@ use std::{
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use qcf_consensus::PeerSender;
 use qcf_mail::outbound::QueueStatistics;
+use qcf_protocol::version::{RELEASE, WIRE_VERSION};
 use serde::Serialize;
 use serde_json::Value;
 use tokio::{
@@ -33,6 +35,9 @@ const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
 #[derive(Serialize)]
 struct AdminStatus {
+    version: &'static str,
+    wire_version: u16,
+    peers_of_other_version: usize,
     #[serde(flatten)]
     replica: Status,
     /// Absent before the first checkpoint.
@@ -57,10 +62,14 @@ struct TipStatus {
 pub async fn serve(
     listener: TcpListener,
     replica: ReplicaHandle,
+    peers: Arc<dyn PeerSender>,
     registrar: Registrar,
 ) -> Infallible {
     let get_value = Arc::new(move || {
         let status = AdminStatus {
+            version: RELEASE,
+            wire_version: WIRE_VERSION,
+            peers_of_other_version: peers.count_version_mismatches(),
             replica: replica.get_status(),
             tip: replica.get_tip().map(|tip| describe_tip(&tip)),
             registrations_total: registrar.get_registration_count(),
@@ -116,15 +125,20 @@ fn describe_tip(tip: &Tip) -> TipStatus {
 }
 
 /// Each number or boolean becomes the metric `<name>_<path of field names>`: a counter if that ends
-/// in `_total`, and otherwise a gauge. An enum value is appended to the name of a gauge of 1.
+/// in `_total`, and otherwise a gauge. An enum value or a version is appended to the name of a
+/// gauge of 1.
 fn write_metrics(text: &mut String, name: &str, value: &Value) {
     match value {
         Value::Object(fields) => fields
             .iter()
             .for_each(|(field, value)| write_metrics(text, &format!("{name}_{field}"), value)),
         Value::Bool(flag) => write_metrics(text, name, &u8::from(*flag).into()),
-        Value::String(variant) if variant.bytes().all(|b| b.is_ascii_lowercase() || b == b'_') => {
-            write_metrics(text, &format!("{name}_{variant}"), &1.into());
+        Value::String(variant)
+            if variant
+                .bytes()
+                .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'.')) =>
+        {
+            write_metrics(text, &format!("{name}_{}", variant.replace('.', "_")), &1.into());
         }
         Value::Number(number) => {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
@@ -142,7 +156,7 @@ mod tests {
     fn status_fields_become_unlabeled_metrics() {
         let status = serde_json::json!({
             "height": 7, "leader": null, "mail": { "sent_total": 2 }, "name": "a@b.example",
-            "peers": [1, 2], "state": "active",
+            "peers": [1, 2], "state": "active", "version": "0.2.0",
         });
         let mut text = String::new();
         write_metrics(&mut text, "qcf", &status);
@@ -150,7 +164,8 @@ mod tests {
             text,
             "# TYPE qcf_height gauge\nqcf_height 7\n\
              # TYPE qcf_mail_sent_total counter\nqcf_mail_sent_total 2\n\
-             # TYPE qcf_state_active gauge\nqcf_state_active 1\n"
+             # TYPE qcf_state_active gauge\nqcf_state_active 1\n\
+             # TYPE qcf_version_0_2_0 gauge\nqcf_version_0_2_0 1\n"
         );
     }
 }

@@ -12,8 +12,9 @@ use std::{
 use anyhow::Context;
 use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
 use qcf_ceremony::{KeyDirectory, load_network};
-use qcf_consensus::{ProcessContext, Timeouts, p2p::start_network, vote_journal};
+use qcf_consensus::{PeerSender, ProcessContext, Timeouts, p2p::start_network, vote_journal};
 use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::version::{RELEASE, WIRE_VERSION};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -44,6 +45,7 @@ pub fn run(config: ServerConfig) -> anyhow::Result<()> {
 
 /// Like [`run`], for a test program that changes the server's behavior.
 pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
+    tracing::info!(version = RELEASE, wire_version = WIRE_VERSION, "server starting");
     let network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)?;
     let identity = keys.load_identity()?;
@@ -84,13 +86,13 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
                 timeouts: Timeouts { round_trip: config.get_round_trip() },
                 tuning: config.consensus,
                 wall_clock: Arc::new(SystemTime::now),
-                peer_sender,
+                peer_sender: peer_sender.clone(),
             };
             let replica =
                 Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
             client_runtime.spawn(link_fetcher::run(known_network, replica.get_handle()));
             let clients =
-                client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), limits, hooks));
+                client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), peer_sender, limits, hooks));
             // On a worker thread, the replica exchanges messages with the engine without waking
             // another thread.
             let replica = tokio::spawn(replica.run(inbound));
@@ -130,6 +132,7 @@ async fn serve_clients(
     config: ServerConfig,
     identity: SigningKey,
     replica: ReplicaHandle,
+    peers: Arc<dyn PeerSender>,
     limits: ConnectionLimits,
     hooks: Arc<dyn Hooks>,
 ) -> anyhow::Result<()> {
@@ -158,7 +161,7 @@ async fn serve_clients(
     );
     tokio::select! {
         result = gateway => result,
-        never = admin::serve(admin_listener, replica, registrar) => match never {},
+        never = admin::serve(admin_listener, replica, peers, registrar) => match never {},
         never = cover::run(config.cover, get_network) => match never {},
     }
 }

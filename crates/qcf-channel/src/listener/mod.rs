@@ -23,13 +23,18 @@ use tokio::{
     task::{AbortHandle, Id, JoinError, JoinSet},
     time::{Instant, sleep, timeout},
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::{
+    LazyConfigAcceptor,
+    rustls::{ServerConfig, server::Acceptor},
+    server::TlsStream,
+};
 
 use crate::{
-    ChannelError, HttpResponse, MAX_FRAME_BYTES, MAX_GREETING_BYTES, MAX_HEADER_LIST_BYTES,
-    MAX_ROUND_TRIP, MAX_STREAMS_PER_CONNECTION, Reservation,
+    ChannelError, HttpResponse, MAX_FRAME_BYTES, MAX_HEADER_LIST_BYTES, MAX_ROUND_TRIP,
+    MAX_STREAMS_PER_CONNECTION, Reservation,
     body::read_body,
     budget::{Account, Budget, QueuedBody},
+    greeting::encode_greeting,
     idle::IdleConnections,
     socket::{self, MeteredStream},
     tls,
@@ -56,13 +61,21 @@ const HANDSHAKES_PER_STALL_TIMEOUT: u32 = 5;
 /// A full listener may close a connection that has sent no request in this fraction of the stall
 /// timeout. After a request, it must have been idle for a whole one.
 const FIRST_REQUEST_DIVISOR: u32 = 5;
+/// A relay's greeting in wire protocol 2: its length, epoch 0 and no keys.
+const VERSION_2_GREETING: [u8; 16] = [0, 0, 0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The application behind a listener.
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
-    /// Returns the greeting for a new connection, of at most [`MAX_GREETING_BYTES`].
+    /// Returns the greeting for a new connection, of at most [`crate::MAX_GREETING_BYTES`].
     fn get_greeting(&self) -> Bytes;
+
+    /// Returns whether the dialers are clients. Those of wire protocol 2 then get status 426, the
+    /// only way to make them tell their users to upgrade.
+    fn has_client_dialers(&self) -> bool {
+        false
+    }
 
     /// Answers a POST request for `path`, which includes any query. An error is a status with an
     /// empty body. The future is dropped if the dialer cancels. The service adds the response body
@@ -105,8 +118,9 @@ pub async fn serve(
     service: Arc<dyn Service>,
 ) -> Result<Infallible, ChannelError> {
     let budget = Budget::new(limits.memory_budget_bytes);
-    let (acceptor, idle) = (tls::create_acceptor(key)?, IdleConnections::default());
-    let endpoint = Arc::new(Endpoint { acceptor, limits, budget, idle, service });
+    let tls_config = tls::create_listener_config(key, service.has_client_dialers())?;
+    let idle = IdleConnections::default();
+    let endpoint = Arc::new(Endpoint { tls_config, limits, budget, idle, service });
     let mut connections = Connections::default();
     loop {
         // The remote address is discarded here, so no later code can log or forward it.
@@ -155,8 +169,10 @@ impl Connections {
     }
 }
 
+type Http2Connection = h2::server::Connection<MeteredStream<TlsStream<TcpStream>>, QueuedBody>;
+
 struct Endpoint {
-    acceptor: TlsAcceptor,
+    tls_config: Arc<ServerConfig>,
     limits: Limits,
     budget: Arc<Budget>,
     idle: IdleConnections,
@@ -171,7 +187,7 @@ impl Endpoint {
         let start = Instant::now();
         let account = Account::new(self.budget.clone());
         let mut idle_delay = self.limits.stall_timeout / FIRST_REQUEST_DIVISOR;
-        let mut connection = tokio::select! {
+        let (mut connection, is_outdated) = tokio::select! {
             connection = timeout(handshake_timeout, handshake) => connection??,
             never = self.idle.mark_idle(idle_delay, &account) => match never {},
         };
@@ -195,7 +211,7 @@ impl Endpoint {
             idle_delay = stall_timeout;
             let Some((request, mut responder)) = accepted.transpose()? else { return Ok(()) };
             let mut reservation = account.create_reservation();
-            if reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
+            if !is_outdated && reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
                 tokio::spawn(self.clone().serve_request(
                     request,
                     responder,
@@ -203,36 +219,42 @@ impl Endpoint {
                     stall_timeout,
                 ));
             } else {
+                let status = match is_outdated {
+                    true => StatusCode::UPGRADE_REQUIRED,
+                    false => StatusCode::TOO_MANY_REQUESTS,
+                };
                 // An error means that the dialer has canceled this request.
-                let _ = send_answer(
-                    &mut responder,
-                    HttpResponse::from_status(StatusCode::TOO_MANY_REQUESTS),
-                    reservation,
-                );
+                let _ = send_answer(&mut responder, HttpResponse::from_status(status), reservation);
             }
         }
     }
 
+    /// Also returns whether the dialer is of wire protocol 2.
     async fn accept_handshake(
         &self,
         stream: TcpStream,
         read_bytes: Arc<AtomicUsize>,
-    ) -> Result<h2::server::Connection<MeteredStream<TlsStream<TcpStream>>, QueuedBody>, ChannelError>
-    {
+    ) -> Result<(Http2Connection, bool), ChannelError> {
         socket::configure_stream(&stream)?;
-        let greeting = self.service.get_greeting();
-        if greeting.len() > MAX_GREETING_BYTES {
-            return Err(ChannelError::TooLarge { limit_bytes: MAX_GREETING_BYTES });
-        }
-        let framed_greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
+        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        let is_outdated = !start
+            .client_hello()
+            .alpn()
+            .into_iter()
+            .flatten()
+            .any(|name| name == tls::APPLICATION_PROTOCOL);
+        let greeting = match is_outdated {
+            true => VERSION_2_GREETING.to_vec(),
+            false => encode_greeting(&self.service.get_greeting())?,
+        };
         let mut written = Ok(());
-        let handshake = self
-            .acceptor
-            .accept_with(stream, |tls| written = tls.writer().write_all(&framed_greeting));
+        let handshake = start.into_stream_with(self.tls_config.clone(), |tls| {
+            written = tls.writer().write_all(&greeting);
+        });
         written?;
         let stream =
             MeteredStream { stream: handshake.await?, read_bytes, quota_bytes: READ_QUOTA_BYTES };
-        Ok(h2::server::Builder::new()
+        let connection = h2::server::Builder::new()
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .max_header_list_size(MAX_HEADER_LIST_BYTES)
             .initial_window_size(RECEIVE_WINDOW_BYTES)
@@ -242,7 +264,8 @@ impl Endpoint {
             // connection for that, and the memory budget already bounds the cost of a reset flood.
             .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
             .handshake(stream)
-            .await?)
+            .await?;
+        Ok((connection, is_outdated))
     }
 
     /// Returns when the dialer reads its responses too slowly.

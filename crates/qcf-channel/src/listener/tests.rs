@@ -1,8 +1,13 @@
 use std::net::Ipv4Addr;
 
-use tokio::{io::AsyncWriteExt, net::TcpSocket};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpSocket,
+};
+use tokio_rustls::TlsAcceptor;
 
 use super::*;
+use crate::{Connection, ConnectionOptions};
 
 /// The client preface and an empty SETTINGS frame.
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
@@ -13,6 +18,10 @@ struct NoService;
 impl Service for NoService {
     fn get_greeting(&self) -> Bytes {
         Bytes::new()
+    }
+
+    fn has_client_dialers(&self) -> bool {
+        true
     }
 
     async fn answer_request(
@@ -58,4 +67,45 @@ async fn dialer_that_reads_none_of_its_error_responses_is_closed_as_stalled() {
     };
     let idle_timeout = stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT;
     timeout(idle_timeout, flood).await.expect("the connection stayed open until it was idle");
+}
+
+#[tokio::test]
+async fn client_of_version_2_gets_status_426() {
+    let limits = Limits {
+        max_connections: 1,
+        max_request_bytes: 0,
+        memory_budget_bytes: 1 << 20,
+        stall_timeout: Limits::DEFAULT_STALL_TIMEOUT,
+    };
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let listener = crate::bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let connector = tls::create_connector(&key.get_public_key()).unwrap();
+    tokio::spawn(async move { serve(listener, &key, limits, Arc::new(NoService)).await });
+
+    let connector = connector.with_alpn(vec![b"qcf/2".to_vec()]);
+    let mut stream = connector.connect(Ipv4Addr::UNSPECIFIED.into(), stream).await.unwrap();
+    let mut greeting = vec![0; stream.read_u32().await.unwrap() as usize];
+    stream.read_exact(&mut greeting).await.unwrap();
+    let (mut sender, connection) = h2::client::handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    let request = Request::post("https://qcf/key").body(()).unwrap();
+    let response = sender.send_request(request, true).unwrap().0.await.unwrap();
+    assert_eq!(response.status(), StatusCode::UPGRADE_REQUIRED);
+}
+
+#[tokio::test]
+async fn listener_of_version_2_is_reported_as_a_mismatch() {
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let mut config = tls::create_listener_config(&key, true).unwrap();
+    Arc::make_mut(&mut config).alpn_protocols = vec![b"qcf/2".to_vec()];
+    let (dialer_end, listener_end) = tokio::io::duplex(1 << 16);
+    let options = ConnectionOptions { max_response_bytes: 0, silence_timeout: Duration::ZERO };
+    let pinned_key = key.get_public_key();
+    let (result, _) = tokio::join!(
+        Connection::establish(dialer_end, &pinned_key, options),
+        TlsAcceptor::from(config).accept(listener_end),
+    );
+    let error = result.err().unwrap().to_string();
+    assert!(error.starts_with("version mismatch: it uses wire protocol 2"), "{error}");
 }

@@ -5,7 +5,8 @@ mod storage;
 use std::{
     convert::Infallible,
     fmt::Display,
-    net::{IpAddr, SocketAddr},
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -15,6 +16,8 @@ use commonware_runtime::{
     telemetry::metrics::{Metric, Registered},
     tokio::Context,
 };
+use futures::TryFutureExt;
+use parking_lot::Mutex;
 use rand::{TryCryptoRng, TryRng};
 use tokio::sync::mpsc;
 
@@ -27,6 +30,8 @@ pub struct ProcessContext {
     inner: Context,
     origin: (SystemTime, Instant),
     failures: FailureReporter,
+    /// The name that the next [`Network::dial`] of this context connects to.
+    dialed_host: Mutex<Option<String>>,
 }
 
 impl ProcessContext {
@@ -34,7 +39,15 @@ impl ProcessContext {
     pub fn new(inner: Context) -> (Self, mpsc::Receiver<Error>) {
         let (sender, failures) = mpsc::channel(1);
         let origin = (SystemTime::now(), Instant::now());
-        (Self { inner, origin, failures: FailureReporter(sender) }, failures)
+        (
+            Self {
+                inner,
+                origin,
+                failures: FailureReporter(sender),
+                dialed_host: Mutex::default(),
+            },
+            failures,
+        )
     }
 }
 
@@ -75,6 +88,7 @@ impl Supervisor for ProcessContext {
             inner: self.inner.child(label),
             origin: self.origin,
             failures: self.failures.clone(),
+            dialed_host: Mutex::default(),
         }
     }
 
@@ -98,8 +112,8 @@ impl Spawner for ProcessContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, origin, failures } = self;
-        inner.spawn(move |inner| create_task(Self { inner, origin, failures }))
+        let Self { inner, origin, failures, dialed_host } = self;
+        inner.spawn(move |inner| create_task(Self { inner, origin, failures, dialed_host }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -119,13 +133,21 @@ impl Network for ProcessContext {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        self.inner.dial(address).await
+        let Some(host) = self.dialed_host.lock().take() else {
+            return self.inner.dial(address).await;
+        };
+        let connect = |address| self.inner.dial(address).map_err(io::Error::other);
+        let connection = qcf_dial::connect_with(&host, address.port(), connect).await;
+        connection.map_err(|_| Error::ConnectionFailed)
     }
 }
 
 impl Resolver for ProcessContext {
+    /// The network library would dial one random address of `host`, next and on this same context.
+    /// It gets a placeholder, and that dial tries all the addresses.
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.inner.resolve(host).await
+        *self.dialed_host.lock() = Some(host.to_owned());
+        Ok(vec![Ipv4Addr::UNSPECIFIED.into()])
     }
 }
 

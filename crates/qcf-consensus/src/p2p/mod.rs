@@ -3,6 +3,7 @@
 mod flow_control;
 mod handshakes;
 mod upgrader;
+mod versions;
 
 use std::{
     collections::HashMap,
@@ -32,7 +33,7 @@ use qcf_crypto::{ed25519::SigningKey, hash::encode_labeled};
 use qcf_protocol::{Descriptor, Digest, Roster, constants::MAX_SERVER_COUNT};
 
 pub use self::flow_control::{BURST_BYTES, MIN_FRAME_COST_BYTES, get_peer_byte_rate};
-use self::{flow_control::PeerBudgets, upgrader::LimitedUpgrader};
+use self::{flow_control::PeerBudgets, upgrader::LimitedUpgrader, versions::PeerVersions};
 use crate::{
     BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT, PeerKey,
     PeerSender, ProcessContext,
@@ -63,7 +64,9 @@ pub fn start_network(
     listen_address: SocketAddr,
 ) -> (Arc<dyn PeerSender>, BoxStream<'static, Inbound>) {
     let budgets = Arc::new(PeerBudgets::default());
-    let config = create_config(network_id, identity, listen_address, budgets.clone());
+    let versions = Arc::new(PeerVersions::default());
+    let config =
+        create_config(network_id, identity, listen_address, budgets.clone(), versions.clone());
     let (mut network, oracle) = Network::new(context.child("p2p"), config);
     let (senders, receivers): (Vec<_>, Vec<_>) = Channel::ALL
         .into_iter()
@@ -76,7 +79,7 @@ pub fn start_network(
     network.start();
     let (oracle, tracked) = (Mutex::new(oracle), Mutex::default());
     let own_key = identity.get_public_key();
-    let sender = Arc::new(NetworkSender { own_key, senders, oracle, tracked, budgets });
+    let sender = Arc::new(NetworkSender { own_key, senders, oracle, tracked, budgets, versions });
     let weak_sender = Arc::downgrade(&sender);
     context.child("dial_directions").spawn(|context| alternate_dialing(context, weak_sender));
     (sender, futures::stream::select_all(receivers).boxed())
@@ -113,6 +116,7 @@ struct NetworkSender<S> {
     oracle: Mutex<Oracle<ed25519::PublicKey>>,
     tracked: Mutex<TrackedPeers>,
     budgets: Arc<PeerBudgets>,
+    versions: Arc<PeerVersions>,
 }
 
 #[derive(Default)]
@@ -132,6 +136,7 @@ impl<S> NetworkSender<S> {
         update(tracked);
         // A later entry replaces the address of an earlier one.
         let descriptors = tracked.previous.iter().chain(&tracked.pending).chain(&tracked.current);
+        self.versions.set_peers(descriptors.clone());
         tracked.peers = descriptors
             .filter_map(|descriptor| {
                 let key = descriptor.identity_key;
@@ -193,6 +198,10 @@ impl<S: Sender<PublicKey = ed25519::PublicKey>> PeerSender for NetworkSender<S> 
             self.oracle.lock().block(key);
         }
     }
+
+    fn count_version_mismatches(&self) -> usize {
+        self.versions.count_mismatches()
+    }
 }
 
 fn create_config(
@@ -200,6 +209,7 @@ fn create_config(
     identity: &SigningKey,
     listen_address: SocketAddr,
     budgets: Arc<PeerBudgets>,
+    versions: Arc<PeerVersions>,
 ) -> lookup::Config<LimitedUpgrader> {
     let seed = Bytes::from_owner(identity.to_bytes());
     let handshake = Sake {
@@ -209,7 +219,7 @@ fn create_config(
         version: sake::Version::V1,
     };
     let mut config = lookup::Config::local(
-        LimitedUpgrader::new(Cups::new(handshake, cups::Version::V1), budgets),
+        LimitedUpgrader::new(Cups::new(handshake, cups::Version::V1), budgets, versions),
         &encode_labeled("qcf-v1-peers", network_id),
         listen_address,
         // Three rosters, and this server, which may be in none.

@@ -13,7 +13,6 @@ use smtp_proto::{
 };
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufStream},
-    net::TcpStream,
     time::timeout,
 };
 use zeroize::Zeroizing;
@@ -70,7 +69,7 @@ impl Connector {
     }
 
     async fn run_handshake(&self) -> Result<Connection, SendError> {
-        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        let socket = qcf_dial::connect_host(&self.host, self.port).await?;
         socket.set_nodelay(true)?;
         let mut session = create_session(Box::new(socket));
         if let Some(tls) = &self.implicit_tls {

@@ -67,10 +67,11 @@ impl Operation {
         let (mut backoff, mut rng) = (create_retry_backoff(self), None);
         let retry = async {
             while let Err(error) = self.try_connect().await {
+                let is_permanent = matches!(error, ErrorKind::RelayVersion { .. });
                 self.record_link_failure(error);
                 let rng = rng.get_or_insert_with(|| self.core.create_schedule_rng());
                 let delay = sleep(backoff.draw_delay(rng));
-                if self.has_expired(stopwatch, self.get_timeout()) {
+                if is_permanent || self.has_expired(stopwatch, self.get_timeout()) {
                     return None;
                 }
                 self.run_with_timeout(stopwatch, || self.get_timeout(), delay).await?;

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use qcf_protocol::{MailboxQuery, Rejection, Request, Response, ServerIndex};
+use qcf_protocol::{
+    MailboxQuery, Rejection, Request, Response, ServerIndex,
+    version::{RELEASE, WIRE_VERSION},
+};
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
@@ -12,6 +15,10 @@ use super::{Core, Fault, LastFault, Operation, timing::MAX_LINK_TIME};
 /// The result of [`Core::check_health`].
 #[derive(Clone, Debug, Serialize)]
 pub struct NetworkHealth {
+    /// The release of this client.
+    pub version: &'static str,
+    /// That of this client, and so of every server that answered.
+    pub wire_version: u16,
     pub epoch: u64,
     pub quorum: usize,
     pub active_count: usize,
@@ -74,7 +81,15 @@ impl Core {
             // One fresh checkpoint proves that a quorum votes, even if this client cannot reach it.
             let tolerated_failures =
                 (active_count > 0).then(|| active_count.saturating_sub(quorum));
-            return NetworkHealth { epoch, quorum, active_count, tolerated_failures, servers };
+            return NetworkHealth {
+                version: RELEASE,
+                wire_version: WIRE_VERSION,
+                epoch,
+                quorum,
+                active_count,
+                tolerated_failures,
+                servers,
+            };
         }
     }
 }

@@ -106,7 +106,7 @@ impl<'a> Connector<'a> {
             None => DIAL_STAGGER + 2 * self.context.get_meter().get_round_trip(),
         };
         let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
-        let mut last_error = ErrorKind::RelayUnavailable("the network file lists no relay".into());
+        let mut errors = Vec::new();
         loop {
             dials.extend(undialed.next().map(|index| {
                 self.pool.connect_relay(index, self.context).map(move |result| (index, result))
@@ -120,11 +120,43 @@ impl<'a> Connector<'a> {
                 Ok(Some((_, Err(error @ ErrorKind::ProxyUnavailable(_))))) => return Err(error),
                 Ok(Some((index, Err(error)))) => {
                     excluded.push(index);
-                    last_error = error;
+                    errors.push(error);
                 }
-                Ok(None) => return Err(last_error),
+                Ok(None) => return Err(select_error(errors, self.pool.get_relay_count())),
                 Err(_) => stagger = stagger.saturating_mul(2),
             }
         }
+    }
+}
+
+/// Returns the most informative of `errors`. A minority of the `relay_count` relays cannot end an
+/// operation's retries by claiming another version.
+fn select_error(mut errors: Vec<ErrorKind>, relay_count: usize) -> ErrorKind {
+    let is_mismatch = |error: &ErrorKind| matches!(error, ErrorKind::RelayVersion { .. });
+    let mismatch_count = errors.iter().filter(|error| is_mismatch(error)).count();
+    errors.sort_by_key(is_mismatch);
+    match errors.pop() {
+        Some(error) if is_mismatch(&error) && 2 * mismatch_count <= relay_count => {
+            ErrorKind::RelayUnavailable(error.to_string())
+        }
+        Some(error) => error,
+        None => ErrorKind::RelayUnavailable("the network file lists no relay".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::version::VersionMismatch;
+
+    use super::*;
+
+    #[test]
+    fn mismatch_is_always_named_but_permanent_only_at_most_relays() {
+        let mismatch = VersionMismatch { remote_version: 2 };
+        let mismatch = ErrorKind::RelayVersion { address: "relay.example:443".into(), mismatch };
+        let refusal = ErrorKind::RelayUnavailable("connection refused".into());
+        let errors = vec![mismatch.clone(), mismatch.clone(), refusal];
+        assert_eq!(select_error(errors.clone(), 3), mismatch);
+        assert_eq!(select_error(errors, 4), ErrorKind::RelayUnavailable(mismatch.to_string()));
     }
 }

@@ -13,7 +13,9 @@ mod socks5;
 use async_trait::async_trait;
 pub use context::{OperationContext, OperationId};
 pub use pool::Pooling;
-use qcf_protocol::{Descriptor, EpochRange, Request, Response, oblivious::SealError};
+use qcf_protocol::{
+    Descriptor, EpochRange, Request, Response, oblivious::SealError, version::VersionMismatch,
+};
 pub use relay::RelayTransport;
 pub use socks5::{Socks5Dialer, Socks5Error};
 
@@ -71,6 +73,9 @@ pub enum ErrorKind {
     /// Every relay that was tried failed. The text gives the last cause.
     #[error("no relay is available: {0}")]
     RelayUnavailable(String),
+    /// No relay connected, and most of them have another wire protocol version. A retry is no remedy.
+    #[error("cannot use the relay {address}: {mismatch}")]
+    RelayVersion { address: String, mismatch: VersionMismatch },
     /// The caller should back off: another server is no remedy, and no server can cause this.
     #[error("the relays are overloaded")]
     RelayOverloaded,
@@ -81,6 +86,9 @@ pub enum ErrorKind {
     /// As [`Self::ServerUnreachable`], and so are more servers than may fail.
     #[error("the server is unreachable, and the relays reach fewer than a quorum of the servers")]
     QuorumUnreachable,
+    /// As [`Self::ServerUnreachable`], with the cause that the relay gives.
+    #[error("version mismatch: the server uses another wire protocol than the relay")]
+    ServerVersion,
     /// The server, or a relay on the way, sent a key or a response that does not verify or decode.
     #[error("invalid response: {0}")]
     InvalidResponse(#[from] SealError),
@@ -99,7 +107,10 @@ impl ErrorKind {
     pub fn is_link_failure(&self) -> bool {
         matches!(
             self,
-            Self::RelayUnavailable(_) | Self::RelayOverloaded | Self::ProxyUnavailable(_)
+            Self::RelayUnavailable(_)
+                | Self::RelayVersion { .. }
+                | Self::RelayOverloaded
+                | Self::ProxyUnavailable(_)
         )
     }
 

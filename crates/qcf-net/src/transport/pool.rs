@@ -13,7 +13,8 @@ use futures::{
 };
 use parking_lot::Mutex;
 use qcf_channel::{
-    Connection, ConnectionOptions, LinkMeter, MAX_GREETING_BYTES, MAX_ROUND_TRIP, connect_tcp,
+    ChannelError, Connection, ConnectionOptions, LinkMeter, MAX_GREETING_BYTES, MAX_ROUND_TRIP,
+    connect_tcp,
 };
 use qcf_crypto::ed25519;
 use qcf_protocol::{
@@ -110,6 +111,10 @@ impl Pool {
         }
         order.extend(failed);
         order
+    }
+
+    pub fn get_relay_count(&self) -> usize {
+        self.relays.len()
     }
 
     pub fn record_failure(&self, relay_index: usize) {
@@ -245,10 +250,15 @@ impl Relay {
     async fn run_handshake<T>(
         &self,
         protocol: &str,
-        handshake: impl Future<Output = Result<T, impl Display>>,
+        handshake: impl Future<Output = Result<T, impl Into<ChannelError>>>,
     ) -> Result<T, ErrorKind> {
         match timeout(HANDSHAKE_TIMEOUT, handshake).await {
-            Ok(result) => result.map_err(|error| self.describe_failure(error)),
+            Ok(result) => result.map_err(|error| match error.into() {
+                ChannelError::Version(mismatch) => {
+                    ErrorKind::RelayVersion { address: self.entry.address.clone(), mismatch }
+                }
+                error => self.describe_failure(error),
+            }),
             Err(_) => Err(self.describe_failure(format_args!(
                 "no {protocol} handshake within {HANDSHAKE_TIMEOUT:?}"
             ))),

@@ -173,15 +173,17 @@ impl Call<'_> {
                 }
                 return Some(REFUSAL_ATTEMPT_COST);
             }
-            ErrorKind::RelayUnavailable(_) | ErrorKind::ProxyUnavailable(_) => {
-                self.connector.record_failure(relay_index)
-            }
+            ErrorKind::RelayUnavailable(_)
+            | ErrorKind::RelayVersion { .. }
+            | ErrorKind::ProxyUnavailable(_) => self.connector.record_failure(relay_index),
             ErrorKind::QuorumUnreachable => {
                 self.connector.record_failure(relay_index);
                 selection.lock().exclude_relay(relay_index);
             }
             // A relay can garble a response as well as it can report a server as unreachable.
-            ErrorKind::ServerUnreachable | ErrorKind::InvalidResponse(_) => {
+            ErrorKind::ServerUnreachable
+            | ErrorKind::ServerVersion
+            | ErrorKind::InvalidResponse(_) => {
                 let Target::Server(server, _) = self.target else { return None };
                 selection.lock().record_reachability(relay_index, server.identity_key, false);
                 self.connector.exclude_if_over_unreachable_limit(connection).then_some(())?;
@@ -276,6 +278,7 @@ impl Call<'_> {
                 Err(ErrorKind::ServerUnreachable)
             }
             StatusCode::BAD_GATEWAY => Err(ErrorKind::ServerUnreachable),
+            StatusCode::HTTP_VERSION_NOT_SUPPORTED => Err(ErrorKind::ServerVersion),
             StatusCode::TOO_MANY_REQUESTS => Err(ErrorKind::RelayOverloaded),
             StatusCode::SERVICE_UNAVAILABLE => Err(ErrorKind::QuorumUnreachable),
             status => Err(blame_relay(format_args!("the relay answered with status {status}"))),

@@ -32,7 +32,13 @@ pub fn run(arguments: Arguments) -> CommandResult {
 
     let heading = ["SERVER", "NAME", "STATE", "HEIGHT", "LATENCY", ""].map(String::from).into();
     let rows: Vec<_> = [heading].into_iter().chain(health.servers.iter().map(format_row)).collect();
-    let text = format!("{}\n\n{}", format_table(&rows), describe_health(&health));
+    let text = format!(
+        "qcf {}, wire protocol {}\n\n{}\n\n{}",
+        health.version,
+        health.wire_version,
+        format_table(&rows),
+        describe_health(&health)
+    );
     let exit = if health.tolerated_failures.is_some() { Exit::Done } else { Exit::Failed };
     Ok(Report::new(health, text).with_exit(exit))
 }

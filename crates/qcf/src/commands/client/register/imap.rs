@@ -14,7 +14,6 @@ use qcf_mail::{
     TlsMode,
     read::imap::{ImapConfig, ImapError, ImapReader, is_loopback_host},
 };
-use tokio::net::TcpStream;
 
 use crate::{
     commands::client::input::{prompt_passphrase, read_passphrase},
@@ -134,7 +133,7 @@ async fn connect_reader(
 ) -> Result<ImapReader, ImapError> {
     let ImapConfig { host, port, .. } = config;
     let dial = async {
-        let Some(proxy) = proxy else { return TcpStream::connect((host.as_str(), *port)).await };
+        let Some(proxy) = proxy else { return qcf_dial::connect_host(host, *port).await };
         let target = match host.parse() {
             Ok(ip) => SocketAddr::new(ip, *port).to_string(),
             Err(_) => format!("{host}:{port}"),
