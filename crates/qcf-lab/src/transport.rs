@@ -47,6 +47,15 @@ impl WorkTap {
 
 #[async_trait]
 impl Transport for WorkTap {
+    async fn call_mix(
+        &self,
+        mix: &qcf_crypto::ed25519::PublicKey,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.inner.call_mix(mix, request, context).await
+    }
+
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
         self.inner.connect(context).await
     }

@@ -62,8 +62,7 @@ impl CongestionControl {
             sleep(UPDATE_INTERVAL).await;
             let (mut path_ratios, mut send_ratios) = (Vec::new(), Vec::new());
             if self.path.get_request_count() >= MIN_PROBED_REQUEST_COUNT {
-                for session in upstreams.borrow().values().filter_map(|server| server.get_session())
-                {
+                for session in upstreams.borrow().list_server_sessions() {
                     path_ratios.push(session.get_delay().div_duration_f64(TARGET_PATH_DELAY));
                     send_ratios.push(session.get_send_backlog().get_ratio());
                     session.request_probe();

@@ -13,11 +13,7 @@ use qcf_protocol::{
 use rand::{Rng, RngExt};
 use tokio::{sync::watch, time::sleep};
 
-use crate::{
-    congestion::CongestionControl,
-    roster::{Upstreams, reaches_quorum},
-    upstream::Session,
-};
+use crate::{congestion::CongestionControl, roster::Upstreams, upstream::Session};
 
 pub struct Forwarder {
     upstreams: Upstreams,
@@ -93,11 +89,12 @@ impl Forwarder {
     }
 
     async fn find_session(&self, server: &ed25519::PublicKey) -> Result<Arc<Session>, StatusCode> {
-        let upstream = self.upstreams.borrow().get(server).cloned().ok_or(StatusCode::NOT_FOUND)?;
+        let upstream =
+            self.upstreams.borrow().0.get(server).cloned().ok_or(StatusCode::NOT_FOUND)?;
         upstream.wait_for_first_attempt().await;
         upstream.get_session().ok_or_else(|| {
             // Without a quorum the fault may be this relay's, so the client tries another.
-            match reaches_quorum(&self.upstreams.borrow()) {
+            match upstream.destination.is_mix || self.upstreams.borrow().reaches_quorum() {
                 _ if upstream.has_other_version() => StatusCode::HTTP_VERSION_NOT_SUPPORTED,
                 true => StatusCode::BAD_GATEWAY,
                 false => StatusCode::SERVICE_UNAVAILABLE,
@@ -118,7 +115,7 @@ impl Forwarder {
 impl Service for Forwarder {
     fn get_greeting(&self) -> Bytes {
         let mut keys = KeyList::default();
-        for (server, upstream) in self.upstreams.borrow().iter() {
+        for (server, upstream) in self.upstreams.borrow().0.iter() {
             if let Some(session) = upstream.get_session() {
                 keys.add_key(server, &session.get_key());
             }

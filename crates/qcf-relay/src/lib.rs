@@ -7,6 +7,7 @@ mod admission;
 mod config;
 mod congestion;
 mod delay;
+mod destinations;
 mod forward;
 mod key_file;
 mod link_source;

@@ -1,4 +1,4 @@
-//! Follows the chain of roster changes, and keeps one upstream for each current server.
+//! Follows the chain of roster changes, and keeps one upstream for each server and mix.
 
 use std::{
     collections::BTreeMap,
@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Context;
 use qcf_crypto::ed25519;
-use qcf_protocol::{EpochTransition, Network, roster::get_quorum};
+use qcf_protocol::{EpochTransition, Network};
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
@@ -19,7 +19,12 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, interval_at},
 };
 
-use crate::{RelayConfig, link_source::LinkSource, upstream::Upstream};
+use crate::{
+    RelayConfig,
+    destinations::{UpstreamMap, list_destinations},
+    link_source::LinkSource,
+    upstream::Upstream,
+};
 
 /// One random server is asked for later links this often, whether or not the last has answered.
 /// Clients wait for them after a change. No client's request causes a poll, whose time would show
@@ -28,9 +33,6 @@ const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// While fewer than a quorum of the servers are reachable, another relay is asked this often.
 const RELAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub type UpstreamMap = BTreeMap<ed25519::PublicKey, Arc<Upstream>>;
-
-/// The servers of the latest verified roster, by identity key: the relay's only destinations.
 pub type Upstreams = watch::Receiver<UpstreamMap>;
 
 pub struct RosterFollower {
@@ -107,12 +109,12 @@ impl RosterFollower {
 
     fn choose_server(&self) -> Option<LinkSource> {
         let upstreams = self.upstreams.borrow();
-        let sessions = upstreams.values().filter_map(|upstream| upstream.get_session());
+        let sessions = upstreams.list_server_sessions();
         sessions.choose(&mut rand::rng()).map(LinkSource::Server)
     }
 
     fn choose_relay(&self, own_key: &ed25519::PublicKey) -> Option<LinkSource> {
-        let (network, is_needed) = (self.get_network(), !reaches_quorum(&self.upstreams.borrow()));
+        let (network, is_needed) = (self.get_network(), !self.upstreams.borrow().reaches_quorum());
         let relays = network.get_relays().iter().filter(|relay| is_needed && relay.key != *own_key);
         relays.choose(&mut rand::rng()).cloned().map(LinkSource::Relay)
     }
@@ -144,23 +146,23 @@ impl RosterFollower {
         true
     }
 
-    /// Connects to new and moved servers and disconnects from retired ones. The rest keep their
+    /// Connects to new and moved destinations and disconnects from retired ones. The rest keep their
     /// connections.
     fn update_upstreams(&mut self) {
-        let mut retired = self.upstreams.borrow().clone();
+        let mut retired = self.upstreams.borrow().0.clone();
         let mut retired_handles = std::mem::take(&mut self.task_handles);
-        let mut upstreams = UpstreamMap::new();
+        let mut upstreams = BTreeMap::new();
         let network = self.get_network();
-        for member in &network.get_config().roster.members {
-            let key = member.descriptor.identity_key;
+        for destination in list_destinations(&network) {
+            let key = destination.identity_key;
             let unchanged =
-                retired.remove(&key).filter(|upstream| upstream.descriptor == member.descriptor);
+                retired.remove(&key).filter(|upstream| upstream.destination == destination);
             let (upstream, handle) = match unchanged
                 .and_then(|upstream| Some((upstream, retired_handles.remove(&key)?)))
             {
                 Some(running) => running,
                 None => {
-                    let upstream = Arc::new(Upstream::new(member.descriptor.clone()));
+                    let upstream = Arc::new(Upstream::new(destination));
                     let handle = self
                         .tasks
                         .spawn(upstream.clone().maintain_session(self.connections_per_server));
@@ -170,7 +172,7 @@ impl RosterFollower {
             upstreams.insert(key, upstream);
             self.task_handles.insert(key, handle);
         }
-        self.upstreams.send_replace(upstreams);
+        self.upstreams.send_replace(UpstreamMap(upstreams));
         retired_handles.values().for_each(AbortHandle::abort);
         while self.tasks.try_join_next().is_some() {}
     }
@@ -188,12 +190,6 @@ impl RosterFollower {
         })
         .await?
     }
-}
-
-/// Returns whether a quorum of the servers have a session.
-pub fn reaches_quorum(upstreams: &UpstreamMap) -> bool {
-    let sessions = upstreams.values().filter_map(|upstream| upstream.get_session());
-    sessions.count() >= get_quorum(upstreams.len())
 }
 
 fn read_network(path: &Path) -> anyhow::Result<Network> {

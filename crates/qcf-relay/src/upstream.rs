@@ -1,4 +1,4 @@
-//! The relay's pooled connections to one server's gateway.
+//! The relay's pooled connections to the gateway of one server or mix.
 
 use std::{
     convert::Infallible,
@@ -17,19 +17,16 @@ use parking_lot::Mutex;
 use qcf_channel::{
     ChannelError, Connection, ConnectionOptions, Reservation, StatusCode, connect_tcp,
 };
-use qcf_protocol::{
-    Descriptor,
-    oblivious::{
-        KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, SendBacklog, SignedGatewayKey,
-        VerifiedGatewayKey,
-    },
+use qcf_protocol::oblivious::{
+    KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, SendBacklog, SignedGatewayKey,
+    VerifiedGatewayKey,
 };
 use tokio::{
     sync::{Notify, Semaphore, watch},
     time::{sleep, timeout},
 };
 
-use crate::delay::DelayEstimate;
+use crate::{delay::DelayEstimate, destinations::Destination};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The mean pause between connection attempts. It bounds how long a restarted server stays unused.
@@ -46,7 +43,7 @@ pub const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
 const MAX_PENDING_REQUEST_COUNT: usize = 2048;
 
 pub struct Upstream {
-    pub descriptor: Descriptor,
+    pub destination: Destination,
     state: watch::Sender<State>,
 }
 
@@ -70,8 +67,8 @@ pub struct Session {
 }
 
 impl Upstream {
-    pub fn new(descriptor: Descriptor) -> Self {
-        Self { descriptor, state: watch::Sender::new(State::Starting) }
+    pub fn new(destination: Destination) -> Self {
+        Self { destination, state: watch::Sender::new(State::Starting) }
     }
 
     /// Returns the session, unless the server is disconnected or silent.
@@ -100,13 +97,14 @@ impl Upstream {
 
     /// Keeps a session of `connection_count` connections open.
     pub async fn maintain_session(self: Arc<Self>, connection_count: usize) -> Infallible {
-        let server = &self.descriptor.name;
+        let name = &self.destination.name;
+        let kind = if self.destination.is_mix { "mix" } else { "server" };
         loop {
-            let error = match Session::open(&self.descriptor, connection_count).await {
+            let error = match Session::open(&self.destination, connection_count).await {
                 Ok(session) => {
-                    tracing::info!(server, "connected to a server");
+                    tracing::info!(name, "connected to a {kind}");
                     self.state.send_replace(State::Connected(session.clone()));
-                    let Err(error) = session.monitor_server(&self.descriptor).await;
+                    let Err(error) = session.monitor_server(&self.destination).await;
                     error
                 }
                 Err(error) => error,
@@ -116,7 +114,7 @@ impl Upstream {
                 _ => State::Disconnected,
             };
             if discriminant(&state) != discriminant(&self.state.send_replace(state)) {
-                tracing::warn!(server, "a server is unreachable: {error:#}");
+                tracing::warn!(name, "a {kind} is unreachable: {error:#}");
             }
             sleep(RECONNECT_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
         }
@@ -170,9 +168,9 @@ impl Session {
         after.iter().chain(before).find(|connection| connection.is_responsive())
     }
 
-    async fn open(server: &Descriptor, connection_count: usize) -> anyhow::Result<Arc<Self>> {
+    async fn open(server: &Destination, connection_count: usize) -> anyhow::Result<Arc<Self>> {
         let dials = (0..connection_count).map(|_| async {
-            let stream = connect_tcp(&server.gateway_address).await?;
+            let stream = connect_tcp(&server.address).await?;
             Connection::establish(stream, &server.identity_key, CONNECTION_OPTIONS).await
         });
         let connections = timeout(CONNECT_TIMEOUT, try_join_all(dials))
@@ -191,7 +189,7 @@ impl Session {
     }
 
     /// Follows the server's key and load until a connection fails.
-    async fn monitor_server(&self, server: &Descriptor) -> anyhow::Result<Infallible> {
+    async fn monitor_server(&self, server: &Destination) -> anyhow::Result<Infallible> {
         let closes =
             self.connections.iter().map(|connection| Box::pin(connection.wait_until_closed()));
         tokio::select! {
@@ -201,7 +199,7 @@ impl Session {
         }
     }
 
-    async fn poll_key(&self, server: &Descriptor) -> anyhow::Result<Infallible> {
+    async fn poll_key(&self, server: &Destination) -> anyhow::Result<Infallible> {
         loop {
             sleep(KEY_POLL_INTERVAL).await;
             let Some(connection) = self.choose_connection() else { continue };

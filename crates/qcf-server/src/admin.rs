@@ -1,37 +1,14 @@
-//! The loopback HTTP endpoint: `/status` as JSON and `/metrics` for Prometheus.
-//!
-//! Both render one status value. A metric has no labels, so none can name an address or a mailbox.
+//! The status of a server, as its admin endpoint shows it.
 
-use std::{
-    collections::VecDeque,
-    convert::Infallible,
-    fmt::Write,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{convert::Infallible, sync::Arc, time::UNIX_EPOCH};
 
-use axum::{Router, http::header::CONTENT_TYPE, routing::get};
-use hyper::server::conn::http1;
-use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use qcf_consensus::PeerSender;
 use qcf_mail::outbound::QueueStatistics;
 use qcf_protocol::version::{RELEASE, WIRE_VERSION};
 use serde::Serialize;
-use serde_json::Value;
-use tokio::{
-    net::TcpListener,
-    task::{AbortHandle, JoinSet},
-    time::sleep,
-};
+use tokio::net::TcpListener;
 
 use crate::{ReplicaHandle, Status, Tip, registration::Registrar};
-
-/// A new connection closes the oldest beyond these, so a local user can neither exhaust the file
-/// descriptors nor lock the monitoring out.
-pub(crate) const MAX_CONNECTION_COUNT: usize = 32;
-const MAX_REQUEST_BYTES: usize = 16 << 10;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
 #[derive(Serialize)]
 struct AdminStatus {
@@ -65,7 +42,7 @@ pub async fn serve(
     peers: Arc<dyn PeerSender>,
     registrar: Registrar,
 ) -> Infallible {
-    let get_value = Arc::new(move || {
+    let get_status = move || {
         let status = AdminStatus {
             version: RELEASE,
             wire_version: WIRE_VERSION,
@@ -76,39 +53,8 @@ pub async fn serve(
             mail: registrar.get_mail_statistics(),
         };
         serde_json::to_value(status).expect("every field has a JSON form")
-    });
-    let render_status = {
-        let get_value = get_value.clone();
-        move || std::future::ready(([(CONTENT_TYPE, "application/json")], get_value().to_string()))
     };
-    let render_metrics = move || {
-        let mut text = String::new();
-        write_metrics(&mut text, "qcf", &get_value());
-        std::future::ready(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], text))
-    };
-    let router =
-        Router::new().route("/status", get(render_status)).route("/metrics", get(render_metrics));
-    serve_router(listener, router).await
-}
-
-async fn serve_router(listener: TcpListener, router: Router) -> Infallible {
-    let (mut tasks, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
-        while tasks.try_join_next().is_some() {}
-        oldest_first.retain(|task| !task.is_finished());
-        if tasks.len() >= MAX_CONNECTION_COUNT {
-            oldest_first.pop_front().inspect(AbortHandle::abort);
-            tasks.join_next().await;
-        }
-        let connection = http1::Builder::new()
-            .max_buf_size(MAX_REQUEST_BYTES)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
-        oldest_first.push_back(tasks.spawn(connection));
-    }
+    qcf_admin::serve(listener, "qcf", get_status).await
 }
 
 fn describe_tip(tip: &Tip) -> TipStatus {
@@ -121,51 +67,5 @@ fn describe_tip(tip: &Tip) -> TipStatus {
         period,
         mailbox_count: 1 << config.parameters.get_layout(period).mailbox_bits,
         checkpoint_age_ms: local_ms as i64 - agreed_ms as i64,
-    }
-}
-
-/// Each number or boolean becomes the metric `<name>_<path of field names>`: a counter if that ends
-/// in `_total`, and otherwise a gauge. An enum value or a version is appended to the name of a
-/// gauge of 1.
-fn write_metrics(text: &mut String, name: &str, value: &Value) {
-    match value {
-        Value::Object(fields) => fields
-            .iter()
-            .for_each(|(field, value)| write_metrics(text, &format!("{name}_{field}"), value)),
-        Value::Bool(flag) => write_metrics(text, name, &u8::from(*flag).into()),
-        Value::String(variant)
-            if variant
-                .bytes()
-                .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'.')) =>
-        {
-            write_metrics(text, &format!("{name}_{}", variant.replace('.', "_")), &1.into());
-        }
-        Value::Number(number) => {
-            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-            writeln!(text, "# TYPE {name} {kind}\n{name} {number}").expect("a string can grow");
-        }
-        Value::String(_) | Value::Array(_) | Value::Null => {}
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn status_fields_become_unlabeled_metrics() {
-        let status = serde_json::json!({
-            "height": 7, "leader": null, "mail": { "sent_total": 2 }, "name": "a@b.example",
-            "peers": [1, 2], "state": "active", "version": "0.2.0",
-        });
-        let mut text = String::new();
-        write_metrics(&mut text, "qcf", &status);
-        assert_eq!(
-            text,
-            "# TYPE qcf_height gauge\nqcf_height 7\n\
-             # TYPE qcf_mail_sent_total counter\nqcf_mail_sent_total 2\n\
-             # TYPE qcf_state_active gauge\nqcf_state_active 1\n\
-             # TYPE qcf_version_0_2_0 gauge\nqcf_version_0_2_0 1\n"
-        );
     }
 }

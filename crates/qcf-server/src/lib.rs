@@ -3,7 +3,6 @@
 pub mod admin;
 pub mod config;
 pub mod cover;
-pub mod gateway;
 mod hooks;
 mod ledger;
 mod link_fetcher;
@@ -13,7 +12,6 @@ pub mod replica;
 pub mod resources;
 mod service;
 
-pub use gateway::Handler;
 #[cfg(feature = "fault-injection")]
 pub use hooks::{Hooks, NoHooks};
 #[cfg(feature = "fault-injection")]
@@ -21,5 +19,6 @@ pub use ledger::{Executed, Executor, InitialLogs, Ledger, execute_block};
 pub use process::run;
 #[cfg(feature = "fault-injection")]
 pub use process::run_with_hooks;
+pub use qcf_gateway::Handler;
 pub use replica::{ReplicaHandle, State, Status, Tip};
 pub use service::Service;

@@ -23,7 +23,7 @@ use tokio::{
 use crate::{
     ReplicaHandle, Service, admin,
     config::ServerConfig,
-    cover, gateway,
+    cover,
     hooks::{Hooks, NoHooks},
     link_fetcher,
     registration::Registrar,
@@ -151,12 +151,12 @@ async fn serve_clients(
         Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),
         &replica,
     );
-    let gateway = gateway::serve_limited(
+    let gateway = qcf_gateway::serve_limited(
         gateway_listener,
         identity,
         handler,
         config.get_round_trip(),
-        gateway::KEY_LIFETIME,
+        qcf_gateway::KEY_LIFETIME,
         limits.gateway_connection_count,
     );
     tokio::select! {

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use qcf_channel::get_spare_descriptor_count;
 use qcf_protocol::constants::MAX_SERVER_COUNT;
 
-use crate::{admin, config::ServerConfig, gateway, registration::RegistrarLimits};
+use crate::{config::ServerConfig, registration::RegistrarLimits};
 
 /// The vote journal has a file for each recent view, and the store for each period and segment. The
 /// runtimes, the listening sockets and the cover's connections take the rest.
@@ -30,7 +30,7 @@ impl ConnectionLimits {
     pub fn allocate(config: &ServerConfig) -> anyhow::Result<Self> {
         let reserved_count = qcf_consensus::p2p::get_max_descriptor_count(MAX_SERVER_COUNT)
             + FILE_DESCRIPTOR_COUNT
-            + admin::MAX_CONNECTION_COUNT
+            + qcf_admin::MAX_CONNECTION_COUNT
             + config.mail.smtp.as_ref().map_or(0, |smtp| smtp.max_connections);
         Ok(Self::divide(get_spare_descriptor_count(reserved_count)?, config.mail.intake.is_some()))
     }
@@ -53,7 +53,7 @@ impl ConnectionLimits {
         let registrar_count = DESCRIPTORS_PER_LOOKUP * registrar.verification_count
             + (1 + DESCRIPTORS_PER_LOOKUP) * registrar.intake_connection_count;
         let gateway_connection_count =
-            gateway::MAX_CONNECTION_COUNT.min(spare_count - registrar_count);
+            qcf_gateway::MAX_CONNECTION_COUNT.min(spare_count - registrar_count);
         Self { gateway_connection_count, registrar }
     }
 }

@@ -119,6 +119,15 @@ impl Tap {
 
 #[async_trait]
 impl Transport for Tap {
+    async fn call_mix(
+        &self,
+        mix: &qcf_crypto::ed25519::PublicKey,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.acquire_transport().await.call_mix(mix, request, context).await
+    }
+
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
         self.acquire_transport().await.connect(context).await
     }

@@ -25,6 +25,15 @@ struct DelayedTransport {
 
 #[async_trait]
 impl Transport for DelayedTransport {
+    async fn call_mix(
+        &self,
+        mix: &qcf_crypto::ed25519::PublicKey,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.delay_call(self.inner.call_mix(mix, request, context)).await
+    }
+
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
         self.inner.connect(context).await
     }
@@ -43,8 +52,14 @@ impl Transport for DelayedTransport {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
+        self.delay_call(self.inner.call(server, request, context)).await
+    }
+}
+
+impl DelayedTransport {
+    async fn delay_call<T>(&self, call: impl Future<Output = T>) -> T {
         tokio::time::sleep(self.one_way_delay).await;
-        let result = self.inner.call(server, request, context).await;
+        let result = call.await;
         tokio::time::sleep(self.one_way_delay).await;
         result
     }

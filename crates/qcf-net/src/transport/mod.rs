@@ -13,6 +13,7 @@ mod socks5;
 use async_trait::async_trait;
 pub use context::{OperationContext, OperationId};
 pub use pool::Pooling;
+use qcf_crypto::ed25519;
 use qcf_protocol::{
     Descriptor, EpochRange, Request, Response, oblivious::SealError, version::VersionMismatch,
 };
@@ -27,6 +28,16 @@ pub trait Transport: Send + Sync {
     /// Connects the operation unless it is connected, and ends by a timeout of its own. Afterwards
     /// `context` holds a measurement of the link, and the relay's epoch.
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError>;
+
+    /// Like [`Self::call`], for the mix with this identity key. By default no mix is reachable.
+    async fn call_mix(
+        &self,
+        _mix: &ed25519::PublicKey,
+        _request: &Request,
+        _context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        Err(ErrorKind::MixUnreachable.into_unsent_error())
+    }
 
     /// Sends `request` to `server` and returns its response. The request may arrive more than once.
     ///
@@ -83,6 +94,8 @@ pub enum ErrorKind {
     ProxyUnavailable(String),
     #[error("the server is unreachable or overloaded")]
     ServerUnreachable,
+    #[error("the mix is unreachable or overloaded")]
+    MixUnreachable,
     /// As [`Self::ServerUnreachable`], and so are more servers than may fail.
     #[error("the server is unreachable, and the relays reach fewer than a quorum of the servers")]
     QuorumUnreachable,

@@ -11,6 +11,7 @@ use futures::{
     future::{BoxFuture, select_ok},
 };
 use qcf_channel::{CONGESTED_STATUS, HttpResponse, StatusCode};
+use qcf_crypto::ed25519;
 use qcf_protocol::{
     Descriptor, EpochRange, RelayEntry, Request, Response, codec,
     constants::MAX_MESSAGE_SIZE,
@@ -85,7 +86,21 @@ impl Transport for RelayTransport {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        self.run_call(Target::Server(server, request), context).await
+        self.run_call(Target::Server(&server.identity_key, request), context).await
+    }
+
+    async fn call_mix(
+        &self,
+        mix: &ed25519::PublicKey,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.run_call(Target::Mix(mix, request), context).await.map_err(|error| match error.kind {
+            ErrorKind::ServerUnreachable => {
+                TransportError { kind: ErrorKind::MixUnreachable, ..error }
+            }
+            _ => error,
+        })
     }
 
     async fn fetch_transitions(
@@ -105,7 +120,8 @@ struct Call<'a> {
 
 #[derive(Clone, Copy)]
 enum Target<'a> {
-    Server(&'a Descriptor, &'a Request),
+    Server(&'a ed25519::PublicKey, &'a Request),
+    Mix(&'a ed25519::PublicKey, &'a Request),
     /// The relay answers this itself.
     Transitions(EpochRange),
 }
@@ -182,10 +198,16 @@ impl Call<'_> {
             }
             // A relay can garble a response as well as it can report a server as unreachable.
             ErrorKind::ServerUnreachable
+            | ErrorKind::MixUnreachable
             | ErrorKind::ServerVersion
             | ErrorKind::InvalidResponse(_) => {
-                let Target::Server(server, _) = self.target else { return None };
-                selection.lock().record_reachability(relay_index, server.identity_key, false);
+                let server = match self.target {
+                    Target::Server(server, _) => server,
+                    // No other mix can take the call, so one relay must not be able to block it.
+                    Target::Mix(..) => return Some(1),
+                    Target::Transitions(_) => return None,
+                };
+                selection.lock().record_reachability(relay_index, *server, false);
                 self.connector.exclude_if_over_unreachable_limit(connection).then_some(())?;
             }
         }
@@ -194,12 +216,12 @@ impl Call<'_> {
 
     async fn exchange(&self, connection: &RelayConnection) -> Result<Response, ErrorKind> {
         match self.target {
-            Target::Server(server, request) => {
+            Target::Server(server, request) | Target::Mix(server, request) => {
                 let response = self.call_server(connection, server, request).await?;
                 let mut selection = self.connector.context.selection.lock();
                 selection.admission = Admission::Admitted;
                 selection.promote_relay(connection.relay_index);
-                selection.record_reachability(connection.relay_index, server.identity_key, true);
+                selection.record_reachability(connection.relay_index, *server, true);
                 Ok(response)
             }
             Target::Transitions(epochs) => {
@@ -214,7 +236,7 @@ impl Call<'_> {
     async fn call_server(
         &self,
         connection: &RelayConnection,
-        server: &Descriptor,
+        server: &ed25519::PublicKey,
         request: &Request,
     ) -> Result<Response, ErrorKind> {
         let mut key = self.get_key(connection, server).await?;
@@ -223,7 +245,7 @@ impl Call<'_> {
         // The relay refuses an outdated key and returns the current one.
         for _ in 0..2 {
             let (sealed, opener) = key.seal_request(request)?;
-            let route = Route { server: server.identity_key, key: key.get_signed_key().key };
+            let route = Route { server: *server, key: key.get_signed_key().key };
             self.traffic.was_sent.store(true, Relaxed);
             let response =
                 self.post(connection, class.to_path(), route.prepend_to(&sealed)).await?;
@@ -239,9 +261,9 @@ impl Call<'_> {
     async fn get_key(
         &self,
         connection: &RelayConnection,
-        server: &Descriptor,
+        server: &ed25519::PublicKey,
     ) -> Result<VerifiedGatewayKey, ErrorKind> {
-        let identity_key = server.identity_key;
+        let identity_key = *server;
         if let Some(key) = connection.verified_keys.lock().get(&identity_key) {
             return Ok(*key);
         }
@@ -288,12 +310,12 @@ impl Call<'_> {
 
 fn store_key(
     connection: &RelayConnection,
-    server: &Descriptor,
+    server: &ed25519::PublicKey,
     bytes: &[u8],
 ) -> Result<VerifiedGatewayKey, ErrorKind> {
     // A relay verifies each key before it serves it, so a bad one is the relay's fault.
-    let key = VerifiedGatewayKey::decode(bytes, &server.identity_key).map_err(blame_relay)?;
-    connection.verified_keys.lock().insert(server.identity_key, key);
+    let key = VerifiedGatewayKey::decode(bytes, server).map_err(blame_relay)?;
+    connection.verified_keys.lock().insert(*server, key);
     Ok(key)
 }
 

@@ -13,6 +13,7 @@ use std::{
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES};
+use qcf_gateway::Handler;
 use qcf_net::transport::{
     OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
 };
@@ -24,7 +25,6 @@ use qcf_protocol::{
     testing::TestNetwork,
 };
 use qcf_relay::{Relay, RelayConfig};
-use qcf_server::{Handler, gateway};
 use tempfile::TempDir;
 use tokio::{
     sync::watch,
@@ -110,7 +110,7 @@ impl Cluster {
             relays,
             relay_configs,
             relay_entries,
-            key_lifetime: gateway::KEY_LIFETIME,
+            key_lifetime: qcf_gateway::KEY_LIFETIME,
             _directory: directory,
         }
     }
@@ -124,7 +124,7 @@ impl Cluster {
         let (key, handler) = (self.keys.servers[index].identity_key.clone(), self.script.clone());
         let key_lifetime = self.key_lifetime;
         self.gateways[index]
-            .start(|listener| gateway::serve(listener, key, handler, ROUND_TRIP, key_lifetime));
+            .start(|listener| qcf_gateway::serve(listener, key, handler, ROUND_TRIP, key_lifetime));
     }
 
     pub fn start_relay(&mut self, index: usize) {

@@ -4,6 +4,7 @@ mod failover;
 mod forwarding;
 mod harness;
 mod keys;
+mod mixes;
 mod narrowing;
 mod node;
 mod overload;

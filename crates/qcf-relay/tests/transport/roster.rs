@@ -11,7 +11,6 @@ use qcf_net::{
     transport::{Pooling, RelayTransport},
 };
 use qcf_protocol::{Config, EpochTransition, Nonce, RelayEntry};
-use qcf_server::gateway;
 
 use crate::{
     harness::{Cluster, ROUND_TRIP, SERVER_COUNT, create_query, fetch_page, wait_until},
@@ -29,7 +28,13 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     new_server.gateway_address = replacement.get_address().to_string();
     let (new_server, old_server) = (new_server.clone(), cluster.get_server(3));
     replacement.start(|listener| {
-        gateway::serve(listener, key, cluster.script.clone(), ROUND_TRIP, gateway::KEY_LIFETIME)
+        qcf_gateway::serve(
+            listener,
+            key,
+            cluster.script.clone(),
+            ROUND_TRIP,
+            qcf_gateway::KEY_LIFETIME,
+        )
     });
 
     let transport = cluster.create_transport(Pooling::PerOperation);
@@ -86,7 +91,7 @@ async fn offline_relay_and_founding_file_follow_200_epochs_to_a_wholly_new_roste
             server.gateway_address = gateway.get_address().to_string();
             let script = cluster.script.clone();
             gateway.start(|listener| {
-                gateway::serve(listener, key, script, ROUND_TRIP, gateway::KEY_LIFETIME)
+                qcf_gateway::serve(listener, key, script, ROUND_TRIP, qcf_gateway::KEY_LIFETIME)
             });
         }
         (header.epoch, header.config_digest) = (epoch - 1, config.compute_digest());

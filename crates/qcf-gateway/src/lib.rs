@@ -1,5 +1,5 @@
 //! The Oblivious HTTP gateway: opens sealed requests, passes them to the handler, and seals the
-//! responses. Relays connect to it, and so do clients behind an anonymity network.
+//! responses. Every server and every mix runs one.
 
 mod backlog;
 mod keys;
@@ -25,7 +25,7 @@ use tokio::net::TcpListener;
 pub const KEY_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// Fewer if the limit of open files requires it.
-pub(crate) const MAX_CONNECTION_COUNT: usize = 4096;
+pub const MAX_CONNECTION_COUNT: usize = 4096;
 /// Only emails and changes are longer. Decoding this much takes under a millisecond.
 const MAX_FAST_REQUEST_SIZE: usize = 2 * REGISTRATION_REQUEST_SIZE;
 
@@ -57,7 +57,7 @@ pub async fn serve(
 }
 
 /// Like [`serve`], with at most `max_connections`.
-pub(crate) async fn serve_limited(
+pub async fn serve_limited(
     listener: TcpListener,
     identity_key: ed25519::SigningKey,
     handler: Arc<dyn Handler>,

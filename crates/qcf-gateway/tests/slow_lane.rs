@@ -7,11 +7,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions, StatusCode, bind_listener};
 use qcf_crypto::ed25519::SigningKey;
+use qcf_gateway::Handler;
 use qcf_protocol::{
     Address, Change, Digest, MailboxQuery, Parameters, Proposal, Rejection, Request, Response,
     oblivious::{REQUEST_PATH, VerifiedGatewayKey},
 };
-use qcf_server::{Handler, gateway};
 use tokio::net::TcpStream;
 
 const OPTIONS: ConnectionOptions =
@@ -43,7 +43,13 @@ async fn flood_of_changes_is_shed_and_delays_no_other_request() {
         let (public_key, handler) =
             (key.get_public_key(), Arc::new(BlockingHandler(receiver.into())));
         let round_trip = Duration::from_millis(100);
-        tokio::spawn(gateway::serve(listener, key, handler, round_trip, gateway::KEY_LIFETIME));
+        tokio::spawn(qcf_gateway::serve(
+            listener,
+            key,
+            handler,
+            round_trip,
+            qcf_gateway::KEY_LIFETIME,
+        ));
         let stream = TcpStream::connect(address).await.unwrap();
         let connection = Connection::establish(stream, &public_key, OPTIONS).await.unwrap();
         let gateway_key =
