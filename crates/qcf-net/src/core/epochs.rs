@@ -57,6 +57,15 @@ impl Operation {
         Ok(self.core.0.certificates.verify(&self.get_network(), checkpoint)?)
     }
 
+    /// Gets the links up to `epoch`, which a mix says has started. A relay learns of an epoch a
+    /// moment after the servers, so it is asked twice.
+    pub(super) async fn follow_claimed_epoch(&self, epoch: u64) {
+        if self.download_links(epoch, 1).await.is_err() {
+            sleep(self.get_delay(super::hedge::COMMIT_DELAY)).await;
+            let _ = self.download_links(epoch, 1).await;
+        }
+    }
+
     /// Retries until the step timeout has passed on `stopwatch`. An attempt in progress is not cut
     /// short, because the link is not yet measured.
     pub(super) async fn connect(

@@ -61,6 +61,11 @@ impl FreshCheckpoint {
         self.mailbox_heads.get_time_ms()
     }
 
+    /// Returns a local time by which agreed time will have reached `time_ms`.
+    pub fn to_instant(&self, time_ms: u64) -> Instant {
+        self.arrival_time + Duration::from_millis(time_ms.saturating_sub(self.get_time_ms()))
+    }
+
     pub fn get_period(&self) -> u32 {
         self.network.get_schedule().get_period(self.get_time_ms())
     }

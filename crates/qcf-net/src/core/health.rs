@@ -10,7 +10,7 @@ use qcf_protocol::{
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
-use super::{Core, Fault, LastFault, Operation, timing::MAX_LINK_TIME};
+use super::{Core, Fault, LastFault, MixHealth, Operation, timing::MAX_LINK_TIME};
 
 /// The result of [`Core::check_health`].
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +27,8 @@ pub struct NetworkHealth {
     /// It is an upper bound, because a lying server can answer a probe correctly.
     pub tolerated_failures: Option<usize>,
     pub servers: Vec<ServerHealth>,
+    /// The listed mixes, and then the draining ones.
+    pub mixes: Vec<MixHealth>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -58,8 +60,9 @@ pub enum HealthState {
 }
 
 impl Core {
-    /// Asks every server of the latest roster for a fresh checkpoint, and waits for each at most
-    /// `probe_timeout` plus what the measured link adds. The requests name no mailbox.
+    /// Asks every server of the latest roster for a fresh checkpoint and every mix for its state, and
+    /// waits for each at most `probe_timeout` plus what the measured link adds. The requests name no
+    /// mailbox.
     pub async fn check_health(&self, probe_timeout: Duration) -> NetworkHealth {
         let operation = self.start_operation();
         // If this fails, each probe fails too and names the cause.
@@ -72,7 +75,8 @@ impl Core {
             let probes = (0..).zip(&roster.members).map(|(index, member)| {
                 operation.probe_server(index, member.descriptor.name.clone(), probe_timeout)
             });
-            let servers = join_all(probes).await;
+            let (servers, mixes) =
+                tokio::join!(join_all(probes), operation.check_mixes(probe_timeout));
             if self.get_network().get_config().epoch != epoch {
                 continue;
             }
@@ -89,6 +93,7 @@ impl Core {
                 active_count,
                 tolerated_failures,
                 servers,
+                mixes,
             };
         }
     }

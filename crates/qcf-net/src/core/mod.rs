@@ -13,6 +13,8 @@ mod head_requests;
 mod heads;
 mod health;
 mod hedge;
+mod mix;
+mod mix_health;
 mod operation;
 mod picker;
 mod search;
@@ -32,6 +34,8 @@ pub use self::{
     fetch::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
+    mix::{Collection, MixError, OfferError, UploadError},
+    mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
     search::PositionSearch,
     submit::{Outcome, Refusal, solve_work},

@@ -195,7 +195,7 @@ impl Cluster {
         Ok(network)
     }
 
-    fn fetch_network(&self) -> Result<Network> {
+    pub(super) fn fetch_network(&self) -> Result<Network> {
         let core = connect_to_network(load_network(&self.layout.get_network_file())?, None)?;
         run_to_completion(core.start_operation().get_fresh_checkpoint())?
             .context("a change needs a quorum of running servers")?;

@@ -16,8 +16,9 @@ use super::{
         OPERATOR_KEY_FILE,
     },
     mail::{configure_server_mail, configure_sink},
+    mixes::write_mixes,
     process::count_running,
-    spec::{ClusterSpec, estimate_round_trip_ms},
+    spec::ClusterSpec,
     topology::{ServerEndpoints, Topology},
 };
 use crate::runtime::get_unix_time_ms;
@@ -51,10 +52,14 @@ pub(super) fn write_process_directories(
     let write_relay = |index| write_relay(layout, spec, topology, index);
     let relays = (0..topology.relays.len()).map(write_relay).collect::<Result<_>>()?;
     write_mail_sink(layout, spec, topology)?;
+    let parameters = match write_mixes(layout, spec, topology)? {
+        mixes if mixes.is_empty() => spec.parameters.clone(),
+        mixes => spec.parameters.clone().with_mixes(mixes, spec.slot_settings),
+    };
     let founding = Founding {
         max_mailbox_bits: MAX_MAILBOX_BITS,
         schedule: Schedule { start_ms: get_unix_time_ms(), period_ms: spec.period_ms },
-        parameters: spec.parameters.clone(),
+        parameters,
         relays,
         servers,
     };
@@ -74,7 +79,6 @@ fn write_server(
 ) -> Result<SignedDescriptor> {
     let (process, endpoints) = (layout.get_server(index), &topology.servers[index]);
     let descriptor = create_server_keys(process.get_directory(), endpoints, index)?;
-    let server_count = topology.servers.len();
     let config = ServerConfig {
         network_file: NETWORK_FILE.into(),
         founding_file: Some(Path::new("..").join(FOUNDING_FILE)),
@@ -84,7 +88,7 @@ fn write_server(
         gateway_listen: endpoints.gateway.listen,
         ceremony_listen: endpoints.ceremony.listen,
         admin_listen: endpoints.admin,
-        round_trip_ms: spec.round_trip_ms.unwrap_or_else(|| estimate_round_trip_ms(server_count)),
+        round_trip_ms: spec.get_round_trip_ms(topology.servers.len()),
         log_level: LogLevel::Info,
         mail: configure_server_mail(spec, topology, index)?,
         consensus: Default::default(),

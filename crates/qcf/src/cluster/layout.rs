@@ -60,6 +60,10 @@ impl Layout {
         Process::new(format!("relay {index}"), self.root.join(format!("relay-{index}")))
     }
 
+    pub fn get_mix(&self, index: usize) -> Process {
+        Process::new(format!("mix {index}"), self.root.join(format!("mix-{index}")))
+    }
+
     pub fn get_mail_sink(&self) -> Process {
         Process::new("the mail sink".into(), self.root.join("mailsink"))
     }
@@ -94,6 +98,7 @@ impl Layout {
                 Some([Some(self.get_server(index)), is_running.then_some(replacement)])
             }
             Some(("relay", index)) => Some([Some(self.get_relay(index.parse().ok()?)), None]),
+            Some(("mix", index)) => Some([Some(self.get_mix(index.parse().ok()?)), None]),
             _ => (name == "mailsink").then(|| [Some(self.get_mail_sink()), None]),
         };
         let processes = entries.filter_map(|entry| find_process(entry.file_name().to_str()?));

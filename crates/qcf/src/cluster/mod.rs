@@ -1,4 +1,4 @@
-//! The local cluster launcher: real servers, relays and a mail sink, one process each.
+//! The local cluster launcher: real servers, relays, mixes and a mail sink, one process each.
 //!
 //! ```no_run
 //! # use qcf::cluster::{Cluster, ClusterSpec, Topology};
@@ -17,6 +17,7 @@ mod files;
 mod guard;
 mod layout;
 mod mail;
+mod mixes;
 mod poll;
 mod ports;
 mod process;
@@ -30,7 +31,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
-use qcf_protocol::codec::parse_versioned_toml;
+use qcf_protocol::codec::parse_toml_of_versions;
 use qcf_server::config::ServerConfig;
 use serde::{Deserialize, Serialize};
 
@@ -41,11 +42,12 @@ pub use self::{
     ports::PortRange,
     process::{Process, Program, count_running, kill_processes, stop_processes},
     spec::*,
-    status::{ClusterStatus, ProcessStatus, ServerState, ServerStatus},
-    topology::{Endpoint, ServerEndpoints, Topology},
+    status::{ClusterStatus, MixStatus, ProcessStatus, ServerState, ServerStatus},
+    topology::{Endpoint, MixEndpoints, ServerEndpoints, Topology},
 };
 
-const MANIFEST_VERSION: u32 = 1;
+/// Version 1 has no mixes.
+const MANIFEST_VERSION: u32 = 2;
 
 /// A cluster directory. Dropping it leaves the processes running; see [`Guard`].
 #[derive(Clone, Debug)]
@@ -82,9 +84,9 @@ impl Cluster {
         let path = layout.get_manifest_file();
         ensure!(layout.has_manifest(), "{} holds no cluster", directory.display());
         let read_manifest = || -> Result<Manifest> {
-            Ok(parse_versioned_toml(
+            Ok(parse_toml_of_versions(
                 &read_text_file(&path, MAX_SETTINGS_FILE_SIZE)?,
-                MANIFEST_VERSION,
+                &[1, MANIFEST_VERSION],
             )?)
         };
         let manifest =

@@ -57,7 +57,7 @@ impl Program {
     }
 }
 
-/// A server, relay or mail sink with its own directory. It may or may not be running.
+/// A server, relay, mix or mail sink with its own directory. It may or may not be running.
 #[derive(Clone, Debug)]
 pub struct Process {
     name: String,

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use qcf_protocol::{
-    Parameters, constants::DEFAULT_PERIOD_MS, parameters::get_default_mailbox_bits,
+    Parameters, SlotSettings, constants::DEFAULT_PERIOD_MS, parameters::get_default_mailbox_bits,
 };
 use qcf_server::config::DEFAULT_ROUND_TRIP_MS;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use super::process::Program;
 
 pub const DEFAULT_SERVER_COUNT: usize = 40;
 pub const DEFAULT_RELAY_COUNT: usize = 3;
+/// With three or more, sends continue while one is stopped.
+pub const DEFAULT_MIX_COUNT: usize = 4;
 /// The reference deployment: 2,048 mailboxes.
 pub const DEFAULT_USER_COUNT: u64 = 2_000_000;
 const DEFAULT_RELAY_DELAY_MS: u64 = 50;
@@ -26,10 +28,13 @@ pub struct ClusterSpec {
     pub relay_delay_ms: u64,
     /// `None` selects [`estimate_round_trip_ms`].
     pub round_trip_ms: Option<u64>,
-    /// The `qcf` command line, which runs the relays and the sink. `None` selects this executable.
+    /// The `qcf` command line, for the relays, the mixes and the sink. `None` selects this executable.
     pub qcf_program: Option<Program>,
     /// Runs a server, given `--config FILE`. `None` selects `qcf server run`.
     pub server_program: Option<Program>,
+    /// They replace those of `parameters` when the mixes are listed.
+    #[serde(default = "get_default_slot_settings")]
+    pub slot_settings: SlotSettings,
     pub parameters: Parameters,
 }
 
@@ -41,9 +46,20 @@ impl Default for ClusterSpec {
             round_trip_ms: None,
             qcf_program: None,
             server_program: None,
+            slot_settings: get_default_slot_settings(),
             parameters: Parameters::new(get_default_mailbox_bits(DEFAULT_USER_COUNT)),
         }
     }
+}
+
+impl ClusterSpec {
+    pub(super) fn get_round_trip_ms(&self, server_count: usize) -> u64 {
+        self.round_trip_ms.unwrap_or_else(|| estimate_round_trip_ms(server_count))
+    }
+}
+
+fn get_default_slot_settings() -> SlotSettings {
+    SlotSettings::LOCAL
 }
 
 /// Returns a `round_trip_ms` that `server_count` servers on this machine can meet. On loopback, a

@@ -19,8 +19,8 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Cluster {
-    /// Starts every stopped process, and returns when all servers are active and all relays listen.
-    /// On their first start, the servers found the network.
+    /// Starts every stopped process, and returns when all servers are active and all relays and
+    /// mixes listen. On their first start, the servers found the network.
     ///
     /// `observe` is called several times a second with a progress message. Its error aborts the
     /// wait and leaves the processes running.
@@ -44,6 +44,12 @@ impl Cluster {
         let addresses: Vec<_> = endpoints.map(|endpoint| endpoint.listen).collect();
         wait_for_all("Relays and mail sink listening", &processes, &mut observe, || {
             Ok(addresses.iter().map(is_listening).collect())
+        })?;
+
+        self.list_added_mixes(&mut observe)?;
+        self.start_mixes()?;
+        wait_for_all("Mixes listening", &self.list_mixes(), &mut observe, || {
+            Ok(topology.mixes.iter().map(|mix| is_listening(&mix.gateway.listen)).collect())
         })
     }
 
@@ -62,11 +68,12 @@ impl Cluster {
         self.start_process(&self.layout.get_relay(index), &program)
     }
 
-    /// Spawns the relays and the mail sink if no relay is running, as after [`Self::stop`].
+    /// Spawns the relays, mixes and mail sink if no relay is running, as after [`Self::stop`].
     pub fn start_services_if_stopped(&self) -> Result<()> {
         if count_running(&self.list_relays())? == 0 {
             self.start_mail_sink()?;
             self.start_relays()?;
+            self.start_mixes()?;
         }
         Ok(())
     }

@@ -15,6 +15,9 @@ use super::ports::PortRange;
 const MAX_PORT_COUNT: u16 = 400;
 const SERVER_COUNT_RANGE: RangeInclusive<usize> = MIN_SERVER_COUNT..=MAX_SERVER_COUNT;
 const RELAY_COUNT_RANGE: RangeInclusive<usize> = 1..=8;
+const MIX_COUNT_RANGE: RangeInclusive<usize> = 1..=8;
+/// A gateway and an admin endpoint for each mix.
+const MIX_PORT_COUNT: u16 = 2 * *MIX_COUNT_RANGE.end() as u16;
 
 /// Offset 0 is the UDP reservation of `PortRange`, which the sink's DNS server must avoid.
 const SINK_SMTP_OFFSET: u16 = 0;
@@ -25,12 +28,17 @@ const FIRST_RELAY_OFFSET: u16 = 8;
 const FIRST_SERVER_OFFSET: u16 = 16;
 /// When four ports for each server do not fit, the admin endpoints move to this address.
 const SECOND_LOOPBACK_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+/// When the mixes' ports do not fit after the servers', the mixes move to this address.
+const MIX_LOOPBACK_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 5);
 
 /// Where every process listens. Edit the fields to place processes on other hosts.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Topology {
     pub servers: Vec<ServerEndpoints>,
     pub relays: Vec<Endpoint>,
+    /// Empty in a cluster of version 1.
+    #[serde(default)]
+    pub mixes: Vec<MixEndpoints>,
     pub sink_smtp: Endpoint,
     pub sink_dns: Endpoint,
 }
@@ -43,6 +51,12 @@ pub struct ServerEndpoints {
     pub admin: SocketAddr,
     /// The SMTP listener for DKIM proofs, which only some servers have.
     pub intake: Option<Endpoint>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct MixEndpoints {
+    pub gateway: Endpoint,
+    pub admin: SocketAddr,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -76,11 +90,7 @@ impl Topology {
             RELAY_COUNT_RANGE.contains(&relay_count),
             "relay count {relay_count} is not in {RELAY_COUNT_RANGE:?}"
         );
-        let port_count = Self::count_ports(server_count);
-        ensure!(
-            base_port > 0 && base_port.checked_add(port_count - 1).is_some(),
-            "base port {base_port} does not start a range of {port_count} ports in 1..=65535"
-        );
+        check_port_range(base_port, Self::count_ports(server_count))?;
         let get_endpoint = |offset: u16| {
             let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, base_port + offset));
             Endpoint { listen, advertised: listen.to_string() }
@@ -103,15 +113,40 @@ impl Topology {
         Ok(Self {
             servers: (0..).take(server_count).map(get_server).collect(),
             relays: (FIRST_RELAY_OFFSET..).take(relay_count).map(get_endpoint).collect(),
+            mixes: Vec::new(),
             sink_smtp: get_endpoint(SINK_SMTP_OFFSET),
             sink_dns: get_endpoint(SINK_DNS_OFFSET),
         })
     }
 
+    /// Returns this topology of [`Self::on_loopback`] with `mix_count` mixes.
+    pub fn with_mixes(self, mix_count: usize) -> Result<Self> {
+        ensure!(
+            MIX_COUNT_RANGE.contains(&mix_count),
+            "mix count {mix_count} is not in {MIX_COUNT_RANGE:?}"
+        );
+        let (ip, first_offset) = match get_server_end_offset(self.servers.len()) {
+            offset if offset + MIX_PORT_COUNT <= MAX_PORT_COUNT => (Ipv4Addr::LOCALHOST, offset),
+            _ => (MIX_LOOPBACK_IP, FIRST_SERVER_OFFSET),
+        };
+        let base_port = self.get_base_port();
+        check_port_range(base_port, first_offset + MIX_PORT_COUNT)?;
+        let get_mix = |port: u16| {
+            let listen = SocketAddr::from((ip, port));
+            let gateway = Endpoint { listen, advertised: listen.to_string() };
+            MixEndpoints { gateway, admin: SocketAddr::from((ip, port + 1)) }
+        };
+        let ports = (base_port + first_offset..=u16::MAX).step_by(2);
+        Ok(Self { mixes: ports.take(mix_count).map(get_mix).collect(), ..self })
+    }
+
+    pub fn get_base_port(&self) -> u16 {
+        self.sink_smtp.listen.port() - SINK_SMTP_OFFSET
+    }
+
     /// Returns the length of the port range that [`Self::on_loopback`] uses.
     pub fn count_ports(server_count: usize) -> u16 {
-        let bounded_count = server_count.min(*SERVER_COUNT_RANGE.end());
-        FIRST_SERVER_OFFSET + bounded_count as u16 * count_ports_per_server(bounded_count)
+        MAX_PORT_COUNT.min(get_server_end_offset(server_count) + MIX_PORT_COUNT)
     }
 
     /// Returns every listening address with the name of its process.
@@ -121,6 +156,10 @@ impl Topology {
         for (index, relay) in self.relays.iter().enumerate() {
             listeners.push((format!("relay {index}"), relay.listen));
         }
+        for (index, mix) in self.mixes.iter().enumerate() {
+            let addresses = [mix.gateway.listen, mix.admin];
+            listeners.extend(addresses.map(|address| (format!("mix {index}"), address)));
+        }
         for (index, server) in self.servers.iter().enumerate() {
             let endpoints = [&server.peer, &server.gateway, &server.ceremony];
             let addresses = endpoints.into_iter().chain(&server.intake).map(|end| end.listen);
@@ -129,6 +168,20 @@ impl Topology {
         }
         listeners
     }
+}
+
+fn check_port_range(base_port: u16, port_count: u16) -> Result<()> {
+    ensure!(
+        base_port > 0 && base_port.checked_add(port_count - 1).is_some(),
+        "base port {base_port} does not start a range of {port_count} ports in 1..=65535"
+    );
+    Ok(())
+}
+
+/// Returns the first offset after the servers' ports.
+fn get_server_end_offset(server_count: usize) -> u16 {
+    let bounded_count = server_count.min(*SERVER_COUNT_RANGE.end());
+    FIRST_SERVER_OFFSET + bounded_count as u16 * count_ports_per_server(bounded_count)
 }
 
 fn count_ports_per_server(server_count: usize) -> u16 {
@@ -144,7 +197,8 @@ mod tests {
     #[test]
     fn every_size_fits_in_400_distinct_loopback_ports() {
         for server_count in SERVER_COUNT_RANGE {
-            let listeners = Topology::on_loopback(1000, server_count, 8).unwrap().list_listeners();
+            let topology = Topology::on_loopback(1000, server_count, 8).unwrap();
+            let listeners = topology.with_mixes(8).unwrap().list_listeners();
             let addresses: HashSet<_> = listeners.iter().map(|(_, address)| *address).collect();
             let port_count = Topology::count_ports(server_count);
             assert_eq!(addresses.len(), listeners.len());
@@ -158,8 +212,8 @@ mod tests {
 
     #[test]
     fn range_must_end_at_a_valid_port() {
-        assert!(Topology::on_loopback(65_504, 4, 2).is_ok());
-        assert!(Topology::on_loopback(65_505, 4, 2).is_err());
+        assert!(Topology::on_loopback(65_488, 4, 2).is_ok());
+        assert!(Topology::on_loopback(65_489, 4, 2).is_err());
         assert!(Topology::on_loopback(0, 4, 2).is_err());
     }
 }

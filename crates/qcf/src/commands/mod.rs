@@ -7,6 +7,7 @@ mod cluster;
 mod completions;
 mod demo;
 mod mailsink;
+mod mix;
 mod plan;
 mod proxy;
 mod relay;
@@ -36,6 +37,8 @@ pub enum Command {
     Change(change::Command),
     /// Run a relay
     Relay(relay::Arguments),
+    /// Run a mix
+    Mix(mix::Arguments),
     /// Run a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -57,6 +60,7 @@ impl Command {
             Self::Ceremony(command) => ceremony::run(command),
             Self::Change(command) => change::run(command),
             Self::Relay(arguments) => relay::run(arguments),
+            Self::Mix(arguments) => mix::run(arguments),
             Self::Demo(arguments) => demo::run(arguments, format),
             Self::Cluster(command) => cluster::run(command),
             Self::Plan(arguments) => plan::run(arguments),

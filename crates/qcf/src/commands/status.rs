@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, Result};
 use clap::{Args, value_parser};
-use qcf_client::core::ServerHealth;
+use qcf_client::core::{
+    Core, MixHealth, MixState, NetworkHealth, ProbeOutcome, RouteReport, ServerHealth,
+    list_probe_slots,
+};
+use serde::Serialize;
 
 use super::client::context::ClientArguments;
 use crate::{
@@ -18,29 +23,105 @@ use crate::{
 pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// How long to wait for each server
+    /// How long to wait for each server and mix
     #[arg(long, value_name = "SECONDS", default_value_t = 8)]
     #[arg(value_parser = value_parser!(u64).range(1..=600))]
     probe_timeout_s: u64,
+    /// Also send a test record through the mixes' routes, which takes one slot for each
+    #[arg(long)]
+    probe_mixes: bool,
+}
+
+#[derive(Serialize)]
+struct Status {
+    #[serde(flatten)]
+    health: NetworkHealth,
+    #[serde(flatten)]
+    routes: Option<RouteReport>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let core = arguments.client.create_core()?;
-    let _progress = Progress::start("Asking every server for a fresh checkpoint");
+    let progress = Progress::start("Asking every server for a fresh checkpoint");
     let probe_timeout = Duration::from_secs(arguments.probe_timeout_s);
     let health = block_on(async { Ok(core.check_health(probe_timeout).await) })?;
 
     let heading = ["SERVER", "NAME", "STATE", "HEIGHT", "LATENCY", ""].map(String::from).into();
     let rows: Vec<_> = [heading].into_iter().chain(health.servers.iter().map(format_row)).collect();
-    let text = format!(
+    let mut text = format!(
         "qcf {}, wire protocol {}\n\n{}\n\n{}",
         health.version,
         health.wire_version,
         format_table(&rows),
         describe_health(&health)
     );
-    let exit = if health.tolerated_failures.is_some() { Exit::Done } else { Exit::Failed };
-    Ok(Report::new(health, text).with_exit(exit))
+    text += &format!("\n\n{}", describe_mixes(&health.mixes));
+    let has_quorum = health.tolerated_failures.is_some();
+    let routes = (arguments.probe_mixes && has_quorum)
+        .then(|| block_on(async { Ok(probe_routes(&core, &progress).await?) }))
+        .transpose()?;
+    text.extend(routes.iter().map(|routes| format!("\n\n{}", describe_routes(routes))));
+    let mut probes = routes.iter().flat_map(|routes| &routes.probes);
+    let is_healthy = has_quorum && probes.all(|probe| probe.outcome == ProbeOutcome::Saved);
+    let exit = if is_healthy { Exit::Done } else { Exit::Failed };
+    Ok(Report::new(Status { health, routes }, text).with_exit(exit))
+}
+
+async fn probe_routes(core: &Core, progress: &Progress) -> Result<RouteReport> {
+    let checkpoint = core.start_operation().get_fresh_checkpoint().await?;
+    let slots = list_probe_slots(checkpoint.get_network(), checkpoint.get_time_ms());
+    let last = slots.last().context("the network lists no mix to probe")?;
+    let duration_s = (last.end_ms - checkpoint.get_time_ms()).div_ceil(1000);
+    progress.set_message(&format!("Probing {} routes in the next {duration_s} s", slots.len()));
+    Ok(core.probe_routes(&checkpoint, &slots).await)
+}
+
+fn describe_mixes(mixes: &[MixHealth]) -> String {
+    let mut rows = vec![["MIX", "NAME", "STATE", "LATENCY", ""].map(String::from).into()];
+    rows.extend(mixes.iter().map(|mix| {
+        let suffix = if mix.is_draining { ", draining" } else { "" };
+        vec![
+            mix.index.to_string(),
+            mix.name.clone(),
+            format!("{:?}{suffix}", mix.state).to_lowercase(),
+            format_latency(mix.latency_ms),
+            mix.cause.clone().unwrap_or_default(),
+        ]
+    }));
+    let listed = mixes.iter().filter(|mix| !mix.is_draining);
+    let active_count = listed.clone().filter(|mix| mix.state == MixState::Active).count();
+    let summary = match listed.count() {
+        0 => "The network lists no mix.".to_owned(),
+        count if active_count == count => format!("{count} of {count} mixes are active."),
+        count if active_count >= 2 => {
+            format!("{active_count} of {count} mixes are active, so some requests wait longer.")
+        }
+        count => {
+            format!("{active_count} of {count} mixes are active: requests and replies are refused.")
+        }
+    };
+    if mixes.is_empty() { summary } else { format!("{}\n\n{summary}", format_table(&rows)) }
+}
+
+fn describe_routes(routes: &RouteReport) -> String {
+    let mut rows = vec![["SLOT", "ENTRY", "EXIT", "PROBE", ""].map(String::from).into()];
+    rows.extend(routes.probes.iter().map(|probe| {
+        vec![
+            probe.slot.to_string(),
+            probe.entry.to_string(),
+            probe.exit.to_string(),
+            format!("{:?}", probe.outcome).to_lowercase(),
+            probe.cause.clone().unwrap_or_default(),
+        ]
+    }));
+    let describe_suspect = |index| {
+        format!("\n\nMix {index} lost every probe that it took as an entry, or as an exit.")
+    };
+    format_table(&rows) + &String::from_iter(routes.suspects.iter().map(describe_suspect))
+}
+
+fn format_latency(latency_ms: Option<u64>) -> String {
+    format_optional(latency_ms.map(|latency_ms| format!("{latency_ms} ms")))
 }
 
 fn format_row(server: &ServerHealth) -> Vec<String> {
@@ -49,7 +130,7 @@ fn format_row(server: &ServerHealth) -> Vec<String> {
         server.name.clone(),
         format!("{:?}", server.state).to_lowercase(),
         format_optional(server.height),
-        format_optional(server.latency_ms.map(|latency_ms| format!("{latency_ms} ms"))),
+        format_latency(server.latency_ms),
         server.cause.clone().unwrap_or_default(),
     ]
 }

@@ -1,0 +1,104 @@
+//! The envelopes that an entry sends to an exit, and the copying of their answers.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{Digest, ed25519::SigningKey};
+use qcf_protocol::{
+    Network, Slot,
+    envelope::{InnerEnvelope, OpenedEnvelope, Part, PartItem, SealedAnswer, VerifiedOffer},
+};
+use rand::Rng;
+use rayon::prelude::*;
+
+use super::answers::StoredAnswer;
+use crate::{Result, cover::create_cover, table::Table};
+
+/// The clients' envelopes and the entry's cover, fixed on disk.
+pub struct Batch {
+    pub(super) slot: Slot,
+    /// Sorted by `inner`, which is independent of the order of arrival.
+    pub(super) items: Vec<BatchItem>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct BatchItem {
+    inner: InnerEnvelope,
+    /// `None` for cover.
+    ticket_hash: Option<Digest>,
+}
+
+/// The answers of a batch while they arrive, in any order.
+pub struct AnswerDownload {
+    pub(super) slot: Slot,
+    pub(super) table: Table<StoredAnswer>,
+    /// For each item of the batch that is not cover: its row in `table`, and its ticket's hash.
+    rows: Vec<Option<(u32, Digest)>>,
+    pub(super) epoch: AtomicU64,
+}
+
+impl Batch {
+    /// The entry drops the keys of its cover's answers. If it checked them, its reaction would tell
+    /// a lying exit which of the dropped records were cover.
+    pub(super) fn build(
+        offer: &VerifiedOffer,
+        envelopes: Vec<OpenedEnvelope>,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let seal_cover = |(log, record)| BatchItem {
+            inner: offer.seal_inner(log, &record, &mut rand::rng()).0,
+            ticket_hash: None,
+        };
+        let slot = *offer.get_slot();
+        let mut items: Vec<_> = create_cover(&slot, rng).into_par_iter().map(seal_cover).collect();
+        items.extend(envelopes.into_iter().map(|OpenedEnvelope { ticket_hash, inner }| {
+            BatchItem { inner, ticket_hash: Some(ticket_hash) }
+        }));
+        items.par_sort_unstable_by(|left, right| left.inner.cmp(&right.inner));
+        Self { slot, items }
+    }
+
+    /// Counts the cover too.
+    pub fn count_envelopes(&self) -> usize {
+        self.items.len()
+    }
+
+    /// `index` is below [`PartItem::count_parts`].
+    pub fn sign_part(
+        &self,
+        network: &Network,
+        index: u32,
+        key: &SigningKey,
+    ) -> Part<InnerEnvelope> {
+        let range = InnerEnvelope::get_part_range(self.items.len(), index);
+        let items =
+            self.items[range.expect("the batch has the part")].iter().map(|item| item.inner);
+        Part::sign(network, &self.slot, self.items.len() as u32, index, items.collect(), key)
+    }
+}
+
+impl AnswerDownload {
+    pub(super) fn new(batch: &Batch, table: Table<StoredAnswer>) -> Self {
+        let positions = batch.items.iter().enumerate();
+        let mut tickets: Vec<_> =
+            positions.filter_map(|(position, item)| Some((item.ticket_hash?, position))).collect();
+        tickets.sort_unstable();
+        let mut rows = vec![None; batch.items.len()];
+        for (row, (ticket_hash, position)) in (0..).zip(tickets) {
+            rows[position] = Some((row, ticket_hash));
+        }
+        Self { slot: batch.slot, table, rows, epoch: 0.into() }
+    }
+
+    /// Verifies and writes the answers of `part`, whose receipts are of `epoch` at most.
+    pub fn add_part(&self, network: &Network, epoch: u64, part: &Part<SealedAnswer>) -> Result<()> {
+        let positions = part.verify(network, &self.slot, self.rows.len())?;
+        self.epoch.fetch_max(epoch, Relaxed);
+        for (row, &answer) in self.rows[positions].iter().zip(&part.items) {
+            if let &Some((row, ticket_hash)) = row {
+                self.table.write_row(row as usize, &StoredAnswer { ticket_hash, answer })?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,280 @@
+//! The entry: offers a slot, stores its envelopes, fixes their batch, and keeps the answers.
+//!
+//! | Stage of a slot | Files |
+//! |---|---|
+//! | Open | `offer-N`, `envelopes-N` |
+//! | Batched | `batch-N` |
+//! | Answered | `answers-N`, unless the slot had only cover |
+//!
+//! The file of a stage is durable before those of the stage before are erased, and it supersedes
+//! them, even if it is damaged. So a slot never has a second batch.
+
+mod answers;
+mod batch;
+mod open_slot;
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use parking_lot::Mutex;
+use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::{
+    Network, Slot,
+    envelope::{
+        Envelope, MixRejection, Offer, OpenedEnvelope, Role, SealedAnswer, SignedSlotKey,
+        SlotSecret, Ticket, VerifiedOffer,
+    },
+};
+use rand::{CryptoRng, Rng};
+
+#[cfg(test)]
+pub(crate) use self::answers::COLLECTED_LIFETIME_MS;
+pub use self::batch::{AnswerDownload, Batch};
+use self::{answers::AnswerStore, batch::BatchItem, open_slot::OpenSlot};
+use crate::{
+    cover::get_envelope_limit,
+    error::{Result, require},
+    files::{ANSWERS, SlotFiles},
+    time::{AgreedTime, get_erasure_time_ms, get_upload_deadline_ms},
+};
+
+const OFFER: &str = "offer-";
+const ENVELOPES: &str = "envelopes-";
+const BATCH: &str = "batch-";
+
+/// Any number of threads may serve clients. One caller at a time takes a slot from
+/// [`Self::fix_batch`] on.
+pub struct Entry {
+    identity_key: SigningKey,
+    files: SlotFiles,
+    /// The slots that are not answered, by number. It is never locked during I/O.
+    slots: Mutex<BTreeMap<u64, (Slot, Stage)>>,
+    /// The latest end of a slot that was closed. It is locked while a slot is opened.
+    closed_end_ms: Mutex<u64>,
+    answers: AnswerStore,
+}
+
+#[derive(Clone)]
+enum Stage {
+    Open(Arc<OpenSlot>),
+    Batched { envelope_count: usize },
+}
+
+/// An envelope whose work [`Entry::check_envelope`] accepted.
+pub struct CheckedEnvelope {
+    open_slot: Arc<OpenSlot>,
+    envelope: OpenedEnvelope,
+}
+
+impl Entry {
+    /// Recovers the slots in `directory`. `network` knows every epoch that an earlier caller knew.
+    pub fn open(directory: &Path, network: &Network, identity_key: SigningKey) -> Result<Self> {
+        let (files, numbers) = SlotFiles::open(directory, &[OFFER, ENVELOPES, BATCH, ANSWERS])?;
+        let (slots, closed_end_ms, answers) = Default::default();
+        let entry = Self { identity_key, files, slots, closed_end_ms, answers };
+        for number in numbers {
+            let slot = network.get_slot(number)?;
+            if let Some(stage) = entry.recover_slot(network, &slot)? {
+                entry.slots.lock().insert(number, (slot, stage));
+            }
+        }
+        Ok(entry)
+    }
+
+    /// Returns the slot `number` if this mix may offer it. The caller then asks its exit for a key.
+    pub fn check_offer(&self, time: &AgreedTime, number: u64) -> Result<Slot> {
+        let slot = time.network.get_slot(number)?;
+        require(slot.entry == self.identity_key.get_public_key(), MixRejection::UnknownSlot)?;
+        time.require_offerable(&slot)?;
+        match self.get_open_slot(number) {
+            Ok(open_slot) => open_slot.require_room()?,
+            Err(_) => require(get_envelope_limit(&slot) > 0, MixRejection::SlotFull)?,
+        }
+        self.require_space().map(|()| slot)
+    }
+
+    /// Opens the slot unless it is open, and returns its offer. `exit_key` is what the exit has just
+    /// sent: an exit that changes its key, as after the loss of its disk, ends the slot's offers.
+    pub fn open_slot(
+        &self,
+        time: &AgreedTime,
+        number: u64,
+        exit_key: SignedSlotKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Offer> {
+        let slot = self.check_offer(time, number)?;
+        let closed_end_ms = self.closed_end_ms.lock();
+        require(slot.end_ms > *closed_end_ms, MixRejection::Closed)?;
+        if !self.is_unanswered(number) {
+            let secret = SlotSecret::generate(rng);
+            let offer = self.sign_offer(&time.network, &slot, &secret, exit_key)?;
+            self.files.write(OFFER, number, &(&secret, exit_key))?;
+            let stage = Stage::Open(self.load_open_slot(offer, &secret)?);
+            self.slots.lock().insert(number, (slot, stage));
+        }
+        let offer = *self.get_open_slot(number)?.offer.get_offer();
+        require(offer.exit_key.key == exit_key.key, MixRejection::ExitUnavailable).map(|()| offer)
+    }
+
+    /// Notes that a client got the offer of slot `number`, so that the slot waits for her envelope.
+    pub fn record_offer(&self, number: u64) -> Result<()> {
+        self.get_open_slot(number).map(|open_slot| open_slot.add_unused_offers(1))
+    }
+
+    /// Removes the outer layer and verifies the work: under 1 ms of CPU time, and no I/O.
+    pub fn check_envelope(&self, envelope: &Envelope) -> Result<CheckedEnvelope> {
+        let open_slot = self.get_open_slot(envelope.slot)?;
+        let envelope = open_slot.offer.open_envelope(&open_slot.key, envelope)?;
+        Ok(CheckedEnvelope { open_slot, envelope })
+    }
+
+    /// Returns once the envelope is synced, and whether it is new. Concurrent calls share a sync.
+    pub fn store_envelope(&self, checked: &CheckedEnvelope) -> Result<bool> {
+        checked.open_slot.store(&checked.envelope)
+    }
+
+    /// Returns the open and the batched slots, oldest first.
+    pub fn list_unanswered_slots(&self) -> Vec<Slot> {
+        self.slots.lock().values().map(|(slot, _)| *slot).collect()
+    }
+
+    pub fn is_unanswered(&self, number: u64) -> bool {
+        self.slots.lock().contains_key(&number)
+    }
+
+    /// Returns whether `slot` has ended and waits for no envelope.
+    pub fn is_batch_due(&self, time: &AgreedTime, slot: &Slot) -> bool {
+        let is_waiting = self.get_open_slot(slot.number).is_ok_and(|open| open.has_unused_offers());
+        time.now_ms >= if is_waiting { get_upload_deadline_ms(slot) } else { slot.end_ms }
+    }
+
+    /// Closes `slot`, adds the cover, and writes the batch. A later call, also after a restart,
+    /// returns the same batch.
+    pub fn fix_batch(&self, time: &AgreedTime, slot: &Slot, rng: &mut impl Rng) -> Result<Batch> {
+        require(time.now_ms >= slot.end_ms, MixRejection::Pending)?;
+        let Ok(open_slot) = self.get_open_slot(slot.number) else {
+            let items = self.files.read(BATCH, slot.number)?.ok_or(MixRejection::Absent)?;
+            return Ok(Batch { slot: *slot, items });
+        };
+        {
+            let mut closed_end_ms = self.closed_end_ms.lock();
+            *closed_end_ms = slot.end_ms.max(*closed_end_ms);
+        }
+        let batch = Batch::build(&open_slot.offer, open_slot.close()?, rng);
+        self.files.write(BATCH, slot.number, &batch.items)?;
+        let stage = Stage::Batched { envelope_count: batch.count_envelopes() };
+        self.slots.lock().insert(slot.number, (*slot, stage));
+        self.files.erase(&[OFFER, ENVELOPES], slot.number)?;
+        Ok(batch)
+    }
+
+    pub fn start_download(&self, batch: &Batch) -> Result<AnswerDownload> {
+        Ok(AnswerDownload::new(batch, self.files.start_answers(batch.slot.number)?))
+    }
+
+    /// Makes the answers of a complete `download` available, all at once, and erases the batch.
+    pub fn finish_download(&self, download: &AnswerDownload) -> Result<()> {
+        let AnswerDownload { slot, table, epoch, .. } = download;
+        if table.count_rows()? > 0 {
+            let epoch = epoch.load(std::sync::atomic::Ordering::Relaxed);
+            self.files.commit_answers(slot.number, table, &epoch)?;
+            self.answers.add_slot(slot);
+        }
+        self.erase_slot(slot.number)
+    }
+
+    /// Erases everything of slot `number` but its committed answers.
+    pub fn erase_slot(&self, number: u64) -> Result<()> {
+        self.slots.lock().remove(&number);
+        self.files.discard_answers(number)?;
+        self.files.erase(&[OFFER, ENVELOPES], number)?;
+        Ok(self.files.erase(&[BATCH], number)?)
+    }
+
+    /// Returns the latest epoch of the slot's receipts, and the answer for `ticket`. Without the
+    /// agreed time `now_ms`, the answer stays as if nobody had collected it.
+    pub fn collect_answer(
+        &self,
+        now_ms: Option<u64>,
+        number: u64,
+        ticket: &Ticket,
+    ) -> Result<(u64, SealedAnswer)> {
+        require(!self.is_unanswered(number), MixRejection::Pending)?;
+        let answer = self.answers.collect(&self.files, now_ms, number, ticket.compute_hash())?;
+        Ok(answer.ok_or(MixRejection::Absent)?)
+    }
+
+    /// Returns whether the exit has erased `slot`, so that its answers can no longer come.
+    pub fn is_expired(time: &AgreedTime, slot: &Slot) -> bool {
+        time.now_ms >= get_erasure_time_ms(slot)
+    }
+
+    pub fn erase_expired_answers(&self, time: &AgreedTime) -> Result<()> {
+        Ok(self.answers.erase_expired(&self.files, time.now_ms)?)
+    }
+
+    /// Counts the envelopes of the unanswered slots.
+    pub fn count_envelopes(&self) -> usize {
+        let count_stage = |(_, stage): &(Slot, Stage)| match stage {
+            Stage::Open(open_slot) => open_slot.count_envelopes(),
+            Stage::Batched { envelope_count } => *envelope_count,
+        };
+        self.slots.lock().values().map(count_stage).sum()
+    }
+
+    pub fn count_answered_slots(&self) -> usize {
+        self.answers.count_slots()
+    }
+
+    /// Fails unless the disk has room for the answers of the accepted envelopes.
+    pub fn require_space(&self) -> Result<()> {
+        self.files.require_space(self.count_envelopes())
+    }
+
+    pub fn get_available_size(&self) -> Result<u64> {
+        Ok(self.files.get_available_size()?)
+    }
+
+    fn get_open_slot(&self, number: u64) -> Result<Arc<OpenSlot>> {
+        match self.slots.lock().get(&number) {
+            Some((_, Stage::Open(open_slot))) => Ok(open_slot.clone()),
+            _ => Err(MixRejection::Closed.into()),
+        }
+    }
+
+    fn sign_offer(
+        &self,
+        network: &Network,
+        slot: &Slot,
+        secret: &SlotSecret,
+        exit_key: SignedSlotKey,
+    ) -> Result<VerifiedOffer> {
+        let entry_key = secret.sign_key(network, slot, Role::Entry, &self.identity_key);
+        let offer = Offer { entry_key, exit_key }.verify(network, slot);
+        Ok(offer.map_err(|_| MixRejection::ExitUnavailable)?)
+    }
+
+    fn load_open_slot(&self, offer: VerifiedOffer, secret: &SlotSecret) -> Result<Arc<OpenSlot>> {
+        let table = self.files.open_or_create_table(ENVELOPES, offer.get_slot().number)?;
+        OpenSlot::load(offer, secret, table).map(Arc::new)
+    }
+
+    /// Returns the stage of an unanswered slot, and erases the files that it supersedes.
+    fn recover_slot(&self, network: &Network, slot: &Slot) -> Result<Option<Stage>> {
+        let (files, number) = (&self.files, slot.number);
+        if files.has_file(ANSWERS, number)? {
+            self.answers.add_slot(slot);
+        } else if files.has_file(BATCH, number)? {
+            files.erase(&[OFFER, ENVELOPES], number)?;
+            if let Some(items) = files.read::<Vec<BatchItem>>(BATCH, number)? {
+                return Ok(Some(Stage::Batched { envelope_count: items.len() }));
+            }
+        } else if let Some((secret, exit_key)) = files.read(OFFER, number)? {
+            let offer = self.sign_offer(network, slot, &secret, exit_key)?;
+            let open_slot = self.load_open_slot(offer, &secret)?;
+            // Any number of clients may hold the offer and be repeating their uploads.
+            open_slot.add_unused_offers(get_envelope_limit(slot));
+            return Ok(Some(Stage::Open(open_slot)));
+        }
+        self.erase_slot(number).map(|()| None)
+    }
+}

@@ -1,0 +1,291 @@
+//! The exit: issues a slot's key, takes one batch, fixes its release, and serves the answers.
+//!
+//! | Stage of a slot | File |
+//! |---|---|
+//! | Keyed | `key-N` |
+//! | Releasing | `release-N` |
+//! | Answered | `answers-N` |
+//!
+//! A second release with other cover would expose the clients' records as the ones in both. There
+//! is none, because a batch needs the slot's key, the file of a later stage supersedes the key even
+//! if it is damaged, the key is erased before a record leaves, and no key is made once the slot has
+//! ended.
+
+mod release;
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use parking_lot::Mutex;
+use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::{
+    Network, Slot,
+    envelope::{
+        AnswerSecret, EntryCredential, InnerEnvelope, MixRejection, Part, PartItem, Role,
+        SealedAnswer, SignedCount, SignedSlotKey, SlotSecret,
+    },
+};
+use rand::CryptoRng;
+
+pub use self::release::Release;
+use self::release::ReleaseContent;
+use crate::{
+    cover::get_batch_limit,
+    error::{Result, require},
+    files::{ANSWERS, SlotFiles},
+    time::{AgreedTime, get_batch_deadline_ms, get_erasure_time_ms},
+};
+
+const KEY: &str = "key-";
+const RELEASE: &str = "release-";
+
+/// Any number of threads may call it.
+pub struct Exit {
+    identity_key: SigningKey,
+    files: SlotFiles,
+    /// By number. It is never locked during I/O.
+    slots: Mutex<BTreeMap<u64, (Slot, Stage)>>,
+    /// The latest end of a slot that was answered. It is locked while a key is created.
+    answered_end_ms: Mutex<u64>,
+}
+
+enum Stage {
+    Keyed(Box<KeyedSlot>),
+    /// The whole batch has arrived, and [`Exit::fix_release`] is running.
+    Opening,
+    Releasing(Arc<Release>),
+    Answered,
+}
+
+struct KeyedSlot {
+    secret: SlotSecret,
+    signed_key: SignedSlotKey,
+    /// The parts of the batch that have arrived, by index. After a restart the entry repeats them.
+    parts: BTreeMap<u32, Part<InnerEnvelope>>,
+}
+
+/// A batch whose parts have all arrived, with the only copy in memory of the slot's key.
+pub struct CompleteBatch {
+    slot: Slot,
+    count: SignedCount,
+    keyed: Box<KeyedSlot>,
+}
+
+impl Exit {
+    /// Recovers the slots in `directory`. `network` knows every epoch that an earlier caller knew.
+    pub fn open(directory: &Path, network: &Network, identity_key: SigningKey) -> Result<Self> {
+        let (files, numbers) = SlotFiles::open(directory, &[KEY, RELEASE, ANSWERS])?;
+        let (slots, answered_end_ms) = Default::default();
+        let exit = Self { identity_key, files, slots, answered_end_ms };
+        for number in numbers {
+            let slot = network.get_slot(number)?;
+            if let Some(stage) = exit.recover_slot(network, &slot)? {
+                exit.set_stage(&slot, stage);
+            }
+        }
+        Ok(exit)
+    }
+
+    /// Returns the slot's key, which is durable and never changes.
+    pub fn issue_key(
+        &self,
+        time: &AgreedTime,
+        credential: &EntryCredential,
+        rng: &mut impl CryptoRng,
+    ) -> Result<SignedSlotKey> {
+        let slot = self.authenticate(time, credential)?;
+        time.require_offerable(&slot)?;
+        self.files.require_space(self.count_records())?;
+        let answered_end_ms = self.answered_end_ms.lock();
+        match self.slots.lock().get(&slot.number) {
+            Some((_, Stage::Keyed(keyed))) => return Ok(keyed.signed_key),
+            stage => require(stage.is_none(), MixRejection::Closed)?,
+        }
+        require(slot.end_ms > *answered_end_ms, MixRejection::Closed)?;
+        let keyed = self.sign_key(&time.network, &slot, SlotSecret::generate(rng));
+        self.files.write(KEY, slot.number, &keyed.secret)?;
+        let signed_key = keyed.signed_key;
+        self.set_stage(&slot, Stage::Keyed(keyed));
+        Ok(signed_key)
+    }
+
+    /// Returns the batch if `part` completes it. The caller passes that to [`Self::fix_release`].
+    pub fn add_part(
+        &self,
+        time: &AgreedTime,
+        part: Part<InnerEnvelope>,
+    ) -> Result<Option<CompleteBatch>> {
+        let (count, slot) = (part.count, self.get_own_slot(time, part.count.slot)?);
+        let envelope_count = count.count as usize;
+        part.verify(&time.network, &slot, envelope_count)?;
+        require(envelope_count <= get_batch_limit(&slot), MixRejection::Invalid)?;
+        time.require_recent_checkpoint()?;
+        self.files.require_space(self.count_records() + envelope_count)?;
+
+        let mut slots = self.slots.lock();
+        let (_, stage) = slots.get_mut(&slot.number).ok_or(MixRejection::Closed)?;
+        let Stage::Keyed(keyed) = stage else { return Ok(None) };
+        require(time.now_ms <= get_batch_deadline_ms(&slot), MixRejection::Closed)?;
+        let is_same_batch = keyed.parts.values().next().is_none_or(|first| first.count == count);
+        require(is_same_batch, MixRejection::Invalid)?;
+        keyed.parts.entry(part.index).or_insert(part);
+        if keyed.parts.len() < InnerEnvelope::count_parts(envelope_count) as usize {
+            return Ok(None);
+        }
+        let Stage::Keyed(keyed) = std::mem::replace(stage, Stage::Opening) else { unreachable!() };
+        Ok(Some(CompleteBatch { slot, count, keyed }))
+    }
+
+    /// Opens `batch`, adds the cover, writes the release and erases the key.
+    pub fn fix_release(
+        &self,
+        network: &Network,
+        batch: CompleteBatch,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Arc<Release>> {
+        let CompleteBatch { slot, count, keyed } = batch;
+        let envelopes = keyed.parts.into_values().flat_map(|part| part.items).collect();
+        let content = ReleaseContent::build(network, &slot, &keyed.secret, count, envelopes, rng);
+        self.files.write(RELEASE, slot.number, &content)?;
+        self.files.erase(&[KEY], slot.number)?;
+        let release = self.start_release(&slot, content)?;
+        self.set_stage(&slot, Stage::Releasing(release.clone()));
+        Ok(release)
+    }
+
+    /// Returns the releases that are not answered, oldest first.
+    pub fn list_releases(&self) -> Vec<Arc<Release>> {
+        let get_release = |(_, stage): &(Slot, Stage)| match stage {
+            Stage::Releasing(release) => Some(release.clone()),
+            _ => None,
+        };
+        self.slots.lock().values().filter_map(get_release).collect()
+    }
+
+    /// Counts the records of [`Self::list_releases`].
+    pub fn count_records(&self) -> usize {
+        self.list_releases().iter().map(|release| release.count_records()).sum()
+    }
+
+    /// Fixes the answers, without a receipt for the groups that have none, and erases `release`.
+    pub fn finish_release(&self, release: &Release) -> Result<()> {
+        let (slot, (table, header)) = (release.get_slot(), release.complete_answers()?);
+        self.files.commit_answers(slot.number, table, &header)?;
+        {
+            let mut answered_end_ms = self.answered_end_ms.lock();
+            *answered_end_ms = slot.end_ms.max(*answered_end_ms);
+        }
+        self.files.erase(&[RELEASE], slot.number)?;
+        self.set_stage(slot, Stage::Answered);
+        Ok(())
+    }
+
+    /// Returns whether the batch of slot `number` has arrived and has no answers yet.
+    pub fn is_releasing(&self, number: u64) -> bool {
+        matches!(self.slots.lock().get(&number), Some((_, Stage::Opening | Stage::Releasing(_))))
+    }
+
+    /// Returns the slot of `credential` if its answers are fixed.
+    fn check_answers(&self, time: &AgreedTime, credential: &EntryCredential) -> Result<Slot> {
+        let slot = self.authenticate(time, credential)?;
+        let is_batch_awaited = time.now_ms <= get_batch_deadline_ms(&slot);
+        let rejection = match self.slots.lock().get(&slot.number).map(|(_, stage)| stage) {
+            Some(Stage::Answered) => return Ok(slot),
+            Some(Stage::Opening | Stage::Releasing(_)) => MixRejection::Pending,
+            Some(Stage::Keyed(_)) if is_batch_awaited => MixRejection::Absent,
+            Some(Stage::Keyed(_)) | None => MixRejection::Closed,
+        };
+        Err(rejection.into())
+    }
+
+    /// Returns the latest epoch of the slot's receipts, and part `index` of its answers.
+    pub fn read_answers(
+        &self,
+        time: &AgreedTime,
+        credential: &EntryCredential,
+        index: u32,
+    ) -> Result<(u64, Part<SealedAnswer>)> {
+        let slot = self.check_answers(time, credential)?;
+        let table = self.files.open_table(ANSWERS, slot.number)?.ok_or(MixRejection::Closed)?;
+        let positions = SealedAnswer::get_part_range(table.count_rows()?, index);
+        let positions = positions.ok_or(MixRejection::Invalid)?;
+        let replace_damaged = |(position, answer): (usize, Option<SealedAnswer>)| {
+            answer.unwrap_or_else(|| {
+                table.report_damaged_row(position);
+                AnswerSecret::generate(&mut rand::rng()).seal(None, &mut rand::rng())
+            })
+        };
+        let items = positions.clone().zip(table.read_rows(positions)?).map(replace_damaged);
+        let (header, key) = (table.get_header(), &self.identity_key);
+        let part =
+            Part::sign(&time.network, &slot, header.record_count, index, items.collect(), key);
+        Ok((header.epoch, part))
+    }
+
+    /// Removes the answers that the entry has copied.
+    pub fn remove_answers(&self, time: &AgreedTime, credential: &EntryCredential) -> Result<()> {
+        let number = self.check_answers(time, credential)?.number;
+        self.slots.lock().remove(&number).ok_or(MixRejection::Closed)?;
+        self.erase_files(number)
+    }
+
+    /// Erases the keys whose batch can no longer come, and the answers that no entry copied.
+    pub fn erase_expired(&self, time: &AgreedTime) -> Result<()> {
+        let is_expired = |_: &u64, (slot, stage): &mut (Slot, Stage)| match stage {
+            Stage::Keyed(_) => time.now_ms > get_batch_deadline_ms(slot),
+            Stage::Answered => time.now_ms >= get_erasure_time_ms(slot),
+            Stage::Opening | Stage::Releasing(_) => false,
+        };
+        let expired = Vec::from_iter(self.slots.lock().extract_if(.., is_expired));
+        expired.into_iter().try_for_each(|(number, _)| self.erase_files(number))
+    }
+
+    /// Only the thread that removed the slot from `slots` calls this.
+    fn erase_files(&self, number: u64) -> Result<()> {
+        self.files.erase(&[KEY], number)?;
+        Ok(self.files.remove(ANSWERS, number)?)
+    }
+
+    fn set_stage(&self, slot: &Slot, stage: Stage) {
+        self.slots.lock().insert(slot.number, (*slot, stage));
+    }
+
+    fn get_own_slot(&self, time: &AgreedTime, number: u64) -> Result<Slot> {
+        let slot = time.network.get_slot(number)?;
+        require(slot.exit == self.identity_key.get_public_key(), MixRejection::UnknownSlot)?;
+        Ok(slot)
+    }
+
+    /// Returns the slot of `credential` if this mix is its exit and its entry signed it.
+    pub fn authenticate(&self, time: &AgreedTime, credential: &EntryCredential) -> Result<Slot> {
+        let slot = self.get_own_slot(time, credential.slot)?;
+        credential.verify(&time.network, &slot)?;
+        Ok(slot)
+    }
+
+    fn sign_key(&self, network: &Network, slot: &Slot, secret: SlotSecret) -> Box<KeyedSlot> {
+        let signed_key = secret.sign_key(network, slot, Role::Exit, &self.identity_key);
+        Box::new(KeyedSlot { secret, signed_key, parts: BTreeMap::new() })
+    }
+
+    fn start_release(&self, slot: &Slot, content: ReleaseContent) -> Result<Arc<Release>> {
+        Ok(Arc::new(Release::new(*slot, content, self.files.start_answers(slot.number)?)))
+    }
+
+    /// Returns the stage of `slot`, and erases the files that it supersedes.
+    fn recover_slot(&self, network: &Network, slot: &Slot) -> Result<Option<Stage>> {
+        let (files, number) = (&self.files, slot.number);
+        let is_answered = files.has_file(ANSWERS, number)?;
+        if !is_answered
+            && !files.has_file(RELEASE, number)?
+            && let Some(secret) = files.read(KEY, number)?
+        {
+            return Ok(Some(Stage::Keyed(self.sign_key(network, slot, secret))));
+        }
+        files.erase(&[KEY], number)?;
+        if !is_answered && let Some(content) = files.read(RELEASE, number)? {
+            return Ok(Some(Stage::Releasing(self.start_release(slot, content)?)));
+        }
+        files.erase(&[RELEASE], number)?;
+        Ok(is_answered.then_some(Stage::Answered))
+    }
+}

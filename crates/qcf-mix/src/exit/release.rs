@@ -1,0 +1,166 @@
+//! The records that an exit submits for a slot, and the sealing of their answers.
+
+use std::{
+    collections::HashMap,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    LogId, Network, Receipt, Record, Slot,
+    constants::{ANSWER_SIZE, MAX_GROUP_RECORD_COUNT},
+    envelope::{AnswerSecret, InnerEnvelope, SealedAnswer, SignedCount, SlotSecret},
+    record::compute_record_id,
+};
+use rand::{CryptoRng, seq::SliceRandom};
+use rayon::prelude::*;
+
+use crate::{
+    Result,
+    cover::create_cover,
+    table::{Row, Table},
+};
+
+/// The content of a release file.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ReleaseContent {
+    batch_count: SignedCount,
+    /// Distinct, valid and shuffled.
+    records: Vec<ReleasedRecord>,
+    /// One for each envelope, in the order of the batch.
+    answer_secrets: Vec<AnswerSecret>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ReleasedRecord {
+    log: LogId,
+    record: Record,
+    /// The envelopes of the batch that hold the record: none for the exit's cover.
+    positions: Vec<u32>,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AnswerHeader {
+    /// The latest epoch of the receipts.
+    pub epoch: u64,
+    pub record_count: u32,
+}
+
+impl Row for SealedAnswer {
+    const SIZE: usize = ANSWER_SIZE;
+    type Header = AnswerHeader;
+}
+
+/// A release that is fixed on disk, and cut into the same groups after every restart.
+pub struct Release {
+    slot: Slot,
+    content: ReleaseContent,
+    /// In the order of the batch. Receipts go there as they arrive, and take no memory.
+    answers: Table<SealedAnswer>,
+    is_answered: Vec<AtomicBool>,
+    epoch: AtomicU64,
+}
+
+impl ReleaseContent {
+    /// Opens `envelopes`, drops repeats and whatever a block would refuse, adds cover and shuffles.
+    pub fn build(
+        network: &Network,
+        slot: &Slot,
+        secret: &SlotSecret,
+        batch_count: SignedCount,
+        envelopes: Vec<InnerEnvelope>,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let key = secret.derive_key();
+        let open_envelope = |envelope: InnerEnvelope| {
+            let opened = envelope.open(network, slot, &key)?;
+            Some((compute_record_id(opened.log, &opened.record.hash_leaf()), opened))
+        };
+        let contents: Vec<_> = envelopes.into_par_iter().map(open_envelope).collect();
+        let create_record = |(log, record)| ReleasedRecord { log, record, positions: Vec::new() };
+        let mut records = Vec::from_iter(create_cover(slot, rng).into_iter().map(create_record));
+        records.reserve_exact(contents.len());
+        let (mut record_indexes, mut answer_secrets) = (HashMap::new(), Vec::new());
+        for (position, content) in (0..).zip(contents) {
+            let Some((id, opened)) = content else {
+                answer_secrets.push(AnswerSecret::generate(rng));
+                continue;
+            };
+            if slot.check_record(opened.log, &opened.record).is_ok() {
+                let index = *record_indexes.entry(id).or_insert_with(|| {
+                    records.push(create_record((opened.log, opened.record)));
+                    records.len() - 1
+                });
+                records[index].positions.push(position);
+            }
+            answer_secrets.push(opened.answer_secret);
+        }
+        records.shuffle(rng);
+        Self { batch_count, records, answer_secrets }
+    }
+}
+
+impl Release {
+    pub(super) fn new(slot: Slot, content: ReleaseContent, answers: Table<SealedAnswer>) -> Self {
+        let is_answered = content.answer_secrets.iter().map(|_| false.into()).collect();
+        Self { slot, content, answers, is_answered, epoch: 0.into() }
+    }
+
+    pub fn get_slot(&self) -> &Slot {
+        &self.slot
+    }
+
+    pub fn get_batch_count(&self) -> &SignedCount {
+        &self.content.batch_count
+    }
+
+    /// Counts both covers too.
+    pub fn count_records(&self) -> usize {
+        self.content.records.len()
+    }
+
+    pub fn count_groups(&self) -> usize {
+        self.count_records().div_ceil(MAX_GROUP_RECORD_COUNT)
+    }
+
+    /// `index` is below [`Self::count_groups`].
+    pub fn get_group(&self, index: usize) -> Vec<(LogId, Record)> {
+        self.get_records(index).iter().map(|released| (released.log, released.record)).collect()
+    }
+
+    /// Seals the answers to the envelopes of group `index`. `receipts` are in the group's order.
+    pub fn answer_group(&self, index: usize, receipts: &[Receipt]) -> Result<()> {
+        for (released, receipt) in self.get_records(index).iter().zip(receipts) {
+            assert_eq!(released.record, receipt.get_proof().record, "receipt of another record");
+            self.epoch.fetch_max(receipt.get_checkpoint().get_header().epoch, Relaxed);
+            for &position in &released.positions {
+                self.write_answer(position as usize, Some(receipt))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Seals an answer without a receipt for every envelope that has none.
+    pub(super) fn complete_answers(&self) -> Result<(&Table<SealedAnswer>, AnswerHeader)> {
+        for (position, is_answered) in self.is_answered.iter().enumerate() {
+            if !is_answered.load(Relaxed) {
+                self.write_answer(position, None)?;
+            }
+        }
+        let (epoch, record_count) = (self.epoch.load(Relaxed), self.count_records() as u32);
+        Ok((&self.answers, AnswerHeader { epoch, record_count }))
+    }
+
+    fn get_records(&self, group_index: usize) -> &[ReleasedRecord] {
+        let mut groups = self.content.records.chunks(MAX_GROUP_RECORD_COUNT);
+        groups.nth(group_index).expect("the release has the group")
+    }
+
+    fn write_answer(&self, position: usize, receipt: Option<&Receipt>) -> Result<()> {
+        let secret = &self.content.answer_secrets[position];
+        let answer = secret.seal(receipt.map(Receipt::get_proof), &mut rand::rng());
+        self.answers.write_row(position, &answer)?;
+        self.is_answered[position].store(true, Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! Follows agreed time and the configuration. The system clock is never read.
+
+use std::{collections::VecDeque, convert::Infallible, path::Path, sync::Arc, time::Duration};
+
+use qcf_ceremony::save_network;
+use qcf_net::{blocking::run_blocking, core::Core};
+use qcf_protocol::Network;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::AgreedTime;
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+/// Each checkpoint gives a lower bound of the time, late by its way to the mix. The clock takes the
+/// best of this many, so a drift of the local timer does not add up.
+const SAMPLE_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Clock(watch::Sender<Option<Reading>>);
+
+/// The agreed time at `instant`.
+#[derive(Clone)]
+struct Reading {
+    time: AgreedTime,
+    instant: Instant,
+}
+
+impl Clock {
+    /// Returns `None` before the first fresh checkpoint.
+    pub fn get_time(&self) -> Option<AgreedTime> {
+        let Reading { time, instant } = self.0.borrow().clone()?;
+        Some(AgreedTime { now_ms: advance_time(time.now_ms, instant), ..time })
+    }
+
+    pub async fn wait_for_time(&self) -> AgreedTime {
+        let _ = self.0.subscribe().wait_for(Option::is_some).await;
+        self.get_time().expect("a reading is never removed")
+    }
+
+    /// Returns a time that is `time_ms` or later.
+    pub async fn sleep_until(&self, time_ms: u64) -> AgreedTime {
+        loop {
+            let time = self.wait_for_time().await;
+            if time.now_ms >= time_ms {
+                return time;
+            }
+            sleep(time.get_duration_until(time_ms).min(CHECKPOINT_INTERVAL)).await;
+        }
+    }
+
+    /// Asks for fresh checkpoints. A new configuration is written to `state_file` before any slot
+    /// of it has a file.
+    pub async fn follow_network(
+        &self,
+        core: &Core,
+        state_file: &Path,
+    ) -> anyhow::Result<Infallible> {
+        // Mixes offer two periods ahead at most.
+        let period = Duration::from_millis(core.get_network().get_schedule().period_ms);
+        let (mut samples, mut saved_epoch, mut is_failing) = (VecDeque::new(), None, false);
+        loop {
+            let result = core.start_operation().get_fresh_checkpoint().await;
+            match (&result, std::mem::replace(&mut is_failing, result.is_err())) {
+                (Err(error), false) => tracing::warn!("{error}"),
+                (Ok(_), true) => tracing::info!("got a fresh checkpoint again"),
+                _ => {}
+            }
+            if let Ok(checkpoint) = result {
+                let (checkpoint_ms, network) = (checkpoint.get_time_ms(), core.get_network());
+                samples.truncate(SAMPLE_COUNT - 1);
+                samples.push_front((checkpoint_ms, Instant::now()));
+                let epoch = network.get_config().epoch;
+                if saved_epoch.replace(epoch) != Some(epoch) {
+                    save_state(state_file, network.clone()).await?;
+                }
+                let bounds_ms =
+                    samples.iter().map(|&(time_ms, arrival)| advance_time(time_ms, arrival));
+                let now_ms = bounds_ms.fold(checkpoint_ms, u64::max);
+                let time = AgreedTime { network, checkpoint_ms, now_ms };
+                self.0.send_replace(Some(Reading { time, instant: Instant::now() }));
+                sleep(CHECKPOINT_INTERVAL.min(period / 4)).await;
+            } else {
+                sleep(core.get_timing().round_trip).await;
+            }
+        }
+    }
+}
+
+fn advance_time(time_ms: u64, since: Instant) -> u64 {
+    time_ms + since.elapsed().as_millis() as u64
+}
+
+async fn save_state(path: &Path, network: Arc<Network>) -> anyhow::Result<()> {
+    let path = path.to_owned();
+    Ok(run_blocking(move || save_network(&path, &network)).await?)
+}

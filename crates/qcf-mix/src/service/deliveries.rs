@@ -1,0 +1,147 @@
+//! Drives the entry: opens its slots, sends each batch to its exit, and copies the answers.
+
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use qcf_net::retry::Backoff;
+use qcf_protocol::{
+    Request, Response, Slot,
+    envelope::{MixRejection, MixRequest, MixResponse},
+};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{Service, handler::MAX_WAIT, transfer::Transfer};
+use crate::{Batch, Entry, Error, Result};
+
+/// The entry opens every slot of its own that begins within this time, since each gets cover.
+const OPENING_LEAD_MS: u64 = 2000;
+const OPENING_INTERVAL: Duration = Duration::from_millis(500);
+/// How often an ended slot is checked while it waits for an envelope.
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// With Linux's default buffers, one connection carries about 20 MB/s at that round trip.
+const CONNECTION_COUNT: u32 = 4;
+/// For one call to the exit: a full window at 2 Mbit/s, after the exit's own wait.
+const CALL_TIMEOUT: Duration = MAX_WAIT.saturating_add(Duration::from_secs(25));
+/// After an outage, this many slots are delivered to one exit at once, oldest first.
+const MAX_DELIVERY_COUNT: usize = 16;
+
+impl Service {
+    pub(super) async fn open_upcoming_slots(&self) -> Infallible {
+        loop {
+            let time = self.clock.wait_for_time().await;
+            let first = time.network.get_slot_at(time.now_ms).ok();
+            let slots =
+                std::iter::successors(first, |slot| time.network.get_slot(slot.number + 1).ok());
+            let unopened = slots
+                .take_while(|slot| slot.start_ms <= time.now_ms + OPENING_LEAD_MS)
+                .filter(|slot| slot.entry == self.identity_key.get_public_key())
+                .filter(|slot| !self.entry.is_unanswered(slot.number));
+            // A slot that does not open has no offer, and so no envelope to cover.
+            join_all(unopened.map(|slot| self.open_slot(slot.number))).await;
+            sleep(OPENING_INTERVAL).await;
+        }
+    }
+
+    /// Runs one task for each unanswered slot.
+    pub(super) async fn run_deliveries(&self) -> Result<Infallible> {
+        let (mut tasks, mut running_numbers) = (JoinSet::new(), BTreeSet::new());
+        loop {
+            for slot in self.entry.list_unanswered_slots() {
+                if running_numbers.insert(slot.number) {
+                    tasks.spawn(self.clone().deliver_slot(slot));
+                }
+            }
+            tokio::select! {
+                () = self.new_slot.notified() => {}
+                Some(number) = super::join_next(&mut tasks) => drop(running_numbers.remove(&number?)),
+            }
+        }
+    }
+
+    /// Any failure but the exit's own rejection is [`MixRejection::ExitUnavailable`].
+    pub(super) async fn call_exit(
+        &self,
+        slot: &Slot,
+        part_index: u32,
+        request: MixRequest,
+    ) -> Result<MixResponse> {
+        let call = async {
+            if slot.exit == self.identity_key.get_public_key() {
+                return Ok(Response::Mix(self.answer_request(request).await));
+            }
+            let (network, request) = (self.core.get_network(), Request::Mix(Box::new(request)));
+            let exit = network.find_mix(&slot.exit).ok_or(MixRejection::UnknownSlot)?;
+            self.exits
+                .call(&slot.exit, &exit.address, part_index % CONNECTION_COUNT, &request)
+                .await
+        };
+        match timeout(CALL_TIMEOUT, call).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(Response::Mix(MixResponse::Rejected(rejection))) => Err(rejection.into()),
+            Ok(Response::Mix(response)) => Ok(response),
+            result => {
+                tracing::debug!(
+                    slot = slot.number,
+                    "a call to the exit failed: {:?}",
+                    result.err()
+                );
+                Err(MixRejection::ExitUnavailable.into())
+            }
+        }
+    }
+
+    /// Returns the slot's number once it is answered or erased.
+    async fn deliver_slot(self, slot: Slot) -> Result<u64> {
+        let mut time = self.clock.sleep_until(slot.end_ms).await;
+        while !self.entry.is_batch_due(&time, &slot) {
+            sleep(UPLOAD_POLL_INTERVAL).await;
+            time = self.clock.wait_for_time().await;
+        }
+        let deliver = async {
+            let fix_batch =
+                move |service: &Self| service.entry.fix_batch(&time, &slot, &mut rand::rng());
+            self.deliver_batch(&slot, Arc::new(self.run_step(fix_batch).await?)).await
+        };
+        match deliver.await {
+            Ok(()) => {
+                let delay_ms = self.clock.wait_for_time().await.now_ms.saturating_sub(slot.end_ms);
+                self.counters.last_answer_delay_ms.set(delay_ms);
+                self.counters.answered_batches_total.add(1);
+            }
+            Err(Error::Rejected(rejection)) => {
+                tracing::warn!(slot = slot.number, "a batch gets no answers: {rejection}");
+                self.counters.lost_batches_total.add(1);
+                self.run_step(move |service| service.entry.erase_slot(slot.number)).await?;
+            }
+            Err(error) => return Err(error),
+        }
+        self.new_answers.notify_waiters();
+        Ok(slot.number)
+    }
+
+    /// Retries until the answers are stored, the exit refuses the slot for good, or it has erased it.
+    async fn deliver_batch(&self, slot: &Slot, batch: Arc<Batch>) -> Result<()> {
+        let create_semaphore = || Arc::new(tokio::sync::Semaphore::new(MAX_DELIVERY_COUNT));
+        let semaphore =
+            self.deliveries.lock().entry(slot.exit).or_insert_with(create_semaphore).clone();
+        let _permit = semaphore.acquire().await;
+        let round_trip = self.core.get_timing().round_trip;
+        let (mut backoff, mut transfer) =
+            (Backoff::new(round_trip / 2, 10 * round_trip), Transfer::new(self, slot, batch));
+        let mut rejection = MixRejection::Closed;
+        while !Entry::is_expired(&self.clock.wait_for_time().await, slot) {
+            rejection = match transfer.resume().await {
+                Err(Error::Rejected(rejection)) if rejection != MixRejection::Closed => rejection,
+                result => return result,
+            };
+            let delay = match rejection {
+                MixRejection::Pending => round_trip / 4,
+                _ => backoff.draw_delay(&mut rand::rng()),
+            };
+            sleep(delay).await;
+        }
+        Err(rejection.into())
+    }
+}

@@ -1,0 +1,63 @@
+//! Direct calls to the gateways of servers and other mixes. A mix is public, so it needs no relay.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use qcf_channel::{Connection, ConnectionOptions, StatusCode, connect_tcp};
+use qcf_crypto::ed25519::PublicKey;
+use qcf_protocol::{
+    Request, Response,
+    oblivious::{MAX_SEALED_SIZE, REQUEST_PATH, VerifiedGatewayKey},
+};
+use tokio::time::timeout;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const OPTIONS: ConnectionOptions =
+    ConnectionOptions { max_response_bytes: MAX_SEALED_SIZE, silence_timeout: CONNECT_TIMEOUT };
+
+type Session = Arc<(Connection, VerifiedGatewayKey)>;
+/// Locked while it is dialed.
+type SessionCell = Arc<tokio::sync::Mutex<Option<Session>>>;
+
+/// Connections are opened on demand, and close themselves when they are idle.
+#[derive(Default)]
+pub(super) struct Gateways(Mutex<HashMap<(PublicKey, u32), SessionCell>>);
+
+impl Gateways {
+    /// Calls with different `connection_index` use different connections. The caller sets the
+    /// timeout.
+    pub async fn call(
+        &self,
+        identity_key: &PublicKey,
+        address: &str,
+        connection_index: u32,
+        request: &Request,
+    ) -> Result<Response> {
+        let cell = self.0.lock().entry((*identity_key, connection_index)).or_default().clone();
+        let session = timeout(CONNECT_TIMEOUT, connect(&cell, identity_key, address)).await;
+        let (connection, key) = &*session.context("the handshake timed out")??;
+        let (sealed, opener) = key.seal_request(request)?;
+        let response = tokio::select! {
+            response = connection.post(REQUEST_PATH, sealed.into()) => response?,
+            () = connection.wait_until_silent() => bail!("the connection is silent"),
+        };
+        if response.status == StatusCode::UNPROCESSABLE_ENTITY {
+            // The gateway has replaced its key, and greets a new connection with the next one.
+            cell.lock().await.take();
+        }
+        ensure!(response.status == StatusCode::OK, "status {}", response.status);
+        Ok(opener.open_response(&response.body)?)
+    }
+}
+
+async fn connect(cell: &SessionCell, identity_key: &PublicKey, address: &str) -> Result<Session> {
+    let mut session = cell.lock().await;
+    if let Some(session) = session.as_ref().filter(|session| session.0.is_responsive()) {
+        return Ok(session.clone());
+    }
+    let connection =
+        Connection::establish(connect_tcp(address).await?, identity_key, OPTIONS).await?;
+    let key = VerifiedGatewayKey::decode(connection.get_greeting(), identity_key)?;
+    Ok(session.insert(Arc::new((connection, key))).clone())
+}

@@ -1,0 +1,252 @@
+//! Answers the requests of clients and of entries.
+
+use std::{collections::BTreeMap, num::NonZero, pin::pin, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use qcf_gateway::Handler;
+use qcf_protocol::{
+    Rejection, Request, Response, Slot,
+    envelope::{
+        EntryCredential, Envelope, InnerEnvelope, MixRejection, MixRequest, MixResponse, Offer,
+        Part, SignedSlotKey,
+    },
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+use super::Service;
+use crate::{AgreedTime, Error, Result};
+
+/// How long a request for answers is held while the slot has none.
+pub(super) const MAX_WAIT: Duration = Duration::from_secs(5);
+/// Further clients are told at once that the slot is pending. A relay holds 2,048 requests for one
+/// mix, and must have room for uploads.
+const MAX_WAITING_CLIENT_COUNT: usize = 1536;
+/// The requests of one [`Lane`] that may wait for a thread.
+const MAX_QUEUE_LENGTH: usize = 4096;
+/// Uploads that wait for the disk together share one sync: 6,400 a second at 10 ms a sync.
+const WRITING_THREAD_COUNT: usize = 128;
+const READING_THREAD_COUNT: usize = 16;
+/// A client waits for an offer for 30.
+const KEY_TIMEOUT_ROUND_TRIP_COUNT: u32 = 20;
+
+/// Bounds what clients' requests take. An entry's requests are signed, and bounded by its slots.
+pub(super) struct ClientLimits {
+    verification: Lane,
+    writing: Lane,
+    reading: Lane,
+    waiting_clients: Semaphore,
+    /// By the slot's end. Each is locked while its exit is asked, so one call serves all offers
+    /// that waited for it.
+    exit_keys: Mutex<BTreeMap<u64, Arc<tokio::sync::Mutex<Option<KeyCall>>>>>,
+}
+
+/// Blocking threads with a bounded queue.
+struct Lane {
+    queue: Semaphore,
+    threads: Arc<Semaphore>,
+}
+
+#[derive(Clone, Copy)]
+struct KeyCall {
+    start: Instant,
+    key: Option<SignedSlotKey>,
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        let create_lane = |thread_count| Lane {
+            queue: Semaphore::new(MAX_QUEUE_LENGTH),
+            threads: Arc::new(Semaphore::new(thread_count)),
+        };
+        Self {
+            verification: create_lane(std::thread::available_parallelism().map_or(1, NonZero::get)),
+            writing: create_lane(WRITING_THREAD_COUNT),
+            reading: create_lane(READING_THREAD_COUNT),
+            waiting_clients: Semaphore::new(MAX_WAITING_CLIENT_COUNT),
+            exit_keys: Mutex::default(),
+        }
+    }
+}
+
+#[async_trait]
+impl Handler for Service {
+    async fn handle(&self, request: Request) -> Response {
+        match request {
+            Request::Mix(request) => Response::Mix(self.answer_request(*request).await),
+            _ => Response::Rejected(Rejection::Invalid),
+        }
+    }
+}
+
+impl Service {
+    /// Boxed, because a lone mix calls itself.
+    pub(super) fn answer_request(&self, request: MixRequest) -> BoxFuture<'_, MixResponse> {
+        let to_response = |error| match error {
+            Error::Rejected(rejection) => MixResponse::Rejected(rejection),
+            Error::Storage(_) => MixResponse::Rejected(MixRejection::Overloaded),
+        };
+        self.dispatch_request(request).map(move |result| result.unwrap_or_else(to_response)).boxed()
+    }
+
+    /// Returns the offer of slot `number`, after its exit has confirmed its key.
+    pub(super) async fn open_slot(&self, number: u64) -> Result<Offer> {
+        let time = self.get_time().await?;
+        let slot = self.entry.check_offer(&time, number)?;
+        let key = self.fetch_exit_key(&time, &slot).await.ok_or(MixRejection::ExitUnavailable)?;
+        let time = self.get_time().await?;
+        self.run_in_lane(&self.limits.writing, move |service| {
+            let is_new = !service.entry.is_unanswered(number);
+            let offer = service.entry.open_slot(&time, number, key, &mut rand::rng())?;
+            if is_new {
+                service.new_slot.notify_one();
+            }
+            Ok(offer)
+        })
+        .await
+    }
+
+    async fn dispatch_request(&self, request: MixRequest) -> Result<MixResponse> {
+        Ok(match request {
+            MixRequest::Status => {
+                self.get_time().await?.require_recent_checkpoint()?;
+                self.entry.require_space().map(|()| MixResponse::Done)?
+            }
+            MixRequest::Offer { slot } => {
+                let offer = self.open_slot(slot).await;
+                let offer = offer.inspect_err(|_| self.counters.refused_offers_total.add(1))?;
+                self.entry.record_offer(slot).map(|()| MixResponse::Offer(offer))?
+            }
+            MixRequest::Upload(envelope) => {
+                let result = self.accept_envelope(envelope).await;
+                result.inspect_err(|_| self.counters.refused_envelopes_total.add(1))?;
+                MixResponse::Done
+            }
+            MixRequest::Collect { slot, ticket } => {
+                if let Ok(_permit) = self.limits.waiting_clients.try_acquire() {
+                    self.wait_for_answers(|| self.entry.is_unanswered(slot)).await;
+                }
+                // Answers are served during an outage of the servers too.
+                let now_ms = self.clock.get_time().map(|time| time.now_ms);
+                let collect =
+                    move |service: &Self| service.entry.collect_answer(now_ms, slot, &ticket);
+                let (epoch, answer) = self.run_in_lane(&self.limits.reading, collect).await?;
+                MixResponse::Answer { epoch, answer: Box::new(answer) }
+            }
+            MixRequest::ExitKey(credential) => {
+                let time = self.authenticate(&credential).await?;
+                let issue = move |service: &Self| {
+                    service.exit.issue_key(&time, &credential, &mut rand::rng())
+                };
+                MixResponse::ExitKey(self.run_step(issue).await?)
+            }
+            MixRequest::Batch(part) => self.accept_part(part).await.map(|()| MixResponse::Done)?,
+            MixRequest::Answers { credential, index } => {
+                let time = self.authenticate(&credential).await?;
+                self.wait_for_answers(|| self.exit.is_releasing(credential.slot)).await;
+                let read =
+                    move |service: &Self| service.exit.read_answers(&time, &credential, index);
+                let (epoch, part) = self.run_step(read).await?;
+                MixResponse::Answers { epoch, part }
+            }
+            MixRequest::Finish(credential) => {
+                let time = self.authenticate(&credential).await?;
+                self.run_step(move |service| service.exit.remove_answers(&time, &credential))
+                    .await?;
+                MixResponse::Done
+            }
+        })
+    }
+
+    /// A request that arrives just after the start waits for the first checkpoint.
+    async fn get_time(&self) -> Result<AgreedTime> {
+        let time = timeout(self.get_key_timeout(), self.clock.wait_for_time()).await;
+        Ok(time.map_err(|_| MixRejection::NoCheckpoint)?)
+    }
+
+    /// Keeps a client's forged request from taking a blocking thread.
+    async fn authenticate(&self, credential: &EntryCredential) -> Result<AgreedTime> {
+        let time = self.get_time().await?;
+        self.exit.authenticate(&time, credential).map(|_| time)
+    }
+
+    fn get_key_timeout(&self) -> Duration {
+        KEY_TIMEOUT_ROUND_TRIP_COUNT * self.core.get_timing().round_trip
+    }
+
+    /// Returns the result of a call that began after this function did.
+    async fn fetch_exit_key(&self, time: &AgreedTime, slot: &Slot) -> Option<SignedSlotKey> {
+        let arrival = Instant::now();
+        let last_call = {
+            let mut exit_keys = self.limits.exit_keys.lock();
+            *exit_keys = exit_keys.split_off(&time.now_ms);
+            exit_keys.entry(slot.end_ms).or_default().clone()
+        };
+        let fetch = async {
+            let mut last_call = last_call.lock().await;
+            if let Some(call) = last_call.filter(|call| call.start >= arrival) {
+                return call.key;
+            }
+            let credential = EntryCredential::sign(&time.network, slot, &self.identity_key);
+            let start = Instant::now();
+            let key = match self.call_exit(slot, 0, MixRequest::ExitKey(credential)).await {
+                Ok(MixResponse::ExitKey(key)) => Some(key),
+                _ => None,
+            };
+            last_call.insert(KeyCall { start, key }).key
+        };
+        timeout(self.get_key_timeout(), fetch).await.ok().flatten()
+    }
+
+    async fn accept_envelope(&self, envelope: Box<Envelope>) -> Result<()> {
+        let check = move |service: &Self| service.entry.check_envelope(&envelope);
+        let checked = self.run_in_lane(&self.limits.verification, check).await?;
+        self.run_in_lane(&self.limits.writing, move |service| {
+            let is_new = service.entry.store_envelope(&checked)?;
+            service.counters.envelopes_total.add(is_new.into());
+            Ok(())
+        })
+        .await
+    }
+
+    async fn accept_part(&self, part: Part<InnerEnvelope>) -> Result<()> {
+        let time = self.get_time().await?;
+        if let Some(batch) = self.exit.add_part(&time, part)? {
+            self.start_step(move |service| {
+                service.exit.fix_release(&time.network, batch, &mut rand::rng())?;
+                service.new_release.notify_one();
+                Ok(())
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns once `is_pending` is false, or after [`MAX_WAIT`].
+    async fn wait_for_answers(&self, is_pending: impl Fn() -> bool) {
+        let wait = async {
+            loop {
+                let notified = pin!(self.new_answers.notified());
+                if !is_pending() {
+                    return;
+                }
+                notified.await;
+            }
+        };
+        let _ = timeout(MAX_WAIT, wait).await;
+    }
+
+    async fn run_in_lane<T: Send + 'static>(
+        &self,
+        lane: &Lane,
+        step: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let _queued = lane.queue.try_acquire().map_err(|_| MixRejection::Overloaded)?;
+        let thread = lane.threads.clone().acquire_owned().await;
+        // A canceled request holds its thread until the step ends.
+        self.run_step(move |service| (step(service), thread).0).await
+    }
+}

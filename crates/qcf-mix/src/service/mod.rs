@@ -1,0 +1,208 @@
+//! The mix process: gives the entry and the exit their time, their requests and their peers.
+
+mod clock;
+mod deliveries;
+mod gateways;
+mod handler;
+mod releases;
+mod server_picker;
+mod status;
+mod submitter;
+mod transfer;
+
+use std::{
+    collections::HashMap, convert::Infallible, fs::DirBuilder, ops::Deref,
+    os::unix::fs::DirBuilderExt, sync::Arc, time::Duration,
+};
+
+use anyhow::{Context, anyhow};
+use parking_lot::Mutex;
+use qcf_crypto::ed25519::{PublicKey, SigningKey};
+use qcf_gateway::Handler;
+use qcf_net::{
+    blocking::run_blocking,
+    core::{Core, Timing},
+    transport::{Pooling, RelayTransport},
+};
+use qcf_protocol::Network;
+use tokio::{
+    sync::{Notify, Semaphore, SetOnce},
+    task::JoinSet,
+    time::sleep,
+};
+
+pub use self::submitter::Submitter;
+use self::{clock::Clock, gateways::Gateways, handler::ClientLimits, status::Counters};
+use crate::{Entry, Error, Exit, MixConfig, Result, counts::CountLog};
+
+const ERASURE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A mix whose data directory has been read.
+pub struct Mix {
+    config: MixConfig,
+    service: Service,
+}
+
+/// A handle on what the tasks of a mix share.
+#[derive(Clone)]
+struct Service(Arc<State>);
+
+struct State {
+    identity_key: SigningKey,
+    core: Core,
+    clock: Clock,
+    entry: Entry,
+    exit: Exit,
+    counts: CountLog,
+    submitter: Submitter,
+    exits: Gateways,
+    /// The permits to deliver a batch, by exit.
+    deliveries: Mutex<HashMap<PublicKey, Arc<Semaphore>>>,
+    limits: ClientLimits,
+    counters: Counters,
+    new_slot: Notify,
+    new_release: Notify,
+    /// Wakes every request that waits for a slot's answers, at the entry or the exit.
+    new_answers: Notify,
+    storage_failure: SetOnce<String>,
+}
+
+impl Mix {
+    /// Recovers the slots in the data directory. The key and the network are those of `config`.
+    pub fn open(
+        config: MixConfig,
+        identity_key: SigningKey,
+        network: Network,
+    ) -> anyhow::Result<Self> {
+        let directory = &config.data_directory;
+        // A relay knows a mix by its address, so separate connections would hide nothing.
+        let pooling = Pooling::Shared { connections_per_relay: 1 };
+        let transport = Arc::new(RelayTransport::new(network.get_relays(), pooling));
+        let round_trip = Duration::from_millis(config.round_trip_ms);
+        let timing = Timing { round_trip, hedge_width: 1, ..Timing::default() };
+        let core = Core::new(network, transport, timing);
+        (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let network = core.get_network();
+        let state = State {
+            entry: Entry::open(&directory.join("entry"), &network, identity_key.clone())?,
+            exit: Exit::open(&directory.join("exit"), &network, identity_key.clone())?,
+            counts: CountLog::open(directory)?,
+            submitter: Submitter::new(core.clone(), identity_key.clone()),
+            identity_key,
+            core,
+            clock: Clock::default(),
+            exits: Gateways::default(),
+            deliveries: Mutex::default(),
+            limits: ClientLimits::default(),
+            counters: Counters::default(),
+            new_slot: Notify::new(),
+            new_release: Notify::new(),
+            new_answers: Notify::new(),
+            storage_failure: SetOnce::new(),
+        };
+        Ok(Self { config, service: Service(Arc::new(state)) })
+    }
+
+    /// Listens on the configured addresses until the future is dropped or the disk fails. It may be
+    /// dropped at any time.
+    pub async fn serve(self) -> anyhow::Result<Infallible> {
+        self.serve_with(|handler| handler).await
+    }
+
+    /// Like [`Self::serve`], with the handler that `wrap_handler` returns. A test of a lying mix
+    /// alters requests and responses there.
+    pub async fn serve_with(
+        self,
+        wrap_handler: impl FnOnce(Arc<dyn Handler>) -> Arc<dyn Handler>,
+    ) -> anyhow::Result<Infallible> {
+        let Self { config, service } = self;
+        let [listener, admin_listener] = [config.listen, config.admin_listen].map(|address| {
+            qcf_channel::bind_listener(address)
+                .with_context(|| format!("cannot listen on {address}"))
+        });
+        let (listener, admin_listener) = (listener?, admin_listener?);
+        let (identity_key, status_source) = (service.identity_key.clone(), service.clone());
+        let (address, key, version) =
+            (config.listen, identity_key.get_public_key(), qcf_protocol::version::RELEASE);
+        tracing::info!(%address, %key, version, "mix started");
+        let round_trip = service.core.get_timing().round_trip;
+        let handler = wrap_handler(Arc::new(service.clone()));
+        let gateway = qcf_gateway::serve(
+            listener,
+            identity_key,
+            handler,
+            round_trip,
+            qcf_gateway::KEY_LIFETIME,
+        );
+        let admin = qcf_admin::serve(admin_listener, "qcf_mix", move || status_source.get_status());
+        let state_file = config.get_state_file();
+        tokio::select! {
+            cause = service.storage_failure.wait() => Err(anyhow!("{cause}")),
+            result = gateway => Err(result.err().unwrap_or_else(|| anyhow!("the listener closed"))),
+            never = admin => match never {},
+            result = service.clock.follow_network(&service.core, &state_file) => result,
+            never = service.open_upcoming_slots() => match never {},
+            result = service.run_deliveries() => Ok(result?),
+            result = service.run_releases() => Ok(result?),
+            result = service.erase_periodically() => Ok(result?),
+        }
+    }
+}
+
+impl Deref for Service {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl Service {
+    /// Runs a step of the entry or the exit on a blocking thread. It runs to its end even if the
+    /// future is dropped.
+    async fn run_step<T: Send + 'static>(
+        &self,
+        step: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let service = self.clone();
+        run_blocking(move || service.watch_storage(step)).await
+    }
+
+    /// Like [`Self::run_step`], without waiting for it.
+    fn start_step(&self, step: impl FnOnce(&Self) -> Result<()> + Send + 'static) {
+        let service = self.clone();
+        tokio::task::spawn_blocking(move || service.watch_storage(step));
+    }
+
+    /// Makes [`Mix::serve`] return if `step` has a storage error.
+    fn watch_storage<T>(&self, step: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
+        let result = step(self);
+        if let Err(Error::Storage(error)) = &result {
+            let _ = self.storage_failure.set(error.to_string());
+        }
+        result
+    }
+
+    async fn erase_periodically(&self) -> Result<Infallible> {
+        loop {
+            let time = self.clock.wait_for_time().await;
+            self.run_step(move |service| {
+                service.exit.erase_expired(&time)?;
+                service.entry.erase_expired_answers(&time)
+            })
+            .await?;
+            sleep(ERASURE_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns the output of the next task to end, and passes on its panic.
+async fn join_next<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T> {
+    Some(
+        tasks
+            .join_next()
+            .await?
+            .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())),
+    )
+}

@@ -1,0 +1,125 @@
+//! Gets groups of records into the logs: each through one server, and through more while it has no
+//! verified receipts. Cover and clients' records share groups, so they are retried alike.
+
+use std::collections::BTreeSet;
+
+use anyhow::bail;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use qcf_crypto::ed25519::SigningKey;
+use qcf_net::{core::Core, retry::Backoff};
+use qcf_protocol::{
+    Descriptor, GroupSubmission, Receipt, RecordGroup, Rejection, Request, Response, ServerIndex,
+};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{gateways::Gateways, server_picker::ServerPicker};
+
+/// A server answers a group within 50 round trips, if only to say that it has no quorum.
+const ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT: u32 = 60;
+
+/// Submits the groups of one exit.
+pub struct Submitter {
+    core: Core,
+    exit_key: SigningKey,
+    gateways: Gateways,
+    picker: Mutex<ServerPicker>,
+}
+
+/// Room for one group at one server, until it is dropped.
+struct Reservation<'a> {
+    picker: &'a Mutex<ServerPicker>,
+    index: ServerIndex,
+    server: Descriptor,
+    start: Instant,
+    is_saved: bool,
+}
+
+impl Submitter {
+    /// The groups to keep in flight. It leaves room for hedging in the windows of a bare quorum.
+    pub const GROUP_WINDOW: usize = 96;
+
+    /// `core` supplies the roster and verifies checkpoints.
+    pub fn new(core: Core, exit_key: SigningKey) -> Self {
+        let picker = Mutex::new(ServerPicker::new(core.get_timing().round_trip));
+        Self { core, exit_key, gateways: Gateways::default(), picker }
+    }
+
+    /// Returns the verified receipts of `group`, however long that takes, or `None` once more
+    /// servers than can lie have called it expired.
+    pub async fn submit_group(&self, group: &RecordGroup) -> Option<Vec<Receipt>> {
+        let round_trip = self.core.get_timing().round_trip;
+        let mut backoff = Backoff::new(round_trip / 2, 5 * round_trip);
+        let (mut attempts, mut next_attempt_time) = (FuturesUnordered::new(), Instant::now());
+        let (mut asked_keys, mut expiry_witnesses) = (Vec::new(), BTreeSet::new());
+        loop {
+            let network = self.core.get_network();
+            let roster = &network.get_config().roster;
+            // One of f + 1 servers is honest, so further attempts would only fill the windows.
+            let may_hedge = attempts.len() <= roster.get_fault_limit();
+            tokio::select! {
+                Some((key, result)) = attempts.next() => {
+                    let error: anyhow::Error = match result {
+                        Ok(receipts) => return Some(receipts),
+                        Err(error) => error,
+                    };
+                    tracing::debug!(slot = group.slot, server = %key, "a group failed: {error:#}");
+                    if error.downcast_ref() == Some(&Rejection::Expired) {
+                        expiry_witnesses.insert(key);
+                    }
+                    if expiry_witnesses.len() > roster.get_fault_limit() {
+                        return None;
+                    }
+                    let delay = backoff.draw_delay(&mut rand::rng());
+                    next_attempt_time = next_attempt_time.min(Instant::now() + delay);
+                }
+                () = sleep_until(next_attempt_time), if may_hedge => {
+                    let (start, mut picker) = (Instant::now(), self.picker.lock());
+                    let index = picker.reserve_server(start, roster, &asked_keys, &mut rand::rng());
+                    let Some(index) = index else {
+                        asked_keys.clear();
+                        next_attempt_time = start + round_trip;
+                        continue;
+                    };
+                    next_attempt_time = start + picker.get_hedge_delay();
+                    let server = roster.members[usize::from(index)].descriptor.clone();
+                    let (key, picker) = (server.identity_key, &self.picker);
+                    asked_keys.push(key);
+                    let reservation = Reservation { picker, index, server, start, is_saved: false };
+                    attempts.push(async move { (key, self.request_receipts(reservation, group).await) });
+                }
+            }
+        }
+    }
+
+    async fn request_receipts(
+        &self,
+        mut reservation: Reservation<'_>,
+        group: &RecordGroup,
+    ) -> anyhow::Result<Vec<Receipt>> {
+        let (network, server) = (self.core.get_network(), &reservation.server);
+        let submission =
+            GroupSubmission::new(&network, group.clone(), &server.identity_key, &self.exit_key);
+        let request = Request::SubmitGroup(Box::new(submission));
+        let call = self.gateways.call(&server.identity_key, &server.gateway_address, 0, &request);
+        let attempt_timeout = ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT * self.core.get_timing().round_trip;
+        let receipts = match timeout(attempt_timeout, call).await?? {
+            Response::GroupReceipts(receipts) => receipts,
+            Response::Rejected(rejection) => return Err(rejection.into()),
+            _ => bail!("the response is of another kind"),
+        };
+        let operation = self.core.start_operation();
+        let checkpoint =
+            operation.verify_checkpoint(reservation.index, &receipts.checkpoint).await?;
+        let receipts = receipts.verify_under(&self.core.get_network(), checkpoint, group)?;
+        reservation.is_saved = true;
+        Ok(receipts)
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let key = &self.server.identity_key;
+        self.picker.lock().release_server(Instant::now(), key, self.start, self.is_saved);
+    }
+}

@@ -1,0 +1,141 @@
+//! Crashes, power losses, a full disk and damaged files.
+
+use std::fs;
+
+use qcf_store::fault_injection::{FaultyDisk, PowerLoss};
+use tempfile::tempdir;
+
+use super::*;
+
+/// What has left the mixes, across restarts.
+#[derive(Default)]
+struct Observations {
+    acknowledged: Vec<Sender>,
+    batches: BTreeSet<Vec<InnerEnvelope>>,
+    releases: Vec<Vec<(LogId, Record)>>,
+}
+
+/// Runs the slot from its current stage, as the process does after a start.
+fn run_slot(fixture: &mut Fixture, route: &Route, observed: &mut Observations) -> Result<()> {
+    if fixture.test.time_ms < fixture.slot.end_ms {
+        let offer = fixture.get_offer(route)?;
+        for _ in 0..2 {
+            let sender = fixture.create_sender(&offer);
+            route.upload(&sender)?;
+            observed.acknowledged.push(sender);
+        }
+    }
+    if route.entry.is_unanswered(0) {
+        let batch = fixture.fix_batch(route)?;
+        observed
+            .batches
+            .insert(batch.sign_part(&fixture.test.network, 0, &create_mix_key(0)).items);
+        fixture.send_batch(route, &batch)?;
+        observed
+            .releases
+            .extend(route.exit.list_releases().iter().map(|release| release.get_group(0)));
+    }
+    fixture.complete_slot(route)
+}
+
+fn assert_recovery(
+    fixture: &mut Fixture,
+    directory: &Path,
+    mut observed: Observations,
+    case: &str,
+) {
+    let route = fixture.open_route(directory).unwrap();
+    run_slot(fixture, &route, &mut observed).unwrap_or_else(|error| panic!("{case}: {error}"));
+    for sender in &observed.acknowledged {
+        assert!(matches!(fixture.collect_receipt(&route, sender), Ok(true)), "{case}: no receipt");
+    }
+    observed.releases.dedup();
+    assert_eq!((observed.batches.len(), observed.releases.len()), (1, 1), "{case}");
+    let is_secret = |name: &String| !name.contains("answers-");
+    assert_eq!(list_files(directory).into_iter().find(is_secret), None, "{case}");
+}
+
+#[test]
+fn crash_at_any_disk_call_loses_no_acknowledged_envelope_and_repeats_no_cover() {
+    for call_count in 0.. {
+        let power_losses =
+            [PowerLoss::KeepAll, PowerLoss::DropAll, PowerLoss::Tear { seed: call_count }];
+        for power_loss in power_losses {
+            let (directory, image) = (tempdir().unwrap(), tempdir().unwrap());
+            let (mut fixture, mut observed) = (Fixture::new(SETTINGS), Observations::default());
+            let disk = FaultyDisk::attach(&directory);
+            let route = fixture.open_route(directory.path()).unwrap();
+            disk.fail_after(call_count);
+            if run_slot(&mut fixture, &route, &mut observed).is_ok() {
+                return assert!(call_count > 40 && !disk.has_failed(), "{call_count} calls");
+            }
+            disk.write_image(&image, power_loss);
+            let _image_disk = FaultyDisk::attach(&image);
+            let case = format!("{power_loss:?} after {call_count} calls");
+            assert_recovery(&mut fixture, image.path(), observed, &case);
+        }
+    }
+}
+
+#[test]
+fn full_disk_acknowledges_nothing_and_keeps_the_earlier_envelopes() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let disk = FaultyDisk::attach(&directory);
+    let route = fixture.open_route(directory.path()).unwrap();
+    let acknowledged = fixture.upload_envelopes(&route, 2);
+    let offer = fixture.get_offer(&route).unwrap();
+
+    disk.set_full(true);
+    let is_full = |error| matches!(error, Error::Storage(qcf_store::Error::DiskFull { .. }));
+    assert!(route.upload(&fixture.create_sender(&offer)).is_err_and(is_full));
+    assert!(fixture.fix_batch(&route).is_err_and(is_full));
+    drop((route, disk));
+    let observed = Observations { acknowledged, ..Observations::default() };
+    assert_recovery(&mut fixture, directory.path(), observed, "a full disk");
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut content = fs::read(path).unwrap();
+    content[offset] ^= 1;
+    fs::write(path, content).unwrap();
+}
+
+#[test]
+fn damaged_batch_or_release_is_never_made_again_from_a_key_that_survived() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    fixture.upload_envelopes(&route, 2);
+    let paths = list_files(directory.path()).into_iter().map(|name| directory.path().join(name));
+    let key_files = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    let batch = fixture.fix_batch(&route).unwrap();
+    fixture.send_batch(&route, &batch).unwrap();
+    drop(route);
+
+    key_files.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    flip_bit(&directory.path().join("entry/batch-0"), 100);
+    flip_bit(&directory.path().join("exit/release-0"), 100);
+    let route = fixture.open_route(directory.path()).unwrap();
+    assert_rejected(fixture.fix_batch(&route), MixRejection::Absent);
+    assert_rejected(fixture.send_batch(&route, &batch), MixRejection::Closed);
+    assert!(list_files(directory.path()).is_empty());
+}
+
+#[test]
+fn damaged_row_costs_only_its_own_sender() {
+    for (name, row_size) in [("entry/envelopes-0", 416), ("entry/answers-0", 2084)] {
+        for row in 0..5 {
+            let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+            let route = fixture.open_route(directory.path()).unwrap();
+            let (senders, path) =
+                (fixture.upload_envelopes(&route, 5), directory.path().join(name));
+            if !path.exists() {
+                fixture.complete_slot(&route).unwrap();
+            }
+            flip_bit(&path, 30 + row * row_size);
+            fixture.complete_slot(&route).unwrap();
+            let is_saved =
+                |sender: &&Sender| matches!(fixture.collect_receipt(&route, sender), Ok(true));
+            assert_eq!(senders.iter().filter(is_saved).count(), 4, "row {row} of {name}");
+        }
+    }
+}

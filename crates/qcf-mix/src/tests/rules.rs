@@ -1,0 +1,174 @@
+//! What the entry and the exit accept from clients and from each other.
+
+use qcf_protocol::{constants::UPLOAD_GRACE_MS, envelope::Part};
+use tempfile::tempdir;
+
+use super::*;
+use crate::{
+    cover::{get_batch_limit, get_envelope_limit},
+    time::{MAX_CHECKPOINT_AGE_MS, get_batch_deadline_ms},
+};
+
+#[test]
+fn every_sender_of_a_batch_of_several_parts_gets_her_own_receipt() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let offer = fixture.get_offer(&route).unwrap();
+    let senders =
+        Vec::from_iter((0..InnerEnvelope::PART_LENGTH).map(|_| fixture.create_sender(&offer)));
+    std::thread::scope(|scope| {
+        for chunk in senders.chunks(16) {
+            scope.spawn(|| chunk.iter().for_each(|sender| assert!(route.upload(sender).unwrap())));
+        }
+    });
+    assert_rejected(fixture.collect_receipt(&route, &senders[0]), MixRejection::Pending);
+    fixture.complete_slot(&route).unwrap();
+    for sender in senders.iter().step_by(7) {
+        assert!(fixture.collect_receipt(&route, sender).unwrap());
+    }
+    let unknown_sender = fixture.create_sender(&offer);
+    assert_rejected(route.upload(&unknown_sender), MixRejection::Closed);
+    assert_rejected(fixture.collect_receipt(&route, &unknown_sender), MixRejection::Absent);
+}
+
+#[test]
+fn both_mixes_add_cover_and_neither_keeps_the_order_of_its_input() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let offer = fixture.get_offer(&route).unwrap();
+    fixture.upload_envelopes(&route, 20);
+    let batch = fixture.fix_batch(&route).unwrap();
+    let (time, key) = (fixture.get_time(), create_mix_key(0));
+    assert!(
+        batch.count_envelopes() > 20 && batch.sign_part(&time.network, 0, &key).items.is_sorted()
+    );
+
+    // A lying entry knows every record of its batch.
+    let records = Vec::from_iter((0..20).map(|_| fixture.create_record()));
+    let items =
+        records.iter().map(|(log, record)| offer.seal_inner(*log, record, &mut fixture.rng).0);
+    let part = Part::sign(&time.network, &fixture.slot, 20, 0, items.collect(), &key);
+    let batch = route.exit.add_part(&time, part).unwrap().unwrap();
+    let released =
+        route.exit.fix_release(&time.network, batch, &mut fixture.rng).unwrap().get_group(0);
+    let find_input = |record| records.iter().position(|input| input == record);
+    let inputs = Vec::from_iter(released.iter().map(find_input));
+    assert!(inputs.len() > 20 && !inputs.iter().flatten().is_sorted());
+    assert!(inputs.chunk_by(|left, right| left.is_some() == right.is_some()).count() > 2);
+}
+
+#[test]
+fn entry_offers_only_its_own_open_slots_under_a_recent_checkpoint() {
+    let (directory, fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let (entry, time) = (fixture.open_route(directory.path()).unwrap().entry, fixture.get_time());
+    assert!(entry.check_offer(&time, 4).is_ok());
+    for number in [1, 6, u64::MAX] {
+        assert_rejected(entry.check_offer(&time, number), MixRejection::UnknownSlot);
+    }
+    let stale = AgreedTime { now_ms: time.now_ms + MAX_CHECKPOINT_AGE_MS + 1, ..time.clone() };
+    assert_rejected(entry.check_offer(&stale, 0), MixRejection::NoCheckpoint);
+    let ended =
+        AgreedTime { checkpoint_ms: fixture.slot.end_ms, now_ms: fixture.slot.end_ms, ..time };
+    assert_rejected(entry.check_offer(&ended, 0), MixRejection::Closed);
+}
+
+#[test]
+fn entry_serves_only_the_first_exit_key_also_after_a_restart() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let get_offer =
+        |fixture: &mut Fixture| fixture.get_offer(&fixture.open_route(directory.path())?);
+    let first = get_offer(&mut fixture).unwrap();
+    assert_eq!(get_offer(&mut fixture).unwrap().get_offer(), first.get_offer());
+    std::fs::remove_dir_all(directory.path().join("exit")).unwrap();
+    assert_rejected(get_offer(&mut fixture), MixRejection::ExitUnavailable);
+}
+
+#[test]
+fn entry_takes_one_envelope_for_each_ticket_up_to_the_limit() {
+    let settings = SlotSettings { slot_s: 1, pass_limit_per_s: 70, ..SETTINGS };
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(settings));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let offer = fixture.get_offer(&route).unwrap();
+    let first = fixture.upload_envelopes(&route, get_envelope_limit(&fixture.slot)).remove(0);
+    drop(route);
+
+    let route = fixture.open_route(directory.path()).unwrap();
+    assert!(!route.upload(&first).unwrap());
+    let (log, record) = fixture.create_record();
+    let (envelope, key) = offer.seal(&first.ticket, FREE_WORK, log, &record, &mut fixture.rng);
+    assert_rejected(route.upload(&Sender { envelope, key, ..first }), MixRejection::Invalid);
+    assert_rejected(route.upload(&fixture.create_sender(&offer)), MixRejection::SlotFull);
+    assert_rejected(fixture.get_offer(&route), MixRejection::SlotFull);
+}
+
+#[test]
+fn ended_slot_waits_for_an_unused_offer_until_the_grace_ends() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let (route, slot, time) =
+        (fixture.open_route(directory.path()).unwrap(), fixture.slot, fixture.get_time());
+    let is_due = |now_ms| route.entry.is_batch_due(&AgreedTime { now_ms, ..time.clone() }, &slot);
+    let times_ms = [slot.end_ms - 1, slot.end_ms, slot.end_ms + UPLOAD_GRACE_MS];
+    fixture.get_offer(&route).unwrap();
+    route.entry.record_offer(0).unwrap();
+    assert_eq!(times_ms.map(is_due), [false, false, true]);
+    fixture.upload_envelopes(&route, 1);
+    assert_eq!(times_ms.map(is_due), [false, true, true]);
+}
+
+#[test]
+fn exit_drops_repeats_and_invalid_records_and_answers_every_envelope() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let (offer, (log, record)) = (fixture.get_offer(&route).unwrap(), fixture.create_record());
+    let tagged =
+        Record::create_cover(&G1Bytes([0; 48]), fixture.slot.expiry_s + 1, &mut fixture.rng);
+    let contents =
+        [(log, record), (log, record), (log, tagged), (LogId { mailbox: 3, ..log }, record)];
+    let senders = contents.map(|content| fixture.seal_record(&offer, content));
+    senders.iter().for_each(|sender| assert!(route.upload(sender).unwrap()));
+    let batch = fixture.fix_batch(&route).unwrap();
+    fixture.send_batch(&route, &batch).unwrap();
+    let released = route.exit.list_releases()[0].get_group(0);
+    assert_eq!(released.iter().filter(|content| contents.contains(content)).count(), 1);
+
+    fixture.complete_slot(&route).unwrap();
+    let are_saved = senders.map(|sender| fixture.collect_receipt(&route, &sender).unwrap());
+    assert_eq!(are_saved, [true, true, false, false]);
+}
+
+#[test]
+fn exit_takes_one_batch_from_the_entry_within_the_limit_and_before_the_deadline() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let (route, slot, time) =
+        (fixture.open_route(directory.path()).unwrap(), fixture.slot, fixture.get_time());
+    let add_part = |time: &AgreedTime, count: usize, signer: usize| {
+        let items = vec![InnerEnvelope([0; _]); count.min(InnerEnvelope::PART_LENGTH)];
+        let part =
+            Part::sign(&time.network, &slot, count as u32, 0, items, &create_mix_key(signer));
+        route.exit.add_part(time, part)
+    };
+    assert_rejected(add_part(&time, 1, 0), MixRejection::Closed);
+    let forged = EntryCredential::sign(&time.network, &slot, &create_mix_key(1));
+    assert_rejected(route.exit.issue_key(&time, &forged, &mut fixture.rng), MixRejection::Invalid);
+    fixture.get_offer(&route).unwrap();
+    assert_rejected(add_part(&time, 1, 1), MixRejection::Invalid);
+    assert_rejected(add_part(&time, get_batch_limit(&slot) + 1, 0), MixRejection::Invalid);
+    let late_ms = get_batch_deadline_ms(&slot) + 1;
+    let late = AgreedTime { checkpoint_ms: late_ms, now_ms: late_ms, ..time.clone() };
+    assert_rejected(add_part(&late, 1, 0), MixRejection::Closed);
+
+    let batch = add_part(&time, 1, 0).unwrap().unwrap();
+    assert!(add_part(&time, 2, 0).unwrap().is_none());
+    let release = route.exit.fix_release(&time.network, batch, &mut fixture.rng).unwrap();
+    route.exit.finish_release(&release).unwrap();
+    assert!(add_part(&time, 2, 0).unwrap().is_none());
+
+    // The exit's clock is still before the slot's end.
+    let credential = fixture.sign_credential();
+    route.exit.remove_answers(&time, &credential).unwrap();
+    assert_rejected(
+        route.exit.issue_key(&time, &credential, &mut fixture.rng),
+        MixRejection::Closed,
+    );
+    assert_rejected(add_part(&time, 2, 0), MixRejection::Closed);
+}
