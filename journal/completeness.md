@@ -26,6 +26,8 @@ step by every writer. Any download also moves *all* mailboxes past deleted perio
 unchecked is reported although its mailbox is never fetched again.
 
 ## The label of a fetch with several mailboxes
+The rounds of this section and the next lost messages, and [were removed](which-mailboxes.md).
+
 One fetch reads one mailbox, because two together are linked.
 
 | Option | Verdict |

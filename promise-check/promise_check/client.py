@@ -110,11 +110,12 @@ class Client:
     def fetch(
         self,
         *arguments: str,
+        name: str = "fetch",
         kill_after_s: float | None = None,
         is_success_expected: bool = True,
     ) -> Command:
-        """Also lists the inbox, which shows what the fetch has stored."""
-        command = self.run("fetch", list(arguments), kill_after_s, is_success_expected)
+        """Runs the command `name`, and lists the inbox, which shows what it has stored."""
+        command = self.run(name, list(arguments), kill_after_s, is_success_expected)
         self.run("inbox", [])
         return command
 

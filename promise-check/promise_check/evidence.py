@@ -19,8 +19,7 @@ from .tasks import Tasks
 
 # A record expires within 180 s, and `qcf outbox` can then search the log.
 OUTBOX_TIMEOUT_S = 200
-# Two rounds over the four mailboxes of the largest profile, with a margin.
-MAX_FETCH_COUNT = 12
+MAX_FETCH_COUNT = 3
 CATCH_UP_TIMEOUT_S = 15
 # A pass of the scrub starts 20 s after the previous one.
 REPAIR_TIMEOUT_S = 45
@@ -61,12 +60,10 @@ def resolve_outbox(client: Client) -> None:
 
 
 def complete_inbox(client: Client) -> None:
-    """Fetches until a whole round has begun and ended, or the fetches fail."""
-    fresh_count = 0
+    """Fetches until one is fresh, or the fetches fail."""
     for _ in range(MAX_FETCH_COUNT):
         command = client.fetch(is_success_expected=False)
-        fresh_count += command.exit_code == 0
-        if fresh_count == 2 or command.end_s - command.start_s > 10:
+        if command.exit_code == 0 or command.end_s - command.start_s > 10:
             return
 
 

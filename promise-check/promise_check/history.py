@@ -10,6 +10,7 @@ from .timeline import Timeline
 
 # Agreed time may be this far ahead of the clock.
 MAX_CLOCK_LEAD_S = 3
+READ_COMMANDS = ("fetch", "sync")
 
 
 @dataclass(frozen=True)
@@ -74,10 +75,10 @@ class History:
         ]
 
     def iterate_fetches(self) -> Iterator[tuple[Command, Command]]:
-        """Yields each fetch with the first listing of its inbox that began after it."""
+        """Yields each fetch and sync with the first later listing of its inbox."""
         for profile in self.profiles:
             inboxes = self.list_results("inbox", profile=profile)
-            for fetch in self.list_results("fetch", profile=profile):
+            for fetch in self.list_results(*READ_COMMANDS, profile=profile):
                 later = (inbox for inbox in inboxes if inbox.start_s >= fetch.end_s)
                 if inbox := next(later, None):
                     yield fetch, inbox
@@ -92,7 +93,7 @@ class History:
     def iterate_messages(self) -> Iterator[tuple[Command, Json]]:
         """Yields each distinct message of each profile, with the first command to list it."""
         seen: set[tuple[str, str]] = set()
-        for command in self.list_results("fetch", "watch", "inbox"):
+        for command in self.list_results(*READ_COMMANDS, "watch", "inbox"):
             for message in command.output["messages"]:
                 key = (command.profile, repr(message))
                 if key not in seen:

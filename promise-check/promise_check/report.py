@@ -66,7 +66,7 @@ def format_totals(history: History) -> str:
             or ("failed" if command.exit_code else "done")
         )
         for command in history.commands
-        if command.name in ("send", "reply", "fetch", "register")
+        if command.name in ("send", "reply", "fetch", "sync", "register")
     )
     runnable_counts = [x.runnable_count for x in history.record.select(HostSample)]
     totals = ", ".join(f"{name}: {count}" for name, count in sorted(outcomes.items()))

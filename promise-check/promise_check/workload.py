@@ -14,6 +14,7 @@ from .tasks import Tasks
 REPORTER_COUNT = 3
 SENDER_COUNT = 6
 KILL_PROBABILITY = 0.15
+SYNC_PROBABILITY = 0.3
 # A command takes about half of this, so a kill falls in any of its steps.
 MAX_KILL_DELAY_S = 1.0
 UNREGISTERED_ADDRESS = f"unregistered@{ADDRESS_DOMAIN}"
@@ -59,9 +60,9 @@ class Workload:
         self.tasks.repeat(self._fetch_beside_watch, 1.5)
         # Two loops share the first reporter's profile, and the sources have several mailboxes.
         shared, *others = self._reporters
-        for client in (shared, shared, self._source, self._registered_source):
+        for client in (shared, shared):
             self.tasks.repeat(partial(self._fetch, client, False), 1)
-        for client in others:
+        for client in (*others, self._source, self._registered_source):
             self.tasks.repeat(partial(self._fetch, client, True), 1)
 
     def _open_conversations(self) -> None:
@@ -94,10 +95,13 @@ class Workload:
         self._reporters[0].reply(request_id, self._draw_kill_delay())
 
     def _fetch(self, client: Client, is_success_expected: bool) -> None:
-        client.fetch(
-            kill_after_s=self._draw_kill_delay(),
-            is_success_expected=is_success_expected,
-        )
+        has_sync = self._random.random() < SYNC_PROBABILITY
+        for name in ("sync", "fetch") if has_sync else ("fetch",):
+            client.fetch(
+                name=name,
+                kill_after_s=self._draw_kill_delay(),
+                is_success_expected=is_success_expected,
+            )
 
     def _watch(self) -> None:
         kill_signal = self._random.choice([signal.SIGTERM, signal.SIGKILL])

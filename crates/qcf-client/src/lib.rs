@@ -27,9 +27,9 @@
 //! Every async method needs a tokio runtime.
 
 mod client;
-mod decrypt;
 mod error;
 mod profile;
+mod read;
 mod records;
 pub mod register;
 #[cfg(test)]
@@ -40,14 +40,16 @@ pub use qcf_net::{core, retry, transport};
 pub use qcf_protocol::{Address, Digest, Network, Receipt, reply::SessionKey};
 
 pub use self::{
-    client::{Client, FetchOptions, FetchProgress, FetchReport, SendReport, WatchEvent},
+    client::{Client, SendReport},
     core::{Core, Freshness, Outcome, Timing},
-    decrypt::{Content, Decryptor, Keyring},
     error::{Error, InputError},
     profile::{
-        Completeness, Credential, Draft, DraftStatus, KeyStatus, Mailbox, MailboxState,
-        MailboxStatus, Message, MessageKind, OutboxEntry, Profile, ProfileError, ProfileErrorKind,
-        Recipient, SendStatus, Warning, WarningCause,
+        Credential, Draft, DraftStatus, Message, MessageKind, OutboxEntry, Profile, ProfileError,
+        ProfileErrorKind, Recipient, SendStatus, Warning, WarningCause,
+    },
+    read::{
+        Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,
+        Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
     records::{CreateRecord, Note},
 };

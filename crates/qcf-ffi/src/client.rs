@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_client::{Core, Network, Profile};
+use qcf_client::{Network, Profile};
 use qcf_protocol::endpoint::is_endpoint;
 use zeroize::Zeroizing;
 
@@ -32,7 +32,8 @@ pub struct ClientConfig {
     /// Unlocks the profile, or encrypts a new one.
     #[uniffi(default = None)]
     pub passphrase: Option<String>,
-    /// HOST:PORT of a SOCKS5 proxy, such as Tor, through which every connection goes.
+    /// HOST:PORT of a SOCKS5 proxy, such as Tor, through which every connection goes. The profile
+    /// keeps it until `remove_socks5_proxy`.
     #[uniffi(default = None)]
     pub socks5_proxy: Option<String>,
     /// The round trip to a server on a fast link, 1 to 10,000: by default 100. A slow link is measured.
@@ -62,6 +63,16 @@ impl Client {
     /// Call it once after showing the first page; a background fetch does not need it.
     pub async fn check_integrity(&self) -> Result<()> {
         self.run_offline(|profile| Ok(profile.check_integrity()?)).await
+    }
+
+    /// Returns the proxy that the profile keeps.
+    pub async fn get_socks5_proxy(&self) -> Result<Option<String>> {
+        self.run_offline(|profile| Ok(profile.get_proxy_address()?)).await
+    }
+
+    /// Lets clients that are opened afterwards connect directly. Call it only at the user's command.
+    pub async fn remove_socks5_proxy(&self) -> Result<()> {
+        self.run_offline(|profile| Ok(profile.set_proxy_address(None)?)).await
     }
 
     /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
@@ -102,11 +113,9 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     }
     let round_trip =
         config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));
-    let core = Core::with_standard_transport(
-        parse_network(&config.network_toml)?,
-        config.socks5_proxy,
-        round_trip,
-    );
+    let network = parse_network(&config.network_toml)?;
     let profile = Profile::open(config.profile_directory, passphrase.as_deref())?;
-    Ok(qcf_client::Client::new(core, profile)?.with_thread_count(config.thread_count.into()))
+    let client =
+        qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
+    Ok(client.with_thread_count(config.thread_count.into()))
 }

@@ -10,6 +10,10 @@ pub struct Completeness {
     pub is_complete: bool,
     /// The agreed time, in Unix milliseconds, up to which every mailbox has been downloaded.
     pub checked_time_ms: Option<u64>,
+    /// The agreed time at which the next mailbox is due for a `sync`.
+    pub next_sync_ms: Option<u64>,
+    /// The earliest `deadline_ms` of the mailboxes.
+    pub deadline_ms: Option<u64>,
     /// Further fetches check them.
     pub unchecked_mailbox_count: u32,
     pub mailboxes: Vec<MailboxStatus>,
@@ -29,6 +33,10 @@ pub struct MailboxStatus {
     pub state: MailboxState,
     /// The agreed time, in Unix milliseconds, up to which it has been downloaded.
     pub checked_time_ms: Option<u64>,
+    /// The agreed time at which a checked mailbox becomes due.
+    pub due_time_ms: Option<u64>,
+    /// The agreed time by which it must be checked again, or the servers may delete unread messages.
+    pub deadline_ms: Option<u64>,
 }
 
 /// Whether a mailbox counts as checked.
@@ -92,6 +100,8 @@ impl From<qcf_client::Completeness> for Completeness {
         Self {
             is_complete: completeness.is_complete(),
             checked_time_ms: completeness.get_checked_time_ms(),
+            next_sync_ms: completeness.get_next_sync_ms(),
+            deadline_ms: completeness.get_deadline_ms(),
             unchecked_mailbox_count: completeness.count_unchecked_mailboxes() as u32,
             mailboxes: completeness.mailboxes.into_iter().map(Into::into).collect(),
             untried_record_count: completeness.untried_record_count,
@@ -109,7 +119,13 @@ impl From<qcf_client::MailboxStatus> for MailboxStatus {
             qcf_client::MailboxState::Unfinished => MailboxState::Unfinished,
         };
         let request_id = format_request_id(status.mailbox);
-        Self { request_id, state, checked_time_ms: status.checked_time_ms }
+        Self {
+            request_id,
+            state,
+            checked_time_ms: status.checked_time_ms,
+            due_time_ms: status.due_time_ms,
+            deadline_ms: status.deadline_ms,
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Fetching once, and watching.
+//! Fetching, syncing and watching.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,13 +12,13 @@ use crate::{
     message::{Message, convert_messages},
 };
 
-/// The result of a fetch.
+/// The result of a fetch or a sync.
 #[derive(uniffi::Record)]
 pub struct FetchReport {
-    /// The request whose reply mailbox was read; absent for the profile's own mailbox.
+    /// The request whose reply mailbox was read first; absent for the profile's own mailbox.
     pub request_id: Option<String>,
     /// If false, the messages are verified but later ones may exist: show `completeness` to the
-    /// user. It covers every mailbox if the call named no request, and else the one that was read.
+    /// user. It covers the mailboxes that the call had to read.
     pub is_fresh: bool,
     /// The agreed time of the checkpoint, in Unix milliseconds.
     pub time_ms: u64,
@@ -60,8 +60,8 @@ pub trait WatchListener: Send + Sync {
 
 #[uniffi::export]
 impl Client {
-    /// Reads one mailbox: that of the replies to `request_id`, or else the next one in turn. Call it
-    /// once at each wake-up. Fetching several in a row links them; `watch` does not.
+    /// Reads every mailbox, or only that of the replies to `request_id`. Call it when the user asks.
+    /// Servers can link mailboxes that are often read together, so a wake-up calls `sync`.
     ///
     /// After `time_budget_ms` and one more batch of decryptions, the fetch ends with a stale
     /// result, and the next one continues from there.
@@ -72,23 +72,23 @@ impl Client {
         time_budget_ms: Option<u32>,
         listener: Option<Arc<dyn FetchListener>>,
     ) -> Result<FetchReport> {
-        let mut options = FetchOptions::default();
+        let mut options = create_options(time_budget_ms, listener);
         if let Some(id) = request_id {
             options = options.with_mailbox(Mailbox::Reply(parse_id(&id)?));
         }
-        if let Some(time_budget_ms) = time_budget_ms {
-            options = options.with_time_budget(Duration::from_millis(time_budget_ms.into()));
-        }
-        if let Some(listener) = listener {
-            options = options.with_progress(move |progress| {
-                listener.on_progress(FetchProgress {
-                    total_count: progress.total_count,
-                    downloaded_count: progress.downloaded_count,
-                    decrypted_count: progress.decrypted_count,
-                });
-            });
-        }
         self.run(|client| async move { Ok(client.fetch(&options).await?.into()) }).await
+    }
+
+    /// Like `fetch` for the own mailbox and the reply mailboxes that are due. Call it at each
+    /// wake-up, and ask for the next one at `completeness.next_sync_ms`.
+    #[uniffi::method(default(time_budget_ms = None, listener = None))]
+    pub async fn sync(
+        &self,
+        time_budget_ms: Option<u32>,
+        listener: Option<Arc<dyn FetchListener>>,
+    ) -> Result<FetchReport> {
+        let options = create_options(time_budget_ms, listener);
+        self.run(|client| async move { Ok(client.sync(&options).await?.into()) }).await
     }
 
     /// Fetches every mailbox, each on its own random schedule, until it is cancelled or the profile
@@ -130,4 +130,24 @@ impl From<qcf_client::FetchReport> for FetchReport {
             bytes_received: report.traffic.bytes_received,
         }
     }
+}
+
+fn create_options(
+    time_budget_ms: Option<u32>,
+    listener: Option<Arc<dyn FetchListener>>,
+) -> FetchOptions {
+    let mut options = FetchOptions::default();
+    if let Some(time_budget_ms) = time_budget_ms {
+        options = options.with_time_budget(Duration::from_millis(time_budget_ms.into()));
+    }
+    if let Some(listener) = listener {
+        options = options.with_progress(move |progress| {
+            listener.on_progress(FetchProgress {
+                total_count: progress.total_count,
+                downloaded_count: progress.downloaded_count,
+                decrypted_count: progress.decrypted_count,
+            });
+        });
+    }
+    options
 }

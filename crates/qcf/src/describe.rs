@@ -24,6 +24,16 @@ pub fn describe_completeness(completeness: &Completeness) -> String {
     }
 }
 
+/// Returns `None` for a profile without a mailbox or a checkpoint.
+pub fn describe_deadline(completeness: &Completeness) -> Option<String> {
+    let time = format_time(completeness.get_deadline_ms()?);
+    let action = match completeness.key_status {
+        Some(KeyStatus::Expired) => "Register and check",
+        _ => "Check",
+    };
+    Some(format!("{action} again before {time}, when the servers may delete unread messages."))
+}
+
 /// Returns what a fetch or a renewal has yet to cure.
 fn list_stale_causes(completeness: &Completeness) -> Vec<String> {
     let unchecked = match (completeness.count_unchecked_mailboxes(), completeness.mailboxes.len()) {

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from ..history import (
     MAX_CLOCK_LEAD_S,
+    READ_COMMANDS,
     ExpectedMessage,
     History,
     SavedRecord,
@@ -13,10 +14,17 @@ from ..period_files import format_log
 from ..record import Command, Disk
 from ..verdict import Verdict
 
+# docs/reading.md: a sync reads a reply mailbox at most this long after its last check.
+MAX_DUE_DELAY_S = 24 * 3600
 
-def get_range_ends(fetch: Command) -> dict[str, int]:
+
+def get_range_ends(fetch: Command) -> dict[tuple[str | None, str], int]:
+    """Returns the end of each range, by the `request_id` of its mailbox and by its log."""
     return {
-        format_log(item["period"], item["mailbox"]): item["end"]
+        (
+            item.get("request_id", fetch.output["request_id"]),
+            format_log(item["period"], item["mailbox"]),
+        ): item["end"]
         for item in fetch.output["mailboxes"]
     }
 
@@ -30,7 +38,7 @@ def check_prefixes(history: History, verdict: Verdict) -> None:
     final_disks = [disk for disk in history.record.select(Disk) if disk.is_final]
     for fetch, inbox in history.iterate_fetches():
         ends = get_range_ends(fetch)
-        for log, end in ends.items():
+        for (_, log), end in ends.items():
             lengths = [len(disk.logs[log]) for disk in final_disks if log in disk.logs]
             verdict.expect(
                 end <= max(lengths, default=end),
@@ -43,8 +51,8 @@ def check_prefixes(history: History, verdict: Verdict) -> None:
         expected = [
             message
             for message in history.expected_messages[fetch.profile]
-            if message.request_id == fetch.output["request_id"]
-            and message.record.position < ends.get(message.record.log, 0)
+            if message.record.position
+            < ends.get((message.request_id, message.record.log), 0)
         ]
         missing = list_missing_messages(inbox, expected, [fetch, inbox])
         verdict.expect(
@@ -54,16 +62,23 @@ def check_prefixes(history: History, verdict: Verdict) -> None:
         )
 
 
-def is_due(message: ExpectedMessage, fetch: Command) -> bool:
-    """Applies the table of `fresh` in docs/client.md."""
-    checked_time_ms = fetch.output.get("checked_time_ms")
-    if message.request_id == fetch.output["request_id"]:
-        return message.record.saved_s < fetch.start_s
-    if fetch.get_option("--request"):
+def is_promised(message: ExpectedMessage, fetch: Command) -> bool:
+    """Applies the table of `fresh` in docs/reading.md."""
+    if message.record.saved_s >= fetch.start_s:
         return False
-    if checked_time_ms is None:
-        return message.record.saved_s < fetch.start_s
-    return message.record.agreed_time_s * 1000 <= checked_time_ms
+    if fetch.get_option("--request"):
+        return message.request_id == fetch.output["request_id"]
+    read_request_ids = {request_id for request_id, _ in get_range_ends(fetch)}
+    if fetch.name == "fetch" or message.request_id in {None, *read_request_ids}:
+        return True
+    time_ms = fetch.output["time_ms"]
+    return not any(
+        check["request_id"] == message.request_id
+        and time_ms - 1000 * MAX_DUE_DELAY_S
+        < (check["checked_time_ms"] or 0)
+        < message.record.agreed_time_s * 1000
+        for check in fetch.output["checks"]
+    )
 
 
 def check_fresh_fetches(history: History, verdict: Verdict) -> None:
@@ -75,20 +90,20 @@ def check_fresh_fetches(history: History, verdict: Verdict) -> None:
             continue
         subject = f"{fetch.describe()} is fresh, but"
         expected = history.expected_messages[fetch.profile]
-        expected = [message for message in expected if is_due(message, fetch)]
+        expected = [message for message in expected if is_promised(message, fetch)]
         warning_sources = [fetch, *history.list_dismissed_inboxes(fetch)]
         missing = list_missing_messages(inbox, expected, warning_sources)
         verdict.expect(
             not missing, fetch.end_s, f"{subject} lacks {describe_missing(missing)}"
         )
-        for log, end in get_range_ends(fetch).items():
+        for (_, log), end in get_range_ends(fetch).items():
             earlier = [x for x in records_by_log[log] if x.saved_s < fetch.start_s]
             verdict.expect(
                 all(record.position < end for record in earlier),
                 fetch.end_s,
                 f"{subject} ends at {log}#{end}, before a record with an earlier receipt",
             )
-        if not fetch.get_option("--request"):
+        if fetch.name == "fetch" and not fetch.get_option("--request"):
             counts = ("unchecked_mailbox_count", "untried_record_count")
             verdict.expect(
                 not any(fetch.output.get(name) for name in counts),
@@ -130,7 +145,7 @@ def check_warnings(history: History, verdict: Verdict) -> None:
     for profile in history.profiles:
         reported_s: dict[int, float] = {}
         for command in history.list_results(
-            "fetch", "inbox", "dismiss", profile=profile
+            *READ_COMMANDS, "inbox", "dismiss", profile=profile
         ):
             if command.name == "dismiss":
                 reported_s.clear()
@@ -153,7 +168,7 @@ def check_warnings(history: History, verdict: Verdict) -> None:
 
 
 def check_expired_keys(history: History, verdict: Verdict) -> None:
-    for fetch in history.list_results("fetch"):
+    for fetch in history.list_results(*READ_COMMANDS):
         registrations = history.list_results("register", profile=fetch.profile)
         last_periods = [
             registration.output["last_period"]

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from ..history import History, list_missing_messages
+from ..history import READ_COMMANDS, History, list_missing_messages
 from ..period_files import ID_PREFIX_LENGTH, format_log, get_log_period
 from ..record import Disk
 from ..verdict import Verdict
@@ -155,7 +155,7 @@ def check_message_contents(history: History, verdict: Verdict) -> None:
 
 
 def check_single_delivery(history: History, verdict: Verdict, profile: str) -> None:
-    fetches = history.list_results("fetch", "watch", profile=profile)
+    fetches = history.list_results(*READ_COMMANDS, "watch", profile=profile)
     counts = Counter(x["id"] for fetch in fetches for x in fetch.output["messages"])
     for message_id, count in counts.items():
         verdict.expect(
@@ -164,7 +164,9 @@ def check_single_delivery(history: History, verdict: Verdict, profile: str) -> N
             f"{count} fetches of {profile} list message {message_id[:8]}",
         )
     first_listed_s: dict[str, float] = {}
-    for command in history.list_results("fetch", "watch", "inbox", profile=profile):
+    for command in history.list_results(
+        *READ_COMMANDS, "watch", "inbox", profile=profile
+    ):
         messages = command.output["messages"]
         for message in messages:
             first_listed_s.setdefault(message["id"], command.end_s)

@@ -8,7 +8,7 @@ from ..timeline import Interval, find_coverage
 from ..verdict import Verdict
 
 STALL_LIMIT_S = 3
-NETWORK_COMMANDS = ("send", "reply", "fetch", "register")
+NETWORK_COMMANDS = ("send", "reply", "fetch", "sync", "register")
 
 
 def check_availability(history: History, verdict: Verdict) -> None:
@@ -34,8 +34,9 @@ def check_availability(history: History, verdict: Verdict) -> None:
 
 def is_overtaken_by_renewal(history: History, fetch: Command) -> bool:
     """New keys make the own mailbox due again, even if its download had just finished."""
-    states = [check["state"] for check in fetch.output.get("checks", [])]
-    return states == ["due"] and any(
+    checks = fetch.output.get("checks", [])
+    states = [(x["request_id"], x["state"]) for x in checks if x["state"] != "checked"]
+    return states == [(None, "due")] and any(
         Interval(renewal.start_s, renewal.end_s).overlaps(fetch.start_s, fetch.end_s)
         for renewal in history.list_results("register", profile=fetch.profile)
     )

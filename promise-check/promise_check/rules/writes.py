@@ -1,13 +1,15 @@
 """P5: every outcome of a write is true, and nothing succeeds without a quorum."""
 
-from ..history import History
+from ..history import READ_COMMANDS, History
 from ..period_files import ID_PREFIX_LENGTH
 from ..record import Disk
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
 
-# The limits of docs/client.md on a fast link without a quorum.
-TIMEOUTS_S = {"fetch": 12, "send": 27, "reply": 27}
+# The documented limits on a fast link without a quorum.
+TIMEOUTS_S = {"fetch": 12, "sync": 12, "send": 27, "reply": 27}
+# docs/reading.md: the download of a reply mailbox starts up to this long after the call.
+REPLY_START_WINDOW_S = 3
 # For starting the process, connecting, and syncing the profile.
 PROCESS_OVERHEAD_S = 2
 
@@ -82,6 +84,9 @@ def check_timeouts(history: History, verdict: Verdict) -> None:
                 continue
             start_s = max(command.start_s, outage.start_s)
             limit_s = TIMEOUTS_S[command.name]
+            sends = history.list_results("send", profile=command.profile)
+            if command.name in READ_COMMANDS and sends:
+                limit_s += REPLY_START_WINDOW_S
             deadline_s = start_s + limit_s + PROCESS_OVERHEAD_S
             if command.end_s > outage.start_s and deadline_s < outage.end_s:
                 verdict.expect_in_time(

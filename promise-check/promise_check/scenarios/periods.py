@@ -88,7 +88,7 @@ def miss_reply(context: Context) -> None:
     period = require_success(reporter.reply(request_id)).output["period"]
     wait_for_period(run, period + 4)
     for _ in range(4):
-        source.fetch(is_success_expected=False)
+        source.fetch()
 
 
 def dismiss_warnings(client: Client) -> None:

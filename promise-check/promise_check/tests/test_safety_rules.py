@@ -75,8 +75,24 @@ class CompletenessTest(EditedRecordTest):
         self.remove_messages("registered-source", lambda item: bool(item["request_id"]))
         self.assert_failure("fresh", "of registered-source is fresh, but lacks")
 
+    def test_fresh_fetch_that_relies_on_an_earlier_check(self) -> None:
+        self.remove_messages("source", lambda item: bool(item["request_id"]))
+        for fetch in self.list_commands("fetch", "source"):
+            fetch.output |= {"checked_time_ms": 1, "request_id": None, "mailboxes": []}
+        self.assert_failure("fresh", "fetch` of source is fresh, but lacks")
+
+    def test_fresh_sync_that_skips_a_reply_mailbox_for_over_a_day(self) -> None:
+        self.remove_messages("source", lambda item: bool(item["request_id"]))
+        for fetch in self.list_commands("fetch", "source"):
+            fetch.name, fetch.output["mailboxes"] = "sync", []
+        for sync in self.list_commands("sync", "source"):
+            for check in sync.output["checks"]:
+                check["checked_time_ms"] = 1
+        self.assert_failure("fresh", "sync` of source is fresh, but lacks")
+
     def test_stale_fetch_labeled_fresh(self) -> None:
-        self.find_command("fetch", "source", exit_code=5).output["freshness"] = "fresh"
+        fetch = self.find_command("fetch", "source")
+        fetch.exit_code, fetch.output["unchecked_mailbox_count"] = 5, 1
         self.assert_failure("fresh", "unchecked_mailbox_count")
         self.assert_failure("interface", "exited with 5")
 

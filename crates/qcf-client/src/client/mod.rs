@@ -1,21 +1,16 @@
 //! The client of one user: a [`Core`] and a [`Profile`].
 
-mod download;
-mod fetch;
 mod links;
 mod send;
-mod spool;
-mod watch;
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use qcf_protocol::Network;
 
-pub use self::{
-    fetch::{FetchOptions, FetchProgress, FetchReport},
-    send::SendReport,
-    watch::WatchEvent,
-};
+pub use self::send::SendReport;
 use crate::{Core, Decryptor, Error, Profile};
 
 /// Sends, fetches and replies for one user. Clones share their state.
@@ -25,22 +20,60 @@ use crate::{Core, Decryptor, Error, Profile};
 /// clock.
 #[derive(Clone)]
 pub struct Client {
-    core: Core,
-    profile: Profile,
+    pub(crate) core: Core,
+    pub(crate) profile: Profile,
+    pub(crate) reports_messages: bool,
     thread_count: usize,
     decryptor: Arc<OnceLock<Decryptor>>,
 }
 
 impl Client {
-    /// Uses the relays of the network file. Fails if `profile` belongs to another network.
+    /// Uses the relays of the network file, through the profile's proxy if it has one. Fails if
+    /// `profile` belongs to another network.
     pub fn open(network: Network, profile: Profile) -> Result<Self, Error> {
-        Self::new(Core::with_standard_transport(network, None, None), profile)
+        Self::open_with_transport(network, profile, None, None)
     }
 
-    /// Uses the transport and timing of `core`. Fails if `profile` belongs to another network.
+    /// Like [`Self::open`], with the arguments of [`Core::with_standard_transport`].
+    /// `proxy_address` becomes the profile's proxy.
+    pub fn open_with_transport(
+        network: Network,
+        profile: Profile,
+        proxy_address: Option<String>,
+        round_trip: Option<Duration>,
+    ) -> Result<Self, Error> {
+        let proxy_address = proxy_address.or(profile.get_proxy_address()?);
+        Self::new(Core::with_standard_transport(network, proxy_address, round_trip), profile)
+    }
+
+    /// Uses the transport and timing of `core`, whose proxy becomes the profile's. Fails if
+    /// `profile` belongs to another network, or has a proxy while `core` has none.
     pub fn new(core: Core, profile: Profile) -> Result<Self, Error> {
         profile.read(|transaction| transaction.load_network(&core))?;
-        Ok(Self { core, profile, thread_count: 0, decryptor: Arc::default() })
+        if let Some(address) = core.get_proxy_address() {
+            profile.set_proxy_address(Some(address))?;
+        }
+        Ok(Self {
+            core,
+            profile,
+            reports_messages: true,
+            thread_count: 0,
+            decryptor: Arc::default(),
+        })
+    }
+
+    /// Leaves new messages out of this client's reports and events, so that another client still
+    /// reports them. It is for background fetches whose results nobody sees.
+    pub fn without_message_reports(self) -> Self {
+        Self { reports_messages: false, ..self }
+    }
+
+    /// Fails if another client has given the profile a proxy since this one was opened without one.
+    /// Every method that connects checks this itself; call it before using [`Self::get_core`].
+    pub async fn check_proxy(&self) -> Result<(), Error> {
+        let core = self.core.clone();
+        let check = move |profile: &Profile| profile.read(|it| it.check_proxy(&core));
+        Ok(self.profile.run_blocking(check).await?)
     }
 
     /// Trial-decrypts on `thread_count` threads. The default, 0, means one for each core.

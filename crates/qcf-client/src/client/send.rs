@@ -91,6 +91,7 @@ impl Client {
     /// Tries to resolve every unknown outcome, and returns the whole outbox, oldest first. Once an
     /// attempt has timed out, or after [`MAX_CALL_DURATION`], the others wait for the next call.
     pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>, Error> {
+        self.check_proxy().await?;
         let (deadline, has_timed_out) =
             (Instant::now() + MAX_CALL_DURATION, &AtomicBool::new(false));
         let unknown_entries = self.profile.run_blocking(|profile| {
@@ -204,6 +205,7 @@ impl Client {
         address: Option<Address>,
         seal_draft: impl FnOnce(&FreshCheckpoint) -> Result<SealedDraft, InputError>,
     ) -> Result<SendReport, Error> {
+        self.check_proxy().await?;
         let operation = self.core.start_operation();
         let checkpoint = match self.store_links_during(operation.get_fresh_checkpoint()).await {
             Ok(checkpoint) => checkpoint,

@@ -124,7 +124,7 @@ impl Profile {
                     }
                 });
             // The new keys may open periods that the last download left out.
-            transaction.put(&Subscription { last_check: None, ..subscription })?;
+            transaction.put(&Subscription { due_time_ms: None, ..subscription })?;
             transaction.put(&OwnDevice(credential.device_key.get_public_key()))?;
             transaction.put(&Identity {
                 address: credential.address.clone(),

@@ -217,6 +217,12 @@ impl Transaction<'_> {
         Ok(statement.execute([self.get_index::<E>(key)])? > 0)
     }
 
+    /// Overwrites every entry of the table.
+    pub fn clear_table<E: Entry>(&self) -> StorageResult<()> {
+        self.inner.prepare_cached("DELETE FROM entry WHERE kind = ?")?.execute([E::TABLE])?;
+        Ok(())
+    }
+
     /// Checks the file's trees and indexes, where damage could hide an entry instead of altering
     /// it.
     pub fn check_structure(&self) -> StorageResult<()> {

@@ -30,6 +30,10 @@ pub enum ProfileErrorKind {
     PassphraseChanged,
     #[error("it belongs to another network than the one in the network file")]
     WrongNetwork,
+    #[error(
+        "it uses a SOCKS5 proxy, and this client was opened without one; open the profile again"
+    )]
+    ProxyRequired,
     #[error("another process holds its lock")]
     Locked,
     #[error("{0}")]

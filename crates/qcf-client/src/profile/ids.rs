@@ -2,9 +2,7 @@
 
 use qcf_protocol::Digest;
 
-use super::{
-    InboxEntry, OutboxEntry, Profile, ProfileError, inbox::NoticeId, outbox::OutcomeSearch,
-};
+use super::{InboxEntry, OutboxEntry, Profile, ProfileError, outbox::OutcomeSearch};
 use crate::{Error, InputError};
 
 /// The shortest abbreviation of an id, in hexadecimal digits.
@@ -51,12 +49,11 @@ impl Profile {
             }
             for id in ids {
                 transaction.close_request(id)?;
-                transaction.delete::<NoticeId>(id)?;
-                transaction.delete::<InboxEntry>(id)?;
                 transaction.delete::<OutboxEntry>(id)?;
                 transaction.delete::<OutcomeSearch>(id)?;
                 transaction.delete_sent_draft(id)?;
             }
+            transaction.delete_messages(ids)?;
             transaction.delete_warnings(ids)?;
             Ok(true)
         })?;

@@ -1,6 +1,6 @@
 //! Fetched messages.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
@@ -55,7 +55,7 @@ impl Entry for InboxEntry {
 
 /// The id of a notice in the inbox, so that a flood of requests cannot hide it from a paged view.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct NoticeId(Digest);
+struct NoticeId(Digest);
 
 impl Entry for NoticeId {
     const TABLE: &'static str = "notice";
@@ -81,6 +81,14 @@ impl Entry for UnreportedMessages {
 }
 
 impl Message {
+    /// Returns the id of the request that a reply answers.
+    pub fn get_request_id(&self) -> Option<Digest> {
+        match self.kind {
+            MessageKind::Reply { request_id, .. } => Some(request_id),
+            _ => None,
+        }
+    }
+
     /// Returns whether this is the notice of a registration that this profile did not make.
     pub fn is_foreign_registration(&self) -> bool {
         matches!(self.kind, MessageKind::Notice { is_own_device: false, .. })
@@ -185,15 +193,35 @@ impl Transaction<'_> {
         if ids.is_empty() { Ok(()) } else { self.put(&UnreportedMessages(ids)) }
     }
 
-    /// Returns the messages that no earlier call has, oldest first, unless they have been deleted.
-    pub(crate) fn take_unreported_messages(&self) -> StorageResult<Vec<Message>> {
+    /// Returns the messages that no call has reported, oldest first.
+    pub(crate) fn list_unreported_messages(&self) -> StorageResult<Vec<Message>> {
         let mut messages = Vec::new();
-        for batch in self.list::<UnreportedMessages>()? {
-            self.delete::<UnreportedMessages>(&batch.get_key())?;
-            for id in &batch.0 {
-                messages.extend(self.get::<InboxEntry>(id)?.map(|entry| entry.message));
-            }
+        for id in self.list::<UnreportedMessages>()?.iter().flat_map(|batch| &batch.0) {
+            messages.extend(self.get::<InboxEntry>(id)?.map(|entry| entry.message));
         }
         Ok(messages)
+    }
+
+    /// Like [`Self::list_unreported_messages`], and marks them as reported.
+    pub(crate) fn take_unreported_messages(&self) -> StorageResult<Vec<Message>> {
+        let messages = self.list_unreported_messages()?;
+        self.clear_table::<UnreportedMessages>()?;
+        Ok(messages)
+    }
+
+    /// Overwrites those of `ids` that are messages, with every row that names them.
+    pub(crate) fn delete_messages(&self, ids: &[Digest]) -> StorageResult<()> {
+        for id in ids {
+            self.delete::<NoticeId>(id)?;
+            self.delete::<InboxEntry>(id)?;
+        }
+        let (ids, batches) = (BTreeSet::from_iter(ids), self.list::<UnreportedMessages>()?);
+        let unreported_ids = batches.into_iter().flat_map(|batch| batch.0);
+        let (deleted_ids, kept_ids): (Vec<_>, _) = unreported_ids.partition(|id| ids.contains(id));
+        if deleted_ids.is_empty() {
+            return Ok(());
+        }
+        self.clear_table::<UnreportedMessages>()?;
+        self.add_unreported_messages(kept_ids)
     }
 }

@@ -8,14 +8,13 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{
-    Entry, Mailbox, SpooledPage, StorageResult, Subscription, Transaction, spool::SpoolCounts,
-};
+use super::{Entry, Mailbox, StorageResult, Subscription, Transaction};
+use crate::read::{AgreedTime, QueueCounts, QueuedPage};
 
 type Step = fn(&Transaction) -> StorageResult<()>;
 
 /// The step at index `i` upgrades version `i + 1`.
-const STEPS: [Step; 1] = [upgrade_version_1];
+const STEPS: [Step; 2] = [upgrade_version_1, upgrade_version_2];
 
 pub(super) const FORMAT_VERSION: u32 = STEPS.len() as u32 + 1;
 
@@ -27,6 +26,27 @@ pub(super) struct SubscriptionVersion1 {
     pub poll_number: u64,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SubscriptionVersion2 {
+    base: SubscriptionVersion1,
+    first_promised_period: u32,
+    /// The position and the step of the search for the first cursor.
+    search: (u64, Option<u64>),
+    /// The round and the agreed time of the last check.
+    last_check: Option<(u64, u64)>,
+    checked_time_ms: Option<u64>,
+    is_unfinished: bool,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct RotationVersion2 {
+    round: u64,
+    is_round_open: bool,
+    is_own_due: bool,
+    was_own_selected: bool,
+    latest_time: Option<AgreedTime>,
+}
+
 impl Entry for SubscriptionVersion1 {
     const TABLE: &'static str = Subscription::TABLE;
     type Key = Mailbox;
@@ -36,23 +56,70 @@ impl Entry for SubscriptionVersion1 {
     }
 }
 
+impl Entry for SubscriptionVersion2 {
+    const TABLE: &'static str = Subscription::TABLE;
+    type Key = Mailbox;
+
+    fn get_key(&self) -> Mailbox {
+        self.base.mailbox
+    }
+}
+
+impl Entry for RotationVersion2 {
+    const TABLE: &'static str = "rotation";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
 /// Upgrades the rows of a profile from `version`, which is 1 at least, to [`FORMAT_VERSION`].
 pub(super) fn upgrade_rows(transaction: &Transaction, version: u32) -> StorageResult<()> {
     STEPS[version as usize - 1..].iter().try_for_each(|step| step(transaction))
 }
 
-/// Makes every mailbox unchecked, and counts the spool.
+/// Makes every mailbox unchecked, and counts the page queue.
 fn upgrade_version_1(transaction: &Transaction) -> StorageResult<()> {
-    for old in transaction.list::<SubscriptionVersion1>()? {
-        let SubscriptionVersion1 { mailbox, first_open_period, cursors, poll_number } = old;
-        let new = Subscription::new(mailbox, first_open_period);
-        transaction.put(&Subscription { cursors, poll_number, ..new })?;
+    for base in transaction.list::<SubscriptionVersion1>()? {
+        transaction.put(&SubscriptionVersion2 {
+            first_promised_period: base.first_open_period,
+            base,
+            search: (0, None),
+            last_check: None,
+            checked_time_ms: None,
+            is_unfinished: false,
+        })?;
     }
-    // One page at a time, because version 1 had no bound on the spool.
+    // One page at a time, because version 1 had no bound on the page queue.
     let mut untried_count = 0;
-    for offset in 0..transaction.count::<SpooledPage>()? {
-        let pages = transaction.list_newest::<SpooledPage>(offset, 1)?;
+    for offset in 0..transaction.count::<QueuedPage>()? {
+        let pages = transaction.list_newest::<QueuedPage>(offset, 1)?;
         untried_count += pages.iter().map(|page| page.records.len() as u64).sum::<u64>();
     }
-    transaction.put(&SpoolCounts { untried_count, backlog_count: 0 })
+    transaction.put(&QueueCounts { untried_count, backlog_count: 0 })
+}
+
+fn upgrade_version_2(transaction: &Transaction) -> StorageResult<()> {
+    remove_rotation(transaction)
+}
+
+/// Keeps the cursors and the agreed time. A check of the last round keeps its 30 minutes.
+fn remove_rotation(transaction: &Transaction) -> StorageResult<()> {
+    const CHECK_LIFETIME_MS: u64 = 30 * 60 * 1000;
+    let rotation = transaction.get::<RotationVersion2>(&())?.unwrap_or_default();
+    for old in transaction.list::<SubscriptionVersion2>()? {
+        let is_due = old.base.mailbox == Mailbox::Own && rotation.is_own_due;
+        let check = old.last_check.filter(|(round, _)| *round >= rotation.round && !is_due);
+        transaction.put(&Subscription {
+            cursors: old.base.cursors,
+            first_promised_period: old.first_promised_period,
+            due_time_ms: check.map(|(_, time_ms)| time_ms.saturating_add(CHECK_LIFETIME_MS)),
+            checked_time_ms: old.checked_time_ms,
+            is_unfinished: old.is_unfinished,
+            ..Subscription::new(old.base.mailbox, old.base.first_open_period)
+        })?;
+    }
+    if let Some(time) = rotation.latest_time {
+        transaction.put(&time)?;
+    }
+    transaction.clear_table::<RotationVersion2>()
 }

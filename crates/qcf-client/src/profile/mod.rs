@@ -5,7 +5,6 @@
 //! once.
 
 mod cipher;
-mod completeness;
 mod credential;
 mod database;
 mod drafts;
@@ -15,9 +14,7 @@ mod inbox;
 mod migration;
 mod network;
 mod outbox;
-mod rotation;
-mod spool;
-mod subscription;
+mod proxy;
 #[cfg(test)]
 mod tests;
 mod warning;
@@ -32,13 +29,11 @@ use rusqlite::TransactionBehavior;
 
 use self::database::Database;
 pub use self::{
-    completeness::{Completeness, KeyStatus, MailboxState, MailboxStatus},
     credential::Credential,
     drafts::{Draft, DraftStatus, Recipient},
     error::{ProfileError, ProfileErrorKind},
     inbox::{Message, MessageKind},
     outbox::{OutboxEntry, SendStatus},
-    subscription::Mailbox,
     warning::{Warning, WarningCause},
 };
 pub(crate) use self::{
@@ -46,10 +41,8 @@ pub(crate) use self::{
     database::{Entry, StorageResult, Transaction},
     inbox::InboxEntry,
     outbox::OpenRequest,
-    rotation::Selection,
-    spool::{SpoolAllowance, SpooledPage},
-    subscription::{DownloadEnd, DownloadScope, Subscription},
 };
+use crate::read::{Mailbox, Subscription};
 
 /// An open profile. Clones share one connection. Every method blocks on the disk.
 #[derive(Clone)]

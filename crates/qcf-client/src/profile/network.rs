@@ -20,8 +20,9 @@ impl Entry for StoredNetwork {
 }
 
 impl Transaction<'_> {
-    /// Passes the stored configurations to `core`.
+    /// Passes the stored configurations to `core`. Fails if `core` would bypass the profile's proxy.
     pub(crate) fn load_network(&self, core: &Core) -> StorageResult<()> {
+        self.check_proxy(core)?;
         let Some(stored) = self.get::<StoredNetwork>(&())? else { return Ok(()) };
         if stored.id != *core.get_network().get_id() {
             return Err(ProfileErrorKind::WrongNetwork);

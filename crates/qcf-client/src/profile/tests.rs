@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{LogId, Record, constants::RECORD_SIZE};
 
 use super::*;
+use crate::read::QueuedPage;
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Row(u32, String);
@@ -173,7 +174,7 @@ fn later_format_version_is_refused() {
     ));
 }
 
-/// Writes what release 0.1 left after a killed fetch: a cursor and spooled pages, in a file without
+/// Writes what release 0.1 left after a killed fetch: a cursor and queued pages, in a file without
 /// `auto_vacuum`.
 fn create_version_1_profile(directory: &Path, page_count: u64) {
     let profile = Profile::open(directory, None).unwrap();
@@ -183,7 +184,7 @@ fn create_version_1_profile(directory: &Path, page_count: u64) {
         cursors: [(3, 200 * page_count)].into(),
         poll_number: 7,
     };
-    let create_page = |index| SpooledPage {
+    let create_page = |index| QueuedPage {
         mailbox: Mailbox::Own,
         log: LogId { period: 3, mailbox: 0 },
         start: 200 * index,
@@ -199,7 +200,7 @@ fn create_version_1_profile(directory: &Path, page_count: u64) {
 }
 
 #[test]
-fn version_1_keeps_its_cursors_and_spool_and_can_shrink() {
+fn version_1_keeps_its_cursors_and_page_queue_and_can_shrink() {
     let directory = tempfile::tempdir().unwrap();
     create_version_1_profile(directory.path(), 30);
     let open = || Profile::open(directory.path(), None).unwrap();
@@ -207,15 +208,15 @@ fn version_1_keeps_its_cursors_and_spool_and_can_shrink() {
 
     let profile = open();
     let subscription = profile.read(|it| it.get::<Subscription>(&Mailbox::Own)).unwrap().unwrap();
-    assert_eq!((subscription.first_open_period, subscription.poll_number), (3, 7));
+    assert_eq!((subscription.first_open_period, subscription.first_promised_period), (3, 3));
     assert_eq!(subscription.cursors, [(3, 6000)].into());
     let completeness = profile.get_completeness().unwrap();
     assert_eq!(completeness.count_unchecked_mailboxes(), 1);
     assert_eq!(completeness.untried_record_count, 6000);
 
     let remove_pages = |transaction: &Transaction| {
-        let pages = transaction.list::<SpooledPage>()?;
-        pages.iter().try_for_each(|page| transaction.remove_spooled_page(page).map(drop))
+        let pages = transaction.list::<QueuedPage>()?;
+        pages.iter().try_for_each(|page| transaction.dequeue_page(page).map(drop))
     };
     profile.write(remove_pages).unwrap();
     profile.release_free_pages().unwrap();

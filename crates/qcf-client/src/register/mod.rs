@@ -132,6 +132,7 @@ impl Client {
         options: &RegisterOptions,
         on_event: impl FnMut(Event) + Send,
     ) -> Result<Registered, Error> {
+        self.check_proxy().await?;
         let profile = self.get_profile();
         let registered_address = profile.run_blocking(|profile| profile.get_address()).await?;
         if registered_address.is_some_and(|registered| registered != *address) {

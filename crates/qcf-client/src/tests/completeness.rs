@@ -1,89 +1,21 @@
-//! What a profile says that it has read: rounds, warnings and keys.
+//! What a profile says that it has read: checks, warnings and keys.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{
-    simulation::{Behavior, Simulation},
-    user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, get_bob, list_notes},
+    pair::Pair,
+    simulation::Behavior,
+    user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
-    Digest, Error, FetchOptions, Freshness, InputError, KeyStatus, Mailbox, MailboxState,
-    WarningCause, WatchEvent,
+    Error, FetchOptions, Freshness, InputError, KeyStatus, Mailbox, MailboxState, WarningCause,
+    WatchEvent,
 };
 
 const MINUTE_MS: u64 = 60_000;
-
-/// Ada, and Bob who is registered too.
-struct Pair {
-    simulation: Arc<Simulation>,
-    ada: User,
-    bob: User,
-}
-
-impl Pair {
-    fn new() -> Self {
-        let simulation = Simulation::new(4);
-        let [ada, bob] = [get_ada(), get_bob()].map(|it| User::register(&simulation, &it));
-        Self { simulation, ada, bob }
-    }
-
-    /// Sends anonymous requests from Ada to Bob, who fetches them.
-    async fn send_requests(&self, count: usize) -> Vec<Digest> {
-        let mut ids = Vec::new();
-        for _ in 0..count {
-            ids.extend(self.ada.send_saved(&get_bob(), "request").await.id);
-        }
-        self.bob.fetch_fresh().await;
-        ids
-    }
-
-    async fn send_reply(&self, id: &Digest, text: &str) {
-        let _ = self.bob.reply(id, &create_note(text)).await.unwrap();
-    }
-
-    /// Sends a request to Ada from a third profile.
-    async fn send_to_ada(&self, text: &str) {
-        let _ = User::new(&self.simulation).send_saved(&get_ada(), text).await;
-    }
-
-    fn advance_to(&self, period: u64, offset_ms: u64) {
-        let ledger = &mut self.simulation.lock().ledger;
-        ledger.time_ms = ledger.network.get_schedule().start_ms + period * PERIOD_MS + offset_ms;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn repeated_fetches_are_stale_until_every_mailbox_is_checked() {
-    let pair = Pair::new();
-    let ids = pair.send_requests(3).await;
-    for _round in 0..2 {
-        pair.send_reply(&ids[2], "answer").await;
-        let mut results = Vec::new();
-        for index in 0..5 {
-            if index == 2 {
-                pair.send_to_ada("during the round").await;
-            }
-            // Each fetch is another process.
-            let report = pair.ada.reopen().fetch(&FetchOptions::default()).await.unwrap();
-            assert_eq!(report.freshness == Freshness::Fresh, index == 4);
-            assert_eq!(report.completeness.is_complete(), index == 4);
-            assert_eq!(report.completeness, pair.ada.get_profile().get_completeness().unwrap());
-            let unchecked_count = report.completeness.count_unchecked_mailboxes();
-            results.push((report.mailbox, unchecked_count, list_notes(&report).concat()));
-        }
-        let expected = [
-            (Mailbox::Own, 3, ""),
-            (Mailbox::Reply(ids[0]), 3, ""),
-            (Mailbox::Reply(ids[1]), 2, ""),
-            (Mailbox::Reply(ids[2]), 1, "answer"),
-            (Mailbox::Own, 0, "during the round"),
-        ];
-        assert_eq!(results, expected.map(|(mailbox, count, note)| (mailbox, count, note.into())));
-    }
-}
 
 #[tokio::test(start_paused = true)]
 async fn named_mailbox_is_fresh_by_itself_and_counts_the_others() {
@@ -97,55 +29,14 @@ async fn named_mailbox_is_fresh_by_itself_and_counts_the_others() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_fetch_at_each_wake_up_alternates_and_finds_every_reply() {
-    let pair = Pair::new();
-    let ids = pair.send_requests(3).await;
-    for id in &ids {
-        pair.send_reply(id, "answer").await;
-    }
-    for index in 0..12 {
-        pair.simulation.advance_time(45 * MINUTE_MS);
-        let report = pair.ada.fetch_next().await;
-        let expected = [Mailbox::Own, Mailbox::Reply(ids[index / 2 % 3])][index % 2];
-        assert_eq!((report.mailbox, report.freshness), (expected, Freshness::Stale));
-    }
-    assert_eq!(pair.ada.get_profile().count_messages().unwrap(), 3);
-}
-
-#[tokio::test(start_paused = true)]
-async fn check_from_long_ago_does_not_complete_a_round() {
-    let pair = Pair::new();
-    let id = pair.send_requests(1).await[0];
-    pair.ada.fetch_next().await;
-    pair.ada.fetch_next().await;
-    pair.send_reply(&id, "answer").await;
-    pair.simulation.advance_time(7 * DAY_MS);
-    assert_eq!(pair.ada.fetch_next().await.freshness, Freshness::Stale);
-    assert_eq!(list_notes(&pair.ada.fetch_next().await), ["answer"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn mailbox_whose_downloads_never_finish_starves_no_other() {
-    let pair = Pair::new();
-    let ids = pair.send_requests(2).await;
-    pair.simulation.set_all(Behavior::NoQuorum);
-    let mut mailboxes = Vec::new();
-    for _ in 0..7 {
-        let report = pair.ada.fetch_next().await;
-        let status = report.completeness.mailboxes.iter().find(|it| it.mailbox == report.mailbox);
-        assert_eq!(status.unwrap().state, MailboxState::Unfinished);
-        mailboxes.push(report.mailbox.get_request_id());
-    }
-    assert_eq!(mailboxes, [None, Some(ids[0]), None, Some(ids[1]), None, Some(ids[0]), None]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn fetch_that_reaches_no_server_leaves_the_mailbox_unchecked() {
     let pair = Pair::new();
     assert!(pair.ada.fetch_fresh().await.completeness.is_complete());
     pair.simulation.set_all(Behavior::Offline);
     assert!(matches!(pair.ada.fetch(&FetchOptions::default()).await, Err(Error::Unanswered(_))));
-    assert!(!pair.ada.get_profile().get_completeness().unwrap().is_complete());
+    let completeness = pair.ada.get_profile().get_completeness().unwrap();
+    assert_eq!(completeness.mailboxes[0].state, MailboxState::Unfinished);
+    assert!(!completeness.is_complete());
 }
 
 #[tokio::test(start_paused = true)]
@@ -153,7 +44,7 @@ async fn watch_is_complete_only_after_every_mailbox_and_its_messages() {
     const MEAN_INTERVAL: Duration = Duration::from_secs(10);
     let pair = Pair::new();
     let ids = pair.send_requests(3).await;
-    while pair.ada.fetch_next().await.freshness == Freshness::Stale {}
+    pair.ada.fetch_fresh().await;
     for id in &ids {
         pair.send_reply(id, "answer").await;
     }
@@ -169,10 +60,7 @@ async fn watch_is_complete_only_after_every_mailbox_and_its_messages() {
         while count_when_complete.lock().is_none() {
             sleep(MEAN_INTERVAL).await;
         }
-        // Fetches beside the watch reach a fresh result too, however far apart they are.
-        while pair.ada.fetch_next().await.freshness == Freshness::Stale {
-            sleep(10 * MEAN_INTERVAL).await;
-        }
+        pair.ada.fetch_fresh().await;
     };
     tokio::select! {
         Err(error) = watch => panic!("{error}"),
@@ -208,9 +96,9 @@ async fn warning_that_has_grown_is_not_dismissed_by_its_old_id() {
     let pair = Pair::new();
     pair.simulation.set_all(Behavior::NoQuorum);
     pair.advance_to(2, DAY_MS);
-    let old_id = pair.ada.fetch_next().await.completeness.warnings[0].get_id();
+    let old_id = pair.ada.fetch_all().await.completeness.warnings[0].get_id();
     pair.advance_to(3, DAY_MS);
-    let warnings = pair.ada.fetch_next().await.completeness.warnings;
+    let warnings = pair.ada.fetch_all().await.completeness.warnings;
     assert_eq!((warnings.len(), warnings[0].periods.clone()), (1, 0..2));
     assert!(pair.ada.get_profile().dismiss_warnings(&[old_id.to_string()]).is_err());
 }
@@ -258,7 +146,7 @@ async fn reply_to_a_named_request_outlasts_expired_keys() {
     pair.advance_to(6, DAY_MS);
     pair.send_reply(&sent.id.unwrap(), "answer").await;
     pair.advance_to(6, 29 * DAY_MS);
-    pair.ada.fetch_next().await;
+    pair.ada.fetch_all().await;
     pair.ada.store_credential(&pair.simulation.issue_credential(&get_ada()));
     assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["answer"]);
 }
@@ -282,7 +170,7 @@ async fn records_of_a_period_without_a_key_raise_a_warning() {
     let mut credential = pair.simulation.issue_credential(&get_ada());
     credential.keys.remove(&6);
     pair.ada.store_credential(&credential);
-    let warning = pair.ada.fetch_next().await.completeness.warnings.pop().unwrap();
+    let warning = pair.ada.fetch_all().await.completeness.warnings.pop().unwrap();
     assert_eq!((warning.cause, warning.periods), (WarningCause::MissingKey, 6..7));
 }
 

@@ -1,5 +1,5 @@
 //! A seeded property test: under kills, rollovers, renewals, expired keys and outages, each saved
-//! record is delivered exactly once or a warning covers it.
+//! record is delivered exactly once or a warning covers it, and no fresh fetch lacks one.
 //!
 //! A seed fixes the steps. Keys, and the order of concurrent transactions, still vary.
 
@@ -40,6 +40,15 @@ struct Reader {
     reported_ids: BTreeSet<Digest>,
     warned_periods: BTreeSet<(Mailbox, u32)>,
     dismissed_periods: BTreeSet<(Mailbox, u32)>,
+}
+
+/// A call that reads Ada's mailboxes.
+#[derive(Clone, Copy)]
+enum ReadCall {
+    Fetch,
+    FetchWithin(Duration),
+    FetchOne(Mailbox),
+    Sync,
 }
 
 struct Scenario {
@@ -86,12 +95,18 @@ impl Reader {
     async fn fetch(
         &mut self,
         scenario: &Scenario,
-        options: &FetchOptions,
+        call: ReadCall,
         write_count: Option<usize>,
     ) -> Option<Freshness> {
         let client = self.user.reopen();
         write_count.inspect(|count| client.get_profile().kill_after_writes(*count));
-        let result = client.fetch(options).await;
+        let options = FetchOptions::default();
+        let result = match call {
+            ReadCall::Fetch => client.fetch(&options).await,
+            ReadCall::FetchWithin(budget) => client.fetch(&options.with_time_budget(budget)).await,
+            ReadCall::FetchOne(mailbox) => client.fetch(&options.with_mailbox(mailbox)).await,
+            ReadCall::Sync => client.sync(&options).await,
+        };
         self.check_claims(scenario);
         let report = match result {
             Ok(report) => report,
@@ -105,7 +120,14 @@ impl Reader {
             assert!(self.reported_ids.insert(message.id), "{message:?} is reported twice");
         }
         if report.freshness == Freshness::Fresh {
-            for record in scenario.records.iter().filter(|it| it.mailbox == report.mailbox) {
+            let is_promised = |record: &&SavedRecord| match call {
+                ReadCall::Fetch | ReadCall::FetchWithin(_) => true,
+                ReadCall::FetchOne(mailbox) => record.mailbox == mailbox,
+                ReadCall::Sync => {
+                    record.mailbox == Mailbox::Own || record.time_ms + DAY_MS < report.time_ms
+                }
+            };
+            for record in scenario.records.iter().filter(is_promised) {
                 assert!(self.is_accounted_for(record), "a fresh fetch lacks {}", record.id);
             }
         }
@@ -135,21 +157,11 @@ impl Reader {
         self.dismissed_periods.extend(list_warned_periods(&completeness));
     }
 
-    /// Renews, finishes the open round and runs a whole one, and checks every saved record.
+    /// Renews, fetches once, and checks every saved record.
     async fn catch_up(&mut self, scenario: &Scenario) {
         scenario.simulation.set_all(Behavior::Honest);
         self.user.store_credential(&scenario.simulation.issue_credential(&get_ada()));
-        // The own mailbox is read before each reply mailbox whose last download was unfinished.
-        for fetches_per_mailbox in [2, 1] {
-            let mailbox_count = self.user.get_profile().list_mailboxes().unwrap().len();
-            let max_fetch_count = fetches_per_mailbox * mailbox_count + 1;
-            let mut fetch_count = 1;
-            let options = FetchOptions::default();
-            while self.fetch(scenario, &options, None).await != Some(Freshness::Fresh) {
-                fetch_count += 1;
-                assert!(fetch_count <= max_fetch_count, "repeated fetches stay stale");
-            }
-        }
+        assert_eq!(self.fetch(scenario, ReadCall::Fetch, None).await, Some(Freshness::Fresh));
         for record in &scenario.records {
             assert!(
                 self.reported_ids.contains(&record.id)
@@ -239,29 +251,27 @@ impl Scenario {
         .await;
     }
 
-    /// Chooses the options of a fetch, and whether it meets an outage.
-    fn prepare_fetch(&mut self, reader: &Reader) -> (FetchOptions, Behavior) {
+    /// Chooses a call, and whether it meets an outage.
+    fn prepare_fetch(&mut self, reader: &Reader) -> (ReadCall, Behavior) {
         let mailboxes = reader.user.get_profile().list_mailboxes().unwrap();
-        let options = FetchOptions::default();
         match self.rng.random_range(0..8) {
-            0 => (options, Behavior::NoQuorum),
-            1 => (options.with_time_budget(Duration::from_millis(250)), Behavior::Honest),
-            2 => {
-                (options.with_mailbox(*mailboxes.choose(&mut self.rng).unwrap()), Behavior::Honest)
-            }
-            _ => (options, Behavior::Honest),
+            0 => (ReadCall::Fetch, Behavior::NoQuorum),
+            1 => (ReadCall::FetchWithin(Duration::from_millis(250)), Behavior::Honest),
+            2 => (ReadCall::FetchOne(*mailboxes.choose(&mut self.rng).unwrap()), Behavior::Honest),
+            3 | 4 => (ReadCall::Sync, Behavior::Honest),
+            _ => (ReadCall::Fetch, Behavior::Honest),
         }
     }
 
     /// Kills a copy of `reader` at every transaction boundary of one fetch, checks that each copy
     /// recovers, and returns one of them as it was after its kill.
     async fn kill_fetch(&mut self, reader: &Reader, coverage: &mut Coverage) -> Reader {
-        let (options, behavior) = self.prepare_fetch(reader);
+        let (call, behavior) = self.prepare_fetch(reader);
         let mut killed_readers = Vec::new();
         for write_count in 0.. {
             let mut copy = reader.copy(&self.simulation);
             self.simulation.set_all(behavior);
-            if copy.fetch(self, &options, Some(write_count)).await.is_some() {
+            if copy.fetch(self, call, Some(write_count)).await.is_some() {
                 break;
             }
             copy.copy(&self.simulation).catch_up(self).await;
@@ -299,9 +309,9 @@ async fn run_scenario(seed: u64, coverage: &mut Coverage) {
             17 => reader.dismiss_warnings(),
             18..20 => reader = scenario.kill_fetch(&reader, coverage).await,
             _ => {
-                let (options, behavior) = scenario.prepare_fetch(&reader);
+                let (call, behavior) = scenario.prepare_fetch(&reader);
                 scenario.simulation.set_all(behavior);
-                reader.fetch(&scenario, &options, None).await;
+                reader.fetch(&scenario, call, None).await;
             }
         }
         reader.check_claims(&scenario);

@@ -13,7 +13,10 @@ use super::{
     simulation::{Behavior, Simulation},
     user::{User, block_decryption, create_note, get_ada},
 };
-use crate::{Address, FetchOptions, Mailbox, WatchEvent, profile::Subscription};
+use crate::{
+    Address, Client, Error, FetchOptions, Mailbox, ProfileError, ProfileErrorKind, WatchEvent,
+    read::Subscription,
+};
 
 /// Returns the requests of two fetches with their times, without nonces and servers, which are
 /// random.
@@ -153,4 +156,29 @@ async fn watch_polls_each_mailbox_on_its_own_link_answered_or_not() {
     assert!(
         calls.iter().map(|call| call.operation).collect::<HashSet<_>>().len() > polls.lock().len()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn direct_client_stops_connecting_once_its_profile_has_a_proxy() {
+    let simulation = Simulation::new(4);
+    let user = User::register(&simulation, &get_ada());
+    user.reopen().get_profile().set_proxy_address(Some("proxy.invalid:9050")).unwrap();
+    let errors = [
+        user.fetch(&FetchOptions::default()).await.err(),
+        timeout(Duration::from_secs(60), user.watch(Duration::from_secs(1), drop))
+            .await
+            .unwrap()
+            .err(),
+        user.send(&get_ada(), &create_note("direct")).await.err(),
+        user.resolve_outbox().await.err(),
+        Client::new(simulation.create_core(), user.get_profile().clone()).err(),
+    ];
+    for error in errors {
+        let Some(Error::Profile(ProfileError { kind: ProfileErrorKind::ProxyRequired, .. })) =
+            error
+        else {
+            panic!("{error:?}");
+        };
+    }
+    assert!(simulation.take_calls().is_empty());
 }

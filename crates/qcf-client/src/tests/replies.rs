@@ -112,21 +112,6 @@ async fn only_the_notice_of_another_device_is_a_warning() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reply_mailboxes_take_turns() {
-    let simulation = Simulation::new(4);
-    let source = User::new(&simulation);
-    assert!(matches!(
-        source.fetch(&FetchOptions::default()).await,
-        Err(Error::Input(InputError::NoMailbox))
-    ));
-    let ids =
-        [source.send_saved(&get_ada(), "a").await.id, source.send_saved(&get_ada(), "b").await.id];
-    for id in ids.into_iter().cycle().take(5) {
-        assert_eq!(source.fetch_next().await.mailbox, Mailbox::Reply(id.unwrap()));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn polling_starts_at_a_day_boundary_and_lasts_a_fixed_time() {
     let simulation = Simulation::new(4);
     let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));

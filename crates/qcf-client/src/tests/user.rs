@@ -145,12 +145,12 @@ impl User {
         report
     }
 
-    pub async fn fetch_next(&self) -> FetchReport {
+    pub async fn fetch_all(&self) -> FetchReport {
         self.fetch(&FetchOptions::default()).await.unwrap()
     }
 
     pub async fn fetch_fresh(&self) -> FetchReport {
-        let report = self.fetch_next().await;
+        let report = self.fetch_all().await;
         assert_eq!(report.freshness, Freshness::Fresh);
         report
     }

@@ -106,22 +106,24 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await reporter.delete(request.id)
         self.assertEqual((await reporter.list_inbox()).messages, [notice])
 
-    async def test_fetch_is_fresh_only_when_every_mailbox_is_checked(self) -> None:
+    async def test_fetch_reads_every_mailbox_and_sync_those_that_are_due(self) -> None:
         reporter = await self.register_client("di@news.example")
         sent = await reporter.send("di@news.example", "Anonymous")
         assert sent.id is not None
-        report = await reporter.fetch()
-        self.assertFalse(report.is_fresh)
+        page = await reporter.list_inbox()
+        self.assertEqual(page.completeness.unchecked_mailbox_count, 2)
+        report = await reporter.sync()
+        self.assertTrue(report.is_fresh)
+        self.assertGreater(report.completeness.next_sync_ms or 0, report.time_ms)
         self.assertEqual(
             [(it.request_id, it.state) for it in report.completeness.mailboxes],
-            [(None, qcf.MailboxState.CHECKED), (sent.id, qcf.MailboxState.DUE)],
+            [(None, qcf.MailboxState.CHECKED), (sent.id, qcf.MailboxState.CHECKED)],
         )
-        page = await reporter.list_inbox()
-        self.assertEqual(page.completeness.unchecked_mailbox_count, 1)
 
         await reporter.reply(sent.id, "Answer")
-        self.assertEqual((await reporter.fetch()).messages[0].note, "Answer")
-        self.assertTrue((await reporter.fetch()).is_fresh)
+        self.assertEqual((await reporter.sync()).messages, [])
+        report = await reporter.fetch()
+        self.assertEqual((report.is_fresh, report.messages[0].note), (True, "Answer"))
         self.assertTrue((await reporter.get_completeness()).is_complete)
         self.assertEqual((await reporter.list_outbox())[0].note, "Anonymous")
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "no warning"):
@@ -176,6 +178,15 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             while await loop.sock_recv(connection, 1024):
                 pass
         self.assertEqual(await source.list_outbox(), [])
+
+    async def test_profile_keeps_its_proxy_until_it_is_removed(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        proxy = f"127.0.0.1:{listener.getsockname()[1]}"
+        await self.open_client("source", proxy=proxy)
+        source = await self.open_client("source")
+        self.assertEqual(await source.get_socks5_proxy(), proxy)
+        await source.remove_socks5_proxy()
+        self.assertIsNone(await source.get_socks5_proxy())
 
     async def test_errors_name_their_cause(self) -> None:
         client = await self.open_client("encrypted", passphrase="correct")

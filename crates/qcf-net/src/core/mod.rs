@@ -123,6 +123,10 @@ impl Core {
         result
     }
 
+    pub fn get_proxy_address(&self) -> Option<&str> {
+        self.0.transport.get_proxy_address()
+    }
+
     pub fn get_timing(&self) -> &Timing {
         &self.0.timing
     }

@@ -25,6 +25,11 @@ pub use socks5::{Socks5Dialer, Socks5Error};
 /// Dropping a method's future cancels it.
 #[async_trait]
 pub trait Transport: Send + Sync {
+    /// Returns the HOST:PORT of the SOCKS5 proxy through which every connection goes, if any.
+    fn get_proxy_address(&self) -> Option<&str> {
+        None
+    }
+
     /// Connects the operation unless it is connected, and ends by a timeout of its own. Afterwards
     /// `context` holds a measurement of the link, and the relay's epoch.
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError>;

@@ -75,6 +75,10 @@ impl RelayTransport {
 
 #[async_trait]
 impl Transport for RelayTransport {
+    fn get_proxy_address(&self) -> Option<&str> {
+        self.pool.proxy_address.as_deref()
+    }
+
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
         let result = Connector::new(&self.pool, context).connect(&mut Vec::new()).await;
         result.map(drop).map_err(ErrorKind::into_unsent_error)

@@ -5,14 +5,15 @@ use qcf_protocol::endpoint::is_endpoint;
 
 #[derive(Args)]
 pub struct ProxyArguments {
-    /// Make every connection through this SOCKS5 proxy, such as Tor
+    /// Make every connection through this SOCKS5 proxy, such as Tor. A profile keeps it until
+    /// `qcf proxy --remove`
     #[arg(long, env = "QCF_SOCKS5", value_name = "HOST:PORT", value_parser = parse_proxy)]
     pub socks5: Option<String>,
 }
 
 /// Also accepts the URL that other programs take. An empty value is an error, so that a mistake in
 /// a script cannot bypass the proxy.
-fn parse_proxy(input: &str) -> Result<String, &'static str> {
+pub fn parse_proxy(input: &str) -> Result<String, &'static str> {
     let input = input.trim().to_ascii_lowercase();
     let address = match input.split_once("://") {
         Some(("socks5" | "socks5h", rest)) => rest.trim_end_matches('/'),

@@ -69,7 +69,8 @@ impl Ui {
     /// dropped.
     pub async fn serve(self, client: Client, mean_interval: Duration) -> io::Result<()> {
         let app = Arc::new(App {
-            client,
+            // Nobody may be looking at the page, so `qcf fetch` must still list its messages.
+            client: client.without_message_reports(),
             polling: Polling::new(mean_interval),
             registration: Registration::default(),
             drafts: Drafts::default(),

@@ -61,7 +61,7 @@ impl Polling {
         }
     }
 
-    /// Fetches the next mailbox, as `qcf fetch` does.
+    /// Fetches every mailbox, as `qcf fetch` does.
     pub async fn fetch_now(&self, client: &Client) -> Result<(), Error> {
         match client.fetch(&FetchOptions::default().with_time_budget(REQUESTED_FETCH_BUDGET)).await
         {
@@ -72,8 +72,10 @@ impl Polling {
         Ok(())
     }
 
-    pub fn get_label(&self, completeness: &Completeness) -> Label {
+    /// Also makes those checks of `completeness` due that are too old for the label.
+    pub fn decide_label(&self, completeness: &mut Completeness) -> Label {
         let max_age = self.mean_interval.max(Duration::from_secs(5)) * MAX_FRESH_INTERVALS;
+        completeness.expire_checks(max_age);
         let needs_action = completeness.key_status == Some(KeyStatus::Expired)
             || completeness.mailboxes.iter().any(|it| it.state == MailboxState::Unfinished);
         match &*self.last_fetch.lock() {

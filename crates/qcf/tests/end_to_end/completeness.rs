@@ -1,9 +1,11 @@
 //! What the commands and the page say that a profile has read.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{TestClient, TestCluster, wait_until},
+    harness::{SlowProxy, TestClient, TestCluster, wait_until},
     ui::TestUi,
 };
 
@@ -28,54 +30,60 @@ fn list_notes(output: &Value) -> Vec<&str> {
 }
 
 #[test]
-fn fetch_is_stale_until_repeating_it_has_checked_every_mailbox() {
+fn one_fetch_reads_every_mailbox_and_a_sync_those_that_are_due() {
     let cluster = TestCluster::launch(4);
     let ada = create_profile_with_reply(&cluster);
-    let text = ada.build_command(&["fetch"]).run_text();
-    assert_eq!(text.exit_code, Some(5));
-    assert!(text.stdout.contains("2 of 3 mailboxes are unchecked"), "{text:?}");
-    let inbox = ada.run(&["inbox"]).expect_json(0);
-    assert_eq!(
-        [&inbox["unchecked_mailbox_count"], &inbox["is_complete"]],
-        [&json!(2), &json!(false)]
-    );
+    let text = ada.build_command(&["inbox"]).run_text();
+    assert!(text.stdout.contains("3 of 3 mailboxes are unchecked"), "{text:?}");
+    let count_ranges = |output: &Value| output["mailboxes"].as_array().unwrap().len();
 
-    for (exit_code, unchecked_count, notes) in
-        [(5, 2, &[][..]), (5, 1, &["the answer"]), (0, 0, &[])]
-    {
-        let fetch = ada.run(&["fetch"]).expect_json(exit_code);
-        assert_eq!(fetch["freshness"], if exit_code == 0 { "fresh" } else { "stale" });
-        assert_eq!(fetch["unchecked_mailbox_count"], unchecked_count);
-        assert_eq!(list_notes(&fetch), notes);
-    }
-    assert!(ada.build_command(&["inbox"]).run_text().stdout.contains("Complete up to"));
+    let fetch = ada.run(&["fetch"]).expect_json(0);
+    assert_eq!([&fetch["freshness"], &fetch["is_complete"]], [&json!("fresh"), &json!(true)]);
+    assert_eq!((list_notes(&fetch), count_ranges(&fetch)), (vec!["the answer"], 3));
+    let text = ada.build_command(&["inbox"]).run_text().stdout;
+    assert!(text.contains("Complete up to") && text.contains("Check again before"), "{text}");
+
+    let sync = ada.run(&["sync"]).expect_json(0);
+    assert_eq!((count_ranges(&sync), &sync["is_complete"]), (1, &json!(true)));
+    let times_ms = ["time_ms", "next_sync_ms", "deadline_ms"].map(|it| sync[it].as_u64().unwrap());
+    assert!(times_ms.is_sorted(), "{sync}");
 
     let outbox = ada.run(&["outbox"]).expect_json(0);
     assert_eq!(outbox["entries"][0]["note"], "first");
     let id = outbox["entries"][0]["id"].as_str().unwrap();
     let fetch = ada.run(&["fetch", "--request", id]).expect_json(0);
-    assert_eq!(
-        [&fetch["freshness"], &fetch["unchecked_mailbox_count"]],
-        [&json!("fresh"), &json!(2)]
-    );
+    assert_eq!((count_ranges(&fetch), &fetch["mailboxes"][0]["request_id"]), (1, &json!(id)));
 }
 
 #[test]
-fn page_is_fresh_only_when_every_mailbox_is_checked() {
+fn check_now_makes_the_page_fresh_and_leaves_its_messages_to_the_next_fetch() {
     let cluster = TestCluster::launch(4);
+    let ada = create_profile_with_reply(&cluster);
     // No background fetch comes in time, so each is one press of the button.
-    let ui = TestUi::launch_with_interval(&create_profile_with_reply(&cluster), u32::MAX);
+    let ui = TestUi::launch_with_interval(&ada, u32::MAX);
     wait_until("the page is served", || ui.get("").text.contains("3 of 3 mailboxes"));
-    for _round in 0..2 {
-        for label in ["2 of 3 mailboxes", "2 of 3 mailboxes", "1 of 3 mailboxes", "Complete up to"]
-        {
-            ui.post("fetch", "").expect(303, "location");
-            let page = ui.get("");
-            page.expect(200, label);
-            assert_eq!(page.text.contains(">Fresh<"), label == "Complete up to");
-        }
+    for _ in 0..2 {
+        ui.post("fetch", "").expect(303, "location");
+        ui.get("").expect(200, ">Fresh<");
     }
     ui.get("").expect(200, "the answer");
+    assert_eq!(ada.fetch_notes(), ["the answer"]);
+}
+
+#[test]
+fn profile_keeps_its_proxy_until_it_is_removed() {
+    let (cluster, proxy) = (TestCluster::launch(4), SlowProxy::start(Duration::ZERO));
+    cluster.create_client("source").with_proxy(proxy.get_address()).send(ADA, "tip");
+    let source = cluster.create_client("source");
+    let uses_proxy = |command| {
+        let connection_count = proxy.list_connections().len();
+        source.run(&[command]).expect_json(0);
+        proxy.list_connections().len() > connection_count
+    };
+    assert_eq!(["fetch", "sync", "status"].map(uses_proxy), [true; 3]);
+    assert_eq!(source.run(&["proxy"]).expect_json(0)["socks5"], proxy.get_address());
+    assert_eq!(source.run(&["proxy", "--remove"]).expect_json(0)["socks5"], Value::Null);
+    assert!(!uses_proxy("fetch"));
 }
 
 #[test]

@@ -22,11 +22,12 @@ pub struct DismissArguments {
     profile: ProfileArguments,
 }
 
-/// The fields that `fetch`, `inbox` and `watch` share.
+/// The fields that `fetch`, `sync`, `inbox` and `watch` share.
 #[derive(Serialize)]
 pub struct CompletenessJson {
     is_complete: bool,
     checked_time_ms: Option<u64>,
+    deadline_ms: Option<u64>,
     unchecked_mailbox_count: usize,
     checks: Vec<CheckJson>,
     untried_record_count: u64,
@@ -41,6 +42,8 @@ struct CheckJson {
     request_id: Option<Digest>,
     state: MailboxState,
     checked_time_ms: Option<u64>,
+    due_time_ms: Option<u64>,
+    deadline_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -59,6 +62,8 @@ impl CompletenessJson {
             request_id: status.mailbox.get_request_id(),
             state: status.state,
             checked_time_ms: status.checked_time_ms,
+            due_time_ms: status.due_time_ms,
+            deadline_ms: status.deadline_ms,
         });
         let stored_warnings = completeness.warnings.iter().map(|warning| WarningJson {
             id: warning.get_id(),
@@ -70,6 +75,7 @@ impl CompletenessJson {
         Self {
             is_complete: completeness.is_complete(),
             checked_time_ms: completeness.get_checked_time_ms(),
+            deadline_ms: completeness.get_deadline_ms(),
             unchecked_mailbox_count: completeness.count_unchecked_mailboxes(),
             checks: checks.collect(),
             untried_record_count: completeness.untried_record_count,

@@ -9,10 +9,13 @@ use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind};
 
-use super::input::{check_new_passphrase, prompt_passphrase, read_passphrase};
+use super::{
+    input::{check_new_passphrase, prompt_passphrase, read_passphrase},
+    proxy::describe_proxy,
+};
 use crate::{
     commands::proxy::ProxyArguments,
-    outcome::{CommandError, Exit, OrBadInput, print_warning},
+    outcome::{CommandError, Exit, OrBadInput, print_diagnostic, print_warning},
 };
 
 const PASSPHRASE_VARIABLE: &str = "QCF_PASSPHRASE";
@@ -104,20 +107,37 @@ impl ProfileArguments {
 }
 
 impl ClientArguments {
-    /// Returns a core without a profile.
+    /// Creates no profile, and uses the proxy of one that exists.
     pub fn create_core(&self) -> Result<Core, CommandError> {
-        let round_trip = self.round_trip_ms.map(Duration::from_millis);
-        Ok(Core::with_standard_transport(
-            self.profile.load_network()?,
-            self.proxy.socks5.clone(),
-            round_trip,
-        ))
+        let network = self.profile.load_network()?;
+        let mut proxy_address = self.proxy.socks5.clone();
+        if proxy_address.is_none() && self.profile.profile.as_ref().is_some_and(Profile::exists) {
+            proxy_address =
+                self.profile.open_profile()?.get_proxy_address().map_err(convert_error)?;
+        }
+        Ok(Core::with_standard_transport(network, proxy_address, self.get_round_trip()))
     }
 
     pub fn open_client(&self) -> Result<Client, CommandError> {
-        let client = Client::new(self.create_core()?, self.profile.open_profile()?)
-            .map_err(convert_error)?;
+        let (network, profile) = (self.profile.load_network()?, self.profile.open_profile()?);
+        let stored_address = profile.get_proxy_address().map_err(convert_error)?;
+        let new_address =
+            self.proxy.socks5.clone().filter(|it| Some(it) != stored_address.as_ref());
+        let client = Client::open_with_transport(
+            network,
+            profile,
+            new_address.clone(),
+            self.get_round_trip(),
+        )
+        .map_err(convert_error)?;
+        if let Some(address) = new_address {
+            print_diagnostic(&describe_proxy(&address));
+        }
         Ok(client.with_thread_count(self.threads.unwrap_or_default().into()))
+    }
+
+    fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trip_ms.map(Duration::from_millis)
     }
 }
 

@@ -1,9 +1,11 @@
-//! `qcf fetch`.
+//! `qcf fetch` and `qcf sync`.
 
 use std::time::Duration;
 
 use clap::Args;
-use qcf_client::{FetchOptions, FetchReport, Freshness, KeyStatus, Mailbox};
+use qcf_client::{
+    Client, Error, FetchOptions, FetchReport, Freshness, KeyStatus, Mailbox, MailboxRead,
+};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -13,18 +15,23 @@ use super::{
     render::{MessageJson, format_message_count, render_messages},
 };
 use crate::{
-    describe::{describe_completeness, format_short_id, format_time},
+    describe::{describe_completeness, describe_deadline, format_short_id, format_time},
     outcome::{CommandResult, Exit, Format, Report, print_warning},
     progress::Progress,
     runtime::block_on,
 };
 
 #[derive(Args)]
-pub struct Arguments {
-    /// Read the replies to this request, and label the result by their mailbox alone [default: the
-    /// next mailbox in turn; the result is stale until all are checked]
+pub struct FetchArguments {
+    /// Read only the replies to this request, and label the result by their mailbox alone
     #[arg(long, value_name = "ID")]
     request: Option<String>,
+    #[command(flatten)]
+    common: SyncArguments,
+}
+
+#[derive(Args)]
+pub struct SyncArguments {
     /// Stop after about this long with a stale result; the next fetch continues from there
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     time_budget_s: Option<u32>,
@@ -41,28 +48,50 @@ struct FetchJson<'a> {
     messages: Vec<MessageJson<'a>>,
 }
 
-pub fn run(arguments: Arguments, format: Format) -> CommandResult {
-    let client = arguments.client.open_client()?;
+pub fn run_fetch(arguments: FetchArguments, format: Format) -> CommandResult {
+    let client = arguments.common.client.open_client()?;
     let mut options = FetchOptions::default();
     if let Some(prefix) = &arguments.request {
         options = options.with_mailbox(Mailbox::Reply(
             client.get_profile().find_id(prefix).map_err(convert_error)?,
         ));
     }
+    let fetch = async { Ok(client.fetch(&add_options(options, &arguments.common)).await) };
+    create_report(&client, block_on(fetch)?, format, encode_download)
+}
+
+pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
+    let client = arguments.client.open_client()?;
+    let sync = async { Ok(client.sync(&add_options(FetchOptions::default(), &arguments)).await) };
+    create_report(&client, block_on(sync)?, format, |report| {
+        let mut download = encode_download(report);
+        download["next_sync_ms"] = report.completeness.get_next_sync_ms().into();
+        download
+    })
+}
+
+/// The progress line stays until the result is dropped.
+fn add_options(mut options: FetchOptions, arguments: &SyncArguments) -> FetchOptions {
     if let Some(time_budget_s) = arguments.time_budget_s {
         options = options.with_time_budget(Duration::from_secs(time_budget_s.into()));
     }
     let progress = Progress::start("waiting for a checkpoint");
-    let options = options.with_progress(move |counts| {
+    options.with_progress(move |counts| {
         let (downloaded, total, decrypted) =
             (counts.downloaded_count, counts.total_count, counts.decrypted_count);
         progress.set_message(&format!(
             "records: {downloaded}/{total} downloaded, {decrypted} decrypted"
         ));
-    });
-    let profile = client.get_profile().clone();
-    let result = block_on(async move { client.fetch(&options).await.map_err(convert_error) });
+    })
+}
 
+fn create_report(
+    client: &Client,
+    result: Result<FetchReport, Error>,
+    format: Format,
+    encode_download: fn(&FetchReport) -> Value,
+) -> CommandResult {
+    let profile = client.get_profile();
     // Stored warnings are shown even if the fetch has failed.
     let completeness = match &result {
         Ok(report) => report.completeness.clone(),
@@ -71,43 +100,60 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let notices = profile.list_foreign_registrations().map_err(convert_error)?;
     let completeness = CompletenessJson::new(&completeness, &notices);
     completeness.warnings.iter().for_each(print_warning);
-    let report = result?;
+    let report = result.map_err(convert_error)?;
     let (messages, text) = render_messages(&report.messages, format);
-    let mailboxes = report.logs.iter().map(|range| {
-        json!({ "period": range.log.period, "mailbox": range.log.mailbox, "start": range.positions.start, "end": range.positions.end })
+    let json = FetchJson { download: encode_download(&report), completeness, messages };
+    let exit = if report.freshness == Freshness::Fresh { Exit::Done } else { Exit::Stale };
+    Ok(Report::new(json, text + &summarize_fetch(&report)).with_exit(exit))
+}
+
+fn encode_download(report: &FetchReport) -> Value {
+    let mailboxes = report.reads.iter().flat_map(|read| {
+        read.logs.iter().map(|range| {
+            json!({
+                "request_id": read.mailbox.get_request_id(),
+                "period": range.log.period,
+                "mailbox": range.log.mailbox,
+                "start": range.positions.start,
+                "end": range.positions.end,
+            })
+        })
     });
-    let download = json!({
+    json!({
         "freshness": report.freshness,
         "time_ms": report.time_ms,
         "request_id": report.mailbox.get_request_id(),
         "bytes_sent": report.traffic.bytes_sent,
         "bytes_received": report.traffic.bytes_received,
         "mailboxes": mailboxes.collect::<Vec<_>>(),
-    });
-    let json = FetchJson { download, completeness, messages };
-    let exit = if report.freshness == Freshness::Fresh { Exit::Done } else { Exit::Stale };
-    Ok(Report::new(json, text + &summarize_fetch(&report)).with_exit(exit))
+    })
 }
 
 fn summarize_fetch(report: &FetchReport) -> String {
-    let logs = report.logs.iter().map(|range| {
+    let count = format_message_count(report.messages.len(), "new ");
+    let lines = [format!("{count}. {}", describe_result(report))]
+        .into_iter()
+        .chain(describe_deadline(&report.completeness))
+        .chain(report.reads.iter().map(describe_read));
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+fn describe_read(read: &MailboxRead) -> String {
+    let subject = match read.mailbox {
+        Mailbox::Own => "your own mailbox".to_owned(),
+        Mailbox::Reply(id) => format!("the replies to request {}", format_short_id(&id)),
+    };
+    let logs = read.logs.iter().map(|range| {
         let (log, positions) = (range.log, &range.positions);
         format!(
             "\n  period {}, mailbox {}: read from position {} up to {}",
             log.period, log.mailbox, positions.start, positions.end
         )
     });
-    let subject = match report.mailbox {
-        Mailbox::Own => "your own mailbox".to_owned(),
-        Mailbox::Reply(id) => format!("the replies to request {}", format_short_id(&id)),
-    };
-    format!(
-        "{}. {}\nRead {subject}, by a checkpoint of {}.{}",
-        format_message_count(report.messages.len(), "new "),
-        describe_result(report),
-        format_time(report.time_ms),
-        logs.collect::<String>()
-    )
+    match &read.failure {
+        Some(failure) => format!("Could not read {subject}: {failure}."),
+        None => format!("Read {subject}.{}", logs.collect::<String>()),
+    }
 }
 
 fn describe_result(report: &FetchReport) -> String {
@@ -119,10 +165,10 @@ fn describe_result(report: &FetchReport) -> String {
             format!("Fresh: complete up to {}.", format_time(time_ms.unwrap_or(report.time_ms)))
         }
         (Freshness::Fresh, Freshness::Fresh) => sentence,
-        (Freshness::Fresh, Freshness::Stale) => format!("This mailbox is fresh. {sentence}"),
+        (Freshness::Fresh, Freshness::Stale) => format!("What was read is fresh. {sentence}"),
         (Freshness::Stale, Freshness::Fresh) => "STALE. Fetch again later.".to_owned(),
         _ if completeness.key_status == Some(KeyStatus::Expired) => {
-            format!("STALE. {sentence} Run `qcf register`, and fetch again.")
+            format!("STALE. {sentence} No fetch can change that until you run `qcf register`.")
         }
         _ => format!("STALE. {sentence} Fetch again later, or run `qcf watch`."),
     }

@@ -11,7 +11,7 @@ use super::{
     render::{MessageJson, format_message_count, render_messages},
 };
 use crate::{
-    describe::describe_completeness,
+    describe::{describe_completeness, describe_deadline},
     outcome::{CommandResult, Format, Report, print_warning},
 };
 
@@ -53,7 +53,8 @@ pub fn run_list(arguments: ListArguments, format: Format) -> CommandResult {
     let mut unlisted_notices = profile.list_foreign_registrations().map_err(convert_error)?;
     unlisted_notices.retain(|notice| !messages.contains(notice));
     let summary = format_message_count(messages.len(), "");
-    let summary = format!("{summary}. {}", describe_completeness(&completeness));
+    let deadline = describe_deadline(&completeness).unwrap_or_default();
+    let summary = format!("{summary}. {}\n{deadline}", describe_completeness(&completeness));
     let completeness = CompletenessJson::new(&completeness, &unlisted_notices);
     completeness.warnings.iter().for_each(print_warning);
     let (messages, text) = render_messages(&messages, format);

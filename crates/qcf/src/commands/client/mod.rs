@@ -8,6 +8,7 @@ mod inbox;
 mod input;
 mod outbox;
 mod passphrase;
+mod proxy;
 mod receipt;
 mod register;
 mod render;
@@ -25,8 +26,10 @@ pub enum Command {
     Register(Box<register::Arguments>),
     /// Send a contact request; it needs no registration
     Send(send::SendArguments),
-    /// Download, verify and decrypt what is new in the next mailbox of the profile
-    Fetch(fetch::Arguments),
+    /// Download, verify and decrypt what is new in every mailbox of the profile
+    Fetch(fetch::FetchArguments),
+    /// Fetch the own mailbox and the reply mailboxes that are due; for a timer or a wake-up
+    Sync(fetch::SyncArguments),
     /// Keep fetching every mailbox of the profile, each on its own random schedule
     Watch(watch::Arguments),
     /// Serve a local page to register, write, read and reply in a browser
@@ -48,6 +51,8 @@ pub enum Command {
     Address(address::Arguments),
     /// Set, change or remove the passphrase of a profile (offline)
     Passphrase(passphrase::Arguments),
+    /// Show, set or remove the SOCKS5 proxy that a profile keeps (offline)
+    Proxy(proxy::Arguments),
 }
 
 impl Command {
@@ -55,7 +60,8 @@ impl Command {
         match self {
             Self::Register(arguments) => register::run(*arguments),
             Self::Send(arguments) => send::run_send(arguments),
-            Self::Fetch(arguments) => fetch::run(arguments, format),
+            Self::Fetch(arguments) => fetch::run_fetch(arguments, format),
+            Self::Sync(arguments) => fetch::run_sync(arguments, format),
             Self::Watch(arguments) => watch::run(arguments, format),
             Self::Ui(arguments) => ui::run(arguments, format),
             Self::Inbox(arguments) => inbox::run_list(arguments, format),
@@ -66,6 +72,7 @@ impl Command {
             Self::Receipt(command) => receipt::run(command),
             Self::Address(arguments) => address::run(arguments),
             Self::Passphrase(arguments) => passphrase::run(arguments),
+            Self::Proxy(arguments) => proxy::run(arguments),
         }
     }
 }

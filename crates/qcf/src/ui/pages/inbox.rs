@@ -13,7 +13,7 @@ use super::{
     pagination::{PAGE_SIZE, PageQuery, Pagination},
 };
 use crate::{
-    describe::describe_completeness,
+    describe::{describe_completeness, describe_deadline},
     ui::{
         format::{format_short_id, render_line},
         layout::{PageResult, Section, Tone, render_action, render_badge},
@@ -29,8 +29,8 @@ pub async fn show_inbox(app: AppState, Query(query): Query<PageQuery>) -> PageRe
         let messages = profile.list_newest_messages(pagination.get_offset(), PAGE_SIZE)?;
         Ok((completeness, pagination, messages))
     });
-    let (completeness, pagination, messages) = read_page.await?;
-    let label = app.polling.get_label(&completeness);
+    let (mut completeness, pagination, messages) = read_page.await?;
+    let label = app.polling.decide_label(&mut completeness);
     let content = html! {
         .heading {
             h1 { "Inbox" }
@@ -58,6 +58,7 @@ pub async fn show_inbox(app: AppState, Query(query): Query<PageQuery>) -> PageRe
             .card.empty { p.muted { "No messages." } }
         }
         (pagination.render())
+        @if let Some(deadline) = describe_deadline(&completeness) { p.muted { (deadline) } }
     };
     app.render_page(Section::Inbox, content).await
 }

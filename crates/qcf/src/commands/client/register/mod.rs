@@ -58,7 +58,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
             .open_source(
                 &address,
                 &client.get_core().get_network(),
-                arguments.client.proxy.socks5.as_deref(),
+                client.get_core().get_proxy_address(),
             )
             .await?;
         let proof =

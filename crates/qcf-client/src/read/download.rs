@@ -9,13 +9,10 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::Client;
+use super::{page_queue::QueueAllowance, plan::Target, subscription::DownloadEnd};
 use crate::{
-    Error, InputError, Mailbox,
-    core::{FetchEvent, FetchPlan, Freshness, Operation, PositionSearch, TimeoutError, Traffic},
-    profile::{
-        DownloadEnd, DownloadScope, Identity, Selection, SpoolAllowance, StorageResult, Transaction,
-    },
+    Client, Error, Mailbox,
+    core::{FetchEvent, Freshness, Operation, PositionSearch, TimeoutError, Traffic},
 };
 
 /// The updates that may wait in memory for the disk: 86 MB of pages. Later ones are dropped, which
@@ -24,21 +21,11 @@ const MAX_QUEUED_UPDATE_COUNT: usize = 1024;
 /// The updates that one transaction stores.
 const UPDATE_BATCH_SIZE: usize = 64;
 
-/// What a download reads, fixed before its first call.
-pub(super) struct Target {
-    scope: DownloadScope,
-    plan: FetchPlan,
-    allowance: SpoolAllowance,
-    /// The day boundary at which a reply mailbox starts and the search for it, if the mailbox has no
-    /// cursor yet.
-    start: Option<(u64, PositionSearch)>,
-}
-
 /// The result of [`Client::download_mailbox`].
 pub(super) struct Downloaded {
     pub mailbox: Mailbox,
     /// Fresh only if every record up to a fresh head is stored.
-    pub end: DownloadEnd,
+    pub end: Result<DownloadEnd, TimeoutError>,
     pub traffic: Traffic,
 }
 
@@ -48,91 +35,61 @@ enum Update {
     Page(VerifiedPage),
 }
 
-impl Target {
-    pub fn get_round(&self) -> u64 {
-        self.scope.round
+impl Downloaded {
+    pub fn get_freshness(&self) -> Freshness {
+        self.end.as_ref().map_or(Freshness::Stale, |end| end.freshness)
+    }
+
+    pub fn count_records(&self) -> u64 {
+        let ranges = self.end.iter().flat_map(|end| &end.logs);
+        ranges.map(|range| range.positions.end - range.positions.start).sum()
     }
 }
 
 impl Client {
-    /// Returns `None` if the profile has no mailbox for `selection`. `credit_count` is that of
-    /// [`Transaction::get_spool_allowance`].
-    pub(super) fn select_target(
-        &self,
-        transaction: &Transaction,
-        selection: Selection,
-        credit_count: u64,
-    ) -> StorageResult<Option<Target>> {
-        transaction.load_network(&self.core)?;
-        let Some((subscription, round)) = transaction.select_subscription(selection)? else {
-            return Ok(None);
-        };
-        let (network, mailbox) = (self.core.get_network(), subscription.mailbox);
-        let (selector, last_period, start) = match mailbox {
-            Mailbox::Own => {
-                let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
-                (network.select_mailbox(&identity.address), identity.last_period, None)
-            }
-            Mailbox::Reply(_) => {
-                let Some(request) = transaction.get_polled_request(mailbox)? else {
-                    return Ok(None);
-                };
-                let ticket = request.key.get_ticket();
-                let start = (ticket.get_polling_window().start, subscription.search);
-                (
-                    ticket.select_mailbox(),
-                    request.get_last_period(network.get_schedule()),
-                    subscription.cursors.is_empty().then_some(start),
-                )
-            }
-        };
-        let allowance = transaction.get_spool_allowance(credit_count)?;
-        let plan = FetchPlan {
-            periods: subscription.first_open_period..=last_period,
-            cursors: subscription.cursors,
-            max_record_count: allowance.record_count,
-            ..FetchPlan::new(selector)
-        };
-        let scope = DownloadScope { mailbox, selection, round, last_period };
-        Ok(Some(Target { scope, plan, allowance, start }))
-    }
-
-    /// Downloads `target` until `deadline`, and notifies `spooled` after each stored batch of pages.
+    /// Downloads `target` until `deadline`, and notifies `page_queued` after each stored batch of
+    /// pages. Calls `on_disconnect` when the connection closes, before it waits for the profile.
     pub(super) async fn download_mailbox(
         &self,
         target: Target,
+        allowance: QueueAllowance,
         deadline: Instant,
-        spooled: &Notify,
+        page_queued: &Notify,
         on_event: impl FnMut(&FetchEvent),
+        on_disconnect: impl FnOnce(&Downloaded),
     ) -> Result<Downloaded, Error> {
-        let (scope, allowance) = (target.scope, target.allowance);
+        let (scope, mailbox) = (target.scope, target.scope.mailbox);
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_UPDATE_COUNT);
         let download = async {
-            // The end of this block drops the operation, which closes its connection.
             let operation = self.core.start_operation();
             let end = run_download(&operation, target, deadline, sender, on_event).await;
-            Ok((end, operation.get_traffic()))
+            let downloaded = Downloaded { mailbox, end, traffic: operation.get_traffic() };
+            drop(operation);
+            on_disconnect(&downloaded);
+            Ok(downloaded)
         };
-        let store = self.store_updates(scope.mailbox, allowance, receiver, spooled);
-        let ((end, traffic), ()) = tokio::try_join!(self.store_links_during(download), store)?;
+        let store = self.store_updates(mailbox, allowance, receiver, page_queued);
+        let (mut downloaded, ()) = tokio::try_join!(self.store_links_during(download), store)?;
 
-        let (network, stored_end) = (self.core.get_network(), end.clone().ok());
+        let (network, stored_end) = (self.core.get_network(), downloaded.end.clone().ok());
         let finished = self.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 transaction.store_network(&network)?;
                 transaction.finish_download(&scope, network.get_schedule(), stored_end.as_ref())
             })
         });
-        let freshness = if finished.await? { Freshness::Fresh } else { Freshness::Stale };
-        Ok(Downloaded { mailbox: scope.mailbox, end: DownloadEnd { freshness, ..end? }, traffic })
+        if let (false, Ok(end)) = (finished.await?, &mut downloaded.end) {
+            end.freshness = Freshness::Stale;
+        }
+        Ok(downloaded)
     }
 
     async fn store_updates(
         &self,
         mailbox: Mailbox,
-        allowance: SpoolAllowance,
+        allowance: QueueAllowance,
         mut receiver: mpsc::Receiver<Update>,
-        spooled: &Notify,
+        page_queued: &Notify,
     ) -> Result<(), Error> {
         loop {
             let mut updates = Vec::new();
@@ -142,14 +99,14 @@ impl Client {
             let client = self.clone();
             let store = move |_: &_| client.store_batch(mailbox, allowance, &updates);
             self.profile.run_blocking(store).await?;
-            spooled.notify_one();
+            page_queued.notify_one();
         }
     }
 
     fn store_batch(
         &self,
         mailbox: Mailbox,
-        allowance: SpoolAllowance,
+        allowance: QueueAllowance,
         updates: &[Update],
     ) -> Result<(), Error> {
         let write_updates = |updates: &[Update]| {
@@ -160,13 +117,13 @@ impl Client {
                     Update::Search { period, search } => {
                         transaction.store_search(mailbox, *period, *search)
                     }
-                    Update::Page(page) => transaction.spool_page(mailbox, page, allowance),
+                    Update::Page(page) => transaction.enqueue_page(mailbox, page, allowance),
                 })
             })
         };
         match write_updates(updates) {
             // The disk may hold less than it reported, as under a quota. The download goes on into
-            // memory, while the pages pass through the spool one at a time.
+            // memory, while the pages pass through the page queue one at a time.
             Err(error) if error.is_io_error() => updates.chunks(1).try_for_each(|update| {
                 while self.run_batch()?.is_some() {}
                 Ok(write_updates(update)?)
@@ -179,7 +136,7 @@ impl Client {
 /// Fails only if no server shows a checkpoint.
 async fn run_download(
     operation: &Operation,
-    Target { mut plan, start, .. }: Target,
+    Target { fetch_plan: mut plan, start, .. }: Target,
     deadline: Instant,
     sender: mpsc::Sender<Update>,
     mut on_event: impl FnMut(&FetchEvent),
@@ -219,16 +176,5 @@ async fn run_download(
             Ok(DownloadEnd { freshness: Freshness::Stale, time_ms, logs: Vec::new() })
         }
         (Err(unanswered), None) => Err(unanswered),
-    }
-}
-
-/// Returns why a profile has no mailbox for `selection`.
-pub(super) fn describe_missing_mailbox(selection: Selection) -> InputError {
-    match selection {
-        Selection::Next => InputError::NoMailbox,
-        Selection::Named(Mailbox::Own) | Selection::Scheduled(Mailbox::Own) => {
-            InputError::NotRegistered
-        }
-        Selection::Named(_) | Selection::Scheduled(_) => InputError::NotPolled,
     }
 }

@@ -105,7 +105,7 @@ async fn next_download_is_the_same_however_far_decryption_came() {
 }
 
 #[tokio::test]
-async fn file_shrinks_once_its_spool_is_decrypted() {
+async fn file_shrinks_once_its_page_queue_is_decrypted() {
     let simulation = create_large_mailbox().await;
     let reporter = User::register(&simulation, &get_ada());
     download_without_decryption(&reporter.reopen(), &FetchOptions::default()).await;
@@ -118,7 +118,7 @@ async fn file_shrinks_once_its_spool_is_decrypted() {
 }
 
 #[tokio::test]
-async fn key_of_a_finished_request_stays_until_the_spool_is_empty() {
+async fn key_of_a_finished_request_stays_until_the_page_queue_is_empty() {
     let simulation = Simulation::new(4);
     let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
     let id = source.send_saved(&get_ada(), "hello").await.id.unwrap();

@@ -4,8 +4,8 @@
 //! a record that matches, so a cursor that waited for it would show the servers, after an
 //! interrupted fetch, how many records matched.
 //!
-//! For the same reason a download is not limited by the free room in the spool, but by a *backlog*:
-//! what the spool would hold if every record took the longest possible time. The spool itself then
+//! For the same reason a download is not limited by the free room in the page queue, but by a *backlog*:
+//! what the page queue would hold if every record took the longest possible time. The queue itself then
 //! stays below two windows.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +14,8 @@ use qcf_protocol::{
     constants::{PAGE_RECORD_COUNT, RECORD_SIZE},
 };
 
-use super::{Entry, Mailbox, StorageResult, Subscription, Transaction};
+use super::{Mailbox, Subscription};
+use crate::profile::{Entry, StorageResult, Transaction};
 
 /// Holds the 200 MB that a desk reads in a peak hour.
 const MAX_WINDOW_SIZE: u64 = 256 << 20;
@@ -23,34 +24,45 @@ const MIN_WINDOW: u64 = 2 * PAGE_RECORD_COUNT;
 /// Two windows take half of the available disk at most. The rest is for the rollback journal and
 /// the messages.
 const DISK_SIZE_PER_WINDOW_SIZE: u64 = 4;
+/// The own mailbox leaves one part in this many of an allowance to the reply mailboxes.
+const ALLOWANCE_PER_REPLY_RESERVE: u64 = 8;
 
 /// Verified records that have not been trial-decrypted yet.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct SpooledPage {
+pub(crate) struct QueuedPage {
     pub mailbox: Mailbox,
     pub log: LogId,
     pub start: u64,
     pub records: Vec<Record>,
 }
 
-/// How many records a download may add to the spool.
+/// How many records the downloads of one call may add to the page queue.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct SpoolAllowance {
+pub(crate) struct QueueAllowance {
     pub record_count: u64,
     /// The limit of the backlog, in records.
     window: u64,
 }
 
+/// Divides an allowance among the downloads of one call, so that a flooded mailbox starves no other.
+pub(super) struct AllowanceShares {
+    total_count: u64,
+    /// The records that are downloaded, or reserved by a running download.
+    used_count: u64,
+    unstarted_download_count: usize,
+    max_concurrency: usize,
+}
+
 /// Counts of records.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct SpoolCounts {
-    /// Those in the spool, which depends on what decrypts.
+pub(crate) struct QueueCounts {
+    /// Those in the page queue, which depends on what decrypts.
     pub untried_count: u64,
-    /// Those that were spooled, less the credits for decryption time.
+    /// Those that were queued, less the credits for decryption time.
     pub backlog_count: u64,
 }
 
-impl Entry for SpooledPage {
+impl Entry for QueuedPage {
     const TABLE: &'static str = "spool";
     type Key = (Mailbox, LogId, u64);
 
@@ -59,14 +71,44 @@ impl Entry for SpooledPage {
     }
 }
 
-impl Entry for SpoolCounts {
+impl Entry for QueueCounts {
     const TABLE: &'static str = "spool counts";
     type Key = ();
 
     fn get_key(&self) {}
 }
 
-impl SpoolCounts {
+impl AllowanceShares {
+    pub fn new(allowance: QueueAllowance, download_count: usize, max_concurrency: usize) -> Self {
+        Self {
+            total_count: allowance.record_count,
+            used_count: 0,
+            unstarted_download_count: download_count,
+            max_concurrency,
+        }
+    }
+
+    /// Returns the number of records that the download of `mailbox` may read. It holds a page even
+    /// if nothing is left, so that a mailbox without new records can still be checked.
+    pub fn reserve_records(&mut self, mailbox: Mailbox) -> u64 {
+        let free_count = self.total_count.saturating_sub(self.used_count);
+        let share = match (mailbox, self.unstarted_download_count.min(self.max_concurrency)) {
+            (_, 0 | 1) => free_count,
+            (Mailbox::Own, _) => free_count - free_count / ALLOWANCE_PER_REPLY_RESERVE,
+            (Mailbox::Reply(_), download_count) => free_count / download_count as u64,
+        };
+        let reserved_count = share.max(MIN_WINDOW.min(self.total_count));
+        self.unstarted_download_count = self.unstarted_download_count.saturating_sub(1);
+        self.used_count += reserved_count;
+        reserved_count
+    }
+
+    pub fn release_records(&mut self, reserved_count: u64, downloaded_count: u64) {
+        self.used_count -= reserved_count.saturating_sub(downloaded_count);
+    }
+}
+
+impl QueueCounts {
     /// The second limit applies only after repeated kills, or on a device that decrypts more slowly
     /// than its credits assume.
     fn count_free_records(&self, window: u64) -> u64 {
@@ -78,31 +120,31 @@ impl SpoolCounts {
 impl Transaction<'_> {
     /// Takes `credit_count` off the backlog: the records that the caller will decrypt, or has had
     /// the time to, whatever they hold.
-    pub(crate) fn get_spool_allowance(&self, credit_count: u64) -> StorageResult<SpoolAllowance> {
-        let mut counts = self.get_spool_counts()?;
+    pub(crate) fn get_queue_allowance(&self, credit_count: u64) -> StorageResult<QueueAllowance> {
+        let mut counts = self.get_queue_counts()?;
         if counts.backlog_count > 0 {
             counts.backlog_count = counts.backlog_count.saturating_sub(credit_count);
             self.put(&counts)?;
         }
-        let spool_size = counts.untried_count * RECORD_SIZE as u64;
-        let disk_size = self.get_available_size()?.saturating_add(spool_size);
+        let queue_size = counts.untried_count * RECORD_SIZE as u64;
+        let disk_size = self.get_available_size()?.saturating_add(queue_size);
         let window_size = (disk_size / DISK_SIZE_PER_WINDOW_SIZE).clamp(1, MAX_WINDOW_SIZE);
         // A power of two hides small changes of the free disk, such as new messages.
         let window = ((1 << window_size.ilog2()) / RECORD_SIZE as u64).max(MIN_WINDOW);
-        Ok(SpoolAllowance { record_count: counts.count_free_records(window), window })
+        Ok(QueueAllowance { record_count: counts.count_free_records(window), window })
     }
 
     /// Stores the records of `page` that continue a cursor, and advances it. Others are repeats.
     /// Drops the page if concurrent downloads have used up `allowance`.
-    pub(crate) fn spool_page(
+    pub(crate) fn enqueue_page(
         &self,
         mailbox: Mailbox,
         page: &VerifiedPage,
-        allowance: SpoolAllowance,
+        allowance: QueueAllowance,
     ) -> StorageResult<()> {
         let Some(mut subscription) = self.get::<Subscription>(&mailbox)? else { return Ok(()) };
         let (log, positions) = (page.get_head().get_log(), page.get_positions());
-        let (start, mut counts) = (subscription.get_cursor(log.period), self.get_spool_counts()?);
+        let (start, mut counts) = (subscription.get_cursor(log.period), self.get_queue_counts()?);
         if log.period < subscription.first_open_period
             || !positions.contains(&start)
             || positions.end - start > counts.count_free_records(allowance.window)
@@ -113,26 +155,26 @@ impl Transaction<'_> {
         counts.untried_count += records.len() as u64;
         counts.backlog_count += records.len() as u64;
         subscription.cursors.insert(log.period, positions.end);
-        self.put(&SpooledPage { mailbox, log, start, records })?;
+        self.put(&QueuedPage { mailbox, log, start, records })?;
         self.put(&counts)?;
         self.put(&subscription)
     }
 
-    /// Removes a page that has been tried, and returns whether it was still in the spool.
-    pub(crate) fn remove_spooled_page(&self, page: &SpooledPage) -> StorageResult<bool> {
-        if !self.delete::<SpooledPage>(&page.get_key())? {
+    /// Removes a page that has been tried, and returns whether it was still in the page queue.
+    pub(crate) fn dequeue_page(&self, page: &QueuedPage) -> StorageResult<bool> {
+        if !self.delete::<QueuedPage>(&page.get_key())? {
             return Ok(false);
         }
-        let mut counts = self.get_spool_counts()?;
+        let mut counts = self.get_queue_counts()?;
         counts.untried_count = counts.untried_count.saturating_sub(page.records.len() as u64);
         self.put(&counts).map(|()| true)
     }
 
     pub(crate) fn count_untried_records(&self) -> StorageResult<u64> {
-        Ok(self.get_spool_counts()?.untried_count)
+        Ok(self.get_queue_counts()?.untried_count)
     }
 
-    fn get_spool_counts(&self) -> StorageResult<SpoolCounts> {
+    fn get_queue_counts(&self) -> StorageResult<QueueCounts> {
         Ok(self.get(&())?.unwrap_or_default())
     }
 }

@@ -10,14 +10,13 @@ use tokio::{
 };
 
 use super::{
-    Client,
-    download::{Downloaded, Target},
-    spool::Summary,
+    decryption::Summary,
+    plan::{ReadPlan, Selection},
+    session::SessionResult,
 };
 use crate::{
-    Error, FetchReport, Mailbox, Message,
+    Client, Error, FetchReport, Mailbox, Message,
     core::{MAX_CALL_DURATION, TimeoutError},
-    profile::Selection,
     retry::draw_poisson_interval,
 };
 
@@ -40,10 +39,10 @@ pub enum WatchEvent {
 /// What the schedule and the decryption of one watch share.
 struct Watch<F> {
     on_event: F,
-    spooled: Notify,
+    page_queued: Notify,
     /// The downloads that await decryption.
-    downloads: Mutex<Vec<Downloaded>>,
-    /// The decryption time until this instant has been taken off the spool's backlog.
+    downloads: Mutex<Vec<(Mailbox, SessionResult)>>,
+    /// The decryption time until this instant has been taken off the page queue's backlog.
     credited_until: Mutex<Instant>,
 }
 
@@ -59,11 +58,11 @@ impl Client {
         on_event: impl Fn(WatchEvent) + Sync,
     ) -> Result<Infallible, Error> {
         self.profile
-            .run_blocking(|profile| profile.write(|transaction| transaction.restart_rotation()))
+            .run_blocking(|profile| profile.write(|transaction| transaction.mark_all_due()))
             .await?;
         let watch = Watch {
             on_event,
-            spooled: Notify::new(),
+            page_queued: Notify::new(),
             downloads: Mutex::default(),
             credited_until: Mutex::new(Instant::now()),
         };
@@ -122,14 +121,16 @@ impl Client {
                 }
                 sleep_until(poll_time).await;
             }
-            let Some(target) = self.select_scheduled_target(watch, mailbox).await? else {
-                return Ok(mailbox);
+            let ReadPlan { targets, allowance, .. } = match self.plan_poll(watch, mailbox).await {
+                Ok(plan) if !plan.targets.is_empty() => plan,
+                Ok(_) | Err(Error::Input(_)) => return Ok(mailbox),
+                Err(error) => return Err(error),
             };
             let deadline = Instant::now() + MAX_CALL_DURATION;
-            match self.download_mailbox(target, deadline, &watch.spooled, |_| {}).await {
+            match self.run_session(targets, allowance, deadline, &watch.page_queued, |_| {}).await {
                 Ok(downloaded) => {
-                    watch.downloads.lock().push(downloaded);
-                    watch.spooled.notify_one();
+                    watch.downloads.lock().push((mailbox, downloaded));
+                    watch.page_queued.notify_one();
                 }
                 Err(Error::Unanswered(unanswered)) => {
                     (watch.on_event)(WatchEvent::Unreachable(mailbox, unanswered))
@@ -139,18 +140,14 @@ impl Client {
         }
     }
 
-    async fn select_scheduled_target(
+    async fn plan_poll(
         &self,
         watch: &Watch<impl Fn(WatchEvent)>,
         mailbox: Mailbox,
-    ) -> Result<Option<Target>, Error> {
+    ) -> Result<ReadPlan, Error> {
         let credited_until = std::mem::replace(&mut *watch.credited_until.lock(), Instant::now());
         let credit_count = self.count_assured_decryptions(credited_until.elapsed())?;
-        let (client, selection) = (self.clone(), Selection::Scheduled(mailbox));
-        let target = self.profile.run_blocking(move |profile| {
-            profile.write(|transaction| client.select_target(transaction, selection, credit_count))
-        });
-        Ok(target.await?)
+        self.plan_read(Selection::One(mailbox), credit_count).await
     }
 
     async fn run_decryption(
@@ -161,7 +158,7 @@ impl Client {
         loop {
             downloads.append(&mut *watch.downloads.lock());
             self.decrypt_batch().await?;
-            let summary = self.summarize_profile(None, false).await?;
+            let summary = self.summarize_profile(false).await?;
             let Some(Summary { messages, completeness }) = summary else { continue };
             if !messages.is_empty() {
                 (watch.on_event)(WatchEvent::Messages(messages));
@@ -169,12 +166,13 @@ impl Client {
             if completeness.untried_record_count > 0 {
                 continue;
             }
-            for downloaded in downloads.drain(..) {
+            for (mailbox, downloaded) in downloads.drain(..) {
                 let summary = Summary { messages: Vec::new(), completeness: completeness.clone() };
-                let report = FetchReport::new(downloaded, summary);
+                let report =
+                    FetchReport::new(Selection::One(mailbox), mailbox, downloaded, summary);
                 (watch.on_event)(WatchEvent::Fetched(Box::new(report)));
             }
-            watch.spooled.notified().await;
+            watch.page_queued.notified().await;
         }
     }
 }

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use qcf_protocol::{LogId, constants::PAGE_RECORD_COUNT};
 
-use super::Client;
+use super::QueuedPage;
 use crate::{
-    Completeness, Content, Error, Keyring, Mailbox, Message, ProfileError, WarningCause,
-    profile::{Identity, OpenRequest, SpooledPage, StorageResult, Transaction},
+    Client, Completeness, Content, Error, Keyring, Mailbox, Message, ProfileError, WarningCause,
+    profile::{Identity, OpenRequest, StorageResult, Transaction},
 };
 
 /// A batch takes about 0.35 s on a server core and 1 s on a phone, and ends in one transaction.
@@ -25,7 +25,7 @@ pub(super) struct Summary {
 
 /// A page after its trial decryption.
 struct TriedPage {
-    page: SpooledPage,
+    page: QueuedPage,
     contents: Vec<(usize, Content)>,
     is_key_missing: bool,
 }
@@ -43,21 +43,20 @@ impl Client {
         Ok(self.count_assured_decryptions(time_budget)?.max(min_count))
     }
 
-    /// Trial-decrypts the oldest spooled pages, and returns their number of records, or `None` if
+    /// Trial-decrypts the oldest queued pages, and returns their number of records, or `None` if
     /// there are none.
     pub(super) async fn decrypt_batch(&self) -> Result<Option<u64>, Error> {
         let client = self.clone();
         self.profile.run_blocking(move |_| client.run_batch()).await
     }
 
-    /// Takes the unreported messages. If the spool is empty, also erases unneeded keys and shrinks
-    /// the file. If it is not and `needs_empty_spool`, does nothing. `round` is that of
-    /// [`Transaction::get_completeness`].
+    /// Takes the unreported messages. If the page queue is empty, also erases unneeded keys and
+    /// shrinks the file. If it is not and `needs_empty_queue`, does nothing.
     pub(super) async fn summarize_profile(
         &self,
-        round: Option<u64>,
-        needs_empty_spool: bool,
+        needs_empty_queue: bool,
     ) -> Result<Option<Summary>, Error> {
+        let reports_messages = self.reports_messages;
         let summary = self.profile.run_blocking(move |profile| {
             if !profile.has_undecrypted_records()? {
                 profile.release_free_pages()?;
@@ -65,11 +64,14 @@ impl Client {
             profile.write(|transaction| {
                 if transaction.count_untried_records()? == 0 {
                     transaction.erase_unneeded_keys()?;
-                } else if needs_empty_spool {
+                } else if needs_empty_queue {
                     return Ok(None);
                 }
-                let messages = transaction.take_unreported_messages()?;
-                Ok(Some(Summary { messages, completeness: transaction.get_completeness(round)? }))
+                let messages = match reports_messages {
+                    true => transaction.take_unreported_messages()?,
+                    false => Vec::new(),
+                };
+                Ok(Some(Summary { messages, completeness: transaction.get_completeness()? }))
             })
         });
         Ok(summary.await?)
@@ -80,7 +82,7 @@ impl Client {
         let decryptor = self.get_decryptor()?;
         let page_count = (BATCH_PAGES_PER_THREAD * decryptor.get_thread_count()) as u32;
         let (pages, keyrings) = self.profile.read(|transaction| {
-            let pages = transaction.list_first::<SpooledPage>(page_count)?;
+            let pages = transaction.list_first::<QueuedPage>(page_count)?;
             let keyrings = self.load_keyrings(transaction, &pages)?;
             Ok((pages, keyrings))
         })?;
@@ -114,7 +116,7 @@ impl Client {
             for TriedPage { page, contents, is_key_missing } in tried_pages {
                 // A concurrent fetch may have finished this page, and the user may have deleted its
                 // messages.
-                if !transaction.remove_spooled_page(page)? {
+                if !transaction.dequeue_page(page)? {
                     continue;
                 }
                 if *is_key_missing {
@@ -138,11 +140,11 @@ impl Client {
     fn load_keyrings(
         &self,
         transaction: &Transaction,
-        pages: &[SpooledPage],
+        pages: &[QueuedPage],
     ) -> StorageResult<BTreeMap<(Mailbox, LogId), Keyring>> {
         transaction.load_network(&self.core)?;
         let mut keyrings = BTreeMap::new();
-        for &SpooledPage { mailbox, log, .. } in pages {
+        for &QueuedPage { mailbox, log, .. } in pages {
             if keyrings.contains_key(&(mailbox, log)) {
                 continue;
             }

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, Schedule};
 
-use super::{
-    Entry, Identity, OpenRequest, Profile, ProfileError, StorageResult, Transaction, WarningCause,
-    rotation::{AgreedTime, Selection},
+use super::schedule::MAX_DUE_DELAY;
+use crate::{
+    Profile, ProfileError, WarningCause,
+    core::{Freshness, LogRange, PositionSearch},
+    profile::{Entry, Identity, OpenRequest, StorageResult, Transaction},
 };
-use crate::core::{Freshness, LogRange, PositionSearch};
 
 /// One of the mailboxes that a profile reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -27,25 +28,25 @@ pub(crate) struct Subscription {
     pub first_open_period: u32,
     /// The next position to download in each open period.
     pub cursors: BTreeMap<u32, u64>,
-    /// Orders the mailboxes by their last fetch, without a clock. 0 before the first.
-    pub poll_number: u64,
     /// The deletion of an earlier period raises no warning: its requests had outlived their
     /// promised retention before the address first registered.
     pub first_promised_period: u32,
     /// The search for the first cursor of a reply mailbox, until that cursor exists.
     pub search: PositionSearch,
-    /// The last download, if it reached a fresh head and no renewal has followed it.
-    pub last_check: Option<Check>,
+    /// The agreed time at which the last check ends. `None` if the last download reached no fresh
+    /// head, or a renewal or the start of a watch has followed it.
+    pub due_time_ms: Option<u64>,
     /// Every record that was agreed until this time has been downloaded, or has a warning.
     pub checked_time_ms: Option<u64>,
     /// Whether the last download ended before a fresh head.
     pub is_unfinished: bool,
 }
 
-/// A download that reached a fresh head.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Check {
-    pub round: u64,
+/// The time of the latest verified checkpoint, with the schedule that offline calls need to
+/// interpret it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AgreedTime {
+    pub schedule: Schedule,
     pub time_ms: u64,
 }
 
@@ -53,10 +54,12 @@ pub(crate) struct Check {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DownloadScope {
     pub mailbox: Mailbox,
-    pub selection: Selection,
-    pub round: u64,
     /// The last period with an identity key, or the last that can hold a reply.
     pub last_period: u32,
+    /// [`Subscription::due_time_ms`] when the download was planned.
+    pub previous_due_time_ms: Option<u64>,
+    /// The time from the download's fresh checkpoint until the mailbox is due again.
+    pub due_delay_ms: u64,
 }
 
 /// How far a download came, by a verified checkpoint.
@@ -76,6 +79,13 @@ impl Entry for Subscription {
     }
 }
 
+impl Entry for AgreedTime {
+    const TABLE: &'static str = "agreed time";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
 impl Mailbox {
     /// Returns `None` for [`Self::Own`].
     pub fn get_request_id(self) -> Option<Digest> {
@@ -92,10 +102,9 @@ impl Subscription {
             mailbox,
             first_open_period,
             cursors: BTreeMap::new(),
-            poll_number: 0,
             first_promised_period: first_open_period,
             search: PositionSearch::default(),
-            last_check: None,
+            due_time_ms: None,
             checked_time_ms: None,
             is_unfinished: false,
         }
@@ -103,6 +112,22 @@ impl Subscription {
 
     pub fn get_cursor(&self, period: u32) -> u64 {
         self.cursors.get(&period).copied().unwrap_or_default()
+    }
+
+    /// Returns the agreed time from which a sync reads this mailbox, or `None` if a sync reads it
+    /// whatever time it finds.
+    pub fn get_sync_time_ms(&self, latest_time: AgreedTime) -> Option<u64> {
+        // With shorter periods, the servers could delete a reply before its mailbox is due.
+        let may_wait = u128::from(latest_time.schedule.period_ms) >= 2 * MAX_DUE_DELAY.as_millis();
+        self.due_time_ms.filter(|due_time_ms| {
+            self.mailbox != Mailbox::Own && may_wait && *due_time_ms > latest_time.time_ms
+        })
+    }
+
+    /// Returns the agreed time until which the servers keep every record that is not downloaded.
+    pub fn get_deadline_ms(&self, schedule: &Schedule) -> u64 {
+        let period = self.first_open_period.max(self.first_promised_period);
+        schedule.get_period_end_ms(period.saturating_add(1))
     }
 
     fn close_periods_before(&mut self, period: u32) {
@@ -119,8 +144,8 @@ impl Subscription {
     fn record_check(&mut self, scope: &DownloadScope, schedule: &Schedule, end: &DownloadEnd) {
         let time_ms = end.time_ms.min(schedule.get_period_end_ms(scope.last_period));
         self.checked_time_ms = self.checked_time_ms.max(Some(time_ms));
-        let check = Check { round: scope.round, time_ms: end.time_ms };
-        (self.last_check, self.is_unfinished) = (self.last_check.max(Some(check)), false);
+        self.due_time_ms = Some(end.time_ms.saturating_add(scope.due_delay_ms));
+        self.is_unfinished = false;
         for period in end.logs.iter().map(|range| range.log.period) {
             if period == self.first_open_period
                 && end.time_ms > schedule.get_closing_time_ms(period)
@@ -130,8 +155,11 @@ impl Subscription {
         }
     }
 
-    fn record_failure(&mut self) {
-        (self.last_check, self.is_unfinished) = (None, true);
+    /// A check that a concurrent call has made since `scope` was planned stays valid.
+    fn record_failure(&mut self, scope: &DownloadScope) {
+        if self.due_time_ms.is_none() || self.due_time_ms == scope.previous_due_time_ms {
+            (self.due_time_ms, self.is_unfinished) = (None, true);
+        }
     }
 
     /// Returns whether every possible reply to `request` has been downloaded, or has a warning.
@@ -153,8 +181,8 @@ impl OpenRequest {
 }
 
 impl Profile {
-    /// Returns the mailboxes that the profile reads: its own first, then the one polled longest
-    /// ago.
+    /// Returns the mailboxes that the profile reads: its own first, then the least recently
+    /// checked.
     pub fn list_mailboxes(&self) -> Result<Vec<Mailbox>, ProfileError> {
         let subscriptions = self.read(|transaction| transaction.list_subscriptions())?;
         Ok(subscriptions.into_iter().map(|subscription| subscription.mailbox).collect())
@@ -166,9 +194,26 @@ impl Transaction<'_> {
     pub(crate) fn list_subscriptions(&self) -> StorageResult<Vec<Subscription>> {
         let mut subscriptions = self.list::<Subscription>()?;
         subscriptions.sort_by_key(|subscription| {
-            (subscription.mailbox != Mailbox::Own, subscription.poll_number)
+            (subscription.mailbox != Mailbox::Own, subscription.checked_time_ms)
         });
         Ok(subscriptions)
+    }
+
+    pub(crate) fn get_agreed_time(&self) -> StorageResult<Option<AgreedTime>> {
+        self.get(&())
+    }
+
+    /// Applies the time of a verified checkpoint.
+    pub(super) fn advance_time(&self, time: AgreedTime) -> StorageResult<()> {
+        if self.get_agreed_time()?.is_none_or(|latest| latest.time_ms < time.time_ms) {
+            self.put(&time)?;
+        }
+        self.skip_deleted_periods(&time.schedule, time.time_ms)
+    }
+
+    pub(super) fn mark_all_due(&self) -> StorageResult<()> {
+        let mut subscriptions = self.list::<Subscription>()?.into_iter();
+        subscriptions.try_for_each(|it| self.put(&Subscription { due_time_ms: None, ..it }))
     }
 
     /// Stores a step of the search in `period`, and its result as the cursor, unless a concurrent
@@ -197,8 +242,7 @@ impl Transaction<'_> {
         end: Option<&DownloadEnd>,
     ) -> StorageResult<bool> {
         if let Some(&DownloadEnd { time_ms, .. }) = end {
-            self.record_agreed_time(AgreedTime { schedule: *schedule, time_ms })?;
-            self.skip_deleted_periods(schedule, time_ms)?;
+            self.advance_time(AgreedTime { schedule: *schedule, time_ms })?;
         }
         let mut fresh_end = end.filter(|end| end.freshness == Freshness::Fresh);
         if let Some(mut subscription) = self.get::<Subscription>(&scope.mailbox)? {
@@ -211,11 +255,10 @@ impl Transaction<'_> {
             });
             match fresh_end {
                 Some(end) => subscription.record_check(scope, schedule, end),
-                None => subscription.record_failure(),
+                None => subscription.record_failure(scope),
             }
             self.store_subscription(&subscription, schedule)?;
         }
-        self.advance_round(scope.selection, scope.mailbox == Mailbox::Own && fresh_end.is_some())?;
         Ok(fresh_end.is_some())
     }
 
@@ -234,7 +277,7 @@ impl Transaction<'_> {
         Ok(finished_requests)
     }
 
-    /// Erases the keys that can no longer decrypt anything new. The spool must be empty.
+    /// Erases the keys that can no longer decrypt anything new. The queue must be empty.
     pub(crate) fn erase_unneeded_keys(&self) -> StorageResult<()> {
         if let Some(AgreedTime { schedule, time_ms }) = self.get_agreed_time()? {
             self.erase_keys_before(*schedule.get_retained_periods(time_ms).start())?;
@@ -265,7 +308,7 @@ impl Transaction<'_> {
     }
 
     /// Ends the polling of a reply mailbox that can hold no further reply. The request's key stays
-    /// until the spool is empty.
+    /// until the page queue is empty.
     fn store_subscription(
         &self,
         subscription: &Subscription,

@@ -1,12 +1,13 @@
-//! What a profile has read, what it could not read, and why.
+//! What a profile has read, what it could not read, and why. Only this file labels a profile or a
+//! call fresh.
 
-use std::{cmp::Ordering, collections::BTreeSet};
+use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
-use super::{
-    Identity, Mailbox, Profile, ProfileError, StorageResult, Transaction, Warning,
-    rotation::AgreedTime,
+use super::{AgreedTime, Mailbox, Subscription, plan::Selection};
+use crate::{
+    Freshness, Profile, ProfileError, Warning,
+    profile::{Identity, StorageResult, Transaction},
 };
-use crate::Freshness;
 
 /// What a profile has read, what it could not read, and why. Show it beside the inbox.
 ///
@@ -23,6 +24,8 @@ pub struct Completeness {
     pub key_status: Option<KeyStatus>,
     /// The records that can never be tried, oldest first, until [`Profile::dismiss_warnings`].
     pub warnings: Vec<Warning>,
+    /// The agreed time of the profile's latest checkpoint, in Unix milliseconds.
+    pub latest_time_ms: Option<u64>,
 }
 
 /// How far one mailbox has been downloaded.
@@ -33,14 +36,19 @@ pub struct MailboxStatus {
     pub state: MailboxState,
     /// The agreed time, in Unix milliseconds, up to which it has been downloaded.
     pub checked_time_ms: Option<u64>,
+    /// The agreed time at which a checked mailbox becomes due.
+    pub due_time_ms: Option<u64>,
+    /// The agreed time by which it must be checked again, or the servers may delete unread records.
+    /// Present from the profile's first checkpoint on.
+    pub deadline_ms: Option<u64>,
 }
 
 /// Whether a mailbox counts as checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum MailboxState {
-    /// Downloaded up to a fresh head in the current round of fetches, at most 30 minutes before the
-    /// profile's latest checkpoint.
+    /// Its last download reached a fresh head, and it was not due at the profile's latest
+    /// checkpoint.
     Checked,
     /// Unchecked: it awaits its fetch.
     Due,
@@ -70,10 +78,47 @@ impl Completeness {
 
     /// Returns fresh if no further fetch or renewal is needed. Neither can cure a warning.
     pub fn get_freshness(&self) -> Freshness {
-        let is_fresh = self.count_unchecked_mailboxes() == 0
+        self.decide_freshness(Selection::All, true)
+    }
+
+    /// Labels a call that read `selection`. `are_downloads_fresh` says whether each of its mailboxes
+    /// was stored up to a head that is newer than the call.
+    pub(super) fn decide_freshness(
+        &self,
+        selection: Selection,
+        are_downloads_fresh: bool,
+    ) -> Freshness {
+        let needs_keys = !matches!(selection, Selection::One(Mailbox::Reply(_)));
+        // A concurrent send or renewal can add to what a fetch of all mailboxes had planned.
+        let is_fresh = are_downloads_fresh
+            && (selection != Selection::All || self.count_unchecked_mailboxes() == 0)
             && self.untried_record_count == 0
-            && self.key_status != Some(KeyStatus::Expired);
+            && !(needs_keys && self.key_status == Some(KeyStatus::Expired));
         if is_fresh { Freshness::Fresh } else { Freshness::Stale }
+    }
+
+    /// Treats a check as due once it is `max_age` older than the latest checkpoint. It is for a
+    /// live view beside a watch, whose checks must be more recent than those of a sync.
+    pub fn expire_checks(&mut self, max_age: Duration) {
+        let max_age_ms = max_age.as_millis().try_into().unwrap_or(u64::MAX);
+        let min_time_ms = self.latest_time_ms.map(|time_ms| time_ms.saturating_sub(max_age_ms));
+        for status in &mut self.mailboxes {
+            if status.state == MailboxState::Checked && status.checked_time_ms < min_time_ms {
+                (status.state, status.due_time_ms) = (MailboxState::Due, None);
+            }
+        }
+    }
+
+    /// Returns the agreed time at which the next mailbox is due: [`Self::latest_time_ms`] if one is
+    /// unchecked, and `None` without a mailbox or a checkpoint.
+    pub fn get_next_sync_ms(&self) -> Option<u64> {
+        let get_time_ms = |status: &MailboxStatus| status.due_time_ms.or(self.latest_time_ms);
+        self.mailboxes.iter().filter_map(get_time_ms).min()
+    }
+
+    /// Returns the earliest [`MailboxStatus::deadline_ms`].
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        self.mailboxes.iter().filter_map(|status| status.deadline_ms).min()
     }
 
     pub fn count_unchecked_mailboxes(&self) -> usize {
@@ -96,7 +141,7 @@ impl Completeness {
 impl Profile {
     /// Call it before listing the inbox, which then holds at least what the result describes.
     pub fn get_completeness(&self) -> Result<Completeness, ProfileError> {
-        self.read(|transaction| transaction.get_completeness(None))
+        self.read(|transaction| transaction.get_completeness())
     }
 
     /// Returns whether downloaded records await trial decryption, so that the inbox may lack
@@ -107,20 +152,9 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    /// A fetch passes its `round`, so that a round which a concurrent command has started since does
-    /// not make it stale.
-    pub(crate) fn get_completeness(&self, round: Option<u64>) -> StorageResult<Completeness> {
-        let mut rotation = self.get_rotation()?;
-        rotation.round = round.unwrap_or(rotation.round);
-        let mailboxes = self.list_subscriptions()?.into_iter().map(|subscription| {
-            let state = match (rotation.is_checked(&subscription), subscription.is_unfinished) {
-                (true, _) => MailboxState::Checked,
-                (false, false) => MailboxState::Due,
-                (false, true) => MailboxState::Unfinished,
-            };
-            let (mailbox, checked_time_ms) = (subscription.mailbox, subscription.checked_time_ms);
-            MailboxStatus { mailbox, state, checked_time_ms }
-        });
+    pub(crate) fn get_completeness(&self) -> StorageResult<Completeness> {
+        let (latest_time, subscriptions) = (self.get_agreed_time()?, self.list_subscriptions()?);
+        let mailboxes = subscriptions.iter().map(|it| get_mailbox_status(it, latest_time));
         let mut warnings = self.list::<Warning>()?;
         warnings.sort_by_key(|warning| (warning.periods.start, warning.mailbox));
         let last_key_period = self.get::<Identity>(&())?.map(|identity| identity.last_period);
@@ -128,10 +162,28 @@ impl Transaction<'_> {
             mailboxes: mailboxes.collect(),
             untried_record_count: self.count_untried_records()?,
             key_status: last_key_period
-                .zip(rotation.latest_time)
+                .zip(latest_time)
                 .map(|(last_period, time)| get_key_status(last_period, time)),
             warnings,
+            latest_time_ms: latest_time.map(|time| time.time_ms),
         })
+    }
+}
+
+fn get_mailbox_status(subscription: &Subscription, time: Option<AgreedTime>) -> MailboxStatus {
+    let latest_time_ms = time.map_or(0, |time| time.time_ms);
+    let due_time_ms = subscription.due_time_ms.filter(|due_time_ms| *due_time_ms > latest_time_ms);
+    let state = match (due_time_ms, subscription.is_unfinished) {
+        (Some(_), _) => MailboxState::Checked,
+        (None, false) => MailboxState::Due,
+        (None, true) => MailboxState::Unfinished,
+    };
+    MailboxStatus {
+        mailbox: subscription.mailbox,
+        state,
+        checked_time_ms: subscription.checked_time_ms,
+        due_time_ms,
+        deadline_ms: time.map(|time| subscription.get_deadline_ms(&time.schedule)),
     }
 }
 

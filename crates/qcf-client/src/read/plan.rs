@@ -1,0 +1,155 @@
+//! What one call reads, fixed in one transaction before it connects.
+
+use qcf_protocol::Network;
+use rand::Rng;
+
+use super::{
+    Subscription, page_queue::QueueAllowance, schedule::draw_due_delay, subscription::DownloadScope,
+};
+use crate::{
+    Client, Error, InputError, Mailbox,
+    core::{FetchPlan, PositionSearch},
+    profile::{Identity, StorageResult, Transaction},
+};
+
+/// The mailboxes that a call reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Selection {
+    All,
+    /// The own mailbox, and the reply mailboxes that are due.
+    Due,
+    One(Mailbox),
+}
+
+pub(super) struct ReadPlan {
+    pub selection: Selection,
+    /// That of the first target, or of the request whose messages the call only has to report.
+    pub first_mailbox: Mailbox,
+    /// The own mailbox, and then the least recently checked first.
+    pub targets: Vec<Target>,
+    pub allowance: QueueAllowance,
+}
+
+/// What one download reads.
+pub(super) struct Target {
+    pub scope: DownloadScope,
+    pub fetch_plan: FetchPlan,
+    /// If present, the mailbox is read only if the call finds that this agreed time has passed.
+    pub due_time_ms: Option<u64>,
+    /// The day boundary at which a reply mailbox starts and the search for it, if the mailbox has no
+    /// cursor yet.
+    pub start: Option<(u64, PositionSearch)>,
+}
+
+impl Selection {
+    fn may_include(self, mailbox: Mailbox) -> bool {
+        !matches!(self, Self::One(selected) if selected != mailbox)
+    }
+
+    fn describe_missing_mailbox(self) -> InputError {
+        match self {
+            Self::All | Self::Due => InputError::NoMailbox,
+            Self::One(Mailbox::Own) => InputError::NotRegistered,
+            Self::One(Mailbox::Reply(_)) => InputError::NotPolled,
+        }
+    }
+}
+
+impl Client {
+    /// `credit_count` is that of [`Transaction::get_queue_allowance`].
+    pub(super) async fn plan_read(
+        &self,
+        selection: Selection,
+        credit_count: u64,
+    ) -> Result<ReadPlan, Error> {
+        let client = self.clone();
+        let plan = self.profile.run_blocking(move |profile| {
+            profile.write(|transaction| client.create_plan(transaction, selection, credit_count))
+        });
+        Ok(plan.await??)
+    }
+
+    fn create_plan(
+        &self,
+        transaction: &Transaction,
+        mut selection: Selection,
+        credit_count: u64,
+    ) -> StorageResult<Result<ReadPlan, InputError>> {
+        transaction.load_network(&self.core)?;
+        // The replies to a named request arrive in the profile's own mailbox.
+        if let Selection::One(mailbox) = selection
+            && let Some(request) = transaction.get_polled_request(mailbox)?
+        {
+            selection = Selection::One(request.mailbox);
+        }
+        let (network, mut rng) = (self.core.get_network(), self.core.create_schedule_rng());
+        let sync_time = transaction.get_agreed_time()?.filter(|_| selection == Selection::Due);
+        let mut targets = Vec::new();
+        for subscription in transaction.list_subscriptions()? {
+            if selection.may_include(subscription.mailbox) {
+                let due_time_ms = sync_time.and_then(|time| subscription.get_sync_time_ms(time));
+                let target = create_target(transaction, &network, subscription, &mut rng)?;
+                targets.extend(target.map(|target| Target { due_time_ms, ..target }));
+            }
+        }
+        let first_mailbox = match targets.first() {
+            Some(target) => Some(target.scope.mailbox),
+            None => find_unreported_mailbox(transaction, selection)?,
+        };
+        let Some(first_mailbox) = first_mailbox else {
+            return Ok(Err(selection.describe_missing_mailbox()));
+        };
+        let allowance = transaction.get_queue_allowance(credit_count)?;
+        Ok(Ok(ReadPlan { selection, first_mailbox, targets, allowance }))
+    }
+}
+
+/// Returns `None` if the profile has no key for the mailbox of `subscription`.
+fn create_target(
+    transaction: &Transaction,
+    network: &Network,
+    subscription: Subscription,
+    rng: &mut impl Rng,
+) -> StorageResult<Option<Target>> {
+    let mailbox = subscription.mailbox;
+    let (selector, last_period, start) = match mailbox {
+        Mailbox::Own => {
+            let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
+            (network.select_mailbox(&identity.address), identity.last_period, None)
+        }
+        Mailbox::Reply(_) => {
+            let Some(request) = transaction.get_polled_request(mailbox)? else { return Ok(None) };
+            let ticket = request.key.get_ticket();
+            let start = (ticket.get_polling_window().start, subscription.search);
+            (
+                ticket.select_mailbox(),
+                request.get_last_period(network.get_schedule()),
+                subscription.cursors.is_empty().then_some(start),
+            )
+        }
+    };
+    let scope = DownloadScope {
+        mailbox,
+        last_period,
+        previous_due_time_ms: subscription.due_time_ms,
+        due_delay_ms: draw_due_delay(mailbox, rng).as_millis() as u64,
+    };
+    let fetch_plan = FetchPlan {
+        periods: subscription.first_open_period..=last_period,
+        cursors: subscription.cursors,
+        ..FetchPlan::new(selector)
+    };
+    Ok(Some(Target { scope, fetch_plan, due_time_ms: None, start }))
+}
+
+/// Returns a mailbox whose polling has ended, and whose records or messages no call has reported.
+fn find_unreported_mailbox(
+    transaction: &Transaction,
+    selection: Selection,
+) -> StorageResult<Option<Mailbox>> {
+    let requests = transaction.list_finished_requests()?;
+    let replies = transaction.list_unreported_messages()?;
+    let request_mailboxes = requests.iter().map(|request| request.mailbox);
+    let reply_mailboxes = replies.iter().filter_map(|it| it.get_request_id().map(Mailbox::Reply));
+    Ok(request_mailboxes.chain(reply_mailboxes).find(|mailbox| selection.may_include(*mailbox)))
+}
