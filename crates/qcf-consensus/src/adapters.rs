@@ -130,8 +130,9 @@ impl Reporter for Application {
             }
             Activity::Notarization(notarization) => {
                 let (signers, _) = unpack_certificate(&notarization.certificate);
-                return self
-                    .emit(EngineEvent::Notarized { view: notarization.view().get(), signers });
+                let (view, block) =
+                    (notarization.view().get(), Digest(notarization.proposal.payload.0));
+                return self.emit(EngineEvent::Notarized { view, block, signers });
             }
             Activity::Nullification(nullification) => {
                 return self.emit(EngineEvent::Nullified { view: nullification.view().get() });

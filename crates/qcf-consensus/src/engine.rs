@@ -97,9 +97,10 @@ pub enum EngineEvent {
         block: Digest,
         reply: oneshot::Sender<bool>,
     },
-    /// `signers` have a block of `view` and its ancestors, unless they lie.
+    /// `signers` have `block` and its ancestors, unless they lie.
     Notarized {
         view: u64,
+        block: Digest,
         signers: Signers,
     },
     Nullified {

@@ -109,18 +109,15 @@ impl BlockFetcher {
                 continue;
             }
             fetch.due_ms = time.add(RETRY_INTERVAL);
-            let holders = fetch.take_unasked_holders();
-            let (peers, above_height) = if holders.is_empty() {
+            let mut peers = fetch.take_unasked_holders();
+            if peers.is_empty() {
                 let peer_count = if is_retry { RETRY_PEER_COUNT } else { 1 };
-                let mut peers: Vec<_> =
-                    list_connected_peers().sample(rng, peer_count).copied().collect();
+                peers.extend(list_connected_peers().sample(rng, peer_count));
                 // Until the block is notarized, its proposer may be the only server that has it.
                 peers.extend(fetch.proposer.filter(|proposer| !peers.contains(proposer)));
-                (peers, chain.get_committed().height)
-            } else {
-                // This block is all that a server lacks, unless it is behind as well.
-                (holders, u64::MAX)
-            };
+            }
+            // Consecutive faulty leaders may have withheld every uncommitted ancestor too.
+            let above_height = chain.get_committed().height;
             queries.extend(
                 peers.into_iter().map(|peer| (peer, Query::Blocks { digest, above_height })),
             );
@@ -196,8 +193,7 @@ mod tests {
         let [proposer, voter] = [1, 2].map(|index| scenario.fixture.get_key(index));
         assert_eq!(scenario.request_block(Holders::Proposer(proposer), 15).len(), 1);
         assert_eq!(scenario.request_block(Holders::Voters(&[voter]), 124), []);
-        let query =
-            Query::Blocks { digest: scenario.executed.ledger.digest, above_height: u64::MAX };
+        let query = Query::Blocks { digest: scenario.executed.ledger.digest, above_height: 0 };
         assert_eq!(scenario.request_block(Holders::Voters(&[voter]), 1), [(voter, query)]);
     }
 

@@ -26,8 +26,8 @@ pub struct EngineSupervisor {
     timeout_scaler: TimeoutScaler,
     /// The highest view that an engine of this epoch has entered.
     view: u64,
-    /// The view and the signers of the highest notarization.
-    last_notarization: (u64, Signers),
+    /// That of the highest view of this epoch.
+    last_notarization: Option<Notarization>,
     requests: PendingEngineRequests,
 }
 
@@ -54,6 +54,13 @@ pub struct ProposalRequest {
     pub parent_arrival_ms: u64,
 }
 
+#[derive(Clone, Copy)]
+pub struct Notarization {
+    pub view: u64,
+    pub block: Digest,
+    pub signers: Signers,
+}
+
 #[derive(Default)]
 struct PendingEngineRequests {
     proposal: Option<(ProposalRequest, BlockReply)>,
@@ -71,7 +78,7 @@ impl EngineSupervisor {
             is_lagging: false,
             timeout_scaler: TimeoutScaler::default(),
             view: 1,
-            last_notarization: Default::default(),
+            last_notarization: None,
             requests: PendingEngineRequests::default(),
         }
     }
@@ -100,14 +107,14 @@ impl EngineSupervisor {
         self.timeout_scaler.get_failed_view_count()
     }
 
-    pub fn get_last_notarization_signers(&self) -> Signers {
-        self.last_notarization.1
+    pub fn get_last_notarization(&self) -> Option<Notarization> {
+        self.last_notarization
     }
 
     /// [`Self::reconcile_engine`] must follow before the next event is received.
     pub fn enter_epoch(&mut self) {
         self.view = 1;
-        self.last_notarization = Default::default();
+        self.last_notarization = None;
         self.requests = PendingEngineRequests::default();
     }
 
@@ -198,10 +205,10 @@ impl EngineSupervisor {
                 self.requests.verification = Some((slot, block, reply));
                 self.requests.last_verification_ms = time.now_ms;
             }
-            EngineEvent::Notarized { view, signers } => {
+            EngineEvent::Notarized { view, block, signers } => {
                 self.leave_view(view);
-                if view > self.last_notarization.0 {
-                    self.last_notarization = (view, signers);
+                if self.last_notarization.is_none_or(|last| last.view < view) {
+                    self.last_notarization = Some(Notarization { view, block, signers });
                     self.timeout_scaler.record_notarization(view, time.now_ms);
                 }
             }

@@ -148,10 +148,7 @@ impl Finalizer {
     /// Looks below the latest finalization, whose ancestors include every other finalized block.
     fn find_last_missing_block(&self, epoch: &Epoch, chain: &Chain) -> Option<Digest> {
         let (_, (digest, _)) = self.finalizations.range(..=(epoch.number, u64::MAX)).next_back()?;
-        match chain.list_ancestry(*digest) {
-            Err(ChainError::Missing(missing)) => Some(missing),
-            _ => None,
-        }
+        chain.find_missing_block(*digest)
     }
 }
 

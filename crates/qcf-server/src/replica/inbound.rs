@@ -200,10 +200,13 @@ impl<E: Runtime> Replica<E> {
                     known_height,
                 })
             }
-            (
-                Query::Blocks { digest, above_height: u64::MAX } | Query::Records { digest, .. },
-                _,
-            ) if self.chain.get_block(digest).is_some() => None,
+            (Query::Records { digest, .. }, _) if self.chain.get_block(digest).is_some() => None,
+            // A faulty peer may have responded first, and left out the ancestors.
+            (&Query::Blocks { digest, .. }, _)
+                if self.chain.find_missing_block(digest).is_none() =>
+            {
+                None
+            }
             _ => Some(Job::DecodeResponse(pending, bytes)),
         }
     }

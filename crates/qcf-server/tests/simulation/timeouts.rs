@@ -1,11 +1,16 @@
 //! Servers with a wrong `round_trip_ms`, and leaders that use up their timeouts one after another.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use qcf_consensus::{Channel, leaders::LeaderSchedule};
+use qcf_protocol::{ServerIndex, constants::MAX_BLOCK_RECORD_COUNT, roster::get_fault_limit};
+use qcf_server::{
+    Tip,
+    replica::messages::{RecoveryMessage, decode_message},
+};
 
 use crate::{
-    byzantine::Attack,
+    byzantine::{Attack, LateNotarization, TwinLeader, WithheldVotes},
     cluster::{Cluster, Setup},
     limits::MAX_STALL_MS,
     network::Message,
@@ -23,7 +28,17 @@ struct NoAttack;
 /// timeout.
 struct WithheldBlocks;
 
+struct IgnoredQueries;
+
 impl Attack for NoAttack {}
+
+impl Attack for IgnoredQueries {
+    fn alter_received(&mut self, _: &mut Cluster, message: Message) -> Option<Message> {
+        let is_query = message.channel == Channel::Recovery
+            && matches!(decode_message(&message.bytes), Some(RecoveryMessage::Query(..)));
+        (!is_query).then_some(message)
+    }
+}
 
 impl Attack for WithheldBlocks {
     fn alter_sent(&mut self, _: &mut Cluster, message: Message) -> Option<Message> {
@@ -64,21 +79,41 @@ fn four_consecutive_faulty_leaders_cost_one_timeout_each_and_then_lose_their_tur
     assert!(stall_ms <= MAX_STALL_MS, "no receipt for {stall_ms} ms");
 }
 
+/// The next leader is among the f honest servers that get none of the blocks.
+#[test]
+fn consecutive_withheld_full_blocks_cost_no_honest_leader_its_turns() {
+    Setup::new(13).run(async |cluster| {
+        let (leaders, next_leader, earlier) = wait_for_consecutive_leaders(cluster, 45).await;
+        let mut victims = cluster.list_members();
+        victims.retain(|&server| !leaders.contains(&(server as ServerIndex)));
+        victims.sort_by_key(|&server| server != next_leader);
+        victims.truncate(leaders.len());
+        for leader in leaders.iter().map(|&leader| leader.into()) {
+            cluster.add_attack(leader, WithheldVotes::default());
+            cluster.add_attack(leader, IgnoredQueries);
+            let filler = TwinLeader::new(cluster.list_members(), |cluster, mut draft| {
+                (0..MAX_BLOCK_RECORD_COUNT)
+                    .for_each(|_| draft.add_submission(cluster.create_submission()));
+                draft.build_block()
+            });
+            cluster.add_attack(leader, filler);
+            cluster.add_attack(leader, LateNotarization::new(victims.clone()));
+        }
+        cluster.run_for(leaders.len() as u64 * WASTED_VIEW_MS + 2000).await;
+        let committed_count = cluster.get_status(victims[0]).records_total as usize;
+        assert!(
+            committed_count >= leaders.len() * MAX_BLOCK_RECORD_COUNT,
+            "{committed_count} records"
+        );
+        cluster.check_honest_leaders(&earlier);
+    });
+}
+
 /// Makes the leaders of `fault_limit` consecutive views faulty, and returns the longest stall.
 fn measure_faulty_leaders(fault_limit: u64) -> u64 {
     let server_count = 3 * fault_limit as usize + 1;
     Setup::new(server_count).run(async |cluster| {
-        cluster.check_convergence().await;
-        cluster.peers.lock().conditions.delay_ms = 50..=50;
-        let first_view = (cluster.get_status(0).view + 4).next_multiple_of(server_count as u64);
-        let is_near = |cluster: &Cluster| cluster.get_status(0).view + 1 >= first_view;
-        cluster.wait_until("the end of a rotation", 20_000, is_near).await;
-        let seed = cluster.network.get_config().compute_digest();
-        let (schedule, earlier) = (LeaderSchedule { seed, server_count }, cluster.get_honest_tip());
-        let leaders: BTreeSet<_> = (first_view + 1..=first_view + fault_limit)
-            .map(|view| schedule.get_leader(earlier.get_penalties(), view))
-            .collect();
-        assert_eq!(leaders.len() as u64, fault_limit);
+        let (leaders, _, earlier) = wait_for_consecutive_leaders(cluster, 50).await;
         leaders.iter().for_each(|&leader| cluster.add_attack(leader.into(), WithheldBlocks));
 
         let (start_ms, wasted_ms) = (cluster.get_time_ms(), fault_limit * WASTED_VIEW_MS);
@@ -92,4 +127,27 @@ fn measure_faulty_leaders(fault_limit: u64) -> u64 {
         cluster.check_honest_leaders(&earlier);
         stall_ms
     })
+}
+
+/// Sets the one-way delay. Returns the leaders of f views that start soon, the leader after them,
+/// and the tip.
+async fn wait_for_consecutive_leaders(
+    cluster: &mut Cluster,
+    delay_ms: u64,
+) -> (BTreeSet<ServerIndex>, usize, Arc<Tip>) {
+    let server_count = cluster.setup.roster_size;
+    let fault_limit = get_fault_limit(server_count) as u64;
+    cluster.check_convergence().await;
+    cluster.peers.lock().conditions.delay_ms = delay_ms..=delay_ms;
+    let first_view = (cluster.get_status(0).view + 4).next_multiple_of(server_count as u64);
+    let is_near = |cluster: &Cluster| cluster.get_status(0).view + 1 >= first_view;
+    cluster.wait_until("the end of a rotation", 20_000, is_near).await;
+    let seed = cluster.network.get_config().compute_digest();
+    let (schedule, earlier) = (LeaderSchedule { seed, server_count }, cluster.get_honest_tip());
+    let leaders: BTreeSet<_> = (first_view + 1..=first_view + fault_limit)
+        .map(|view| schedule.get_leader(earlier.get_penalties(), view))
+        .collect();
+    assert_eq!(leaders.len() as u64, fault_limit);
+    let next_leader = schedule.get_leader(earlier.get_penalties(), first_view + fault_limit + 1);
+    (leaders, next_leader.into(), earlier)
 }

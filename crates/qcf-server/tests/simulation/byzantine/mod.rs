@@ -5,6 +5,7 @@ mod delay;
 mod flood;
 mod gossip;
 mod invalid_block;
+mod late_notarization;
 mod leader;
 mod random;
 mod replay;
@@ -25,6 +26,7 @@ pub use self::{
     flood::{Flood, FloodKind},
     gossip::StaggeredGossip,
     invalid_block::{BlockDraft, Violation},
+    late_notarization::LateNotarization,
     leader::{TwinLeader, decode_proposal_header},
     replay::Replay,
     responder::CostlyResponses,
