@@ -3,6 +3,7 @@
 //! ```text
 //! identity.key
 //! network.toml                               the configurations since the founding, if any
+//! restore                                    exists if the directory was restored from a copy
 //! rosters/<roster version>-<ceremony id>/    one for each ceremony that the server joined
 //! votes/                                     the consensus vote journal
 //! ```
@@ -13,6 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, multisig};
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
 use zeroize::Zeroizing;
@@ -21,14 +23,15 @@ use crate::{
     Error,
     attempt::{Attempt, Terms},
     files::{
-        create_private_directory, create_signing_key, load_network, load_signing_key,
-        write_atomically,
+        create_private_directory, create_signing_key, load_network, load_signing_key, read_private,
+        write_atomically, write_private,
     },
     plan::Plan,
 };
 
 const IDENTITY_FILE: &str = "identity.key";
 const NETWORK_FILE: &str = "network.toml";
+const RESTORE_FILE: &str = "restore";
 const ROSTER_DIRECTORY: &str = "rosters";
 const VOTE_DIRECTORY: &str = "votes";
 
@@ -51,6 +54,15 @@ pub struct RosterKeys {
 pub struct PendingHandover {
     pub terms: Terms,
     pub roster: Roster,
+}
+
+/// Says that the directory was restored from a copy, so that its vote journal may lack votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RestoreMark {
+    /// The lost votes may be of any view.
+    Pending,
+    /// Every lost vote precedes `first_signable_view` of `epoch`.
+    Resolved { epoch: u64, first_signable_view: u64 },
 }
 
 impl KeyDirectory {
@@ -160,6 +172,18 @@ impl KeyDirectory {
         }
         let path = self.path.join(NETWORK_FILE);
         write_atomically(&path, network.to_toml().as_bytes(), 0o600).map_err(Error::wrap_io(&path))
+    }
+
+    /// A damaged mark counts as [`RestoreMark::Pending`].
+    pub fn load_restore_mark(&self) -> Result<Option<RestoreMark>, Error> {
+        match read_private(&self.path.join(RESTORE_FILE)) {
+            Err(Error::InvalidFile { .. }) => Ok(Some(RestoreMark::Pending)),
+            result => result,
+        }
+    }
+
+    pub fn save_restore_mark(&self, mark: RestoreMark) -> Result<(), Error> {
+        write_private(&self.path.join(RESTORE_FILE), &mark)
     }
 
     /// The directory may not exist yet.

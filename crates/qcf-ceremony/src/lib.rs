@@ -29,6 +29,6 @@ pub use driver::{JoinOptions, Linger};
 pub use error::Error;
 pub use files::{Document, load_network, save_network};
 pub use founding::{Founding, found_network};
-pub use key_directory::{KeyDirectory, PendingHandover, RosterKeys};
+pub use key_directory::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 pub use message::Step;
 pub use progress::{Fault, Progress};

@@ -5,20 +5,25 @@
 //! header is rewritten, one flipped bit in a page is corrected by the page's checksums, and the view
 //! of any other damaged page is recorded as one in which this server never signs again. A page that
 //! a power loss tore is left to the engine: its last write was never synced, so its vote was never
-//! sent.
+//! sent. A page without its last sector may be torn or damaged, so its votes are kept.
 //!
 //! The journal has a directory for each epoch and a file for each view. A file is a constant header
 //! and then pages. A page ends with two (length, CRC-32C of that prefix) slots, which the engine's
 //! writes use in turn.
 
 use std::{
-    fs::{self, File, OpenOptions},
+    fs::{self, File, OpenOptions, TryLockError},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-use commonware_cryptography::Crc32;
+use bytes::Bytes;
+use commonware_codec::{Decode, Read};
+use commonware_consensus::simplex::types::Artifact;
+use commonware_cryptography::{Crc32, sha256};
+
+use crate::scheme::Scheme;
 
 /// The size of the header and of each page.
 const PAGE_SIZE: usize = 4096;
@@ -30,6 +35,13 @@ pub(crate) const PAGE_PAYLOAD_SIZE: usize = PAGE_SIZE - 2 * SLOT_SIZE;
 const HEADER_PREFIX: &[u8; 8] = b"CWIK\x00\x01\x00\x00";
 /// Names the directory beside a partition that has an empty file for each view with lost votes.
 const LOST_VIEWS_SUFFIX: &str = "-lost";
+/// Every release locks this file of the journal's directory.
+const LOCK_NAME: &str = ".hold";
+
+/// Excludes every other process from a journal until it is dropped.
+pub struct JournalLock {
+    _file: File,
+}
 
 /// A damaged file of the journal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +58,20 @@ pub enum JournalError {
     Io { path: PathBuf, source: io::Error },
     #[error("{path} is not a file of the vote journal; move it out of that directory")]
     ForeignFile { path: PathBuf },
+}
+
+impl JournalLock {
+    /// Creates `directory` if needed. Returns `None` while another process holds its lock.
+    pub fn try_acquire(directory: &Path) -> Result<Option<Self>, JournalError> {
+        let path = directory.join(LOCK_NAME);
+        let file = fs::create_dir_all(directory).and_then(|()| File::create(&path));
+        let file = file.map_err(to_io_error(&path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self { _file: file })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(source)) => Err(JournalError::Io { path, source }),
+        }
+    }
 }
 
 /// Returns the damaged files in `directory`. It changes nothing, so it may run beside the server.
@@ -116,7 +142,7 @@ fn correct_file(content: &mut Vec<u8>) -> bool {
     let (pages, partial_page) = content[PAGE_SIZE..].as_chunks_mut();
     let lost_count = pages
         .iter_mut()
-        .map(|page| correct_page(page) || is_page_torn(page))
+        .map(|page| correct_page(page) || is_page_torn(page) || restore_slot(page))
         .filter(|is_kept| !is_kept)
         .count();
     lost_count == 0 && is_zero(partial_page)
@@ -160,12 +186,35 @@ fn is_page_torn(page: &[u8; PAGE_SIZE]) -> bool {
     let (missing, written): (Vec<_>, Vec<_>) =
         parts.filter(|part| !part.is_empty()).partition(|part| is_zero(part));
     // A written part that ends in padding shows that `new_size` itself is damaged.
-    let lacks_payload = is_slot_valid(page, slots[0])
+    is_slot_valid(page, slots[0])
         && new_size <= PAGE_PAYLOAD_SIZE
         && !missing.is_empty()
-        && !written.iter().any(|part| part.ends_with(&[0; 32]));
-    let lacks_first_slot = is_zero(&page[PAGE_SIZE - SECTOR_SIZE..]);
-    lacks_payload || lacks_first_slot
+        && !written.iter().any(|part| part.ends_with(&[0; 32]))
+}
+
+/// Gives a page whose last sector is zeros a slot that covers its entries. Returns `false`, and
+/// changes nothing, unless they are whole and end before their sector does, which shows that no
+/// further entry is lost.
+fn restore_slot(page: &mut [u8; PAGE_SIZE]) -> bool {
+    let (sectors, _) = page.as_chunks::<SECTOR_SIZE>();
+    let written_size = SECTOR_SIZE * sectors.iter().take_while(|sector| !is_zero(*sector)).count();
+    let mut rest = Bytes::copy_from_slice(&page[..written_size]);
+    while !is_zero(&rest) {
+        let entry = Bytes::read_cfg(&mut rest, &(..).into());
+        if entry
+            .and_then(|entry| Artifact::<Scheme, sha256::Digest>::decode_cfg(entry, &()))
+            .is_err()
+        {
+            return false;
+        }
+    }
+    let size = written_size - rest.len();
+    if written_size == PAGE_SIZE || rest.is_empty() || !is_zero(&page[size..]) {
+        return false;
+    }
+    let slot = [&(size as u16).to_be_bytes()[..], &Crc32::checksum(&page[..size]).to_be_bytes()];
+    page[PAGE_PAYLOAD_SIZE..][..SLOT_SIZE].copy_from_slice(&slot.concat());
+    true
 }
 
 fn is_slot_valid(page: &[u8; PAGE_SIZE], (size, checksum): (usize, u32)) -> bool {

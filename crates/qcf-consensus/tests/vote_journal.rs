@@ -80,7 +80,6 @@ fn page_that_a_power_loss_tore_costs_no_view() {
     let cases = [
         (old_end..new_end, vec![VoteSubject::Nullify]),
         (slot_offsets[1]..2 * PAGE_SIZE, vec![VoteSubject::Nullify]),
-        (slot_offsets[0]..2 * PAGE_SIZE, vec![notarize(2), VoteSubject::Nullify]),
     ];
     for (unwritten, expected) in cases {
         fs::write(&path, &original).unwrap();
@@ -93,6 +92,22 @@ fn page_that_a_power_loss_tore_costs_no_view() {
     fs::write(&path, &original).unwrap();
     damage_file(&path, |content| content[slot_offsets[1]] ^= 0b110);
     assert!(!find_damage(directory.path()).unwrap()[0].is_correctable);
+}
+
+#[test]
+fn page_without_its_last_sector_keeps_its_votes_or_loses_its_view() {
+    // The bytes of the payload that are also zeros, and the later votes.
+    for (erased, expected) in [(0..0, vec![VoteSubject::Nullify]), (0..8, vec![])] {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
+        damage_file(&get_journal_file(directory.path()), |content| {
+            content[2 * PAGE_SIZE - 512..].fill(0);
+            content[PAGE_SIZE..][erased.clone()].fill(0);
+        });
+        let damage = repair_damage(directory.path()).unwrap();
+        assert_eq!(run_engine(directory.path(), 2), Ok(expected), "{erased:?}");
+        assert_eq!(damage[0].is_correctable, erased.is_empty());
+    }
 }
 
 #[test]

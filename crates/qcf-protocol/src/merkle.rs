@@ -146,6 +146,11 @@ impl Frontier {
         self.length
     }
 
+    /// Returns the roots of [`Self::list_subtrees`].
+    pub fn get_peaks(&self) -> &[Digest] {
+        &self.peaks
+    }
+
     pub fn push(&mut self, leaf: Digest) {
         let kept_count = self.peaks.len() - self.length.trailing_ones() as usize;
         let peak =

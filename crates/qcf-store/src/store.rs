@@ -206,7 +206,7 @@ impl Store {
         self.periods.read().files.get(&number).cloned()
     }
 
-    fn is_deleted(&self, period: u32) -> bool {
+    pub fn is_deleted(&self, period: u32) -> bool {
         period < self.periods.read().first
     }
 

@@ -23,7 +23,9 @@ use qcf_protocol::{
     Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Parameters,
     constants::ALLOWANCE_BURST_S, merkle::Tree,
 };
-pub use record_index::{RecordIndex, RecordKey, to_record_key};
+pub use record_index::{
+    IndexChecksum, IndexEntry, IndexUpdate, RecordIndex, RecordKey, to_record_key,
+};
 pub use summary::Summary;
 
 /// Cloning shares every period, and a block copies only the periods that it writes to.

@@ -1,7 +1,8 @@
 //! The committed records that have not expired, so that a replay is recognized.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Digest, LogId, Network, constants::PAGE_RECORD_COUNT, record::compute_record_id,
 };
@@ -17,11 +18,58 @@ pub fn to_record_key(id: &Digest) -> RecordKey {
     *id.0.first_chunk().expect("a digest has 32 bytes")
 }
 
-/// Positions by expiry and key. It follows from the logs, so it is neither stored nor transferred.
+/// Positions by expiry and key. It follows from the logs, and is stored only to spare a start the
+/// hashing of every unexpired record.
 #[derive(Default)]
-pub struct RecordIndex(BTreeMap<u32, HashMap<RecordKey, u64>>);
+pub struct RecordIndex {
+    buckets: BTreeMap<u32, Bucket>,
+    /// What was inserted since the last [`Self::take_update`].
+    unsaved_entries: Vec<IndexEntry>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct IndexEntry {
+    key: RecordKey,
+    pub expiry_s: u32,
+    position: u64,
+}
+
+/// What one commit changes in a [`RecordIndex`].
+#[derive(Default)]
+pub struct IndexUpdate {
+    pub entries: Vec<IndexEntry>,
+    /// That of the whole index after the commit.
+    pub checksum: IndexChecksum,
+}
+
+/// A sum over all entries, which shows whether a stored index is complete and undamaged. Nobody
+/// chooses which entries a disk loses, so it need not resist collisions.
+pub type IndexChecksum = u128;
+
+/// The records of one expiry.
+#[derive(Default)]
+struct Bucket {
+    positions: HashMap<RecordKey, u64>,
+    checksum: IndexChecksum,
+}
 
 impl RecordIndex {
+    /// Returns the index of the stored `entries` at `time_ms`. They may repeat.
+    pub fn restore(entries: &[IndexEntry], time_ms: u64) -> Self {
+        let runs = entries.chunk_by(|left, right| left.expiry_s == right.expiry_s);
+        let mut runs_by_expiry = BTreeMap::<u32, Vec<&[IndexEntry]>>::new();
+        for run in runs.filter(|run| !is_expired(run[0].expiry_s, time_ms)) {
+            runs_by_expiry.entry(run[0].expiry_s).or_default().push(run);
+        }
+        let create_bucket = |(expiry_s, runs): (u32, Vec<&[IndexEntry]>)| {
+            let mut bucket = Bucket::default();
+            bucket.positions.reserve(runs.iter().map(|run| run.len()).sum());
+            runs.into_iter().flatten().for_each(|entry| bucket.insert_entry(*entry));
+            (expiry_s, bucket)
+        };
+        Self { buckets: runs_by_expiry.into_iter().map(create_bucket).collect(), ..Self::default() }
+    }
+
     /// Reads the records that `ledger` has beyond `base` and that are unexpired at its time.
     /// Continues after an error, so that the store lists the damage of every log.
     pub fn collect(
@@ -70,20 +118,59 @@ impl RecordIndex {
     }
 
     pub fn get_position(&self, key: &RecordKey, expiry_s: u32) -> Option<u64> {
-        self.0.get(&expiry_s)?.get(key).copied()
+        self.buckets.get(&expiry_s)?.positions.get(key).copied()
     }
 
     pub fn insert(&mut self, key: RecordKey, expiry_s: u32, position: u64) {
-        self.0.entry(expiry_s).or_default().insert(key, position);
+        let entry = IndexEntry { key, expiry_s, position };
+        self.buckets.entry(expiry_s).or_default().insert_entry(entry);
+        self.unsaved_entries.push(entry);
     }
 
-    pub fn merge(&mut self, other: Self) {
-        for (expiry_s, positions) in other.0 {
-            self.0.entry(expiry_s).or_default().extend(positions);
+    pub fn merge(&mut self, mut other: Self) {
+        self.unsaved_entries.append(&mut other.unsaved_entries);
+        for (expiry_s, mut smaller) in other.buckets {
+            let larger = self.buckets.entry(expiry_s).or_default();
+            if larger.positions.len() < smaller.positions.len() {
+                std::mem::swap(larger, &mut smaller);
+            }
+            for (key, position) in smaller.positions {
+                larger.insert_entry(IndexEntry { key, expiry_s, position });
+            }
         }
     }
 
     pub fn remove_expired(&mut self, time_ms: u64) {
-        self.0.retain(|&expiry_s, _| u64::from(expiry_s) * 1000 >= time_ms);
+        while let Some(first) = self.buckets.first_entry()
+            && is_expired(*first.key(), time_ms)
+        {
+            first.remove();
+        }
     }
+
+    pub fn compute_checksum(&self) -> IndexChecksum {
+        self.buckets.values().fold(0, |sum, bucket| sum.wrapping_add(bucket.checksum))
+    }
+
+    pub fn take_update(&mut self) -> IndexUpdate {
+        let entries = std::mem::take(&mut self.unsaved_entries);
+        IndexUpdate { entries, checksum: self.compute_checksum() }
+    }
+}
+
+impl Bucket {
+    /// A key keeps its first position.
+    fn insert_entry(&mut self, IndexEntry { key, expiry_s, position }: IndexEntry) {
+        if let Entry::Vacant(vacant) = self.positions.entry(key) {
+            vacant.insert(position);
+            // An odd factor keeps every bit of the key.
+            let factor = u128::from(position) << 33 | u128::from(expiry_s) << 1 | 1;
+            self.checksum =
+                self.checksum.wrapping_add(u128::from_le_bytes(key).wrapping_mul(factor));
+        }
+    }
+}
+
+fn is_expired(expiry_s: u32, time_ms: u64) -> bool {
+    u64::from(expiry_s) * 1000 < time_ms
 }

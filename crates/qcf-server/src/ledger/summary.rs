@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Checkpoint, Head, LogId, Network, VerifyError,
+    Checkpoint, Digest, Frontier, Head, LogId, Network, VerifyError,
     codec::{read_limited, read_list},
     error::require,
     merkle::compute_root,
@@ -77,12 +77,41 @@ impl Summary {
     }
 
     /// Rebuilds the ledger of a verified summary from `store`, which holds every record up to its
-    /// heads. Reads all logs of a period before it fails, so that the store lists all their damage.
-    pub fn restore_ledger(&self, network: &Network, store: &Store) -> anyhow::Result<Ledger> {
+    /// heads. Reads only the logs that have grown since the earlier state `base`.
+    pub fn read_ledger(
+        &self,
+        network: &Network,
+        store: &Store,
+        base: &Ledger,
+    ) -> anyhow::Result<Ledger> {
+        self.build_ledger(network, |log, length| {
+            let known = base
+                .get_period(log.period)
+                .and_then(|state| state.mailboxes.get(log.mailbox as usize));
+            match known.filter(|mailbox| mailbox.head.length == length) {
+                Some(mailbox) => Ok(Some(mailbox.frontier.clone())),
+                None => store.get_frontier(log.period, log.mailbox, length),
+            }
+        })
+    }
+
+    /// Rebuilds the ledger of a verified summary from its [`Ledger::list_peaks`].
+    pub fn restore_ledger(&self, network: &Network, peaks: &[Digest]) -> anyhow::Result<Ledger> {
+        let mut peaks = peaks.iter().copied();
+        self.build_ledger(network, |_, length| {
+            Ok(Frontier::build(length, |_| peaks.next().ok_or(())).ok())
+        })
+    }
+
+    /// Asks for all frontiers of a period before it fails, so that a store lists all their damage.
+    fn build_ledger(
+        &self,
+        network: &Network,
+        mut get_frontier: impl FnMut(LogId, u64) -> qcf_store::Result<Option<Frontier>>,
+    ) -> anyhow::Result<Ledger> {
         let header = &self.checkpoint.header;
-        let restore_mailbox = |period, mailbox, head: &Head| {
-            let frontier = store
-                .get_frontier(period, mailbox, head.length)?
+        let mut restore_mailbox = |period, mailbox, head: &Head| {
+            let frontier = get_frontier(LogId { period, mailbox }, head.length)?
                 .filter(|frontier| frontier.compute_root() == head.root);
             let frontier = frontier
                 .with_context(|| format!("a log of period {period} differs from the checkpoint"))?;
@@ -109,5 +138,13 @@ impl Summary {
             control: self.control.clone(),
             periods,
         })
+    }
+}
+
+impl Ledger {
+    /// Returns the frontiers of all logs, concatenated in the order of [`Summary::list_heads`].
+    pub fn list_peaks(&self) -> Vec<Digest> {
+        let mailboxes = self.periods.iter().flat_map(|state| &state.mailboxes);
+        mailboxes.flat_map(|mailbox| mailbox.frontier.get_peaks()).copied().collect()
     }
 }

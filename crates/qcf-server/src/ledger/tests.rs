@@ -316,7 +316,8 @@ fn a_ledger_is_not_restored_from_a_log_with_another_record() {
     let header = chain.append_block(START_MS + 1, &[committed]).unwrap().block.header.clone();
     store.append(LOG.period, LOG.mailbox, 0, &[stored.record]).unwrap();
     let summary = Summary::new(&chain.test.certify(header), &chain.ledger);
-    let error = summary.restore_ledger(&chain.test.network, &store).unwrap_err();
+    let genesis = Ledger::create_genesis(&chain.test.network);
+    let error = summary.read_ledger(&chain.test.network, &store, &genesis).unwrap_err();
     assert_eq!(error.to_string(), "a log of period 0 differs from the checkpoint");
 }
 
@@ -396,7 +397,9 @@ fn a_summary_and_the_logs_restore_the_ledger_and_the_unexpired_records() {
             .is_err()
     );
 
-    let restored = summary.restore_ledger(network, &store).unwrap();
+    let restored = summary.read_ledger(network, &store, &Ledger::create_genesis(network)).unwrap();
+    assert!(summary.restore_ledger(network, &restored.list_peaks()[1..]).is_err());
+    let restored = summary.restore_ledger(network, &restored.list_peaks()).unwrap();
     let index =
         RecordIndex::collect(network, &store, &Ledger::create_genesis(network), &restored).unwrap();
     for (position, submission) in (0..).zip(&submissions) {

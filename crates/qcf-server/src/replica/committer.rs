@@ -15,7 +15,7 @@ use super::{
     disk::{Disk, LogEntry, run_blocking},
     nonces::NonceReply,
 };
-use crate::ledger::Executed;
+use crate::ledger::{Executed, IndexChecksum, IndexUpdate};
 
 /// The agreed time between two snapshots, and so about what a restart replays.
 const SNAPSHOT_INTERVAL_MS: u64 = 10_000;
@@ -31,6 +31,7 @@ pub struct Commit {
     /// Those of `blocks` that are not in the block log.
     pub unsaved_blocks: Vec<Arc<Block>>,
     pub nonce_proofs: Vec<(NonceReply, NonceProof)>,
+    pub index_update: IndexUpdate,
 }
 
 pub struct Committer {
@@ -57,14 +58,17 @@ impl Committer {
                 }
                 commit = commits.recv() => commit,
             };
-            let Some(Commit { tip, blocks, unsaved_blocks, nonce_proofs }) = commit else {
+            let Some(Commit { tip, blocks, unsaved_blocks, nonce_proofs, index_update }) = commit
+            else {
                 return Ok(());
             };
             // The block log cannot replay a transfer, and retired keys wait for the snapshot after
             // a change.
             let is_urgent = blocks.last().is_none_or(|executed| executed.next_config.is_some());
             let (disk, checkpoint) = (self.disk.clone(), Box::new(tip.checkpoint.clone()));
+            let IndexUpdate { entries: index_entries, checksum } = index_update;
             let write = move || {
+                disk.index_log.append_entries(checkpoint.header.height, &index_entries)?;
                 let entries = unsaved_blocks
                     .into_iter()
                     .map(LogEntry::Block)
@@ -79,7 +83,7 @@ impl Committer {
             }
             if is_urgent {
                 OptionFuture::from(snapshot.take()).await.transpose()?;
-                self.start_snapshot(&context, tip.clone()).await?;
+                self.start_snapshot(&context, tip.clone(), checksum).await?;
                 // After the snapshot, so that no restart finds an epoch that its intact data has
                 // not reached.
                 if tip.network.get_config().epoch > 0 {
@@ -91,7 +95,7 @@ impl Committer {
                     || self.disk.get_recent_log_size() >= SNAPSHOT_LOG_SIZE)
             {
                 snapshot_time_ms = tip.ledger.time_ms;
-                snapshot = Some(self.start_snapshot(&context, tip));
+                snapshot = Some(self.start_snapshot(&context, tip, checksum));
             }
         }
     }
@@ -100,10 +104,11 @@ impl Committer {
         &self,
         context: &impl Runtime,
         tip: Arc<Tip>,
+        index_checksum: IndexChecksum,
     ) -> BoxFuture<'static, anyhow::Result<()>> {
         let (disk, keys) = (self.disk.clone(), self.keys.clone());
         let save = move || {
-            disk.save_snapshot(&tip)?;
+            disk.save_snapshot(&tip, index_checksum)?;
             keys.erase_retired_keys(&tip.network.get_config().roster)
         };
         run_blocking(context, save).boxed()
@@ -161,7 +166,8 @@ mod tests {
                     ledger: executed.ledger.clone(),
                 });
                 let (blocks, unsaved_blocks) = (vec![executed], vec![Arc::new(large_block)]);
-                let commit = Commit { tip, blocks, unsaved_blocks, nonce_proofs: Vec::new() };
+                let (nonce_proofs, index_update) = Default::default();
+                let commit = Commit { tip, blocks, unsaved_blocks, nonce_proofs, index_update };
                 commits.send(commit).await.unwrap();
                 context.sleep(Duration::from_millis(100)).await;
                 let segments = fs::read_dir(directory.path().join("blocks")).unwrap();

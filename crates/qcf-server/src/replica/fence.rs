@@ -11,9 +11,14 @@
 //!   began after this run, so a new member signs from its first view.
 //! - The network makes no progress, as after a power loss everywhere, and a quorum, counting this
 //!   server, has answered without showing a later checkpoint or a vote that the journal lacks.
+//!
+//! The last rule trusts the journal: every peer that answers may be faulty or may have missed the
+//! lost votes. So it does not apply under a pending [`RestoreMark`], and a server that was restored
+//! without one counts as faulty.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
+use qcf_ceremony::RestoreMark;
 use qcf_consensus::votes::VoteSummary;
 use qcf_protocol::{NonceProof, ServerIndex};
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -28,6 +33,7 @@ pub struct SigningFence {
     /// The peers that have responded in this epoch, each with the votes that the journal lacked
     /// then.
     responses: BTreeMap<ServerIndex, Vec<VoteSummary>>,
+    restore_mark: Option<RestoreMark>,
 }
 
 pub struct FenceConditions {
@@ -47,6 +53,24 @@ pub enum FenceAction {
 }
 
 impl SigningFence {
+    pub fn new(restore_mark: Option<RestoreMark>) -> Self {
+        if restore_mark == Some(RestoreMark::Pending) {
+            tracing::warn!(
+                "restored from a copy; signing nothing until the other servers finalize a new block"
+            );
+        }
+        Self { restore_mark, ..Self::default() }
+    }
+
+    /// Returns the mark to store, once, after the fence of a restored server is lifted. `epoch` is
+    /// the current one.
+    pub fn resolve_restore_mark(&mut self, epoch: u64) -> Option<RestoreMark> {
+        let first_signable_view = self.first_signable_view?;
+        let mark = self.restore_mark.as_mut().filter(|mark| **mark == RestoreMark::Pending)?;
+        *mark = RestoreMark::Resolved { epoch, first_signable_view };
+        Some(*mark)
+    }
+
     pub fn get_first_signable_view(&self) -> Option<u64> {
         self.first_signable_view
     }
@@ -63,7 +87,7 @@ impl SigningFence {
 
     /// The epoch that was just entered provably began after this run did.
     pub fn lift_for_new_epoch(&mut self) {
-        *self = Self { first_signable_view: Some(0), ..Self::default() };
+        self.lift_fence(0);
     }
 
     /// `peer` holds `forgotten_votes` of this server, which are verified and not in its journal.
@@ -87,13 +111,16 @@ impl SigningFence {
         has_cast: impl Fn(&VoteSummary) -> bool,
     ) -> Option<FenceAction> {
         assert!(!self.is_lifted(), "the fence was polled after it was lifted");
+        let journaled_view = self.find_first_journaled_view(conditions.epoch);
+        let journaled_view =
+            journaled_view.filter(|_| self.is_journal_confirmed(conditions, has_cast));
         let first_signable_view = match self.nonce.as_mut().map(oneshot::Receiver::try_recv) {
             Some(Ok((tip, _))) => {
                 let (epoch, view) = (tip.checkpoint.header.epoch, tip.checkpoint.certificate.view);
                 assert!(epoch <= conditions.epoch, "a block of the unknown epoch {epoch}");
                 if epoch == conditions.epoch { view + 1 } else { 0 }
             }
-            _ if self.is_journal_confirmed(conditions, has_cast) => 0,
+            _ if let Some(view) = journaled_view => view,
             Some(Err(TryRecvError::Empty)) => return None,
             Some(Err(TryRecvError::Closed)) | None => {
                 let (reply, receiver) = oneshot::channel();
@@ -101,8 +128,28 @@ impl SigningFence {
                 return Some(FenceAction::CommitNonce(reply));
             }
         };
-        *self = Self { first_signable_view: Some(first_signable_view), ..Self::default() };
+        self.lift_fence(first_signable_view);
         Some(FenceAction::Lifted { first_signable_view })
+    }
+
+    fn lift_fence(&mut self, first_signable_view: u64) {
+        (self.first_signable_view, self.nonce) = (Some(first_signable_view), None);
+        self.responses.clear();
+    }
+
+    /// Returns the view of `epoch` from which on no known restore has lost a vote.
+    fn find_first_journaled_view(&self, epoch: u64) -> Option<u64> {
+        match self.restore_mark {
+            None => Some(0),
+            Some(RestoreMark::Pending) => None,
+            Some(RestoreMark::Resolved { epoch: marked_epoch, first_signable_view }) => {
+                match epoch.cmp(&marked_epoch) {
+                    Ordering::Less => None,
+                    Ordering::Equal => Some(first_signable_view),
+                    Ordering::Greater => Some(0),
+                }
+            }
+        }
     }
 
     fn is_journal_confirmed(
@@ -184,6 +231,25 @@ mod tests {
         assert!(!fence.is_lifted(), "the network is not stalled");
         fence.poll_fence(&STALLED, |_| false);
         assert_eq!(fence.get_first_signable_view(), Some(0));
+    }
+
+    #[test]
+    fn a_stall_lets_a_restored_server_sign_only_in_views_after_its_nonce() {
+        let create_mark = |epoch| RestoreMark::Resolved { epoch, first_signable_view: 8 };
+        let mut fence = create_fence_with_committed_nonce();
+        fence.restore_mark = Some(RestoreMark::Pending);
+        assert_eq!(fence.resolve_restore_mark(0), None);
+        fence.poll_fence(&RUNNING, |_| false);
+        assert_eq!([(); 2].map(|()| fence.resolve_restore_mark(0)), [Some(create_mark(0)), None]);
+
+        let marks = [RestoreMark::Pending, create_mark(2), create_mark(1), create_mark(0)];
+        let views = marks.map(|mark| {
+            let mut fence = SigningFence::new(Some(mark));
+            (1..4).for_each(|peer| fence.record_response(peer, Vec::new(), 5));
+            fence.poll_fence(&FenceConditions { epoch: 1, ..STALLED }, |_| true);
+            fence.get_first_signable_view()
+        });
+        assert_eq!(views, [None, None, Some(8), Some(0)]);
     }
 
     #[test]

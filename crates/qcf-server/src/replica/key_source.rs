@@ -1,6 +1,6 @@
 //! The replica's view of the key directory, which a simulation replaces.
 
-use qcf_ceremony::{KeyDirectory, PendingHandover, RosterKeys};
+use qcf_ceremony::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
 
@@ -24,6 +24,10 @@ pub trait KeySource: Send + Sync + 'static {
     /// Keeps the links of `network`, so that a server that loses its data still knows its peers.
     /// It never replaces more links with fewer.
     fn save_links(&self, network: &Network) -> anyhow::Result<()>;
+
+    fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>>;
+
+    fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()>;
 }
 
 impl KeySource for KeyDirectory {
@@ -60,5 +64,13 @@ impl KeySource for KeyDirectory {
 
     fn save_links(&self, network: &Network) -> anyhow::Result<()> {
         Ok(Self::save_links(self, network)?)
+    }
+
+    fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>> {
+        Ok(Self::load_restore_mark(self)?)
+    }
+
+    fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()> {
+        Ok(Self::save_restore_mark(self, mark)?)
     }
 }

@@ -227,10 +227,19 @@ impl<E: Runtime> Replica<E> {
         for link in keys.load_links()? {
             network.add_link(link).context("key_directory belongs to another network")?;
         }
-        let (disk, Recovered { network, checkpoint, ledger, index, unrestored_summary, entries }) =
-            Disk::open(&data_directory, network).with_context(|| {
-                format!("cannot open data_directory {}", data_directory.display())
-            })?;
+        let (
+            disk,
+            Recovered {
+                network,
+                checkpoint,
+                ledger,
+                index,
+                unrestored_summary,
+                unchecked_heads,
+                entries,
+            },
+        ) = Disk::open(&data_directory, network)
+            .with_context(|| format!("cannot open data_directory {}", data_directory.display()))?;
         let initial_logs = (ledger.height == 0).then(|| hooks.take_initial_logs(&network));
         let (ledger, index) = match initial_logs.transpose()?.flatten() {
             Some(logs) => {
@@ -274,7 +283,7 @@ impl<E: Runtime> Replica<E> {
             status_poller: StatusPoller::default(),
             transfer: StateTransfer::new(unrestored_summary),
             repairer: Repairer::default(),
-            fence: SigningFence::default(),
+            fence: SigningFence::new(keys.load_restore_mark()?),
             clock_monitor: ClockMonitor::default(),
             handover: HandoverTracker::new(Nonce(context.random())),
             tip_sender: tip_sender.clone(),
@@ -301,7 +310,10 @@ impl<E: Runtime> Replica<E> {
             .spawn(|context| committer.run(context, commit_receiver));
         replica.tasks.push(task.map(|result| result?.map(|()| Completion::Nothing)).boxed());
         let disk = replica.disk.clone();
-        let task = replica.context.child("scrub").spawn(|context| run_scrub(context, disk));
+        let task = replica
+            .context
+            .child("scrub")
+            .spawn(|context| run_scrub(context, disk, unchecked_heads));
         replica.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
         let read_error = async move {
             Err(error_receiver.recv().await.context("the replica has stopped")?.into())

@@ -10,6 +10,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
     Completion, Mode, Replica,
+    disk::run_blocking,
     fence::{FenceAction, FenceConditions},
     jobs::VerifiedStatus,
     messages::Query,
@@ -153,6 +154,12 @@ impl<E: Runtime> Replica<E> {
     }
 
     pub(super) fn poll_fence(&mut self) {
+        // A crash before this write leaves the mark pending, so votes need not wait for it.
+        if let Some(mark) = self.fence.resolve_restore_mark(self.epoch.number) {
+            let keys = self.keys.clone();
+            let save = move || keys.save_restore_mark(mark).map(|()| Completion::Nothing);
+            self.tasks.push(run_blocking(&self.context, save).boxed());
+        }
         let engine = self.supervisor.get_engine(&self.epoch);
         let Some(engine) = engine.filter(|_| self.get_mode() == Mode::Fenced) else { return };
         let conditions = FenceConditions {

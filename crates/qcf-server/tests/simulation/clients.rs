@@ -104,6 +104,13 @@ impl Cluster {
         submission.compute_id()
     }
 
+    /// Submits every record of [`Self::send_record`] again.
+    pub fn replay_all_records(&mut self) {
+        for submission in self.clients.submissions.clone() {
+            self.submit_record(submission);
+        }
+    }
+
     /// Sends new records without checking their receipts, which would take a pairing each.
     pub fn send_bulk_records(&mut self, count: usize) {
         for _ in 0..count {

@@ -68,17 +68,26 @@ impl DiskImage {
             entries.map(move |entry| Path::new(name).join(entry.unwrap().file_name()))
         };
         let mut paths: Vec<_> =
-            ["blocks", "mailboxes"].into_iter().flat_map(list_directory).collect();
+            ["blocks", "index", "mailboxes"].into_iter().flat_map(list_directory).collect();
         paths.sort();
         paths
     }
 
     /// Flips one bit at `offset` modulo the file's size.
     pub fn flip_bit(&self, path: impl AsRef<Path>, offset: usize) {
+        self.flip_bits(path, offset, 1);
+    }
+
+    /// Like [`Self::flip_bit`], with damage that no checksum corrects.
+    pub fn invert_byte(&self, path: impl AsRef<Path>, offset: usize) {
+        self.flip_bits(path, offset, u8::MAX);
+    }
+
+    fn flip_bits(&self, path: impl AsRef<Path>, offset: usize, mask: u8) {
         let path = self.data.path().join(path);
         let mut content = fs::read(&path).unwrap();
         if let Some(index) = offset.checked_rem(content.len()) {
-            content[index] ^= 1;
+            content[index] ^= mask;
             fs::write(path, content).unwrap();
         }
     }

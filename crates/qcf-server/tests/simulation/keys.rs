@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qcf_ceremony::{PendingHandover, RosterKeys};
+use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{Config, EpochTransition, Network, Roster, testing::TestServer};
 use qcf_server::replica::KeySource;
@@ -14,6 +14,7 @@ pub struct KeyFiles {
     /// The keys of the roster versions below this one have been erased.
     pub first_version: u32,
     pub pending: Option<PendingHandover>,
+    pub restore_mark: Option<RestoreMark>,
 }
 
 /// A server has equal keys in every roster, but each version's copy is erased by itself.
@@ -54,6 +55,15 @@ impl KeySource for SimulatedKeys {
         _: u64,
     ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
         Ok(self.files.lock().pending.clone().zip(Some(self.identity.clone())))
+    }
+
+    fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>> {
+        Ok(self.files.lock().restore_mark)
+    }
+
+    fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()> {
+        self.files.lock().restore_mark = Some(mark);
+        Ok(())
     }
 
     fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {

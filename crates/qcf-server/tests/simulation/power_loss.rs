@@ -22,6 +22,7 @@ fn every_receipt_survives_a_power_loss_everywhere() {
                 cluster.check_convergence().await;
                 for server in 0..4 {
                     assert_eq!(cluster.get_status(server).state_transfers_total, 0);
+                    assert_eq!(cluster.get_status(server).storage.index_rebuilds_total, 0);
                 }
             });
         }

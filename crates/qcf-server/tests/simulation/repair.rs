@@ -23,6 +23,7 @@ use crate::{
 };
 
 const PERIOD_FILE: &str = "mailboxes/period-0";
+const INDEX_FILE: &str = "index/segment-0000000000";
 /// The offset of the first record in a period file.
 const FIRST_RECORD_OFFSET: usize = 4096;
 const RECORD_FRAME_SIZE: usize = 332;
@@ -39,7 +40,7 @@ fn running_servers_repair_what_a_read_finds_and_keep_committing() {
             let start_ms = cluster.get_time_ms();
             for server in 0..4 {
                 let offset = FIRST_RECORD_OFFSET + server * offset_step;
-                cluster.servers[server].disk.flip_bit(PERIOD_FILE, offset);
+                cluster.servers[server].disk.invert_byte(PERIOD_FILE, offset);
                 assert!(!cluster.audit_server(server));
             }
             let is_repaired = |cluster: &Cluster| {
@@ -87,6 +88,7 @@ fn a_flipped_bit_in_any_file_on_every_server_heals_after_a_power_loss_everywhere
         (PERIOD_FILE, 0..4 * 20),
         (PERIOD_FILE, FIRST_RECORD_OFFSET..FIRST_RECORD_OFFSET + EXTENT_SIZE - 72),
         (PERIOD_FILE, FIRST_RECORD_OFFSET..usize::MAX),
+        ("index/", 0..usize::MAX),
         ("blocks/", 0..40),
         ("blocks/", 0..usize::MAX),
     ];
@@ -118,6 +120,53 @@ fn a_flipped_bit_in_any_file_on_every_server_heals_after_a_power_loss_everywhere
             check_no_restart_or_transfer(cluster);
         }
     });
+}
+
+#[test]
+fn the_same_flipped_bit_in_a_recent_record_of_every_server_is_corrected() {
+    Setup::new(4).run(async |cluster| {
+        restart_with_damage(cluster, |disk| disk.flip_bit(PERIOD_FILE, FIRST_RECORD_OFFSET + 9))
+            .await;
+        let are_readable = |cluster: &Cluster| (0..4).all(|server| cluster.audit_server(server));
+        cluster.wait_until("the record is repaired", 1000, are_readable).await;
+        check_no_restart_or_transfer(cluster);
+    });
+}
+
+#[test]
+fn a_recent_record_that_no_server_can_repair_stops_no_start() {
+    Setup::new(4).run(async |cluster| {
+        restart_with_damage(cluster, |disk| disk.invert_byte(PERIOD_FILE, FIRST_RECORD_OFFSET + 9))
+            .await;
+        let saved_count = cluster.history.count_saved_records();
+        let has_saved = |cluster: &Cluster| cluster.history.count_saved_records() > saved_count + 5;
+        cluster.wait_until("other mailboxes get receipts", 5000, has_saved).await;
+        assert!(get_storage(cluster, 0).damaged_extents > 0);
+    });
+}
+
+#[test]
+fn a_saved_record_is_not_saved_again_whatever_became_of_the_replay_index() {
+    let damages: [fn(&DiskImage); 4] = [
+        |_| (),
+        |disk| disk.flip_bit(INDEX_FILE, 50),
+        |disk| disk.invert_byte(INDEX_FILE, 50),
+        |disk| fs::write(disk.data.path().join(INDEX_FILE), "").unwrap(),
+    ];
+    for (damage, expected_rebuild_count) in damages.into_iter().zip([0, 0, 1, 1]) {
+        Setup::new(4).run(async |cluster| {
+            restart_with_damage(cluster, damage).await;
+            // The second start finds the index that the first has built.
+            for expected_rebuild_count in [expected_rebuild_count, 0] {
+                assert_eq!(get_storage(cluster, 0).index_rebuilds_total, expected_rebuild_count);
+                cluster.replay_all_records();
+                cluster.run_for(1500).await;
+                cluster.check_convergence().await;
+                cluster.restart_founders(PowerLoss::DropAll).await;
+                cluster.check_convergence().await;
+            }
+        });
+    }
 }
 
 /// No peer has an intact copy, and no snapshot holds the block's records.
@@ -159,7 +208,7 @@ fn lying_peers_delay_a_repair_by_one_timeout() {
                 response => Some(response),
             });
             let expected_count = get_storage(cluster, 0).repairs_total + 1;
-            cluster.servers[0].disk.flip_bit(PERIOD_FILE, FIRST_RECORD_OFFSET);
+            cluster.servers[0].disk.invert_byte(PERIOD_FILE, FIRST_RECORD_OFFSET);
             assert!(!cluster.audit_server(0));
             let is_repaired =
                 |cluster: &Cluster| get_storage(cluster, 0).repairs_total == expected_count;
@@ -173,7 +222,7 @@ fn lying_peers_delay_a_repair_by_one_timeout() {
 #[test]
 fn a_server_that_starts_damaged_and_alone_answers_nothing_and_deletes_nothing() {
     let cases: [&[_]; 2] = [
-        &[(PERIOD_FILE, FIRST_RECORD_OFFSET)],
+        &[(PERIOD_FILE, FIRST_RECORD_OFFSET), (INDEX_FILE, 50)],
         &[("mailboxes/snapshot", 20), ("mailboxes/snapshot-copy", 20)],
     ];
     Setup::new(4).run(async |cluster| {
@@ -182,7 +231,9 @@ fn a_server_that_starts_damaged_and_alone_answers_nothing_and_deletes_nothing() 
         for (flips, is_quarantined) in cases.into_iter().zip([false, true]) {
             cluster.peers.lock().conditions.cut_links = (1..4).map(|peer| (peer, 0)).collect();
             cluster.crash_server(0).await;
-            flips.iter().for_each(|&(path, offset)| cluster.servers[0].disk.flip_bit(path, offset));
+            flips
+                .iter()
+                .for_each(|&(path, offset)| cluster.servers[0].disk.invert_byte(path, offset));
             cluster.start_server(0).await;
             cluster.run_for(12_000).await;
             assert_eq!(has_quarantine(cluster), is_quarantined);
@@ -200,7 +251,8 @@ fn a_server_whose_damaged_period_was_deleted_meanwhile_transfers_the_state() {
         save_records(cluster, 100).await;
         cluster.run_for(10_000).await;
         cluster.crash_server(0).await;
-        cluster.servers[0].disk.flip_bit(PERIOD_FILE, FIRST_RECORD_OFFSET);
+        cluster.servers[0].disk.invert_byte(PERIOD_FILE, FIRST_RECORD_OFFSET);
+        cluster.servers[0].disk.invert_byte(INDEX_FILE, 50);
         let is_deleted = |cluster: &Cluster| {
             cluster.servers[1..4]
                 .iter()
@@ -297,6 +349,20 @@ async fn save_records(cluster: &mut Cluster, count: usize) {
     cluster.check_convergence().await;
 }
 
+/// Cuts the power of every server once its snapshot holds records, and damages each disk.
+async fn restart_with_damage(cluster: &mut Cluster, damage: impl Fn(&DiskImage)) {
+    save_records(cluster, 20).await;
+    cluster.run_for(10_000).await;
+    for server in 0..4 {
+        cluster.crash_server(server).await;
+        damage(&cluster.servers[server].disk);
+    }
+    for server in 0..4 {
+        cluster.start_server(server).await;
+    }
+    cluster.wait_for_members().await;
+}
+
 async fn read_first_record(cluster: &Cluster, server: usize) -> Record {
     cluster.get_replica(server).unwrap().read_page(&FIRST_PAGE).await.unwrap().records[0]
 }
@@ -322,6 +388,7 @@ fn check_no_restart_or_transfer(cluster: &Cluster) {
     for server in cluster.list_members() {
         assert!(cluster.servers[server].errors.is_empty());
         assert_eq!(cluster.get_status(server).state_transfers_total, 0);
+        assert_eq!(get_storage(cluster, server).index_rebuilds_total, 0);
     }
     assert!(!has_quarantine(cluster));
 }

@@ -1,7 +1,8 @@
-//! A server votes in view 100, is restored to view 90, and gets another proposal for view 100.
+//! Servers that are restored from a backup.
 
 use std::sync::{Arc, mpsc};
 
+use qcf_ceremony::RestoreMark;
 use qcf_consensus::{
     Channel, Dissemination, Tuning,
     votes::{decode_vote, encode_vote},
@@ -10,6 +11,7 @@ use qcf_protocol::{Block, VoteSubject};
 use qcf_server::replica::messages::{
     ProposalMessage, QueryResponse, RecoveryMessage, decode_message, encode_message,
 };
+use qcf_store::fault_injection::PowerLoss;
 
 use crate::{
     cluster::{Cluster, Setup},
@@ -42,6 +44,65 @@ fn a_restored_disk_image_votes_again_if_no_peer_shows_its_vote() {
     assert!(does_vote_twice(Restore::WholeImage, false));
 }
 
+#[test]
+fn a_marked_restore_a_faulty_server_and_a_partition_do_not_fork_the_chain() {
+    restore_beside_faulty_server(Some(RestoreMark::Pending));
+}
+
+/// Shows that the scenario has the votes for a fork: a restore without a mark is a second fault.
+#[test]
+#[should_panic(expected = "two blocks at one height")]
+fn an_unmarked_restore_counts_as_a_fault() {
+    restore_beside_faulty_server(None);
+}
+
+/// Server 0 is restored from a disk image. Server 1 is faulty, and returns to its own old image.
+/// Server 2 was cut off since the images were taken, and server 3 is cut off since the restore.
+fn restore_beside_faulty_server(restore_mark: Option<RestoreMark>) {
+    let isolate_server = |cluster: &Cluster, server: usize| {
+        cluster.peers.lock().conditions.cut_links =
+            (0..4).flat_map(|peer| [(server, peer), (peer, server)]).collect();
+    };
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        isolate_server(cluster, 2);
+        cluster.run_for(500).await;
+        let restored_disk = cluster.servers[0].disk.copy_synced().await;
+        let mut faulty_disk = cluster.servers[1].disk.copy_synced().await;
+        cluster.run_for(3000).await;
+        cluster.crash_server(0).await;
+        cluster.crash_server(1).await;
+        restored_disk.keys.lock().restore_mark = restore_mark;
+        cluster.servers[0].disk = restored_disk;
+        std::mem::swap(&mut cluster.servers[1].disk, &mut faulty_disk);
+        isolate_server(cluster, 3);
+        cluster.start_server(1).await;
+        for _ in 0..2 {
+            cluster.crash_server(0).await;
+            cluster.start_server(0).await;
+            cluster.run_for(5000).await;
+            assert!(!cluster.is_active(0));
+        }
+
+        cluster.crash_server(1).await;
+        cluster.servers[1].disk = faulty_disk;
+        // Server 2 holds votes of the faulty server that would keep that one fenced.
+        cluster.crash_server(2).await;
+        cluster.peers.lock().conditions = Conditions::default();
+        cluster.start_server(1).await;
+        cluster.start_server(2).await;
+        cluster.wait_for_members().await;
+
+        // The restored server now counts towards the quorum that resumes after a power loss.
+        cluster.run_for(200).await;
+        cluster.restart_founders(PowerLoss::DropAll).await;
+        cluster.crash_server(3).await;
+        let height = cluster.get_height();
+        cluster.wait_until("new blocks", 10_000, |c| c.get_height() > height + 3).await;
+    });
+}
+
+/// A server votes in view 100, is restored to view 90, and gets another proposal for view 100.
 fn does_vote_twice(restore: Restore, do_peers_show_votes: bool) -> bool {
     let tuning = Tuning { dissemination: Dissemination::WholeBlocks, ..Tuning::default() };
     Setup { tuning, ..Setup::new(4) }.run(async |cluster| {

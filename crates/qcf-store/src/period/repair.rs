@@ -13,7 +13,7 @@ use qcf_protocol::{
 
 use super::Period;
 use crate::{
-    checksum::{CHECKSUM_SIZE, is_erased, verify_frame, write_frame},
+    checksum::{CHECKSUM_SIZE, correct_frame, is_erased, verify_frame, write_frame},
     damage::ExtentId,
     error::Result,
     layout::{EXTENT_RECORD_COUNT, NODE_FRAME_SIZE, RECORD_FRAME_SIZE, Span, compute_log_seed},
@@ -50,13 +50,10 @@ impl Period {
         let frames = locate_frames(&list_path(extent, head.length));
         let own_copy = self.read_copy(extent, head.length)?;
         let seed = compute_log_seed(extent.log);
-        let bad_offsets = frames
-            .iter()
-            .filter(|(span, offsets)| {
-                verify_frame(span.get_seed(seed), &own_copy[offsets.clone()]).is_none()
-            })
-            .map(|(_, offsets)| offsets.clone());
-        let bad_offsets: Vec<_> = bad_offsets.collect();
+        let is_bad = |(span, offsets): &&Frame| {
+            verify_frame(span.get_seed(seed), &own_copy[offsets.clone()]).is_none()
+        };
+        let bad_frames: Vec<_> = frames.iter().filter(is_bad).collect();
         let peer_copies = copies.iter().filter(|copy| copy.len() == own_copy.len());
         let copies: Vec<&[u8]> =
             [&own_copy].into_iter().chain(peer_copies).map(|c| &c[..]).collect();
@@ -64,9 +61,13 @@ impl Period {
         // Each copy alone, and then the vote of all, supplies the frames that are bad here.
         for sources in copies.chunks(1).chain([&copies[..]]) {
             let mut candidate = own_copy.clone();
-            for offsets in &bad_offsets {
-                let versions = sources.iter().map(|source| &source[offsets.clone()]);
-                write_plurality(&mut candidate[offsets.clone()], versions);
+            for (span, offsets) in &bad_frames {
+                let frame = &mut candidate[offsets.clone()];
+                write_plurality(frame, sources.iter().map(|source| &source[offsets.clone()]));
+                // Every server may have the same flipped bit.
+                if let Some(corrected) = correct_frame(span.get_seed(seed), frame) {
+                    frame.copy_from_slice(&corrected);
+                }
             }
             let roots = frames.iter().map(|(span, offsets)| {
                 (span.get_positions().clone(), span.hash_frame(get_content(&candidate, offsets)))

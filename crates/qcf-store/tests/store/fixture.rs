@@ -58,8 +58,9 @@ impl Server {
         fs::read(self.get_period_path()).unwrap()
     }
 
-    pub fn flip_bit(&self, offset: u64) {
-        flip_bit(&self.get_period_path(), offset);
+    /// No checksum corrects this damage.
+    pub fn invert_byte(&self, offset: u64) {
+        flip_bits(&self.get_period_path(), offset, u8::MAX);
     }
 
     /// Reads the last extent first, and then each one in order.
@@ -114,9 +115,13 @@ pub fn check_range(
 }
 
 pub fn flip_bit(path: &Path, offset: u64) {
+    flip_bits(path, offset, 1 << (offset % 8));
+}
+
+fn flip_bits(path: &Path, offset: u64, mask: u8) {
     let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
-    overwrite(path, offset, &[byte[0] ^ 1 << (offset % 8)]);
+    overwrite(path, offset, &[byte[0] ^ mask]);
 }
 
 pub fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {

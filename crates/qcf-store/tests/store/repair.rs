@@ -29,7 +29,7 @@ fn scrub(server: &Server) {
 
 /// Four full extents and a partial one hold records, their checksums and three levels of nodes.
 #[test]
-fn a_flipped_bit_in_any_frame_is_found_by_a_read_and_repaired() {
+fn a_wrong_byte_in_any_frame_is_found_by_a_read_and_repaired() {
     let records = create_log(140);
     let (server, peer) = (Server::create(&records), Server::create(&records));
     let expected = server.read_period_file();
@@ -38,7 +38,7 @@ fn a_flipped_bit_in_any_frame_is_found_by_a_read_and_repaired() {
     let node_offsets = node_offsets.flat_map(|start| start..start + 72).take(7 * 36);
     let record_offsets = (0..140).map(|position| get_record_offset(position) + 331 - 2 * position);
     for offset in record_offsets.chain(node_offsets.step_by(5)) {
-        server.flip_bit(offset);
+        server.invert_byte(offset);
         assert!(server.read_log(&records).is_err_and(|error| error.is_corrupt()), "{offset}");
         let extent = get_extent(((offset - OWNER_TABLE_SIZE) / EXTENT_SIZE) as u32);
         assert_eq!(server.store.list_damaged_extents(), [extent], "offset {offset}");
@@ -55,18 +55,20 @@ fn a_flipped_bit_in_any_frame_is_found_by_a_read_and_repaired() {
 fn the_rest_of_a_damaged_store_stays_readable_across_a_restart() {
     let records = create_log(140);
     let server = Server::create(&records);
-    server.flip_bit(get_record_offset(40));
+    server.invert_byte(get_record_offset(40));
     assert!(server.read_log(&records).is_err());
     let server = server.restart(|_| ());
     check_range(&server.store, LOG.mailbox, &records, 64, 140).unwrap();
 }
 
 #[test]
-fn a_damaged_node_or_checksum_needs_no_peer() {
+fn a_damaged_node_or_checksum_or_one_flipped_bit_needs_no_peer() {
     let records = create_log(140);
     let server = Server::create(&records);
-    for offset in [get_record_offset(3) + 330, get_record_offset(32) - 70] {
-        server.flip_bit(offset);
+    for offset in
+        [get_record_offset(3) + 330, get_record_offset(32) - 70, get_record_offset(139) + 9]
+    {
+        flip_bit(&server.get_period_path(), offset);
         assert!(server.read_log(&records).is_err());
         assert!(repair_from(&server, &records, &[]));
     }
@@ -81,7 +83,7 @@ fn servers_repair_each_other_when_all_are_damaged_in_one_extent_or_one_record() 
         let servers = [(); 3].map(|()| Server::create(&records));
         let liar = Server::create(&create_records(&mut StdRng::seed_from_u64(2), 50));
         for (index, server) in (0..).zip(&servers) {
-            server.flip_bit(get_record_offset(40) + index * offset_step);
+            server.invert_byte(get_record_offset(40) + index * offset_step);
             assert!(server.read_log(&records).is_err());
         }
         assert!(repair_from(&servers[0], &records, &[&liar, &servers[1], &servers[2]]));
@@ -109,7 +111,7 @@ fn a_forged_copy_changes_nothing() {
     let mut forged_records = records.clone();
     forged_records[40].0[7] ^= 1;
     let (server, liar) = (Server::create(&records), Server::create(&forged_records));
-    server.flip_bit(get_record_offset(40));
+    server.invert_byte(get_record_offset(40));
     assert!(server.read_log(&records).is_err());
     let expected = server.read_period_file();
     let forged = liar.store.read_copy(get_extent(1), 140).unwrap().unwrap();
@@ -126,7 +128,7 @@ fn appends_continue_past_damage_and_the_repair_writes_their_nodes() {
     // A record of the extent that the append completes, and the left sibling of a new node.
     for offset in [get_record_offset(98), get_record_offset(32) - 30] {
         let server = Server::create(&records[..100]);
-        server.flip_bit(offset);
+        server.invert_byte(offset);
         server.store.append(PERIOD, LOG.mailbox, 0, &records).unwrap();
         assert!(server.store.get_frontier(PERIOD, LOG.mailbox, 300).is_err());
         assert!(repair_from(&server, &records, &[&peer]));
@@ -138,8 +140,8 @@ fn appends_continue_past_damage_and_the_repair_writes_their_nodes() {
 fn repairs_what_the_head_covers_whatever_the_lengths_of_the_logs() {
     let records = create_log(140);
     let (server, peer) = (Server::create(&records[..50]), Server::create(&records[..45]));
-    server.flip_bit(get_record_offset(34));
-    server.flip_bit(get_record_offset(48));
+    server.invert_byte(get_record_offset(34));
+    server.invert_byte(get_record_offset(48));
     assert!(server.read_log(&records[..50]).is_err());
     assert!([5, 32].iter().all(|&length| !repair_from(&server, &records[..length], &[&peer])));
     assert!(!repair_from(&server, &records[..40], &[&peer]));
@@ -246,7 +248,7 @@ fn a_copy_is_bounded_for_any_arguments() {
 fn a_deleted_period_needs_no_repair() {
     let records = create_log(10);
     let server = Server::create(&records);
-    server.flip_bit(get_record_offset(0));
+    server.invert_byte(get_record_offset(0));
     assert!(server.read_log(&records).is_err());
     server.store.snapshot(PERIOD, b"").unwrap();
     assert_eq!(server.store.list_damaged_extents(), [get_extent(0)]);
@@ -290,9 +292,9 @@ fn opening_reconstructs_owner_tables_from_few_extents() {
         .restart(|directory| overwrite(&directory.join(PERIOD_FILE), 4, swapped.as_flattened()));
     assert!(server.read_period_file() == expected);
     // The extent's second record identifies it.
-    server.flip_bit(get_record_offset(0));
+    server.invert_byte(get_record_offset(0));
     server = server.restart(|directory| flip_bit(&directory.join(PERIOD_FILE), 0));
-    server.flip_bit(get_record_offset(0));
+    server.invert_byte(get_record_offset(0));
     assert!(server.read_period_file() == expected);
 }
 

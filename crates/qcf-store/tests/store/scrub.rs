@@ -56,7 +56,7 @@ fn rewrites_a_damaged_owner_table() {
     let server = Server::create(&[]);
     add_extents(&server.store, PERIOD, 200);
     let expected = server.read_period_file();
-    [4 * 64, 4 * 127 + 3, 4 * 199].into_iter().for_each(|offset| server.flip_bit(offset));
+    [4 * 64, 4 * 127 + 3, 4 * 199].into_iter().for_each(|offset| server.invert_byte(offset));
     finish_pass(&mut Scrubber::load(server.store.clone()).unwrap());
     assert!(server.read_period_file() == expected);
     assert_eq!(server.store.get_damage_counts().repaired, 2);
@@ -67,7 +67,7 @@ fn resumes_after_a_restart_with_the_damage_that_it_had_found() {
     let server = Server::create(&[]);
     add_extents(&server.store, PERIOD, 100);
     add_extents(&server.store, PERIOD + 1, 70 * 64);
-    server.flip_bit(get_record_offset(0));
+    server.invert_byte(get_record_offset(0));
     let mut scrubber = Scrubber::load(server.store.clone()).unwrap();
     for _ in 0..66 {
         let read_size = server.disk.get_counters().read_size;

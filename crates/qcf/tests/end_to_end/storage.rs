@@ -12,7 +12,7 @@ use qcf::{
 };
 use serde_json::Value;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{QcfCommand, TestCluster, wait_until};
 
 const ADDRESS: &str = "ada@example.org";
 
@@ -91,11 +91,41 @@ fn a_flipped_bit_on_every_server_heals_while_they_run_and_when_they_start() {
         for index in 0..4 {
             cluster.wait_for_server(index, ServerState::Active);
             let names = ["repairs_total", "block_log_damage_total"];
-            assert_eq!(names.map(|name| get_count(index, name)).iter().sum::<u64>(), 2, "{prefix}");
+            wait_until(prefix, || {
+                names.map(|name| get_count(index, name)).iter().sum::<u64>() == 2
+            });
         }
         source.send(ADDRESS, prefix);
         assert_eq!(reporter.fetch_notes(), [prefix]);
     }
+}
+
+#[test]
+fn a_server_that_is_marked_as_restored_votes_only_after_a_block_of_the_others() {
+    let cluster = TestCluster::launch(4);
+    let config_file = cluster.get_server(3).unwrap().get_config_file();
+    let mark_restored = || {
+        QcfCommand::new(&["server", "mark-restored"])
+            .with_option("--config", &config_file)
+            .run_json()
+    };
+    mark_restored().expect_error(1, "the server is running");
+    cluster.kill_servers(&[2, 3]);
+    mark_restored().expect_json(0);
+    cluster.start_server(3).unwrap();
+    // It serves stale reads from the moment at which an unmarked server would vote.
+    wait_until("server 3 has noticed the stall", || {
+        let status = fetch_text(cluster.get_topology().servers[3].admin, "/status");
+        let status = serde_json::from_str::<Value>(&status.unwrap_or_default()).unwrap_or_default();
+        status["is_serving"] == true && status["peers_heard"] == 2
+    });
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(cluster.get_status().unwrap().servers[3].state, ServerState::Recovering);
+
+    cluster.start_server(2).unwrap();
+    cluster.wait_for_server(3, ServerState::Active);
+    cluster.kill_servers(&[0]);
+    cluster.create_client("source").send(ADDRESS, "with its vote");
 }
 
 /// Returns the sorted paths of the data files of server `index` whose names start with `prefix`.

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use futures::StreamExt;
-use qcf_ceremony::{PendingHandover, RosterKeys};
+use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
 use qcf_consensus::{Channel, Inbound, PeerKey, Tuning};
 use qcf_crypto::{
     ed25519::SigningKey,
@@ -152,6 +152,14 @@ impl KeySource for FixedKeys {
         _time_ms: u64,
     ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
         Ok(None)
+    }
+
+    fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>> {
+        Ok(None)
+    }
+
+    fn save_restore_mark(&self, _mark: RestoreMark) -> anyhow::Result<()> {
+        Ok(())
     }
 
     fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {

@@ -2,6 +2,7 @@
 
 mod check;
 mod init;
+mod mark_restored;
 mod run;
 
 use std::path::PathBuf;
@@ -17,6 +18,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Check a server's configuration, keys, file permissions, disk and clock
     Check(ConfigArguments),
+    /// After a restore of the key directory or the whole disk, keep the server from voting twice
+    MarkRestored(ConfigArguments),
     /// Run a server until SIGTERM or SIGINT
     Run(ConfigArguments),
 }
@@ -32,6 +35,7 @@ pub fn run(command: Command) -> CommandResult {
     match command {
         Command::Init(arguments) => init::run(arguments),
         Command::Run(arguments) => run::run(&arguments.config),
+        Command::MarkRestored(arguments) => mark_restored::run(&arguments.config),
         Command::Check(arguments) => check::run(&arguments.config),
     }
 }

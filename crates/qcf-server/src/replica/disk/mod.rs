@@ -1,4 +1,8 @@
-//! The data directory: the mailbox logs with their snapshot, and the blocks since that snapshot.
+//! The data directory: the mailbox logs with their snapshot, the blocks since that snapshot, and
+//! the replay index.
+
+mod index_log;
+mod snapshot;
 
 use std::{
     fs,
@@ -6,21 +10,23 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_consensus::Runtime;
-use qcf_protocol::{
-    Block, Checkpoint, Digest, EpochTransition, Network, Page, PageRequest, codec::encode,
-};
+use qcf_protocol::{Block, Checkpoint, Head, LogId, Network, Page, PageRequest, codec::encode};
 use qcf_store::{BlockLog, ScrubProgress, Store};
 use serde::{Deserialize, Serialize};
 
+use self::{
+    index_log::IndexLog,
+    snapshot::{encode_snapshot, recover_snapshot},
+};
 use super::Tip;
-use crate::ledger::{Ledger, RecordIndex, Summary};
+use crate::ledger::{IndexChecksum, Ledger, RecordIndex, Summary};
 
-/// The first byte of a snapshot's metadata and of each entry of the block log.
-const FORMAT_VERSION: u8 = 1;
+/// The first byte of each entry of the block log.
+const ENTRY_VERSION: u8 = 1;
 /// The subdirectory that keeps a store that cannot be opened, until the server has caught up without
 /// it.
 const QUARANTINE_NAME: &str = "damaged";
@@ -30,6 +36,7 @@ pub struct Disk {
     pub store: Arc<Store>,
     /// The verified summary whose state is being read from `store`. Repairs use its heads.
     pub unrestored_summary: Arc<Mutex<Option<Arc<Summary>>>>,
+    pub index_log: Arc<IndexLog>,
     block_log: Arc<BlockLog>,
     /// Holds the fields that the scrub's task sets.
     status: Arc<Mutex<StorageStatus>>,
@@ -48,6 +55,9 @@ pub struct StorageStatus {
     pub repairs_total: u64,
     /// The damaged entries and headers that the block log had at the start.
     pub block_log_damage_total: u64,
+    /// 1 if the start found the replay index damaged or incomplete, and read it from the logs again.
+    #[serde(default)]
+    pub index_rebuilds_total: u64,
     /// The size of the mailbox logs, and how much of that the scrub's current pass has covered.
     pub log_bytes: u64,
     pub scrub_position_bytes: u64,
@@ -66,6 +76,8 @@ pub struct Recovered {
     pub index: RecordIndex,
     /// The snapshot's state, if damage keeps it from being read. `ledger` is then the genesis.
     pub unrestored_summary: Option<Arc<Summary>>,
+    /// The heads of `ledger` that have not been compared with the stored logs.
+    pub unchecked_heads: Vec<(LogId, Head)>,
     /// What followed the snapshot, among older entries.
     pub entries: Vec<LogEntry>,
 }
@@ -76,31 +88,30 @@ pub enum LogEntry {
     Checkpoint(Box<Checkpoint>),
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Snapshot {
-    network_id: Digest,
-    links: Vec<EpochTransition>,
-    summary: Summary,
-}
-
 impl Disk {
-    /// Opens or creates `directory`, and verifies its logs against its own checkpoint.
+    /// Opens or creates `directory`, and verifies its snapshot against its own checkpoint.
     pub fn open(directory: &Path, network: Network) -> anyhow::Result<(Self, Recovered)> {
         let (path, quarantine) = (directory.join("mailboxes"), directory.join(QUARANTINE_NAME));
         let (store, metadata) = open_or_replace_store(&path, &quarantine)?;
         let (block_log, entries) = BlockLog::open(directory.join("blocks"))?;
-        let mut recovered = recover_snapshot(&store, metadata.as_deref(), network)?;
+        let mut index_log = IndexLog::open(&directory.join("index"))?;
+        let mut recovered = recover_snapshot(&store, &mut index_log, metadata.as_deref(), network)?;
         let (entries, damage_count) =
-            (entries.iter().map(|e| decode_versioned(e)), block_log.get_damage_count());
+            (entries.iter().map(|e| decode_entry(e)), block_log.get_damage_count());
         recovered.entries = match damage_count {
             0 => entries.collect::<Result<_, _>>()?,
             _ => entries.flatten().filter(|entry| entry.is_authentic(&recovered.network)).collect(),
         };
         let summary = recovered.unrestored_summary.as_ref();
-        let status = StorageStatus { block_log_damage_total: damage_count, ..Default::default() };
+        let status = StorageStatus {
+            block_log_damage_total: damage_count,
+            index_rebuilds_total: index_log.is_discarded().into(),
+            ..Default::default()
+        };
         let disk = Self {
             store: Arc::new(store),
             unrestored_summary: Arc::default(),
+            index_log: Arc::new(index_log),
             block_log: Arc::new(block_log),
             status: Arc::new(status.into()),
             quarantine,
@@ -145,7 +156,7 @@ impl Disk {
             LogEntry::Block(block) => block.header.height,
             LogEntry::Checkpoint(checkpoint) => checkpoint.header.height,
         };
-        self.block_log.append(height, &encode(&(FORMAT_VERSION, entry)))
+        self.block_log.append(height, &encode(&(ENTRY_VERSION, entry)))
     }
 
     /// Calls `on_saved` once `block` would survive a power loss.
@@ -168,15 +179,11 @@ impl Disk {
 
     /// Makes the logs durable up to `tip`, then deletes the periods and blocks that it no longer
     /// needs.
-    pub fn save_snapshot(&self, tip: &Tip) -> anyhow::Result<()> {
-        let summary = Summary::new(&tip.checkpoint, &tip.ledger);
-        let snapshot = Snapshot {
-            network_id: *tip.network.get_id(),
-            links: tip.network.list_links(),
-            summary,
-        };
+    pub fn save_snapshot(&self, tip: &Tip, index_checksum: IndexChecksum) -> anyhow::Result<()> {
+        self.index_log.sync()?;
         let first_period = tip.ledger.list_periods().next().unwrap_or(0);
-        self.store.snapshot(first_period, &encode(&(FORMAT_VERSION, snapshot)))?;
+        self.store.snapshot(first_period, &encode_snapshot(tip, index_checksum))?;
+        self.index_log.remove_expired(tip.ledger.time_ms)?;
         self.block_log.prune(tip.ledger.height)?;
         if tip.ledger.height > self.opened_height && self.quarantine.exists() {
             fs::remove_dir_all(&self.quarantine)
@@ -217,7 +224,7 @@ pub fn read_state(
     base: &Ledger,
     summary: &Summary,
 ) -> anyhow::Result<(Ledger, RecordIndex)> {
-    let ledger = summary.restore_ledger(network, store)?;
+    let ledger = summary.read_ledger(network, store, base)?;
     let index = RecordIndex::collect(network, store, base, &ledger)?;
     Ok((ledger, index))
 }
@@ -246,35 +253,6 @@ fn run_task<T: Send + 'static, E: Runtime, F: FnOnce() -> anyhow::Result<T> + Se
     async move { task.await.context("a disk operation was aborted")? }
 }
 
-fn recover_snapshot(
-    store: &Store,
-    metadata: Option<&[u8]>,
-    network: Network,
-) -> anyhow::Result<Recovered> {
-    let mut recovered = Recovered {
-        checkpoint: None,
-        ledger: Ledger::create_genesis(&network),
-        index: RecordIndex::default(),
-        unrestored_summary: None,
-        entries: Vec::new(),
-        network,
-    };
-    let Some(metadata) = metadata else { return Ok(recovered) };
-    let (Snapshot { network_id, links, summary }, network) =
-        (decode_versioned(metadata)?, &mut recovered.network);
-    ensure!(network_id == *network.get_id(), "the data belongs to network {network_id}");
-    links.into_iter().try_for_each(|link| network.add_link(link))?;
-    summary.verify(network)?;
-    match read_state(network, store, &recovered.ledger, &summary) {
-        Err(error) if is_corrupt(&error) => recovered.unrestored_summary = Some(Arc::new(summary)),
-        state => {
-            (recovered.ledger, recovered.index) = state?;
-            recovered.checkpoint = Some(summary.checkpoint);
-        }
-    }
-    Ok(recovered)
-}
-
 /// Replaces a store that cannot be opened, as when a period file is missing, with an empty one that
 /// the server refills from its peers. The old files are kept, in case no peer has the data either.
 fn open_or_replace_store(
@@ -296,14 +274,18 @@ fn open_or_replace_store(
     }
 }
 
-fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> anyhow::Result<T> {
-    match bytes.split_first() {
-        Some((&FORMAT_VERSION, content)) => Ok(borsh::from_slice(content)?),
-        Some((version, _)) => {
-            bail!("data format version {version} is not supported by this release")
-        }
-        None => bail!("a stored entry is empty"),
-    }
+fn decode_entry(bytes: &[u8]) -> anyhow::Result<LogEntry> {
+    Ok(borsh::from_slice(split_version(bytes, ENTRY_VERSION)?.1)?)
+}
+
+/// Returns the first byte, which is a format version up to `max_version`, and the other `bytes`.
+fn split_version(bytes: &[u8], max_version: u8) -> anyhow::Result<(u8, &[u8])> {
+    let (&version, content) = bytes.split_first().context("a stored entry is empty")?;
+    ensure!(
+        (1..=max_version).contains(&version),
+        "data format version {version} is not supported by this release"
+    );
+    Ok((version, content))
 }
 
 #[cfg(test)]

@@ -1,0 +1,94 @@
+//! The replica's part of a snapshot, from which a start gets its state without reading a record.
+
+use std::sync::Arc;
+
+use anyhow::ensure;
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{Digest, EpochTransition, Network, codec::encode};
+use qcf_store::Store;
+
+use super::{IndexLog, Recovered, is_corrupt, read_state, split_version};
+use crate::{
+    ledger::{IndexChecksum, Ledger, RecordIndex, Summary},
+    replica::Tip,
+};
+
+/// The first byte. Version 1 ends before the [`DerivedState`].
+const VERSION: u8 = 2;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Snapshot {
+    network_id: Digest,
+    links: Vec<EpochTransition>,
+    summary: Summary,
+}
+
+/// What follows from the logs, and is slow to read from them.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct DerivedState {
+    peaks: Vec<Digest>,
+    index_checksum: IndexChecksum,
+}
+
+pub fn encode_snapshot(tip: &Tip, index_checksum: IndexChecksum) -> Vec<u8> {
+    let snapshot = Snapshot {
+        network_id: *tip.network.get_id(),
+        links: tip.network.list_links(),
+        summary: Summary::new(&tip.checkpoint, &tip.ledger),
+    };
+    encode(&(VERSION, snapshot, DerivedState { peaks: tip.ledger.list_peaks(), index_checksum }))
+}
+
+/// `metadata` is from [`encode_snapshot`], or `None` in a new store.
+pub fn recover_snapshot(
+    store: &Store,
+    index_log: &mut IndexLog,
+    metadata: Option<&[u8]>,
+    network: Network,
+) -> anyhow::Result<Recovered> {
+    let mut recovered = Recovered {
+        checkpoint: None,
+        ledger: Ledger::create_genesis(&network),
+        index: RecordIndex::default(),
+        unrestored_summary: None,
+        unchecked_heads: Vec::new(),
+        entries: Vec::new(),
+        network,
+    };
+    let Some(metadata) = metadata else {
+        index_log.clear()?;
+        return Ok(recovered);
+    };
+    let (Snapshot { network_id, links, summary }, derived) = decode_snapshot(metadata)?;
+    let network = &mut recovered.network;
+    ensure!(network_id == *network.get_id(), "the data belongs to network {network_id}");
+    links.into_iter().try_for_each(|link| network.add_link(link))?;
+    summary.verify(network)?;
+    let header = &summary.checkpoint.header;
+    let state = if let Some(DerivedState { peaks, index_checksum }) = derived
+        && let Some(index) = index_log.take_index(header.height, header.time_ms, index_checksum)
+    {
+        recovered.unchecked_heads =
+            summary.list_heads(network).map(|(log, head)| (log, *head)).collect();
+        summary.restore_ledger(network, &peaks).map(|ledger| (ledger, index))
+    } else {
+        tracing::info!("building the replay index from the mailbox logs");
+        index_log.clear()?;
+        read_state(network, store, &recovered.ledger, &summary)
+    };
+    match state {
+        Err(error) if is_corrupt(&error) => recovered.unrestored_summary = Some(Arc::new(summary)),
+        state => {
+            (recovered.ledger, recovered.index) = state?;
+            recovered.checkpoint = Some(summary.checkpoint);
+        }
+    }
+    Ok(recovered)
+}
+
+fn decode_snapshot(metadata: &[u8]) -> anyhow::Result<(Snapshot, Option<DerivedState>)> {
+    Ok(match split_version(metadata, VERSION)? {
+        (1, content) => (borsh::from_slice(content)?, None),
+        (_, content) => borsh::from_slice(content).map(|(first, last)| (first, Some(last)))?,
+    })
+}
