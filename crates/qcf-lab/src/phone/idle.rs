@@ -120,8 +120,8 @@ impl Deployment {
         let (mut addresses, mut pairs) = (HashMap::<_, Vec<_>>::new(), Vec::new());
         let mut candidates = (0..).map(crate::generate::recipients::format_user_address);
         while let Some(address) = candidates.next().filter(|_| pairs.len() < mailbox_count) {
-            let mut command = build_qcf_command(&self.qcf, &["address", &address, "--network"]);
-            let output = run_command(command.arg(self.get_network_file()))?;
+            let mut command = build_qcf_command(&self.qcf, &["address", &address]);
+            let output = run_command(command.arg("--network").arg(self.get_network_file()))?;
             let neighbors = addresses.entry(output["mailbox"].as_u64()).or_default();
             neighbors.push(address);
             pairs.extend(<[String; 2]>::try_from(neighbors.clone()));

@@ -9,14 +9,14 @@ use serde_json::json;
 use crate::harness::*;
 
 /// The first is the collector. The last runs only a shard, so it needs no address and exits first.
-const HOST_NAMES: [&str; 3] = ["127.0.0.1", "localhost", "load"];
+const HOST_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "load"];
 
 fn prepare_hosts(lab: &Lab) -> PortRange {
     let ports = PortRange::reserve(Plan::count_ports(4)).unwrap();
     let both = HOST_NAMES[..2].join(",");
     let prepare = format!(
         "prepare --dir prepared --listen 127.0.0.1 --base-port {} --users 2000 \
-        --server-hosts {both},{both} --relay-hosts {both} --load-hosts 127.0.0.1,load",
+        --server-hosts {both},{both} --relay-hosts {both} --load-hosts localhost,load",
         ports.get_base_port()
     );
     expect_exit(&lab.run(&prepare), 0);

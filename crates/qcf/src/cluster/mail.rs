@@ -27,7 +27,12 @@ pub(super) fn configure_server_mail(
     index: usize,
 ) -> Result<MailConfig> {
     let sender = Address::parse(&format!("server-{index}@qcf.example"))?;
-    let mut config = MailConfig::for_sink(sender, parse_endpoint(&topology.sink_smtp)?);
+    let mut config = MailConfig::for_sink(sender, topology.sink_smtp.listen);
+    if let Some((smtp, (host, _))) =
+        config.smtp.as_mut().zip(topology.sink_smtp.advertised.rsplit_once(':'))
+    {
+        smtp.host = host.to_owned();
+    }
     config.dns.name_servers = vec![parse_endpoint(&topology.sink_dns)?];
     config.intake = get_intake(spec, topology, index).map(|endpoint| IntakeConfig {
         listen: endpoint.listen,
