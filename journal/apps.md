@@ -46,6 +46,17 @@ UniFFI polls a future on the caller's thread, which would verify signatures on a
 Each call is therefore a tokio task that is aborted when the foreign future is dropped. UniFFI 0.33's
 Swift template has no cancellation handler, hence `cancel_pending_calls`.
 
+### Exiting after a call
+
+The Python example aborted at exit in 2 to 8 runs of 100. The library's thread woke the event loop and gave up the GIL
+while still inside that callback. The main thread then finalized the interpreter, and CPython ends a thread that asks for
+the GIL by then with `pthread_exit`, which cannot unwind tokio's frames. A listener of a cancelled call had the same race.
+
+| Option | Verdict |
+|---|---|
+| A `shutdown()` call, or an `atexit` hook in a wrapper module | Existing programs would not use it |
+| A call ends only after its wake callback and its listener have returned | Chosen. The app's thread waits for the rest of one callback, or of one poll after a cancellation |
+
 ## Release builds, all interfaces
 
 Medians in ms for a profile of 10 / 100,000 messages, against 4 local servers with the default relay delay, on 32 shared

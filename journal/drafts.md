@@ -25,14 +25,42 @@ Every send, from any interface, is now a `Draft`. The transaction that stores it
 id has no record that may arrive, and moves the text to the outbox entry. The page stores the draft before
 any check, and always redirects to a URL that names it, so the history holds no POST.
 
-A form from before a restart has a dead token. The port is now the same for a profile at each launch, so
+A form from before a restart has a dead token. The port was made the same for a profile at each launch (undone below), so
 the post reaches the new process, which shows the text again and touches nothing. It does not store that
 text: any local program could then plant drafts.
 
+## What that design got wrong
+
+| Steps | Result | Cause |
+|---|---|---|
+| Send during an outage, reload, delete the draft | Delivered when the servers returned | The running call held its own copy, and the profile did not know of the call |
+| Delete an outbox entry, and send its draft again | Delivered twice | The link to the draft was deleted "so that no trace remains", and only the page's memory remembered |
+| Delete everything that the commands list | Drafts and reply drafts stayed; a request's replies outlived it | No command listed drafts, and nothing followed the links between rows |
+| Another user serves one page on the fixed port | His service worker reads the next launch's token | The fixed port, chosen so that old forms get an answer, is a fixed origin |
+
+### Knowing that a draft is being sent
+
+| Option | Verdict |
+|---|---|
+| The page's memory | The command line and a second page would still call it unsent |
+| A stored flag | Stays set after a kill |
+| A lease with heartbeats | Needs a clock and a synced write each second, and is wrong after a suspend |
+| **A row that names a locked, empty file** | Chosen. The kernel ends it at a kill. It costs one more commit in a send |
+
+The lock only informs. Deletion writes a tombstone, and the transaction that stores the record checks for it, so exactly one
+of them wins. The tombstone is the draft's random id, which matches nothing public; it shows only that a note existed.
+
+### A new origin
+
+| Option | Verdict |
+|---|---|
+| A free port on 127.0.0.1 | About 28,000 origins. One page can frame many of them, and a local user can occupy the others |
+| `Clear-Site-Data` | The worker answers before the server can send it |
+| A random name under `.localhost` | Browsers resolve it, but `getent hosts` did not, so scripts would fail or ask the network's resolver. Used for tunnels only |
+| **A random address of 127.0.0.0/8** | Chosen: 24 more bits, and no resolver. It needs Linux, as the program does |
+
 ## Costs
 
-- The profile now holds sent notes until their entries are deleted. In 0.1 it already held the secrets
-  that reopen a request, but only for 31 days. Threads need the notes anyway.
-- Deleting an outbox entry deletes its link to the draft, so that no trace remains. The page therefore
-  also remembers in memory which forms it has sent; its forms do not outlive the process.
-- Text that was never posted is still lost when the user leaves the page.
+- A refused send now leaves its note on the disk, where 0.1 lost it.
+- Saved notes are erased after a month, as the secrets that reopen a request always were. Other notes may be the only copy, and stay.
+- Text that was never posted is still lost when the user leaves the page. Save draft posts it.

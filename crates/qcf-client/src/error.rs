@@ -37,6 +37,10 @@ pub enum InputError {
     Address(#[from] AddressError),
     #[error("this draft was sent already, as the record {record_id}")]
     DraftAlreadySent { record_id: Digest },
+    #[error("another call is sending this draft")]
+    DraftBeingSent,
+    #[error("the draft has been deleted, so this call sent nothing")]
+    DraftDeleted,
     #[error("the profile has no registered address; register one first")]
     NotRegistered,
     #[error("the profile's registration has run out; register the address again")]

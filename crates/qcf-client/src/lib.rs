@@ -32,6 +32,7 @@ mod profile;
 mod read;
 mod records;
 pub mod register;
+mod send;
 #[cfg(test)]
 mod tests;
 
@@ -40,16 +41,17 @@ pub use qcf_net::{core, retry, transport};
 pub use qcf_protocol::{Address, Digest, Network, Receipt, reply::SessionKey};
 
 pub use self::{
-    client::{Client, SendReport},
+    client::Client,
     core::{Core, Freshness, Outcome, Timing},
     error::{Error, InputError},
     profile::{
-        Credential, Draft, DraftStatus, Message, MessageKind, OutboxEntry, Profile, ProfileError,
-        ProfileErrorKind, Recipient, SendStatus, Warning, WarningCause,
+        Credential, Message, MessageKind, Profile, ProfileError, ProfileErrorKind, Warning,
+        WarningCause,
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,
         Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
     records::{CreateRecord, Note},
+    send::{Deletion, Draft, DraftStatus, OutboxEntry, Recipient, SendReport, SendStatus},
 };

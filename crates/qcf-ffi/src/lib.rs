@@ -6,6 +6,7 @@
 mod client;
 mod completeness;
 mod convert;
+mod drafts;
 mod error;
 mod fetch;
 mod message;

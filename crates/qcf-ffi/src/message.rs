@@ -3,7 +3,7 @@
 use crate::{
     client::Client,
     completeness::Completeness,
-    convert::{convert_key, format_address, parse_id},
+    convert::{convert_key, format_address},
     error::Result,
 };
 
@@ -58,11 +58,6 @@ impl Client {
             })
         })
         .await
-    }
-
-    /// Overwrites a message or an outbox entry. A deleted request gets no more replies.
-    pub async fn delete(&self, id: String) -> Result<()> {
-        self.run_offline(move |profile| Ok(profile.delete(&parse_id(&id)?)?)).await
     }
 }
 

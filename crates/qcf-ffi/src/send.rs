@@ -5,6 +5,7 @@ use qcf_client::{Network, Note, Profile, SendStatus};
 use crate::{
     client::Client,
     convert::{convert_key, format_address, parse_address, parse_id},
+    drafts::Draft,
     error::{QcfError, Result},
     receipt::Receipt,
 };
@@ -45,7 +46,7 @@ pub struct OutboxEntry {
     pub address: Option<String>,
     /// Present for a reply.
     pub session_key: Option<Vec<u8>>,
-    /// Absent for an entry that release 0.1 stored.
+    /// Absent a month after the receipt, and for an entry that release 0.1 stored.
     pub note: Option<String>,
 }
 
@@ -72,6 +73,13 @@ impl Client {
     pub async fn reply(&self, request_id: String, note: String) -> Result<SendReport> {
         let (id, note) = (parse_id(&request_id)?, parse_note(note)?);
         let report = self.run(|client| async move { Ok(client.reply(&id, &note).await?) });
+        Ok(SendReport::new(report.await?, &self.get_network()))
+    }
+
+    /// Sends a draft, which need not have been saved.
+    pub async fn send_draft(&self, draft: Draft) -> Result<SendReport> {
+        let draft = draft.try_into()?;
+        let report = self.run(|client| async move { Ok(client.send_draft(&draft).await?) });
         Ok(SendReport::new(report.await?, &self.get_network()))
     }
 

@@ -1,11 +1,18 @@
 //! Runs calls on a tokio runtime, so that the app's thread never verifies, decrypts or waits for a
 //! disk.
 
-use std::sync::LazyLock;
+use std::{
+    convert::Infallible,
+    sync::{LazyLock, mpsc},
+};
 
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::oneshot,
+    task::AbortHandle,
+};
+use tokio_util::sync::CancellationToken;
 
 use crate::error::{QcfError, Result};
 
@@ -24,6 +31,16 @@ static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
 #[derive(Default)]
 pub struct Tasks(Mutex<CancellationToken>);
 
+/// On drop, aborts a call and blocks until the library's threads have left the app's code for it:
+/// its listener, the listener's destructor, and the callback that wakes the app.
+///
+/// The app may exit as soon as its call has ended. CPython then terminates every thread that still
+/// runs Python code, and unwinding such a thread's Rust frames aborts the process.
+struct CallGuard {
+    abort_handle: AbortHandle,
+    end_receiver: mpsc::Receiver<Infallible>,
+}
+
 impl Tasks {
     /// Runs `call` until it ends, the returned future is dropped, or [`Self::cancel_all`].
     pub async fn run<T: Send + 'static>(
@@ -34,8 +51,17 @@ impl Tasks {
             .as_ref()
             .map_err(|error| QcfError::Internal(format!("cannot start the runtime: {error}")))?;
         let token = self.0.lock().clone();
-        let task = AbortOnDropHandle::new(runtime.spawn(token.run_until_cancelled_owned(call)));
-        task.await.map_err(describe_panic)?.unwrap_or(Err(QcfError::Cancelled))
+        let task = runtime.spawn(token.run_until_cancelled_owned(call));
+        let (result_sender, result_receiver) = oneshot::channel();
+        let (end_sender, end_receiver) = mpsc::channel();
+        let _guard = CallGuard { abort_handle: task.abort_handle(), end_receiver };
+        runtime.spawn(async move {
+            // This runs the app's wake callback. It fails if the app has cancelled the call.
+            let _ = result_sender.send(task.await);
+            drop(end_sender);
+        });
+        let result = result_receiver.await.map_err(|_| QcfError::Cancelled)?;
+        result.map_err(describe_panic)?.unwrap_or(Err(QcfError::Cancelled))
     }
 
     /// Like [`Self::run`], but `call` runs to its end even if it is cancelled.
@@ -48,6 +74,16 @@ impl Tasks {
 
     pub fn cancel_all(&self) {
         std::mem::take(&mut *self.0.lock()).cancel();
+    }
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        self.abort_handle.abort();
+        // An app that resumes or cancels from within a callback would wait for its own thread.
+        if Handle::try_current().is_err() {
+            let _ = self.end_receiver.recv();
+        }
     }
 }
 

@@ -1,7 +1,6 @@
 //! The client of one user: a [`Core`] and a [`Profile`].
 
 mod links;
-mod send;
 
 use std::{
     sync::{Arc, OnceLock},
@@ -10,7 +9,6 @@ use std::{
 
 use qcf_protocol::Network;
 
-pub use self::send::SendReport;
 use crate::{Core, Decryptor, Error, Profile};
 
 /// Sends, fetches and replies for one user. Clones share their state.

@@ -1,6 +1,10 @@
 //! Typed, authenticated rows in one SQLite file.
 
-use std::{fs, io, path::Path, time::Duration};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
@@ -50,6 +54,7 @@ pub(crate) trait Entry: BorshSerialize + BorshDeserialize {
 }
 
 pub(super) struct Database {
+    directory: PathBuf,
     connection: Connection,
     cipher: Cipher,
     #[cfg(test)]
@@ -60,6 +65,7 @@ pub(super) struct Database {
 pub(crate) struct Transaction<'a> {
     inner: rusqlite::Transaction<'a>,
     cipher: &'a Cipher,
+    directory: &'a Path,
 }
 
 impl Database {
@@ -80,6 +86,7 @@ impl Database {
             None => Cipher::unlock(header, passphrase)?,
         };
         let mut database = Self {
+            directory: std::path::absolute(directory)?,
             connection,
             cipher,
             #[cfg(test)]
@@ -110,7 +117,7 @@ impl Database {
         if read_header(&inner)? != self.cipher.header {
             return Err(ProfileErrorKind::PassphraseChanged);
         }
-        let transaction = Transaction { inner, cipher: &self.cipher };
+        let transaction = Transaction { inner, cipher: &self.cipher, directory: &self.directory };
         let result = body(&transaction)?;
         transaction.inner.commit()?;
         Ok(result)
@@ -233,6 +240,11 @@ impl Transaction<'_> {
         } else {
             Err(ProfileErrorKind::Damaged(verdict.replace('\n', " ")))
         }
+    }
+
+    /// Returns the absolute path of the profile's directory.
+    pub fn get_directory(&self) -> &Path {
+        self.directory
     }
 
     /// Returns the bytes that new rows can take: the free pages, and what the file can grow by.

@@ -1,15 +1,15 @@
-//! Finding and deleting messages and outbox entries by their ids.
+//! Finding messages, outbox entries and drafts by abbreviated ids.
 
 use qcf_protocol::Digest;
 
-use super::{InboxEntry, OutboxEntry, Profile, ProfileError, outbox::OutcomeSearch};
-use crate::{Error, InputError};
+use super::{InboxEntry, Profile, ProfileError};
+use crate::{Error, InputError, OutboxEntry};
 
 /// The shortest abbreviation of an id, in hexadecimal digits.
 const MIN_ID_PREFIX_LENGTH: usize = 8;
 
 impl Profile {
-    /// Returns the id of the message or outbox entry that starts with `prefix`: 8 or more
+    /// Returns the id of the message, outbox entry or draft that starts with `prefix`: 8 or more
     /// hexadecimal digits. A whole id is returned without a lookup.
     pub fn find_id(&self, prefix: &str) -> Result<Digest, Error> {
         Ok(self.find_ids(&[prefix])?[0])
@@ -32,34 +32,6 @@ impl Profile {
         Ok(ids?)
     }
 
-    /// Overwrites the message or outbox entry `id` with its keys. A request that was sent gets no
-    /// more replies.
-    pub fn delete(&self, id: &Digest) -> Result<(), Error> {
-        self.delete_all(&[*id])
-    }
-
-    /// Like [`Self::delete`] for each of `ids`. If one is unknown, none is deleted.
-    pub fn delete_all(&self, ids: &[Digest]) -> Result<(), Error> {
-        let are_known = self.write(|transaction| {
-            for id in ids {
-                let is_message = transaction.get::<InboxEntry>(id)?.is_some();
-                if !is_message && transaction.get::<OutboxEntry>(id)?.is_none() {
-                    return Ok(false);
-                }
-            }
-            for id in ids {
-                transaction.close_request(id)?;
-                transaction.delete::<OutboxEntry>(id)?;
-                transaction.delete::<OutcomeSearch>(id)?;
-                transaction.delete_sent_draft(id)?;
-            }
-            transaction.delete_messages(ids)?;
-            transaction.delete_warnings(ids)?;
-            Ok(true)
-        })?;
-        if are_known { Ok(()) } else { Err(InputError::UnknownId.into()) }
-    }
-
     /// Decrypts every entry, because the file's index holds only keyed hashes of the ids.
     fn list_sorted_ids(&self) -> Result<Vec<Digest>, ProfileError> {
         let mut ids = self.read(|transaction| {
@@ -67,7 +39,7 @@ impl Profile {
                 transaction.scan_table(|entry: InboxEntry| entry.message.id, || Ok(()))?;
             let outbox_ids =
                 transaction.scan_table(|entry: OutboxEntry| entry.get_id(), || Ok(()))?;
-            Ok([inbox_ids, outbox_ids].concat())
+            Ok([inbox_ids, outbox_ids, transaction.list_draft_ids()?].concat())
         })?;
         ids.sort_unstable();
         // A request to the profile's own address is in both tables.

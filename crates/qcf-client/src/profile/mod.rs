@@ -7,7 +7,6 @@
 mod cipher;
 mod credential;
 mod database;
-mod drafts;
 mod error;
 mod ids;
 mod inbox;
@@ -30,10 +29,8 @@ use rusqlite::TransactionBehavior;
 use self::database::Database;
 pub use self::{
     credential::Credential,
-    drafts::{Draft, DraftStatus, Recipient},
     error::{ProfileError, ProfileErrorKind},
     inbox::{Message, MessageKind},
-    outbox::{OutboxEntry, SendStatus},
     warning::{Warning, WarningCause},
 };
 pub(crate) use self::{

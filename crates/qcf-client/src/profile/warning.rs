@@ -98,7 +98,7 @@ impl Transaction<'_> {
     }
 
     /// Deletes the warnings that name one of `request_ids`.
-    pub(super) fn delete_warnings(&self, request_ids: &[Digest]) -> StorageResult<()> {
+    pub(crate) fn delete_warnings(&self, request_ids: &[Digest]) -> StorageResult<()> {
         for warning in self.list::<Warning>()? {
             if matches!(warning.mailbox, Mailbox::Reply(id) if request_ids.contains(&id)) {
                 self.delete::<Warning>(&warning.get_id())?;

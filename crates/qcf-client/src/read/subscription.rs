@@ -283,7 +283,8 @@ impl Transaction<'_> {
             self.erase_keys_before(*schedule.get_retained_periods(time_ms).start())?;
         }
         let requests = self.list_finished_requests()?;
-        requests.iter().try_for_each(|request| self.close_request(&request.id))
+        requests.iter().try_for_each(|request| self.close_request(&request.id))?;
+        self.get_agreed_time()?.map_or(Ok(()), |time| self.erase_expired_notes(time.time_ms))
     }
 
     /// Moves every mailbox past the periods that the servers have deleted by `time_ms`, and stores

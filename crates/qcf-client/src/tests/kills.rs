@@ -218,7 +218,7 @@ impl Scenario {
     /// Ada's process may be killed before it stores the receipt.
     async fn send_request(&mut self, reader: &Reader) {
         let (client, note) = (reader.user.reopen(), create_note("request"));
-        client.get_profile().kill_after_writes(self.rng.random_range(1..4));
+        client.get_profile().kill_after_writes(self.rng.random_range(2..5));
         let result = match self.rng.random_bool(0.3) {
             true => client.send_named(&get_bob(), &note).await,
             false => client.send(&get_bob(), &note).await,

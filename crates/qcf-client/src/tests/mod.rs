@@ -4,6 +4,7 @@
 //! machine.
 
 mod completeness;
+mod deletion;
 mod fetch;
 mod inbox;
 mod kills;

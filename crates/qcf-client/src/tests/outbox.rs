@@ -12,7 +12,7 @@ use super::{
 use crate::{Draft, DraftStatus, Error, InputError, Outcome, Recipient, SendReport, SendStatus};
 
 /// Sends a request, and gives every server `behavior` just before the fresh checkpoint arrives.
-async fn send_into(simulation: &Simulation, user: &User, behavior: Behavior) -> SendReport {
+pub async fn send_into(simulation: &Simulation, user: &User, behavior: Behavior) -> SendReport {
     let change_behavior = async {
         sleep(COMMIT_TIME - ROUND_TRIP).await;
         simulation.set_all(behavior);
@@ -122,7 +122,7 @@ async fn draft_of_a_record_that_is_refused_later_can_be_sent_again_once() {
     assert_eq!(profile.get_draft_status(&draft.id).unwrap(), Some(DraftStatus::Sent { record_id }));
     profile.delete(&record_id).unwrap();
     assert_eq!(profile.get_sent_draft(&record_id).unwrap(), None);
-    assert_eq!(profile.get_draft_status(&draft.id).unwrap(), None);
+    assert_eq!(profile.get_draft_status(&draft.id).unwrap(), Some(DraftStatus::Deleted));
 }
 
 #[tokio::test(start_paused = true)]
@@ -134,13 +134,10 @@ async fn two_processes_that_send_one_draft_deliver_it_once() {
     user.get_profile().save_draft(&draft).unwrap();
     let other_process = user.reopen();
     let results = tokio::join!(user.send_draft(&draft), other_process.send_draft(&draft));
-    let ((Ok(report), Err(error)) | (Err(error), Ok(report))) = results else {
+    let ((Ok(_), Err(error)) | (Err(error), Ok(_))) = results else {
         panic!("expected one send and one error");
     };
-    assert!(matches!(
-        error,
-        Error::Input(InputError::DraftAlreadySent { record_id }) if Some(record_id) == report.id
-    ));
+    assert!(matches!(error, Error::Input(InputError::DraftBeingSent)), "{error}");
     assert_eq!(simulation.get_records(simulation.get_log(&get_ada())).len(), 1);
     assert_eq!(user.get_profile().list_drafts().unwrap(), []);
 }

@@ -6,6 +6,8 @@
 import asyncio
 import os
 import socket
+import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
@@ -178,6 +180,42 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             while await loop.sock_recv(connection, 1024):
                 pass
         self.assertEqual(await source.list_outbox(), [])
+        (draft,) = await source.list_drafts()
+        self.assertEqual((draft.note, draft.is_sending), ("Never sent", False))
+
+        send = asyncio.create_task(source.send_draft(draft))
+        async with asyncio.timeout(TIMEOUT_S):
+            while not (await source.list_drafts())[0].is_sending:
+                pass
+        self.assertEqual((await source.delete(draft.id)).cancelled_ids, [draft.id])
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "has been deleted"):
+            await send
+        self.assertEqual(await source.list_drafts(), [])
+
+    async def test_draft_is_delivered_once_even_after_its_deletion(self) -> None:
+        source = await self.open_client("source")
+        recipient = qcf.Recipient.ADDRESS("nobody@news.example", False)
+        draft = qcf.create_draft(recipient, "Once")
+        await source.save_draft(draft)
+        self.assertEqual(await source.list_drafts(), [draft])
+        record_id = (await source.send_draft(draft)).id
+        assert record_id is not None
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, record_id):
+            await source.delete(draft.id)
+        deletion = await source.delete(record_id)
+        self.assertEqual(deletion.not_withdrawn_ids, [record_id])
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "has been deleted"):
+            await source.send_draft(draft)
+
+    def test_interpreter_exits_cleanly_after_a_finished_or_cancelled_call(self) -> None:
+        script = Path(__file__).with_name("exit_after_call.py")
+        for last_call in ["finished", "cancelled"]:
+            with self.subTest(last_call):
+                command = [sys.executable, str(script), str(self.directory), last_call]
+                result = subprocess.run(
+                    command, capture_output=True, check=False, timeout=TIMEOUT_S
+                )
+                self.assertEqual((result.returncode, result.stderr), (0, b""))
 
     async def test_profile_keeps_its_proxy_until_it_is_removed(self) -> None:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))

@@ -1,109 +1,93 @@
 //! Takes a posted draft through its checks to the outbox. It is in the profile before anything else
 //! can fail, and is delivered once however often its form is posted.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_client::{Address, Digest, Draft, DraftStatus, Error, InputError, Outcome, Recipient};
 
 use super::{App, form::TRUNCATION_WARNING, layout::PageError};
 
-/// What this process knows of each draft that was posted to it, by the draft's id.
-#[derive(Default)]
-pub struct Drafts(Mutex<HashMap<Digest, PostState>>);
+/// A post waits this long for its send to end. After that, the browser gets a page of its progress.
+const RESPONSE_DELAY: Duration = Duration::from_secs(1);
 
+/// What this process knows of the drafts that were posted to it.
 #[derive(Default)]
-struct PostState {
-    /// Serializes the posts of one form, as of a double click. Holds the id of the record that they
-    /// created, which the profile forgets when that outbox entry is deleted.
-    record_id: Arc<tokio::sync::Mutex<Option<Digest>>>,
-    problem: Option<Problem>,
+pub struct Drafts {
+    /// Held from saving a draft until its send has started, so that the second post of a double
+    /// click finds it being sent.
+    post_lock: tokio::sync::Mutex<()>,
+    feedback_by_id: Mutex<HashMap<Digest, Feedback>>,
 }
 
 /// Why the latest post of a draft sent nothing.
 #[derive(Clone, PartialEq, Eq)]
-pub enum Problem {
+pub enum Feedback {
+    DraftSaved,
     EmptyNote,
-    Other(String),
+    Problem(String),
 }
 
 pub struct Post {
     pub draft: Draft,
     pub is_truncated: bool,
+    pub is_save_only: bool,
     pub allows_empty_note: bool,
 }
 
 impl Drafts {
-    pub fn get_problem(&self, draft_id: &Digest) -> Option<Problem> {
-        self.0.lock().get(draft_id)?.problem.clone()
+    pub fn get_feedback(&self, draft_id: &Digest) -> Option<Feedback> {
+        self.feedback_by_id.lock().get(draft_id).cloned()
     }
 
-    fn set_problem(&self, draft_id: Digest, problem: Option<Problem>) {
-        self.0.lock().entry(draft_id).or_default().problem = problem;
+    pub fn set_feedback(&self, draft_id: Digest, feedback: Option<Feedback>) {
+        match feedback {
+            Some(feedback) => self.feedback_by_id.lock().insert(draft_id, feedback),
+            None => self.feedback_by_id.lock().remove(&draft_id),
+        };
     }
 }
 
 impl App {
-    /// Returns where the text of `post` is now. An error means that the profile could not store it.
-    pub(super) async fn submit_draft(&self, mut post: Post) -> Result<DraftStatus, PageError> {
-        let lock = self.drafts.0.lock().entry(post.draft.id).or_default().record_id.clone();
-        let mut created_record_id = lock.lock().await;
-        let problem = check_post(&mut post);
-        let draft = post.draft;
-        let status = match *created_record_id {
-            Some(record_id) if self.load_sent_draft(record_id).await?.is_none() => {
-                DraftStatus::Sent { record_id }
-            }
-            _ => self.save_draft(draft.clone()).await?,
-        };
-        if let DraftStatus::Sent { record_id } = status {
-            return self.handle_repeated_post(draft, record_id).await;
-        }
-        let result = match problem {
-            Some(problem) => Err(problem),
-            None => self.send_draft(&draft).await,
-        };
-        self.drafts.set_problem(draft.id, result.clone().err());
-        *created_record_id = result.clone().ok();
-        Ok(result.map_or(status, |record_id| DraftStatus::Sent { record_id }))
-    }
-
-    /// Keeps the text as a new draft if it differs from what the record `record_id` holds.
-    async fn handle_repeated_post(
-        &self,
-        draft: Draft,
-        record_id: Digest,
-    ) -> Result<DraftStatus, PageError> {
-        if self.load_sent_draft(record_id).await?.as_ref() == Some(&draft) {
-            return Ok(DraftStatus::Sent { record_id });
-        }
-        let draft = Draft { id: Draft::generate_id(), ..draft };
-        let text = "This form had been sent before, so nothing was sent now. Look under Sent. To send the text below as one more message, press Send.";
-        self.drafts.set_problem(draft.id, Some(Problem::Other(text.to_owned())));
-        self.save_draft(draft).await
-    }
-
-    /// Returns the id of a record that has arrived or still may.
-    async fn send_draft(&self, draft: &Draft) -> Result<Digest, Problem> {
-        let text = match self.client.send_draft(draft).await {
-            Ok(report) => match (report.outcome, report.id) {
-                (Outcome::Refused(cause), _) => {
-                    format!("Refused: {cause}. Nothing will arrive, so it is safe to send again.")
+    /// Returns the id of the draft that holds the text of `post` now. An error means that the
+    /// profile could not store it.
+    pub(super) async fn submit_draft(self: Arc<Self>, mut post: Post) -> Result<Digest, PageError> {
+        let _post_guard = self.drafts.post_lock.lock().await;
+        let feedback = check_post(&mut post);
+        let (id, draft) = (post.draft.id, post.draft);
+        let earlier_draft = match self.save_draft(draft.clone()).await? {
+            DraftStatus::Unsent(_) => {
+                self.drafts.set_feedback(id, feedback.clone());
+                if feedback.is_none() {
+                    self.start_send(draft).await?;
                 }
-                (_, Some(record_id)) => return Ok(record_id),
-                (_, None) => "Nothing was sent.".to_owned(),
-            },
-            Err(Error::Input(InputError::DraftAlreadySent { record_id })) => return Ok(record_id),
-            Err(Error::Input(InputError::UnknownId)) => {
-                "Nothing was sent: the message that this answers has been deleted.".to_owned()
+                return Ok(id);
             }
-            Err(error) => format!("Nothing was sent: {error}."),
+            DraftStatus::Sending(earlier_draft) => Some(earlier_draft),
+            DraftStatus::Sent { record_id } => self.load_sent_draft(record_id).await?,
+            DraftStatus::Deleted => None,
         };
-        Err(Problem::Other(text))
+        if earlier_draft.as_ref() == Some(&draft) {
+            return Ok(id);
+        }
+        let text = match earlier_draft {
+            Some(_) => {
+                "This form had been sent before, so nothing was sent now. Look under Sent. To send the text below as one more message, press Send."
+            }
+            None => {
+                "This form had been sent before or deleted, so nothing was sent now. The text below is a new draft: send it or delete it."
+            }
+        };
+        let id = Draft::generate_id();
+        self.drafts.set_feedback(id, Some(Feedback::Problem(text.to_owned())));
+        self.save_draft(Draft { id, ..draft }).await.map(|_| id)
     }
 
-    async fn save_draft(&self, draft: Draft) -> Result<DraftStatus, PageError> {
-        self.use_profile(move |profile| Ok(profile.save_draft(&draft)?)).await
+    pub(super) async fn load_draft_status(
+        &self,
+        draft_id: Digest,
+    ) -> Result<Option<DraftStatus>, PageError> {
+        self.use_profile(move |profile| Ok(profile.get_draft_status(&draft_id)?)).await
     }
 
     pub(super) async fn load_sent_draft(
@@ -112,26 +96,64 @@ impl App {
     ) -> Result<Option<Draft>, PageError> {
         self.use_profile(move |profile| Ok(profile.get_sent_draft(&record_id)?)).await
     }
+
+    /// Returns once the send has ended, or the profile shows that it has started.
+    async fn start_send(self: &Arc<Self>, draft: Draft) -> Result<(), PageError> {
+        let (app, id) = (self.clone(), draft.id);
+        let mut task = tokio::spawn(async move {
+            app.drafts.set_feedback(id, app.send_draft(&draft).await.err().map(Feedback::Problem));
+        });
+        while tokio::time::timeout(RESPONSE_DELAY, &mut task).await.is_err()
+            && matches!(self.load_draft_status(id).await?, Some(DraftStatus::Unsent(_)))
+        {}
+        Ok(())
+    }
+
+    /// Fails with the reason if `draft` stays unsent.
+    async fn send_draft(&self, draft: &Draft) -> Result<(), String> {
+        match self.client.send_draft(draft).await.map(|report| report.outcome) {
+            Ok(Outcome::Refused(cause)) => {
+                Err(format!("Refused: {cause}. Nothing will arrive, so it is safe to send again."))
+            }
+            Ok(_)
+            | Err(Error::Input(
+                InputError::DraftAlreadySent { .. }
+                | InputError::DraftBeingSent
+                | InputError::DraftDeleted,
+            )) => Ok(()),
+            Err(Error::Input(InputError::UnknownId)) => {
+                Err("Nothing was sent: the message that this answers has been deleted.".to_owned())
+            }
+            Err(error) => Err(format!("Nothing was sent: {error}.")),
+        }
+    }
+
+    async fn save_draft(&self, draft: Draft) -> Result<DraftStatus, PageError> {
+        self.use_profile(move |profile| Ok(profile.save_draft(&draft)?)).await
+    }
 }
 
 /// Puts the address into its canonical form, and returns what the writer must see before a send.
-fn check_post(post: &mut Post) -> Option<Problem> {
+fn check_post(post: &mut Post) -> Option<Feedback> {
     if post.is_truncated {
-        return Some(Problem::Other(format!("Nothing was sent. {TRUNCATION_WARNING}")));
+        return Some(Feedback::Problem(format!("Nothing was sent. {TRUNCATION_WARNING}")));
+    }
+    if post.is_save_only {
+        return Some(Feedback::DraftSaved);
     }
     if let Recipient::Address { address, .. } = &mut post.draft.recipient {
         let canonical = match Address::parse(address) {
             Ok(canonical) => canonical.as_str().to_owned(),
             Err(error) => {
-                return Some(Problem::Other(format!("The address is not valid: {error}.")));
+                return Some(Feedback::Problem(format!("The address is not valid: {error}.")));
             }
         };
         let is_canonical = address.trim() == canonical;
         *address = canonical;
         if !is_canonical {
             let text = "Nothing was sent yet. The address below is now in the form that the network uses; check it and send again.";
-            return Some(Problem::Other(text.to_owned()));
+            return Some(Feedback::Problem(text.to_owned()));
         }
     }
-    (post.draft.note.trim().is_empty() && !post.allows_empty_note).then_some(Problem::EmptyNote)
+    (post.draft.note.trim().is_empty() && !post.allows_empty_note).then_some(Feedback::EmptyNote)
 }

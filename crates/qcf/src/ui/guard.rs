@@ -1,9 +1,9 @@
 //! Admits only requests from the user's own browser tab, and restricts what a response may do.
 //!
 //! The token is in the path and not in a cookie, because a browser sends a cookie to every port of
-//! 127.0.0.1, including those of other users' programs.
+//! a host, including those of other users' programs.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use axum::{
     extract::{FromRequest, Request, State},
@@ -32,7 +32,9 @@ const RESPONSE_HEADERS: [(&str, &str); 7] = [
 ];
 
 pub struct Guard {
-    port: u16,
+    address: SocketAddr,
+    /// A random name under `.localhost`, which browsers resolve to loopback themselves.
+    tunnel_host_name: String,
     token: String,
 }
 
@@ -43,12 +45,20 @@ enum Violation {
 }
 
 impl Guard {
-    pub fn new(port: u16) -> Self {
-        Self { port, token: generate_token() }
+    pub fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            tunnel_host_name: format!("{}.localhost", generate_token()),
+            token: generate_token(),
+        }
     }
 
     pub fn get_launch_url(&self) -> String {
-        format!("http://127.0.0.1:{}/{}/", self.port, self.token)
+        format!("http://{}/{}/", self.address, self.token)
+    }
+
+    pub fn get_tunnel_url(&self) -> String {
+        format!("http://{}:{}/{}/", self.tunnel_host_name, self.address.port(), self.token)
     }
 
     /// Returns why `request` is refused.
@@ -78,7 +88,9 @@ impl Guard {
 
     fn is_own_host(&self, host: &str) -> bool {
         let (name, port) = host.split_once(':').unwrap_or((host, "80"));
-        matches!(name, "127.0.0.1" | "localhost") && port == self.port.to_string()
+        let own_names =
+            [&self.address.ip().to_string(), &self.tunnel_host_name, "127.0.0.1", "localhost"];
+        own_names.contains(&name) && port == self.address.port().to_string()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use axum::{
-    http::StatusCode,
+    http::{StatusCode, header::REFRESH},
     response::{Html, IntoResponse, Response},
 };
 use maud::{DOCTYPE, Markup, html};
@@ -140,6 +140,12 @@ impl IntoResponse for PageError {
         (self.status, render_frame(None, None, render_banner(Tone::Caution, &self.text)))
             .into_response()
     }
+}
+
+/// Makes the browser load the page again after `interval_s`.
+pub fn add_refresh_header(mut response: Response, interval_s: u64) -> Response {
+    response.headers_mut().insert(REFRESH, interval_s.into());
+    response
 }
 
 pub fn render_badge(tone: Tone, text: &str) -> Markup {

@@ -12,23 +12,21 @@ mod pages;
 mod polling;
 mod registration;
 
-use std::{io, net::Ipv4Addr, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 
+use anyhow::Context;
 use axum::{Router, middleware};
+use futures::future::try_join_all;
 use qcf_client::{Client, Error, Profile};
-use qcf_crypto::hash::hash_parts;
 use tokio::net::TcpListener;
 
 use self::{
     drafts::Drafts, guard::Guard, layout::PageError, polling::Polling, registration::Registration,
 };
 
-/// The ports that a profile gets by default. Linux gives none of them to outgoing connections.
-const PROFILE_PORTS: Range<u16> = 61_000..65_000;
-
-/// A bound listener whose URL is known, and which does not serve yet.
+/// Bound listeners whose URL is known, and which do not serve yet.
 pub struct Ui {
-    listener: TcpListener,
+    listeners: Vec<TcpListener>,
     guard: Guard,
 }
 
@@ -41,23 +39,29 @@ struct App {
 }
 
 impl Ui {
-    /// Binds to `port` on 127.0.0.1; 0 selects a free one.
-    pub async fn bind(port: u16) -> io::Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
-        let guard = Guard::new(listener.local_addr()?.port());
-        Ok(Self { listener, guard })
+    /// Binds to a random address of 127.0.0.0/8, so that no earlier page has had this origin: a
+    /// service worker that another local user installed there would read the token. A random port
+    /// alone is too little, since one page can install workers on thousands of them.
+    ///
+    /// With a `fixed_port`, also binds to it on 127.0.0.1, where tunnels connect.
+    pub async fn bind(fixed_port: Option<u16>) -> anyhow::Result<Self> {
+        let bind_listener = async |address: Ipv4Addr, port: u16| {
+            let listener = TcpListener::bind((address, port)).await;
+            listener.with_context(|| format!("cannot listen on {address}:{port}"))
+        };
+        let random_address = Ipv4Addr::from_bits(rand::random_range(0x7f01_0000..0x7fff_ffff));
+        let listener = bind_listener(random_address, fixed_port.unwrap_or(0)).await?;
+        let address = listener.local_addr()?;
+        let mut listeners = vec![listener];
+        if fixed_port.is_some() {
+            listeners.push(bind_listener(Ipv4Addr::LOCALHOST, address.port()).await?);
+        }
+        Ok(Self { listeners, guard: Guard::new(address) })
     }
 
-    /// Binds to the same port at each launch for `profile_directory`, so that a form that was left
-    /// open still gets a response. Binds to a free port if that one is in use.
-    pub async fn bind_for_profile(profile_directory: &Path) -> io::Result<Self> {
-        let digest =
-            hash_parts(&[profile_directory.canonicalize()?.as_os_str().as_encoded_bytes()]);
-        let offset = u16::from_le_bytes([digest.0[0], digest.0[1]]) % PROFILE_PORTS.len() as u16;
-        match Self::bind(PROFILE_PORTS.start + offset).await {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => Self::bind(0).await,
-            result => result,
-        }
+    /// Returns a URL with a new origin that browsers resolve to 127.0.0.1, if the port is fixed.
+    pub fn get_tunnel_url(&self) -> Option<String> {
+        (self.listeners.len() > 1).then(|| self.guard.get_tunnel_url())
     }
 
     /// Returns the URL with the token, which gives full access to the profile.
@@ -80,8 +84,9 @@ impl Ui {
             .fallback(async || PageError::not_found("There is no such page."))
             .with_state(app.clone())
             .layer(middleware::from_fn_with_state(Arc::new(self.guard), guard::check_request));
+        let serve_listener = |listener| axum::serve(listener, router.clone()).into_future();
         tokio::select! {
-            result = axum::serve(self.listener, router) => result,
+            result = try_join_all(self.listeners.into_iter().map(serve_listener)) => result.map(drop),
             never = app.polling.run(&app.client) => match never {},
         }
     }

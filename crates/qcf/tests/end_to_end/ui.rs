@@ -6,7 +6,8 @@ use std::{
     process::{Child, Stdio},
 };
 
-use qcf::cluster::ServerState;
+use qcf::cluster::{PortRange, ServerState};
+use serde_json::json;
 
 use crate::harness::{TestClient, TestCluster, wait_until};
 
@@ -31,7 +32,11 @@ impl TestUi {
     }
 
     pub fn launch_with_interval(client: &TestClient, interval_s: u32) -> Self {
-        let mut command = client.build_command(&["ui", "--interval-s", &interval_s.to_string()]).0;
+        Self::launch_with_options(client, &["--interval-s", &interval_s.to_string()])
+    }
+
+    fn launch_with_options(client: &TestClient, options: &[&str]) -> Self {
+        let mut command = client.build_command(&[&["ui"], options].concat()).0;
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
@@ -69,12 +74,31 @@ impl TestUi {
         self.send_raw("POST", &format!("/{}/{page}", self.token), &headers, form)
     }
 
-    /// Posts `form` to the Write page, and returns the page to which that redirects.
+    /// Follows the redirects of `response`.
+    fn follow_redirects(&self, mut response: Response) -> (String, Response) {
+        let mut location = String::new();
+        while response.status == 303 {
+            location = response.find_between("location: ", "\r").to_owned();
+            response = self.get(&location);
+        }
+        (location, response)
+    }
+
+    /// Posts `form` to the Write page, and returns the first page that does not refresh itself.
     #[track_caller]
     fn submit_draft(&self, form: &str) -> Response {
         let response = self.post("write", form);
         response.expect(303, "location: ");
-        self.get(response.find_between("location: ", "\r"))
+        let (mut location, mut page) = self.follow_redirects(response);
+        wait_until("the page stops refreshing", || {
+            let (next_location, next_page) = self.follow_redirects(self.get(&location));
+            page = next_page;
+            if !next_location.is_empty() {
+                location = next_location;
+            }
+            !page.text.contains("\r\nrefresh: ")
+        });
+        page
     }
 }
 
@@ -107,7 +131,7 @@ fn requests_without_the_token_or_from_elsewhere_are_refused() {
     let cluster = TestCluster::launch(4);
     let ui = TestUi::launch(&cluster.create_client("reporter"));
     let (path, host) = (format!("/{}/sent", ui.token), format!("Host: {}", ui.host));
-    let port = ui.host.strip_prefix("127.0.0.1:").unwrap();
+    let port = ui.host.split_once(':').unwrap().1;
     ui.get("").expect(200, "content-security-policy: default-src 'none';");
     ui.send_raw("GET", &path, &format!("Host: localhost:{port}"), "").expect(200, "no-store");
 
@@ -167,7 +191,7 @@ fn form_is_sent_once_and_the_label_follows_the_network() {
     let form = format!("draft_id={}&address={REPORTER}&note=first%0D%0Asecond", "1".repeat(64));
     std::thread::scope(|scope| {
         for _ in 0..3 {
-            scope.spawn(|| ui.post("write", &form).expect(303, "location: record?id="));
+            scope.spawn(|| ui.submit_draft(&form).expect(200, ">Saved<"));
         }
     });
     let outbox = reporter.run(&["outbox"]).expect_json(0);
@@ -216,16 +240,21 @@ fn refused_form_is_delivered_once_however_often_it_is_posted_again() {
 }
 
 #[test]
-fn form_from_before_a_restart_returns_its_text_and_changes_nothing() {
+fn form_from_before_a_restart_on_a_fixed_port_returns_its_text_and_changes_nothing() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
-    let old_ui = TestUi::launch(&source);
+    let ports = PortRange::reserve(1).unwrap();
+    let port = ports.get_base_port().to_string();
+    let old_ui = TestUi::launch_with_options(&source, &["--port", &port]);
     let (old_host, old_token) = (old_ui.host.clone(), old_ui.token.clone());
-    old_ui.submit_draft("address=nobody&note=saved+draft");
+    old_ui
+        .submit_draft(&format!("address={REPORTER}&note=saved+draft&is_save_only=true"))
+        .expect(200, "The draft is kept");
     drop(old_ui);
 
-    let mut ui = TestUi::launch(&source);
-    assert_eq!(ui.host, old_host);
+    let mut ui = TestUi::launch_with_options(&source, &["--port", &port]);
+    assert_ne!(ui.host, old_host);
+    ui.host = format!("127.0.0.1:{port}");
     let token = std::mem::replace(&mut ui.token, old_token);
     let response = ui.post("write", &format!("address={REPORTER}&note=<b>typed"));
     response.expect(403, "&lt;b&gt;typed</textarea>");
@@ -236,6 +265,38 @@ fn form_from_before_a_restart_returns_its_text_and_changes_nothing() {
     ui.get("sent").expect(200, "Nothing has been sent");
     let page = ui.get(ui.get("write").find_between("location: ", "\r"));
     assert!(page.text.contains("saved draft") && !page.text.contains("typed"));
+}
+
+#[test]
+fn send_during_an_outage_is_shown_everywhere_and_cancelled_by_its_deletion() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(REPORTER);
+    let (ui, killed_ui) = (TestUi::launch(&source), TestUi::launch(&source));
+    cluster.kill_servers(&[0, 1]);
+    let ids = ["1", "2", "3"].map(|digit| digit.repeat(64));
+    for (id, ui) in ids.iter().zip([&ui, &ui, &killed_ui]) {
+        let form = format!("draft_id={id}&address={REPORTER}&note=note+{}", &id[..1]);
+        ui.follow_redirects(ui.post("write", &form)).1.expect(200, ">Sending<");
+    }
+    ui.get("sent").expect(200, "Being sent");
+    assert!(!ui.follow_redirects(ui.get("write")).1.text.contains("were not sent"));
+    drop(killed_ui);
+    let drafts = source.run(&["outbox"]).expect_json(0)["drafts"].take();
+    assert_eq!([0, 1, 2].map(|index| drafts[index]["is_sending"] == true), [true, true, false]);
+
+    let response = ui.post(&format!("delete-draft?id={}", ids[0]), "");
+    ui.follow_redirects(response).1.expect(200, "The send is cancelled");
+    assert_eq!(source.run(&["delete", &ids[1][..8]]).expect_json(0)["cancelled"], json!([ids[1]]));
+    cluster.start_all();
+    let sent = source.run(&["send", "--draft", &ids[2][..8]]).expect_json(0);
+    let response = ui.post(&format!("delete-draft?id={}", ids[2]), "");
+    ui.follow_redirects(response).1.expect(200, "too late to cancel");
+    source.run(&["delete", &ids[2][..8]]).expect_error(2, "too late to cancel");
+    assert_eq!(reporter.fetch_notes(), ["note 3"]);
+
+    source.run(&["delete", sent["id"].as_str().unwrap()]).expect_json(0);
+    assert_eq!(source.run(&["outbox"]).expect_json(0), json!({ "entries": [], "drafts": [] }));
 }
 
 #[test]
@@ -262,5 +323,20 @@ fn reporter_and_source_converse_in_chromium() {
             .arg(env!("CARGO_BIN_EXE_qcf"))
             .arg(cluster.get_path(""))
             .args(uis.iter().map(|ui| format!("http://{}/{}/", ui.host, ui.token))),
+    );
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn service_worker_of_an_earlier_origin_does_not_control_the_next_launch_in_chromium() {
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[0, 1]);
+    let (client, ports) = (cluster.create_client("source"), PortRange::reserve(1).unwrap());
+    crate::harness::run_program(
+        std::process::Command::new("python3")
+            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser/relaunch.py"))
+            .args([env!("CARGO_BIN_EXE_qcf"), &ports.get_base_port().to_string()])
+            .env("QCF_NETWORK", &client.network_file)
+            .env("QCF_PROFILE", &client.profile),
     );
 }

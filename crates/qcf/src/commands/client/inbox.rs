@@ -1,9 +1,8 @@
-//! `qcf inbox` and `qcf delete`.
+//! `qcf inbox`.
 
 use clap::Args;
 use qcf_client::{Message, Profile, ProfileError};
 use serde::Serialize;
-use serde_json::json;
 
 use super::{
     completeness::CompletenessJson,
@@ -20,16 +19,6 @@ pub struct ListArguments {
     /// List only the newest N messages
     #[arg(long, value_name = "N")]
     last: Option<u32>,
-    #[command(flatten)]
-    profile: ProfileArguments,
-}
-
-#[derive(Args)]
-pub struct DeleteArguments {
-    /// The id of a message or outbox entry, or its first 8 digits or more. A deleted request gets
-    /// no more replies
-    #[arg(required = true, value_name = "ID")]
-    ids: Vec<String>,
     #[command(flatten)]
     profile: ProfileArguments,
 }
@@ -59,16 +48,6 @@ pub fn run_list(arguments: ListArguments, format: Format) -> CommandResult {
     completeness.warnings.iter().for_each(print_warning);
     let (messages, text) = render_messages(&messages, format);
     Ok(Report::new(InboxJson { completeness, messages }, text + &summary))
-}
-
-pub fn run_delete(arguments: DeleteArguments) -> CommandResult {
-    let profile = arguments.profile.open_profile()?;
-    let mut ids = profile.find_ids(&arguments.ids).map_err(convert_error)?;
-    ids.sort();
-    ids.dedup();
-    profile.delete_all(&ids).map_err(convert_error)?;
-    let text: String = ids.iter().map(|id| format!("Deleted {id}\n")).collect();
-    Ok(Report::new(json!({ "deleted": ids }), text))
 }
 
 /// Returns them oldest first.

@@ -3,6 +3,7 @@
 mod address;
 mod completeness;
 pub(super) mod context;
+mod delete;
 mod fetch;
 mod inbox;
 mod input;
@@ -38,10 +39,10 @@ pub enum Command {
     Inbox(inbox::ListArguments),
     /// Answer a request, and print the session key that both sides get
     Reply(send::ReplyArguments),
-    /// List the sent records, and resolve unknown outcomes
+    /// List the sent records and the drafts, and resolve unknown outcomes
     Outbox(outbox::Arguments),
-    /// Overwrite fetched messages or outbox entries in the profile (offline)
-    Delete(inbox::DeleteArguments),
+    /// Overwrite messages, outbox entries or drafts in the profile (offline)
+    Delete(delete::Arguments),
     /// End the warning that messages may have been missed (offline)
     Dismiss(completeness::DismissArguments),
     /// Verify or export a receipt (offline)
@@ -67,7 +68,7 @@ impl Command {
             Self::Inbox(arguments) => inbox::run_list(arguments, format),
             Self::Reply(arguments) => send::run_reply(arguments),
             Self::Outbox(arguments) => outbox::run(arguments),
-            Self::Delete(arguments) => inbox::run_delete(arguments),
+            Self::Delete(arguments) => delete::run(arguments),
             Self::Dismiss(arguments) => completeness::run_dismiss(arguments),
             Self::Receipt(command) => receipt::run(command),
             Self::Address(arguments) => address::run(arguments),

@@ -1,16 +1,16 @@
 //! `qcf outbox`.
 
 use clap::Args;
-use qcf_client::{Address, OutboxEntry, SendStatus};
+use qcf_client::{Address, Draft, OutboxEntry, Recipient, SendStatus};
 use serde_json::{Value, json};
 
 use super::context::{ClientArguments, convert_error};
 use crate::{
-    describe::encode_session_key,
+    describe::{encode_session_key, format_short_id},
     outcome::{CommandError, CommandResult, Report},
     progress::Progress,
     runtime::block_on,
-    terminal::quote_text,
+    terminal::{escape_line, quote_text},
 };
 
 #[derive(Args)]
@@ -32,8 +32,36 @@ pub fn run(arguments: Arguments) -> CommandResult {
     };
     let (json, lines): (Vec<_>, String) =
         entries.iter().map(render_with_note).collect::<Result<_, CommandError>>()?;
-    let text = if entries.is_empty() { "The outbox is empty.".to_owned() } else { lines };
-    Ok(Report::new(json!({ "entries": json }), text))
+    let text = if entries.is_empty() { "The outbox is empty.\n".to_owned() } else { lines };
+    let drafts = client.get_profile().list_drafts_with_sending_flag().map_err(convert_error)?;
+    let (drafts_json, draft_lines): (Vec<_>, String) =
+        drafts.iter().map(|(draft, is_sending)| render_draft(draft, *is_sending)).collect();
+    Ok(Report::new(json!({ "entries": json, "drafts": drafts_json }), text + &draft_lines))
+}
+
+fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
+    let (title, address, request_id) = match &draft.recipient {
+        Recipient::Address { address, .. } => {
+            (format!("draft to {}", escape_line(address)), Some(address), None)
+        }
+        Recipient::SenderOf { request_id } => {
+            (format!("draft of a reply to {}", format_short_id(request_id)), None, Some(request_id))
+        }
+    };
+    let short_id = format_short_id(&draft.id);
+    let status = match is_sending {
+        true => format!("being sent (`qcf delete {short_id}` cancels it)"),
+        false => format!("not sent (`qcf send --draft {short_id}` sends it)"),
+    };
+    let text = format!("{}\n  {title}: {status}\n{}\n", draft.id, quote_text(&draft.note, "  | "));
+    let json = json!({
+        "id": draft.id,
+        "address": address,
+        "request_id": request_id,
+        "note": draft.note,
+        "is_sending": is_sending,
+    });
+    (json, text)
 }
 
 fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {

@@ -7,7 +7,9 @@ use std::{
 
 use anyhow::Context;
 use clap::Args;
-use qcf_client::{Address, Client, Error, Note, Outcome, SendReport};
+use qcf_client::{
+    Address, Draft, DraftStatus, Error, InputError, Note, Outcome, Profile, Recipient, SendReport,
+};
 use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
 
@@ -17,7 +19,7 @@ use super::{
     receipt::{check_receipt_path, describe_receipt, write_receipt},
 };
 use crate::{
-    describe::encode_session_key,
+    describe::{encode_session_key, format_short_id},
     outcome::{
         CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
     },
@@ -31,8 +33,11 @@ const MAX_INPUT_SIZE: usize = 64 * 1024;
 #[derive(Args)]
 pub struct SendArguments {
     /// The recipient's email address
-    #[arg(allow_hyphen_values = true)]
-    address: String,
+    #[arg(allow_hyphen_values = true, required_unless_present = "draft")]
+    address: Option<String>,
+    /// Send a draft or a refused entry that `qcf outbox` lists
+    #[arg(long, value_name = "ID", conflicts_with_all = ["address", "named", "note"])]
+    draft: Option<String>,
     /// Prove this profile's registered address to the recipient; the note must be shorter
     #[arg(long)]
     named: bool,
@@ -61,31 +66,53 @@ struct CommonArguments {
 }
 
 pub fn run_send(arguments: SendArguments) -> CommandResult {
-    let address = parse_address(&arguments.address)?;
-    arguments.common.run(async |client, note| match arguments.named {
-        true => client.send_named(&address, note).await,
-        false => client.send(&address, note).await,
-    })
+    let common = &arguments.common;
+    if let Some(prefix) = &arguments.draft {
+        return common.run(|profile| find_draft(profile, prefix).map_err(convert_error));
+    }
+    let address = parse_address(&arguments.address.unwrap_or_default())?.as_str().to_owned();
+    common.run(|_| common.create_draft(Recipient::Address { address, is_named: arguments.named }))
 }
 
 pub fn run_reply(arguments: ReplyArguments) -> CommandResult {
-    arguments.common.run(async |client, note| {
-        client.reply(&client.get_profile().find_id(&arguments.id)?, note).await
+    arguments.common.run(|profile| {
+        let request_id = profile.find_id(&arguments.id).map_err(convert_error)?;
+        arguments.common.create_draft(Recipient::SenderOf { request_id })
     })
 }
 
+/// Returns the draft whose id, or whose outbox entry's id, starts with `prefix`.
+fn find_draft(profile: &Profile, prefix: &str) -> Result<Draft, Error> {
+    let id = profile.find_id(prefix)?;
+    match profile.get_draft_status(&id)? {
+        Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => Ok(draft),
+        Some(DraftStatus::Sent { record_id }) => {
+            Err(InputError::DraftAlreadySent { record_id }.into())
+        }
+        Some(DraftStatus::Deleted) => Err(InputError::DraftDeleted.into()),
+        None => Ok(profile.get_sent_draft(&id)?.ok_or(InputError::UnknownId)?),
+    }
+}
+
 impl CommonArguments {
+    fn create_draft(&self, recipient: Recipient) -> Result<Draft, CommandError> {
+        Ok(match &self.note {
+            Some(note) => Draft::new(recipient, note),
+            None => Draft::new(recipient, read_note()?.as_str()),
+        })
+    }
+
     fn run(
         &self,
-        send: impl AsyncFnOnce(&Client, &Note) -> Result<SendReport, Error>,
+        get_draft: impl FnOnce(&Profile) -> Result<Draft, CommandError>,
     ) -> CommandResult {
-        let given_note = self.note.as_deref().map(Note::new).transpose().or_bad_input()?;
+        self.note.as_deref().map(Note::new).transpose().or_bad_input()?;
         self.receipt.as_deref().map(check_receipt_path).transpose()?;
         let client = self.client.open_client()?;
-        let note = given_note.map_or_else(read_note, Ok)?;
+        let draft = get_draft(client.get_profile())?;
         let report = block_on(async {
             let _progress = Progress::start("waiting for a receipt");
-            send(&client, &note).await.map_err(convert_error)
+            client.send_draft(&draft).await.map_err(convert_error)
         })?;
         if let (Some(path), Outcome::Saved(receipt)) = (&self.receipt, &report.outcome)
             && let Err(error) = write_receipt(path, receipt, &client.get_core().get_network())
@@ -125,7 +152,9 @@ fn create_report(report: &SendReport) -> Report {
     let mut text = match (receipt, reason.as_deref().unwrap_or_default()) {
         (Some(receipt), _) => format!("Saved for {recipient}: {}", describe_receipt(receipt)),
         (None, reason) if exit == Exit::Refused => format!(
-            "Refused: {reason}.\nNothing will reach {recipient}, so it is safe to send again."
+            "Refused: {reason}.\nNothing will reach {recipient}, so it is safe to send again: \
+             `qcf send --draft {}`",
+            format_short_id(&report.draft_id)
         ),
         (None, reason) => format!(
             "Unknown: the record for {recipient} may or may not arrive ({reason}).\n\

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 
@@ -15,7 +14,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct Arguments {
-    /// The port on 127.0.0.1 [default: one that is the same at each launch for this profile]
+    /// Listen on this port, and also on 127.0.0.1, for a tunnel [default: a free port]
     #[arg(long)]
     port: Option<u16>,
     /// The mean time between two background fetches of one mailbox
@@ -28,17 +27,9 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let client = arguments.client.open_client()?;
     client.get_profile().check_integrity().map_err(convert_error)?;
-    let profile_directory = arguments.client.profile.get_directory()?.to_owned();
     block_on(async move {
         let termination = listen_for_termination()?;
-        let ui = match arguments.port {
-            Some(port) => Ui::bind(port)
-                .await
-                .with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?,
-            None => Ui::bind_for_profile(&profile_directory)
-                .await
-                .context("cannot listen on 127.0.0.1")?,
-        };
+        let ui = Ui::bind(arguments.port).await?;
         let url = ui.get_launch_url();
         print_line(
             format,
@@ -46,6 +37,9 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
                 "Open {url}\nAnyone on this machine who has that URL can use the profile. Ctrl-C stops."
             ),
         );
+        if let Some(tunnel_url) = ui.get_tunnel_url() {
+            print_line(format, &format!("Through a tunnel to 127.0.0.1, open {tunnel_url}"));
+        }
         tokio::select! {
             result = ui.serve(client, Duration::from_secs(arguments.interval_s.into())) => result?,
             () = termination => {}

@@ -7,7 +7,11 @@ use axum::{
 use maud::{Markup, html};
 use qcf_client::{Draft, Message, MessageKind, Recipient};
 
-use super::{AppState, IdQuery, sent::render_session_key, write::render_form};
+use super::{
+    AppState, IdQuery,
+    sent::render_session_key,
+    write::{render_draft_list, render_form},
+};
 use crate::{
     describe::describe_notice,
     ui::{
@@ -18,12 +22,17 @@ use crate::{
 
 pub async fn show_message(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
     let (message, drafts) = app
-        .use_profile(move |profile| Ok((profile.get_message(&id)?, profile.list_drafts()?)))
+        .use_profile(move |profile| {
+            Ok((profile.get_message(&id)?, profile.list_drafts_with_sending_flag()?))
+        })
         .await?;
     let message = message.ok_or_else(|| PageError::not_found("The inbox has no such message."))?;
     let recipient = Recipient::SenderOf { request_id: id };
-    let draft = drafts.into_iter().rfind(|draft| draft.recipient == recipient);
-    let reply_form = render_form(&app, &draft.unwrap_or_else(|| Draft::new(recipient, "")), None);
+    let reply_form = match drafts.into_iter().rfind(|(draft, _)| draft.recipient == recipient) {
+        Some((draft, true)) => render_draft_list("Being sent", &[draft]),
+        Some((draft, false)) => render_form(&app, &draft, None),
+        None => render_form(&app, &Draft::new(recipient, ""), None),
+    };
     app.render_page(Section::Inbox, render_message(&message, reply_form)).await
 }
 
@@ -58,7 +67,7 @@ pub fn render_body(message: &Message) -> Markup {
 fn render_message(message: &Message, reply_form: Markup) -> Markup {
     let consequence = match message.kind {
         MessageKind::Request { .. } => {
-            "The message is overwritten on this device, and you can no longer answer it."
+            "The message is overwritten on this device, with your replies to it, their drafts and their session keys. You can no longer answer it. A reply that has left is not withdrawn."
         }
         MessageKind::Reply { .. } => {
             "The message and its session key are overwritten on this device."

@@ -4,6 +4,7 @@ mod inbox;
 mod message;
 mod pagination;
 mod register;
+mod sending;
 mod sent;
 mod servers;
 mod write;
@@ -39,7 +40,9 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/message", get(message::show_message))
         .route("/delete-message", post(message::delete_message))
         .route("/write", get(write::show_form).post(write::send_form))
-        .route("/delete-draft", post(write::delete_draft))
+        .route("/sending", get(sending::show_progress))
+        .route("/delete-draft", post(sending::delete_draft))
+        .route("/cancelled", get(sending::show_cancellation))
         .route("/sent", get(sent::show_outbox).post(sent::resolve_outbox))
         .route("/record", get(sent::show_entry))
         .route("/receipt", get(sent::download_receipt))

@@ -1,9 +1,6 @@
 //! Registering an address, by one email or by pasted codes.
 
-use axum::{
-    http::{HeaderValue, header::REFRESH},
-    response::{IntoResponse, Redirect},
-};
+use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
 use qcf_client::{
     Address,
@@ -17,13 +14,14 @@ use crate::{
         form::{PostedForm, TRUNCATION_WARNING},
         format::render_address,
         layout::{
-            PageError, PageResult, Section, Tone, render_action, render_badge, render_banner,
+            PageError, PageResult, Section, Tone, add_refresh_header, render_action, render_badge,
+            render_banner,
         },
         registration::Status,
     },
 };
 
-const REFRESH_INTERVAL_S: u16 = 5;
+const REFRESH_INTERVAL_S: u64 = 5;
 
 pub async fn show_status(app: AppState) -> PageResult {
     let status = app.registration.get_status();
@@ -31,7 +29,7 @@ pub async fn show_status(app: AppState) -> PageResult {
         app.render_page(Section::Address, render_status(&app, status.as_ref()).await?).await?;
     // A reload would discard what the user is pasting.
     if status.is_some_and(|status| status.result.is_none() && !is_awaiting_codes(&status)) {
-        response.headers_mut().insert(REFRESH, HeaderValue::from(REFRESH_INTERVAL_S));
+        response = add_refresh_header(response, REFRESH_INTERVAL_S);
     }
     Ok(response)
 }

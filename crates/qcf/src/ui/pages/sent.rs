@@ -7,37 +7,50 @@ use axum::{
 };
 use maud::{Markup, html};
 use qcf_client::{Digest, DraftStatus, OutboxEntry, Receipt, SendStatus, SessionKey};
+use serde::Deserialize;
 
 use super::{
     AppState, IdQuery,
     pagination::{PAGE_SIZE, PageQuery, Pagination},
-    write::format_draft_link,
+    write::{filter_drafts, format_draft_link, render_draft_list},
 };
 use crate::{
     describe::{encode_session_key, format_time},
     ui::{
         format::{format_short_id, render_address, render_note},
         layout::{
-            PageError, PageResult, Section, Tone, render_action, render_badge, render_delete_form,
+            PageError, PageResult, Section, Tone, render_action, render_badge, render_banner,
+            render_delete_form,
         },
     },
 };
 
+#[derive(Deserialize)]
+pub struct EntryQuery {
+    id: Digest,
+    /// Whether the user has just tried to delete the entry's draft.
+    #[serde(default)]
+    is_too_late: bool,
+}
+
 pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageResult {
     let read_page = app.use_profile(move |profile| {
         let pagination = Pagination::new(&query, profile.count_outbox_entries()?);
-        Ok((profile.list_newest_outbox_entries(pagination.get_offset(), PAGE_SIZE)?, pagination))
+        let drafts = profile.list_drafts_with_sending_flag()?;
+        let entries = profile.list_newest_outbox_entries(pagination.get_offset(), PAGE_SIZE)?;
+        Ok((filter_drafts(&drafts, true), entries, pagination))
     });
-    let (entries, pagination) = read_page.await?;
+    let (sending_drafts, entries, pagination) = read_page.await?;
     let content = html! {
         .heading {
             h1 { "Sent" }
             @if entries.iter().any(|entry| entry.status == SendStatus::Unknown) { (render_resolve_action()) }
         }
-        p.status { "This device keeps each note with its receipt, until you delete it." }
-        @if entries.is_empty() {
+        p.status { "This device keeps each entry until you delete it. The note of a saved one is erased after a month." }
+        (render_draft_list("Being sent", &sending_drafts))
+        @if entries.is_empty() && sending_drafts.is_empty() {
             .card.empty { p.muted { "Nothing has been sent." } }
-        } @else {
+        } @else if !entries.is_empty() {
             ol.list {
                 @for entry in &entries {
                     @let (id, (tone, name, _)) = (entry.get_id(), describe_status(&entry.status));
@@ -58,17 +71,19 @@ pub async fn resolve_outbox(app: AppState) -> PageResult {
     Ok(Redirect::to("sent").into_response())
 }
 
-pub async fn show_entry(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
+pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageResult {
+    let id = query.id;
     let (entry, receipt) = load_entry(&app, id).await?;
     let (tone, name, explanation) = describe_status(&entry.status);
     let draft = app.load_sent_draft(id).await?;
     let draft_status = match draft.as_ref().map(|draft| draft.id) {
         Some(draft_id) if entry.status == SendStatus::Refused => {
-            app.use_profile(move |profile| Ok(profile.get_draft_status(&draft_id)?)).await?
+            app.load_draft_status(draft_id).await?
         }
         _ => None,
     };
     let consequence = match entry.session_key {
+        _ if entry.status == SendStatus::Refused => "The note is overwritten on this device.",
         Some(_) => {
             "The note, the receipt and the session key are overwritten on this device. The reply is not withdrawn."
         }
@@ -77,6 +92,9 @@ pub async fn show_entry(app: AppState, Query(IdQuery { id }): Query<IdQuery>) ->
         }
     };
     let content = html! {
+        @if query.is_too_late {
+            (render_banner(Tone::Caution, "It is too late to cancel: the note has left this device. Nothing was deleted."))
+        }
         .heading {
             h1.compact { (render_title(&entry)) }
             @if entry.status == SendStatus::Unknown { (render_resolve_action()) }
@@ -89,7 +107,10 @@ pub async fn show_entry(app: AppState, Query(IdQuery { id }): Query<IdQuery>) ->
                 Some(DraftStatus::Sent { record_id }) => {
                     p { "You have sent it again already. " a href={ "record?id=" (record_id) } { "See that outcome" } }
                 }
-                None => {}
+                Some(DraftStatus::Sending(draft)) => {
+                    p { "It is being sent again. " a href=(format_draft_link(&draft.id)) { "See the progress" } }
+                }
+                Some(DraftStatus::Deleted) | None => {}
             }
             dl {
                 @if let Some(receipt) = &receipt { (render_receipt(receipt)) }

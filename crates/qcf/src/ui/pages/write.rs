@@ -12,12 +12,12 @@ use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde::Deserialize;
 
 use super::{
-    AppState, IdQuery,
+    AppState,
     message::{render_body, render_title},
-    sent::redirect_to_entry,
+    sending::redirect_by_status,
 };
 use crate::ui::{
-    drafts::{Post, Problem},
+    drafts::{Feedback, Post},
     form::PostedForm,
     format::{render_address, render_line, render_note},
     layout::{
@@ -36,12 +36,16 @@ pub struct DraftQuery {
 pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageResult {
     let Some(id) = query.draft else { return Ok(redirect_to_draft(&Draft::generate_id())) };
     let (status, saved_drafts) = app
-        .use_profile(move |profile| Ok((profile.get_draft_status(&id)?, profile.list_drafts()?)))
+        .use_profile(move |profile| {
+            Ok((profile.get_draft_status(&id)?, profile.list_drafts_with_sending_flag()?))
+        })
         .await?;
     let draft = match status {
         Some(DraftStatus::Sent { record_id }) => {
             return app.render_page(Section::Write, render_sent_draft(&record_id)).await;
         }
+        Some(DraftStatus::Sending(_)) => return Ok(redirect_by_status(&id, status.as_ref())),
+        Some(DraftStatus::Deleted) => return Ok(redirect_to_draft(&Draft::generate_id())),
         Some(DraftStatus::Unsent(draft)) => draft,
         None => {
             let recipient = Recipient::Address { address: String::new(), is_named: false };
@@ -49,14 +53,15 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
         }
     };
     let (same_drafts, other_drafts): (Vec<_>, Vec<_>) =
-        saved_drafts.into_iter().partition(|saved| saved.id == id);
+        saved_drafts.into_iter().partition(|(saved, _)| saved.id == id);
     let content = html! {
-        (render_problem(app.drafts.get_problem(&id).as_ref()))
+        (render_feedback(app.drafts.get_feedback(&id).as_ref()))
         (render_editor(&app, &draft).await?)
         @if !same_drafts.is_empty() {
             (render_delete_form(&format!("delete-draft?id={id}"), "The draft is overwritten on this device."))
         }
-        (render_draft_list(&other_drafts))
+        (render_draft_list("Being sent", &filter_drafts(&other_drafts, true)))
+        (render_draft_list("Drafts that were not sent", &filter_drafts(&other_drafts, false)))
     };
     app.render_page(Section::Write, content).await
 }
@@ -73,23 +78,21 @@ pub async fn send_form(app: AppState, form: PostedForm) -> Response {
     let post = Post {
         draft: Draft { id, recipient, note: form.get_text("note") },
         is_truncated: form.is_truncated,
+        is_save_only: form.has_field("is_save_only"),
         allows_empty_note: form.has_field("allows_empty_note"),
     };
     // On a task of its own, so that closing the tab does not cancel the send.
-    let result = tokio::spawn(async move { app.submit_draft(post).await }).await;
-    match result.map_err(PageError::from).flatten() {
-        Ok(DraftStatus::Sent { record_id }) => redirect_to_entry(&record_id),
-        Ok(DraftStatus::Unsent(draft)) => redirect_to_draft(&draft.id),
+    let result = tokio::spawn(async move {
+        let id = app.0.clone().submit_draft(post).await?;
+        Ok(redirect_by_status(&id, app.load_draft_status(id).await?.as_ref()))
+    });
+    match result.await.map_err(PageError::from).flatten() {
+        Ok(response) => response,
         Err(error) => {
             let cause = format!("{error} Copy your text, and look under Sent before you send it.");
             render_typed_text(StatusCode::INTERNAL_SERVER_ERROR, &cause, &form)
         }
     }
-}
-
-pub async fn delete_draft(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
-    app.use_profile(move |profile| Ok(profile.delete_draft(&id)?)).await?;
-    Ok(Redirect::to("write").into_response())
 }
 
 pub fn format_draft_link(draft_id: &Digest) -> String {
@@ -98,7 +101,7 @@ pub fn format_draft_link(draft_id: &Digest) -> String {
 
 /// Renders the form of `draft`. A request can prove `own_address`.
 pub fn render_form(app: &AppState, draft: &Draft, own_address: Option<&Address>) -> Markup {
-    let is_note_missing = app.drafts.get_problem(&draft.id) == Some(Problem::EmptyNote);
+    let is_note_missing = app.drafts.get_feedback(&draft.id) == Some(Feedback::EmptyNote);
     html! {
         form.card method="post" action="write" autocomplete="off" {
             input type="hidden" name="draft_id" value=(draft.id);
@@ -124,11 +127,12 @@ pub fn render_form(app: &AppState, draft: &Draft, own_address: Option<&Address>)
             @if is_note_missing {
                 " " button.secondary name="allows_empty_note" value="true" { "Send without a note" }
             }
+            " " button.secondary name="is_save_only" value="true" formnovalidate { "Save draft" }
         }
     }
 }
 
-fn redirect_to_draft(draft_id: &Digest) -> Response {
+pub fn redirect_to_draft(draft_id: &Digest) -> Response {
     Redirect::to(&format_draft_link(draft_id)).into_response()
 }
 
@@ -153,14 +157,17 @@ async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageErro
     })
 }
 
-fn render_problem(problem: Option<&Problem>) -> Markup {
-    match problem {
+fn render_feedback(feedback: Option<&Feedback>) -> Markup {
+    match feedback {
         None => html! {},
-        Some(Problem::EmptyNote) => render_banner(
+        Some(Feedback::DraftSaved) => {
+            render_banner(Tone::Neutral, "The draft is kept on this device. Nothing was sent.")
+        }
+        Some(Feedback::EmptyNote) => render_banner(
             Tone::Caution,
             "Nothing was sent yet, because the note is empty. Write one, or press Send without a note.",
         ),
-        Some(Problem::Other(text)) => render_banner(Tone::Caution, text),
+        Some(Feedback::Problem(text)) => render_banner(Tone::Caution, text),
     }
 }
 
@@ -195,21 +202,32 @@ fn render_sent_draft(record_id: &Digest) -> Markup {
     }
 }
 
-fn render_draft_list(drafts: &[Draft]) -> Markup {
+/// Returns those of `drafts` whose sending flag equals `is_sending`.
+pub fn filter_drafts(drafts: &[(Draft, bool)], is_sending: bool) -> Vec<Draft> {
+    drafts.iter().filter(|(_, flag)| *flag == is_sending).map(|(draft, _)| draft.clone()).collect()
+}
+
+pub fn render_draft_list(heading: &str, drafts: &[Draft]) -> Markup {
     html! {
         @if !drafts.is_empty() {
-            h2 { "Drafts that were not sent" }
+            h2 { (heading) }
             ol.list {
                 @for draft in drafts.iter().rev() {
                     li { a href=(format_draft_link(&draft.id)) {
-                        strong { @match &draft.recipient {
-                            Recipient::Address { address, .. } => { "To " (render_line(&shorten_text(address))) }
-                            Recipient::SenderOf { .. } => "Reply",
-                        } }
+                        strong { (render_draft_title(draft)) }
                         (render_note(&shorten_text(&draft.note)))
                     } }
                 }
             }
+        }
+    }
+}
+
+pub fn render_draft_title(draft: &Draft) -> Markup {
+    html! {
+        @match &draft.recipient {
+            Recipient::Address { address, .. } => { "To " (render_line(&shorten_text(address))) }
+            Recipient::SenderOf { .. } => "Reply",
         }
     }
 }

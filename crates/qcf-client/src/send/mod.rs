@@ -1,5 +1,10 @@
 //! Requests and replies, through the durable outbox.
 
+mod attempt;
+mod deletion;
+mod drafts;
+mod outbox;
+
 use std::{
     future::ready,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -16,10 +21,13 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::Client;
+pub use self::{
+    deletion::Deletion,
+    drafts::{Draft, DraftStatus, Recipient},
+    outbox::{OutboxEntry, SendStatus},
+};
 use crate::{
-    CreateRecord, Draft, DraftStatus, Error, InputError, Mailbox, MessageKind, Note, OutboxEntry,
-    Recipient, SendStatus,
+    Client, CreateRecord, Error, InputError, Mailbox, MessageKind, Note,
     core::{FreshCheckpoint, MAX_CALL_DURATION, Outcome, Refusal, Traffic},
     profile::{Identity, InboxEntry, OpenRequest},
 };
@@ -33,6 +41,8 @@ const RESOLVE_CONCURRENCY: usize = 16;
 #[must_use = "the record is saved only if `outcome` says so"]
 pub struct SendReport {
     pub outcome: Outcome,
+    /// The id under which the profile keeps the note, and sends it again after a refusal.
+    pub draft_id: Digest,
     /// The record's id and log. `None` if no fresh checkpoint came, so that no record was created.
     pub id: Option<Digest>,
     pub log: Option<LogId>,
@@ -68,8 +78,8 @@ impl Client {
         self.send_draft(&Draft::new(Recipient::SenderOf { request_id: *id }, note.as_str())).await
     }
 
-    /// Sends a request or a reply, and keeps `draft` with its outbox entry. Fails with
-    /// [`InputError::DraftAlreadySent`] if `draft.id` has a record that was not refused.
+    /// Sends a request or a reply. The profile keeps `draft` from before the first network call,
+    /// whatever the outcome. Fails if `draft.id` has another status than [`DraftStatus::Unsent`].
     pub async fn send_draft(&self, draft: &Draft) -> Result<SendReport, Error> {
         let note = Note::new(draft.note.as_str())?;
         match &draft.recipient {
@@ -94,7 +104,7 @@ impl Client {
         self.check_proxy().await?;
         let (deadline, has_timed_out) =
             (Instant::now() + MAX_CALL_DURATION, &AtomicBool::new(false));
-        let unknown_entries = self.profile.run_blocking(|profile| {
+        let unknown_entries = self.get_profile().run_blocking(|profile| {
             profile.write(|transaction| {
                 let mut entries = transaction.list::<OutboxEntry>()?;
                 entries.retain(|entry| entry.status == SendStatus::Unknown);
@@ -118,7 +128,7 @@ impl Client {
             .map(Ok)
             .try_for_each_concurrent(RESOLVE_CONCURRENCY, resolve_entry);
         self.store_links_during(resolve_entries).await?;
-        Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
+        Ok(self.get_profile().run_blocking(|profile| profile.list_outbox()).await?)
     }
 
     /// Returns `None` at `deadline`. The search of the log is stored as it advances, so that the
@@ -129,13 +139,13 @@ impl Client {
         deadline: Instant,
     ) -> Result<Option<Outcome>, Error> {
         let id = entry.get_id();
-        let search = self.profile.run_blocking(move |profile| {
+        let search = self.get_profile().run_blocking(move |profile| {
             profile.read(|transaction| transaction.get_outcome_search(&id))
         });
         let search = search.await?;
         let (sender, mut receiver) = watch::channel(search);
         let resolve = async {
-            let operation = self.core.start_operation();
+            let operation = self.get_core().start_operation();
             let on_step = move |search| _ = sender.send(search);
             let resolve = operation.resolve_from(&entry.submission, search, on_step);
             Ok(timeout_at(deadline, resolve).await.ok())
@@ -143,7 +153,7 @@ impl Client {
         let store_steps = async {
             while receiver.changed().await.is_ok() {
                 let search = *receiver.borrow_and_update();
-                let stored = self.profile.run_blocking(move |profile| {
+                let stored = self.get_profile().run_blocking(move |profile| {
                     profile.write(|transaction| transaction.store_outcome_search(id, search))
                 });
                 stored.await?;
@@ -160,7 +170,7 @@ impl Client {
         note: &Note,
     ) -> Result<SendReport, Error> {
         let identity = self
-            .profile
+            .get_profile()
             .run_blocking(|profile| profile.read(|transaction| transaction.get::<Identity>(&())));
         let identity = identity.await?.ok_or(InputError::NotRegistered)?;
         let device_key = identity.get_device_key();
@@ -183,7 +193,7 @@ impl Client {
         request_id: Digest,
         note: &Note,
     ) -> Result<SendReport, Error> {
-        let entry = self.profile.run_blocking(move |profile| {
+        let entry = self.get_profile().run_blocking(move |profile| {
             profile.read(|transaction| transaction.get::<InboxEntry>(&request_id))
         });
         let entry = entry.await?.ok_or(InputError::UnknownId)?;
@@ -206,14 +216,32 @@ impl Client {
         seal_draft: impl FnOnce(&FreshCheckpoint) -> Result<SealedDraft, InputError>,
     ) -> Result<SendReport, Error> {
         self.check_proxy().await?;
-        let operation = self.core.start_operation();
-        let checkpoint = match self.store_links_during(operation.get_fresh_checkpoint()).await {
+        let stored_draft = draft.clone();
+        let attempt = self.get_profile().run_blocking(move |profile| {
+            profile.write(|transaction| match &stored_draft.recipient {
+                // A deletion of the request after this transaction cancels the reply.
+                Recipient::SenderOf { request_id }
+                    if transaction.get::<InboxEntry>(request_id)?.is_none() =>
+                {
+                    Ok(Err(InputError::UnknownId))
+                }
+                _ => transaction.start_sending(&stored_draft),
+            })
+        });
+        let attempt = attempt.await??;
+        let operation = self.get_core().start_operation();
+        let checkpoint = tokio::select! {
+            checkpoint = self.store_links_during(operation.get_fresh_checkpoint()) => checkpoint,
+            () = attempt.wait_for_cancellation() => return Err(InputError::DraftDeleted.into()),
+        };
+        let checkpoint = match checkpoint {
             Ok(checkpoint) => checkpoint,
             Err(unanswered) => {
                 let (outcome, traffic) =
                     (Outcome::Refused(Refusal::NeverSent(unanswered)), operation.get_traffic());
                 return Ok(SendReport {
                     outcome,
+                    draft_id: draft.id,
                     id: None,
                     log: None,
                     address,
@@ -237,6 +265,7 @@ impl Client {
             },
         };
         Ok(SendReport {
+            draft_id: draft.id,
             id: Some(entry.get_id()),
             log: Some(entry.get_log()),
             address: entry.address,
@@ -266,15 +295,12 @@ impl Client {
                 (OutboxEntry::new(submission, address, Some(session_key)), None)
             }
         };
-        let network = self.core.get_network();
-        let stored = self.profile.run_blocking(move |profile| {
+        let network = self.get_core().get_network();
+        let stored = self.get_profile().run_blocking(move |profile| {
             profile.write(|transaction| {
-                if let Some(DraftStatus::Sent { record_id }) =
-                    transaction.get_draft_status(&draft.id)?
-                {
-                    return Ok(Err(InputError::DraftAlreadySent { record_id }));
+                if let Err(error) = transaction.attach_draft(draft, entry.get_id())? {
+                    return Ok(Err(error));
                 }
-                transaction.attach_draft(draft, entry.get_id())?;
                 transaction.store_network(&network)?;
                 if let Some(request) = &request {
                     transaction.open_request(request, entry.get_log().period)?;
@@ -286,8 +312,8 @@ impl Client {
     }
 
     async fn record_outcome(&self, id: Digest, outcome: Outcome) -> Result<bool, Error> {
-        let network = self.core.get_network();
-        let recorded = self.profile.run_blocking(move |profile| {
+        let network = self.get_core().get_network();
+        let recorded = self.get_profile().run_blocking(move |profile| {
             profile.write(|transaction| {
                 transaction.store_network(&network)?;
                 transaction.record_outcome(&id, &outcome)

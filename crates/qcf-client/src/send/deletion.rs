@@ -1,0 +1,114 @@
+//! Deleting a message, an outbox entry or a draft, with all text that the user wrote for it.
+
+use std::collections::BTreeSet;
+
+use qcf_protocol::Digest;
+
+use super::{Draft, DraftStatus, OutboxEntry, Recipient, SendStatus, drafts::SentDraft};
+use crate::{
+    Error, InputError, Profile,
+    profile::{InboxEntry, StorageResult, Transaction},
+};
+
+/// What a deletion did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Deletion {
+    /// Every message, outbox entry and draft that was overwritten.
+    pub deleted_ids: BTreeSet<Digest>,
+    /// The drafts that were being sent. Nothing of them has left the device, and nothing will.
+    pub cancelled_ids: BTreeSet<Digest>,
+    /// The outbox entries that it was too late to cancel: they have arrived, or still may.
+    pub not_withdrawn_ids: BTreeSet<Digest>,
+}
+
+impl Profile {
+    /// Overwrites the message, outbox entry or draft `id` with its keys, and what belongs to it:
+    ///
+    /// - to a received request, this profile's replies and reply drafts;
+    /// - to a draft or its latest outbox entry, every other version of that draft.
+    ///
+    /// A draft that is being sent is cancelled. A request that was sent gets no more replies; those
+    /// in the inbox are messages of their own, and stay. Fails with [`InputError::DraftAlreadySent`]
+    /// for a draft that has an outbox entry by now.
+    pub fn delete(&self, id: &Digest) -> Result<Deletion, Error> {
+        self.delete_all(&[*id])
+    }
+
+    /// Like [`Self::delete`] for each of `ids`. If one fails, none is deleted.
+    pub fn delete_all(&self, ids: &[Digest]) -> Result<Deletion, Error> {
+        let ids: BTreeSet<_> = ids.iter().copied().collect();
+        let deletion = self.write(|transaction| {
+            for id in &ids {
+                if let Some(error) = transaction.find_deletion_error(id)? {
+                    return Ok(Err(error));
+                }
+            }
+            transaction.delete_with_dependents(&ids).map(Ok)
+        });
+        Ok(deletion??)
+    }
+
+    /// Like [`Self::delete`], but succeeds if the draft does not exist.
+    pub fn delete_draft(&self, draft_id: &Digest) -> Result<Deletion, Error> {
+        match self.delete(draft_id) {
+            Err(Error::Input(InputError::UnknownId)) => Ok(Deletion::default()),
+            result => result,
+        }
+    }
+}
+
+impl Transaction<'_> {
+    fn find_deletion_error(&self, id: &Digest) -> StorageResult<Option<InputError>> {
+        if self.get::<InboxEntry>(id)?.is_some() || self.get::<OutboxEntry>(id)?.is_some() {
+            return Ok(None);
+        }
+        Ok(match self.get_draft_status(id)? {
+            Some(DraftStatus::Unsent(_) | DraftStatus::Sending(_)) => None,
+            Some(DraftStatus::Sent { record_id }) => {
+                Some(InputError::DraftAlreadySent { record_id })
+            }
+            Some(DraftStatus::Deleted) | None => Some(InputError::UnknownId),
+        })
+    }
+
+    fn delete_with_dependents(&self, ids: &BTreeSet<Digest>) -> StorageResult<Deletion> {
+        let is_selected = |draft: &Draft| match &draft.recipient {
+            Recipient::SenderOf { request_id } if ids.contains(request_id) => true,
+            _ => ids.contains(&draft.id),
+        };
+        let mut draft_ids: BTreeSet<_> =
+            self.list::<Draft>()?.into_iter().filter(is_selected).map(|draft| draft.id).collect();
+        let sent_drafts = self.list_sent_drafts()?;
+        for SentDraft { record_id, draft } in &sent_drafts {
+            let is_latest_record_selected = ids.contains(record_id)
+                && self.get_latest_record_id(&draft.id)? == Some(*record_id);
+            if is_latest_record_selected || is_selected(draft) {
+                draft_ids.insert(draft.id);
+            }
+        }
+        let dependents = sent_drafts.iter().filter(|sent| draft_ids.contains(&sent.draft.id));
+        let record_ids: Vec<_> =
+            ids.iter().copied().chain(dependents.map(|sent| sent.record_id)).collect();
+
+        let mut deletion = Deletion::default();
+        for id in &draft_ids {
+            if self.has_running_attempt(id)? {
+                deletion.cancelled_ids.insert(*id);
+            }
+            if self.get::<Draft>(id)?.is_some() {
+                deletion.deleted_ids.insert(*id);
+            }
+            self.replace_draft_with_tombstone(*id)?;
+        }
+        for id in &record_ids {
+            if self.delete_outbox_entry(id)?.is_some_and(|it| it.status != SendStatus::Refused) {
+                deletion.not_withdrawn_ids.insert(*id);
+            }
+        }
+        self.delete_messages(&record_ids)?;
+        self.delete_warnings(&record_ids)?;
+        deletion.deleted_ids.extend(record_ids);
+        Ok(deletion)
+    }
+}

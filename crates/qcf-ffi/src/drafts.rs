@@ -1,0 +1,111 @@
+//! Drafts, and deletion.
+
+use std::collections::BTreeSet;
+
+use qcf_client::{Digest, DraftStatus};
+
+use crate::{
+    client::Client,
+    convert::parse_id,
+    error::{QcfError, Result},
+};
+
+/// A request or reply that has no outbox entry yet.
+#[derive(uniffi::Record)]
+pub struct Draft {
+    /// One id is delivered at most once, whatever is repeated, killed or deleted.
+    pub id: String,
+    pub recipient: Recipient,
+    pub note: String,
+    /// Whether a call of any process was sending the draft when it was listed.
+    #[uniffi(default = false)]
+    pub is_sending: bool,
+}
+
+#[derive(uniffi::Enum)]
+pub enum Recipient {
+    /// The draft is a request. With `is_named`, it proves the profile's own address.
+    Address { address: String, is_named: bool },
+    /// The draft is a reply to this message.
+    SenderOf { request_id: String },
+}
+
+/// What a deletion did.
+#[derive(uniffi::Record)]
+pub struct Deletion {
+    /// Every message, outbox entry and draft that was overwritten.
+    pub deleted_ids: Vec<String>,
+    /// The drafts that were being sent. Nothing of them has left the device, and nothing will.
+    pub cancelled_ids: Vec<String>,
+    /// The outbox entries that it was too late to cancel: they have arrived, or still may.
+    pub not_withdrawn_ids: Vec<String>,
+}
+
+/// Returns a draft with a random id. It is stored by saving or sending it.
+#[uniffi::export]
+pub fn create_draft(recipient: Recipient, note: String) -> Draft {
+    Draft { id: qcf_client::Draft::generate_id().to_string(), recipient, note, is_sending: false }
+}
+
+#[uniffi::export]
+impl Client {
+    /// Stores `draft`, valid or not, in place of the one with its id. Fails if that one is being
+    /// sent, was sent or was deleted.
+    pub async fn save_draft(&self, draft: Draft) -> Result<()> {
+        self.run_offline(move |profile| match profile.save_draft(&draft.try_into()?)? {
+            DraftStatus::Unsent(_) => Ok(()),
+            _ => Err(QcfError::from_argument("draft", "it is being sent, was sent or was deleted")),
+        })
+        .await
+    }
+
+    /// Returns the drafts, oldest first. A send that was refused or cancelled before it had an
+    /// outbox entry leaves its note here.
+    pub async fn list_drafts(&self) -> Result<Vec<Draft>> {
+        let drafts = self.run_offline(|profile| Ok(profile.list_drafts_with_sending_flag()?));
+        Ok(drafts.await?.into_iter().map(convert_draft).collect())
+    }
+
+    /// Overwrites a message, an outbox entry or a draft, with its other versions. A received
+    /// request takes this profile's replies and reply drafts with it. A sent request gets no more
+    /// replies. A draft that is being sent is cancelled; once it has an outbox entry, the call
+    /// fails and names that entry.
+    pub async fn delete(&self, id: String) -> Result<Deletion> {
+        let deletion =
+            self.run_offline(move |profile| Ok(profile.delete(&parse_id(&id)?)?)).await?;
+        let convert_ids = |ids: BTreeSet<Digest>| ids.iter().map(Digest::to_string).collect();
+        Ok(Deletion {
+            deleted_ids: convert_ids(deletion.deleted_ids),
+            cancelled_ids: convert_ids(deletion.cancelled_ids),
+            not_withdrawn_ids: convert_ids(deletion.not_withdrawn_ids),
+        })
+    }
+}
+
+impl TryFrom<Draft> for qcf_client::Draft {
+    type Error = QcfError;
+
+    fn try_from(draft: Draft) -> Result<Self> {
+        let recipient = match draft.recipient {
+            Recipient::Address { address, is_named } => {
+                qcf_client::Recipient::Address { address, is_named }
+            }
+            Recipient::SenderOf { request_id } => {
+                qcf_client::Recipient::SenderOf { request_id: parse_id(&request_id)? }
+            }
+        };
+        Ok(Self { id: parse_id(&draft.id)?, recipient, note: draft.note })
+    }
+}
+
+fn convert_draft((draft, is_sending): (qcf_client::Draft, bool)) -> Draft {
+    let recipient = match draft.recipient {
+        qcf_client::Recipient::Address { address, is_named } => {
+            Recipient::Address { address, is_named }
+        }
+        qcf_client::Recipient::SenderOf { request_id } => {
+            Recipient::SenderOf { request_id: request_id.to_string() }
+        }
+    };
+    Draft { id: draft.id.to_string(), recipient, note: draft.note, is_sending }
+}
