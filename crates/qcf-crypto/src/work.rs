@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Several easier solutions vary less in total cost than one hard solution.
-const SOLUTION_COUNT: usize = 4;
+pub const SOLUTION_COUNT: usize = 4;
 const MEMORY_KIB: u32 = 256;
 
 /// Strictly increasing counters, each of which solves the puzzle of one challenge.
@@ -46,7 +46,8 @@ impl Work {
     }
 }
 
-struct Puzzle<'a> {
+/// Tests counters for one challenge, in memory that it reuses.
+pub struct Puzzle<'a> {
     challenge: &'a Digest,
     threshold: u64,
     argon2: Argon2<'static>,
@@ -54,7 +55,7 @@ struct Puzzle<'a> {
 }
 
 impl<'a> Puzzle<'a> {
-    fn new(challenge: &'a Digest, difficulty: u32) -> Self {
+    pub fn new(challenge: &'a Digest, difficulty: u32) -> Self {
         let params = Params::new(MEMORY_KIB, 1, 1, Some(8))
             .expect("the constants are valid Argon2 parameters");
         Self {
@@ -65,7 +66,7 @@ impl<'a> Puzzle<'a> {
         }
     }
 
-    fn is_solution(&mut self, counter: u32) -> bool {
+    pub fn is_solution(&mut self, counter: u32) -> bool {
         meter::record(Operation::Argon2Evaluation, 1);
         let mut output = [0; 8];
         self.argon2

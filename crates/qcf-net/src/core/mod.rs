@@ -21,6 +21,7 @@ mod search;
 mod sources;
 mod submit;
 mod timing;
+mod work;
 
 use std::{sync::Arc, time::Duration};
 
@@ -38,8 +39,9 @@ pub use self::{
     mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
     search::PositionSearch,
-    submit::{Outcome, Refusal, solve_work},
+    submit::{Outcome, Refusal},
     timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
+    work::{WorkSpeed, WorkState, resume_work, solve_work},
 };
 use crate::transport::{Pooling, RelayTransport, Transport};
 

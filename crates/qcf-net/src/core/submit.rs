@@ -2,21 +2,17 @@
 
 use std::{
     collections::BTreeSet,
-    ops::ControlFlow,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::atomic::{AtomicUsize, Ordering},
 };
 
 use parking_lot::Mutex;
-use qcf_crypto::{Digest, work::Work};
+use qcf_crypto::work::Work;
 use qcf_protocol::{
     Receipt, Rejection, Request, Response, ServerIndex, Submission, error::require,
 };
 use tokio::sync::OnceCell;
 
-use super::{Fault, Operation, PositionSearch, TimeoutError, hedge::COMMIT_DELAY};
+use super::{Fault, Operation, PositionSearch, TimeoutError, hedge::COMMIT_DELAY, solve_work};
 
 /// What is known of a submitted record.
 #[derive(Clone, Debug)]
@@ -165,17 +161,4 @@ impl Operation {
         }
         result
     }
-}
-
-/// Solves `challenge` on a blocking thread, which stops when the future is dropped.
-pub async fn solve_work(challenge: Digest, difficulty: u32) -> Option<Work> {
-    let interest = Arc::new(());
-    let weak_interest = Arc::downgrade(&interest);
-    let poll = move || match weak_interest.strong_count() {
-        0 => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
-    let work = tokio::task::spawn_blocking(move || Work::solve(&challenge, difficulty, poll)).await;
-    drop(interest);
-    work.ok().flatten()
 }

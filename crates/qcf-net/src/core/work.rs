@@ -1,0 +1,148 @@
+//! Proof of work on all cores, in rounds that can be reported, stored and cancelled.
+
+use std::{
+    num::NonZero,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use qcf_crypto::{
+    Digest,
+    work::{Puzzle, SOLUTION_COUNT, Work},
+};
+
+use crate::blocking::run_blocking;
+
+/// The time between two reports of progress, and from a cancellation until the threads end.
+const ROUND_DURATION: Duration = Duration::from_millis(100);
+/// About 8 ms. A thread costs more than it saves for less.
+const MIN_EVALUATIONS_PER_THREAD: u32 = 64;
+/// A measurement of the speed costs one part in this many of the work.
+const DIFFICULTY_PER_SAMPLE: u32 = 32;
+/// The p99 of a sum of 4 exponential times, over its mean.
+const P99_PER_MEAN: f64 = 2.52;
+
+/// How far one challenge has been searched at one difficulty. The default is the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WorkState {
+    next_counter: u32,
+    /// Every solution below `next_counter`, in ascending order.
+    solutions: Vec<u32>,
+}
+
+/// The measured speed of this device, under its current load.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkSpeed {
+    time_per_evaluation: Duration,
+}
+
+impl WorkState {
+    pub fn get_evaluation_count(&self) -> u32 {
+        self.next_counter
+    }
+
+    /// Returns the evaluations so far, as a percentage of those plus the expected remaining ones.
+    /// It never decreases.
+    pub fn estimate_percent(&self, difficulty: u32) -> u8 {
+        let missing_count = SOLUTION_COUNT.saturating_sub(self.solutions.len()) as u64;
+        let remaining_count = missing_count * u64::from(difficulty).div_ceil(SOLUTION_COUNT as u64);
+        let done_count = u64::from(self.next_counter);
+        (100 * done_count / (done_count + remaining_count).max(1)) as u8
+    }
+}
+
+impl WorkSpeed {
+    /// Takes 100 ms at most.
+    pub async fn measure(difficulty: u32) -> Self {
+        run_blocking(move || {
+            let (start, end_counter) = (Instant::now(), difficulty / DIFFICULTY_PER_SAMPLE + 1);
+            let state = run_round(&Digest([0; 32]), difficulty, WorkState::default(), end_counter);
+            Self { time_per_evaluation: start.elapsed() / state.next_counter.max(1) }
+        })
+        .await
+    }
+
+    pub fn estimate_p99_duration(&self, difficulty: u32) -> Duration {
+        self.time_per_evaluation.mul_f64(P99_PER_MEAN * f64::from(difficulty))
+    }
+}
+
+/// Like [`resume_work`], from the start.
+pub async fn solve_work(challenge: Digest, difficulty: u32) -> Option<Work> {
+    resume_work(challenge, difficulty, WorkState::default(), |_| {}).await
+}
+
+/// Continues `state` on all cores until the future is dropped, and passes each new state to
+/// `on_progress`. Returns `None` only if too few counters solve the challenge.
+///
+/// The result has the lowest solutions, so it does not show the number of cores.
+pub async fn resume_work(
+    challenge: Digest,
+    difficulty: u32,
+    mut state: WorkState,
+    mut on_progress: impl FnMut(&WorkState),
+) -> Option<Work> {
+    while state.solutions.len() < SOLUTION_COUNT && state.next_counter < u32::MAX {
+        state = run_blocking(move || run_round(&challenge, difficulty, state, u32::MAX)).await;
+        on_progress(&state);
+    }
+    state.solutions.first_chunk().copied().map(Work)
+}
+
+/// Tests counters below `end_counter` for [`ROUND_DURATION`], or until there are enough solutions.
+fn run_round(challenge: &Digest, difficulty: u32, state: WorkState, end_counter: u32) -> WorkState {
+    let deadline = Instant::now() + ROUND_DURATION;
+    let (next_counter, solutions) =
+        (AtomicU32::new(state.next_counter), Mutex::new(state.solutions));
+    let test_counters = || {
+        let mut puzzle = Puzzle::new(challenge, difficulty);
+        let increment = |counter: u32| (counter < end_counter).then(|| counter + 1);
+        while let Ok(counter) = next_counter.fetch_update(Relaxed, Relaxed, increment) {
+            if puzzle.is_solution(counter) {
+                solutions.lock().push(counter);
+            }
+            if solutions.lock().len() >= SOLUTION_COUNT || Instant::now() >= deadline {
+                break;
+            }
+        }
+    };
+    let core_count = thread::available_parallelism().map_or(1, NonZero::get);
+    thread::scope(|scope| {
+        for _ in 1..core_count.min((difficulty / MIN_EVALUATIONS_PER_THREAD) as usize) {
+            // The other threads take the counters of one that cannot be started.
+            let _ = thread::Builder::new().spawn_scoped(scope, test_counters);
+        }
+        test_counters();
+    });
+    let mut solutions = solutions.into_inner();
+    solutions.sort_unstable();
+    WorkState { next_counter: next_counter.into_inner(), solutions }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+
+    use super::*;
+
+    const DIFFICULTY: u32 = 512;
+
+    #[tokio::test]
+    async fn parallel_and_resumed_searches_find_the_solutions_of_one_thread() {
+        for challenge in [1, 2, 3].map(|byte| Digest([byte; 32])) {
+            let expected = Work::solve(&challenge, DIFFICULTY, || ControlFlow::Continue(()));
+            assert_eq!(solve_work(challenge, DIFFICULTY).await, expected);
+
+            let end_counter = expected.unwrap().0[2];
+            let state = run_round(&challenge, DIFFICULTY, WorkState::default(), end_counter);
+            let mut percents = vec![state.estimate_percent(DIFFICULTY)];
+            let record_percent =
+                |state: &WorkState| percents.push(state.estimate_percent(DIFFICULTY));
+            assert_eq!(resume_work(challenge, DIFFICULTY, state, record_percent).await, expected);
+            assert!(percents[0] < 100 && percents.is_sorted() && percents.ends_with(&[100]));
+        }
+    }
+}
