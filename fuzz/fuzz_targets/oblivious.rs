@@ -11,7 +11,7 @@ use qcf_protocol::{Request, Response, codec};
 static IDENTITY: LazyLock<ed25519::SigningKey> =
     LazyLock::new(|| ed25519::SigningKey::from_bytes(&[1; 32]));
 static SECRET: LazyLock<GatewaySecret> =
-    LazyLock::new(|| GatewaySecret::generate(0, &IDENTITY).unwrap());
+    LazyLock::new(|| GatewaySecret::generate(0, &IDENTITY));
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let identity_key = IDENTITY.get_public_key();
@@ -29,6 +29,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let response = sealer.seal_response(&Response::Transitions(Vec::new())).unwrap();
     if let Ok(opened) = opener.open_response(&apply_mask(&response, bytes)) {
         assert_eq!(opened, Response::Transitions(Vec::new()));
+    }
+
+    let (request, mut opener) = key.seal_request(&Request::Transitions(1)).unwrap();
+    let segment = SECRET.open_request(&request).unwrap().1.seal_segment(b"chunk").unwrap();
+    if let Ok(opened) = opener.open_segment(&apply_mask(&segment, bytes)) {
+        assert_eq!(opened.unwrap(), b"chunk");
     }
 });
 

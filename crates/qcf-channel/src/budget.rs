@@ -1,6 +1,7 @@
 //! The memory budget of a listener, and each connection's use of it.
 
 use std::{
+    io::IoSlice,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -11,7 +12,7 @@ use std::{
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 
-use crate::ChannelError;
+use crate::{ChannelError, segments::PREFIX_BYTES};
 
 /// Once half of the budget is in use, one connection may hold this fraction of it.
 const CONNECTION_SHARE_DIVISOR: usize = 64;
@@ -99,6 +100,17 @@ impl Reservation {
         Ok(())
     }
 
+    /// Returns an empty reservation of the same connection.
+    pub fn create_sibling(&self) -> Self {
+        self.account.create_reservation()
+    }
+
+    pub(crate) fn release_bytes(&mut self) {
+        let byte_count = std::mem::take(&mut self.byte_count);
+        self.account.used_bytes.fetch_sub(byte_count, Relaxed);
+        self.account.budget.used_bytes.fetch_sub(byte_count, Relaxed);
+    }
+
     /// Returns how long responses wait to be written to the connection of this request.
     pub fn get_write_delay(&self) -> Duration {
         let has_backlog = self.account.get_enqueued_bytes() > self.account.get_dequeued_bytes();
@@ -108,37 +120,70 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.account.used_bytes.fetch_sub(self.byte_count, Relaxed);
-        self.account.budget.used_bytes.fetch_sub(self.byte_count, Relaxed);
+        self.release_bytes();
     }
 }
 
-/// A response body that keeps its reservation until HTTP/2 has written or discarded it.
+/// A response body or a segment, which keeps its reservation until it is written or discarded.
 pub struct QueuedBody {
+    /// `prefix[prefix_offset..]` precedes `bytes`.
+    prefix: [u8; PREFIX_BYTES],
+    prefix_offset: usize,
     bytes: Bytes,
     reservation: Reservation,
     enqueue_time: Instant,
+    reference: Option<Arc<()>>,
 }
 
 impl QueuedBody {
-    pub fn new(bytes: Bytes, reservation: Reservation) -> Self {
-        let size = RESPONSE_FRAMING_BYTES + bytes.len() as u64;
-        reservation.account.enqueued_bytes.fetch_add(size, Relaxed);
-        Self { bytes, reservation, enqueue_time: Instant::now() }
+    pub fn new(prefix: Option<[u8; PREFIX_BYTES]>, bytes: Bytes, reservation: Reservation) -> Self {
+        let body = Self {
+            prefix: prefix.unwrap_or_default(),
+            prefix_offset: if prefix.is_some() { 0 } else { PREFIX_BYTES },
+            bytes,
+            reservation,
+            enqueue_time: Instant::now(),
+            reference: None,
+        };
+        let size = RESPONSE_FRAMING_BYTES + body.remaining() as u64;
+        body.reservation.account.enqueued_bytes.fetch_add(size, Relaxed);
+        body
+    }
+
+    /// Keeps `reference` for as long as the reservation.
+    pub fn hold_reference(&mut self, reference: Arc<()>) {
+        self.reference = Some(reference);
+    }
+
+    fn list_slices(&self) -> impl Iterator<Item = &[u8]> {
+        [&self.prefix[self.prefix_offset..], &self.bytes]
+            .into_iter()
+            .filter(|slice| !slice.is_empty())
     }
 }
 
 impl Buf for QueuedBody {
     fn remaining(&self) -> usize {
-        self.bytes.len()
+        PREFIX_BYTES - self.prefix_offset + self.bytes.len()
     }
 
     fn chunk(&self) -> &[u8] {
-        &self.bytes
+        self.list_slices().next().unwrap_or_default()
+    }
+
+    fn chunks_vectored<'a>(&'a self, output: &mut [IoSlice<'a>]) -> usize {
+        let mut slice_count = 0;
+        for (entry, slice) in output.iter_mut().zip(self.list_slices()) {
+            *entry = IoSlice::new(slice);
+            slice_count += 1;
+        }
+        slice_count
     }
 
     fn advance(&mut self, byte_count: usize) {
-        self.bytes.advance(byte_count);
+        let prefix_bytes = byte_count.min(PREFIX_BYTES - self.prefix_offset);
+        self.prefix_offset += prefix_bytes;
+        self.bytes.advance(byte_count - prefix_bytes);
         self.reservation.account.dequeued_bytes.fetch_add(byte_count as u64, Relaxed);
     }
 }

@@ -12,19 +12,23 @@ mod greeting;
 mod idle;
 mod listener;
 mod meter;
+mod monitor;
+mod segments;
 mod socket;
 mod tls;
+mod tls_records;
 
-use std::io;
+use std::{io, time::Duration};
 
 pub use budget::Reservation;
 use bytes::Bytes;
-pub use connection::{Connection, ConnectionOptions};
+pub use connection::{Connection, ConnectionOptions, StreamResponse};
 pub use descriptors::{DescriptorLimitError, get_spare_descriptor_count};
 pub use http::StatusCode;
-pub use listener::{Limits, Service, serve};
+pub use listener::{Limits, Responder, Segment, Service, serve};
 pub use meter::{LinkMeter, MAX_ROUND_TRIP};
 use qcf_protocol::version::VersionMismatch;
+pub use segments::SegmentReceiver;
 pub use socket::{bind_listener, connect_tcp};
 
 /// The largest greeting, in bytes.
@@ -33,8 +37,9 @@ pub const MAX_GREETING_BYTES: usize = 48 << 10;
 /// Replaces status 200 while a relay limits new operations: the dialer should expect longer waits.
 pub const CONGESTED_STATUS: StatusCode = StatusCode::NON_AUTHORITATIVE_INFORMATION;
 
-/// The largest HTTP/2 frame. A full page fits in one, so it is forwarded without reassembly.
-const MAX_FRAME_BYTES: u32 = 128 << 10;
+/// A last resort against a request that is never answered. Callers cancel earlier, except on the
+/// slowest links.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_HEADER_LIST_BYTES: u32 = 1 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 
@@ -72,6 +77,10 @@ pub enum ChannelError {
     Version(#[from] VersionMismatch),
     #[error("the message exceeds the limit of {limit_bytes} bytes")]
     TooLarge { limit_bytes: usize },
+    #[error("the stream ends inside a segment")]
+    Truncated,
+    #[error("the stream failed with status {status}")]
+    Aborted { status: StatusCode },
     #[error("the memory budget is exhausted")]
     Overloaded,
     #[error("the operation timed out")]

@@ -10,6 +10,8 @@ use tokio::time::Instant;
 pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(6);
 /// The lowest bandwidth that timeouts follow: 32 kbit/s. It bounds what a peer gains by trickling.
 const MIN_BYTES_PER_S: u32 = 4000;
+/// Silence counts as transfer time for this long plus two round trips, unless bytes follow it.
+const MAX_OPEN_GAP: Duration = Duration::from_secs(1);
 /// A smaller read holds only control frames, such as a ping acknowledgement.
 const MIN_DATA_READ_BYTES: usize = 128;
 
@@ -17,7 +19,7 @@ const MIN_DATA_READ_BYTES: usize = 128;
 /// share one.
 ///
 /// Both come from the bytes of the next hop alone. A party behind that hop can delay its response,
-/// but neither a ping nor the parts of a response.
+/// but neither a ping nor the parts of a response or of a segment.
 #[derive(Debug, Default)]
 pub struct LinkMeter(Mutex<State>);
 
@@ -43,9 +45,9 @@ impl LinkMeter {
     }
 
     /// Returns the total time during which a response had arrived in part. A timeout that excludes
-    /// this time follows the link's bandwidth without an estimate of it.
+    /// this time follows the link's bandwidth without an estimate of it. It never decreases.
     pub fn get_transfer_time(&self) -> Duration {
-        self.0.lock().transfer_time
+        self.0.lock().get_transfer_time()
     }
 
     pub fn record_round_trip(&self, sample: Duration) {
@@ -58,7 +60,7 @@ impl LinkMeter {
         if byte_count < MIN_DATA_READ_BYTES {
             return;
         }
-        let (now, mut state) = (Instant::now(), self.0.lock());
+        let (mut state, now) = (self.0.lock(), Instant::now());
         let mut allowance = Duration::from_secs(byte_count as u64) / MIN_BYTES_PER_S;
         if let Some(partial) = state.partial_response.take() {
             allowance += partial.allowance;
@@ -71,7 +73,18 @@ impl LinkMeter {
 
     /// Records that a response is complete, so the time until the next read is not transfer time.
     pub fn record_response(&self) {
-        self.0.lock().partial_response = None;
+        let state = &mut *self.0.lock();
+        (state.transfer_time, state.partial_response) = (state.get_transfer_time(), None);
+    }
+}
+
+impl State {
+    fn get_transfer_time(&self) -> Duration {
+        let max_gap = MAX_OPEN_GAP + 2 * self.round_trip.unwrap_or_default();
+        let get_gap = |partial: &PartialResponse| {
+            partial.last_read_time.elapsed().min(partial.allowance).min(max_gap)
+        };
+        self.transfer_time + self.partial_response.as_ref().map_or(Duration::ZERO, get_gap)
     }
 }
 
@@ -97,6 +110,18 @@ mod tests {
             read_response(&meter, 1400, 100).await;
             assert_eq!(meter.get_transfer_time().as_millis(), expected_ms);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_time_runs_during_a_partial_response_until_the_link_is_silent() {
+        let meter = LinkMeter::default();
+        meter.record_read(100_000);
+        for expected_ms in [600, 1000, 1000] {
+            advance(Duration::from_millis(600)).await;
+            assert_eq!(meter.get_transfer_time().as_millis(), expected_ms);
+        }
+        meter.record_response();
+        assert_eq!(meter.get_transfer_time().as_millis(), 1000);
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,8 +14,8 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use qcf_channel::{
-    ChannelError, Connection, ConnectionOptions, HttpResponse, Limits, Reservation, Service,
-    StatusCode,
+    ChannelError, Connection, ConnectionOptions, HttpResponse, Limits, Reservation, Responder,
+    Segment, SegmentReceiver, Service, StatusCode, StreamResponse,
 };
 use qcf_crypto::ed25519::SigningKey;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -33,9 +33,11 @@ const LIMITS: Limits = Limits {
 };
 const OPTIONS: ConnectionOptions =
     ConnectionOptions { max_response_bytes: 1 << 20, silence_timeout: Duration::from_secs(600) };
+const SEGMENT_BYTES: usize = 10_000;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Each `/large` response shares this buffer, so its reference count shows how many are queued.
+/// Each `/large` response and each segment shares this buffer, so its reference count shows how many
+/// are queued.
 struct TestService(Arc<[u8]>);
 
 #[async_trait]
@@ -48,10 +50,18 @@ impl Service for TestService {
         &self,
         path: &str,
         body: Bytes,
-        _reservation: &mut Reservation,
+        reservation: &mut Reservation,
+        responder: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
         Ok(match path {
             "/large" => HttpResponse::from_body(Bytes::from_owner(self.0.clone())),
+            "/stream" => {
+                for _ in 0..body[0] {
+                    let bytes = Bytes::from_owner(self.0.clone()).slice(..SEGMENT_BYTES);
+                    responder.send_segment(StatusCode::OK, Segment::new(bytes, reservation)?);
+                }
+                HttpResponse::from_status(StatusCode::OK)
+            }
             "/pending" => std::future::pending().await,
             _ => HttpResponse::from_body(body),
         })
@@ -249,4 +259,63 @@ async fn sustained_cancellation_and_shedding_keep_the_connection_open() {
         .status
         != StatusCode::OK
     {}
+}
+
+async fn open_stream(connection: &Connection, segment_count: u8) -> SegmentReceiver {
+    match connection.open_stream("/stream", vec![segment_count].into()).await.unwrap() {
+        StreamResponse::Opened(_, receiver) => receiver,
+        StreamResponse::Refused(response) => panic!("refused with {response:?}"),
+    }
+}
+
+/// Returns the number of segments, and the error that follows them.
+async fn count_segments(mut receiver: SegmentReceiver) -> (usize, Option<ChannelError>) {
+    let mut segment_count = 0;
+    loop {
+        match timeout(TEST_TIMEOUT, receiver.read_segment()).await.unwrap() {
+            Ok(Some(segment)) => assert_eq!(segment.len(), SEGMENT_BYTES),
+            result => return (segment_count, result.err()),
+        }
+        segment_count += 1;
+    }
+}
+
+#[tokio::test]
+async fn unread_stream_stops_at_its_window_blocks_no_other_and_is_released_on_drop() {
+    let (address, buffer) = start_listener(LIMITS);
+    let connection = connect(address, OPTIONS).await.unwrap();
+    let unread = open_stream(&connection, 70).await;
+    assert!(matches!(count_segments(open_stream(&connection, 70).await).await, (70, None)));
+    // 39 segments fit in the window.
+    assert_eq!(buffer.strong_count() - 1, 70 - 39);
+    drop(unread);
+    connection.post("/echo", Bytes::new()).await.unwrap();
+    assert_eq!(buffer.strong_count(), 1);
+}
+
+#[tokio::test]
+async fn older_stream_is_written_before_a_newer_one() {
+    let (address, _) = start_listener(LIMITS);
+    // The link carries 30 of the 40 segments.
+    let connection = connect_with_quota(address, usize::MAX, 305_000).await;
+    let (older, _newer) =
+        tokio::join!(biased; open_stream(&connection, 20), open_stream(&connection, 20));
+    assert!(matches!(count_segments(older).await, (20, None)));
+}
+
+#[tokio::test]
+async fn stream_beyond_the_budget_or_the_size_limit_fails_after_its_earlier_segments() {
+    let (address, _) = start_listener(Limits { memory_budget_bytes: 2 << 20, ..LIMITS });
+    let connection = connect(address, OPTIONS).await.unwrap();
+    let result = count_segments(open_stream(&connection, 90).await).await;
+    assert!(matches!(result, (78, Some(ChannelError::TooLarge { .. }))), "{result:?}");
+
+    let (address, _) = start_listener(Limits { memory_budget_bytes: 256 << 10, ..LIMITS });
+    let connection = connect(address, OPTIONS).await.unwrap();
+    let result = count_segments(open_stream(&connection, 20).await).await;
+    let status = StatusCode::TOO_MANY_REQUESTS;
+    assert!(
+        matches!(result, (11, Some(ChannelError::Aborted { status: actual })) if actual == status),
+        "{result:?}"
+    );
 }

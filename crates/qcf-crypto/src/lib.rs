@@ -15,6 +15,7 @@ mod pairing;
 pub mod sealing;
 pub mod threshold;
 pub mod work;
+pub mod x25519;
 
 pub use hash::Digest;
 

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
 use qcf_crypto::ed25519;
-use qcf_protocol::oblivious::{GatewaySecret, SealError, SignedGatewayKey};
+use qcf_protocol::oblivious::{GatewaySecret, SignedGatewayKey};
 use tokio::time::sleep;
 
 /// A replaced key still opens requests for this long. Relays learn of its successor within
@@ -19,9 +19,9 @@ struct Keys {
 }
 
 impl KeyRing {
-    pub fn generate(identity_key: &ed25519::SigningKey) -> Result<Self, SealError> {
-        let current = Arc::new(GatewaySecret::generate(0, identity_key)?);
-        Ok(Self(RwLock::new(Keys { current, previous: None })))
+    pub fn generate(identity_key: &ed25519::SigningKey) -> Self {
+        let current = Arc::new(GatewaySecret::generate(0, identity_key));
+        Self(RwLock::new(Keys { current, previous: None }))
     }
 
     pub fn get_signed_key(&self) -> SignedGatewayKey {
@@ -42,14 +42,14 @@ impl KeyRing {
         &self,
         identity_key: &ed25519::SigningKey,
         lifetime: Duration,
-    ) -> Result<Infallible, SealError> {
+    ) -> Infallible {
         let overlap = OVERLAP.min(lifetime);
         loop {
             sleep(overlap).await;
             self.0.write().previous = None;
             sleep(lifetime - overlap).await;
             let key_id = self.get_signed_key().key.key_id.wrapping_add(1);
-            let next = Arc::new(GatewaySecret::generate(key_id, identity_key)?);
+            let next = Arc::new(GatewaySecret::generate(key_id, identity_key));
             let mut keys = self.0.write();
             keys.previous = Some(std::mem::replace(&mut keys.current, next));
         }
@@ -66,7 +66,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn replaced_key_opens_requests_during_the_overlap_and_is_then_erased() {
         let identity_key = ed25519::SigningKey::from_bytes(&[1; 32]);
-        let ring = KeyRing::generate(&identity_key).unwrap();
+        let ring = KeyRing::generate(&identity_key);
         let first_key = ring.get_signed_key().verify(&identity_key.get_public_key()).unwrap();
         let (sealed, _) = first_key.seal_request(&Request::Transitions(1)).unwrap();
         let first_secret = Arc::downgrade(&ring.find_secret(&sealed).unwrap());

@@ -10,13 +10,17 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use backlog::WaitingSends;
 use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use keys::KeyRing;
-use qcf_channel::{HttpResponse, Limits, Reservation, Service, StatusCode};
+use qcf_channel::{HttpResponse, Limits, Reservation, Responder, Segment, Service, StatusCode};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
-    Rejection, Request, Response, codec,
+    ReadChunk, ReadRequest, Rejection, Request, Response, codec,
     constants::REGISTRATION_REQUEST_SIZE,
-    oblivious::{GatewaySecret, KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH},
+    oblivious::{GatewaySecret, KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, STREAM_PATH},
 };
 use slow_lane::SlowLane;
 use tokio::net::TcpListener;
@@ -32,7 +36,7 @@ const MAX_FAST_REQUEST_SIZE: usize = 2 * REGISTRATION_REQUEST_SIZE;
 const LIMITS: Limits = Limits {
     max_connections: MAX_CONNECTION_COUNT,
     max_request_bytes: MAX_SEALED_SIZE,
-    // 16,000 waiting requests, or 2,500 pages.
+    // 16,000 waiting requests, or 800 reads of 1,000 records.
     memory_budget_bytes: 256 << 20,
     stall_timeout: Limits::DEFAULT_STALL_TIMEOUT,
 };
@@ -41,6 +45,11 @@ const LIMITS: Limits = Limits {
 #[async_trait]
 pub trait Handler: Send + Sync {
     async fn handle(&self, request: Request) -> Response;
+
+    /// Returns the chunks that answer a read. Each is sent as soon as it is ready.
+    fn read(self: Arc<Self>, _request: ReadRequest) -> BoxStream<'static, ReadChunk> {
+        reject_read()
+    }
 }
 
 /// Serves `handler` on `listener` until the future is dropped. `round_trip` is that between
@@ -66,31 +75,31 @@ pub async fn serve_limited(
     max_connections: usize,
 ) -> anyhow::Result<()> {
     let limits = Limits { max_connections, ..LIMITS };
-    let (keys, sends) = (KeyRing::generate(&identity_key)?, WaitingSends::new(round_trip));
+    let (keys, sends) = (KeyRing::generate(&identity_key), WaitingSends::new(round_trip));
     let gateway = Arc::new(Gateway {
         keys,
         slow_lane: SlowLane::start()?,
-        responder: Responder { sends: Arc::new(sends), handler },
+        dispatcher: Dispatcher { sends: Arc::new(sends), handler },
     });
     tokio::select! {
         result = qcf_channel::serve(listener, &identity_key, limits, gateway.clone()) => match result? {},
-        result = gateway.keys.rotate_keys(&identity_key, key_lifetime) => match result? {},
+        never = gateway.keys.rotate_keys(&identity_key, key_lifetime) => match never {},
     }
 }
 
 struct Gateway {
     keys: KeyRing,
     slow_lane: SlowLane,
-    responder: Responder,
+    dispatcher: Dispatcher,
 }
 
 #[derive(Clone)]
-struct Responder {
+struct Dispatcher {
     sends: Arc<WaitingSends>,
     handler: Arc<dyn Handler>,
 }
 
-impl Responder {
+impl Dispatcher {
     /// Returns the sealed response. A change runs on `slow_lane`, unless this already does.
     async fn respond(
         self,
@@ -125,15 +134,43 @@ impl Gateway {
         reservation: &mut Reservation,
     ) -> Result<HttpResponse, StatusCode> {
         let secret = self.keys.find_secret(&sealed).ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
-        let responder = self.responder.clone();
+        let dispatcher = self.dispatcher.clone();
         let sealed = if sealed.len() <= MAX_FAST_REQUEST_SIZE {
-            responder.respond(secret, sealed, Some(&self.slow_lane)).await?
+            dispatcher.respond(secret, sealed, Some(&self.slow_lane)).await?
         } else {
-            let response = self.slow_lane.run(responder.respond(secret, sealed, None)).await;
+            let response = self.slow_lane.run(dispatcher.respond(secret, sealed, None)).await;
             response.ok_or(StatusCode::TOO_MANY_REQUESTS)??
         };
         reservation.reserve_bytes(sealed.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
         Ok(HttpResponse::from_body(sealed))
+    }
+
+    async fn answer_sealed_read(
+        &self,
+        sealed: Bytes,
+        reservation: &Reservation,
+        responder: &Responder,
+    ) -> Result<HttpResponse, StatusCode> {
+        if sealed.len() > MAX_FAST_REQUEST_SIZE {
+            return Err(StatusCode::PAYLOAD_TOO_LARGE);
+        }
+        let opened =
+            self.keys.find_secret(&sealed).and_then(|secret| secret.open_request(&sealed).ok());
+        let (request, mut sealer) = opened.ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
+        let mut chunks = match request {
+            Ok(Request::Read(request)) => self.dispatcher.handler.clone().read(request),
+            _ => reject_read(),
+        };
+        let send_segment = |sealed: Result<Vec<u8>, _>| {
+            let sealed = sealed.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+            let segment = Segment::new(sealed.into(), reservation);
+            segment.map(|segment| responder.send_segment(StatusCode::OK, segment))
+        };
+        while let Some(chunk) = chunks.next().await {
+            send_segment(sealer.seal_segment(&chunk.encode()))?;
+        }
+        send_segment(sealer.finish_stream())?;
+        Ok(HttpResponse::from_status(StatusCode::OK))
     }
 }
 
@@ -148,14 +185,20 @@ impl Service for Gateway {
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
+        responder: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
         match path {
+            STREAM_PATH => self.answer_sealed_read(body, reservation, responder).await,
             REQUEST_PATH => self.answer_sealed_request(body, reservation).await,
             KEY_PATH => Ok(HttpResponse::from_body(self.get_greeting())),
             PROBE_PATH => {
-                Ok(HttpResponse::from_body(codec::encode(&self.responder.sends.get_backlog())))
+                Ok(HttpResponse::from_body(codec::encode(&self.dispatcher.sends.get_backlog())))
             }
             _ => Err(StatusCode::BAD_REQUEST),
         }
     }
+}
+
+fn reject_read() -> BoxStream<'static, ReadChunk> {
+    stream::iter([ReadChunk::Rejected(Rejection::Invalid)]).boxed()
 }

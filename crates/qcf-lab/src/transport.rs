@@ -10,8 +10,9 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use qcf_client::transport::{
     OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
+    TransportStream,
 };
-use qcf_protocol::{Descriptor, Digest, EpochRange, Network, Request};
+use qcf_protocol::{Descriptor, Digest, EpochRange, Network, ReadRequest, Request};
 use tokio::time::Instant;
 
 /// One connection is served by one task at each end, so a busy process needs several.
@@ -58,6 +59,15 @@ impl Transport for WorkTap {
 
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
         self.inner.connect(context).await
+    }
+
+    async fn open_stream(
+        &self,
+        server: &Descriptor,
+        request: &ReadRequest,
+        context: &OperationContext,
+    ) -> Result<TransportStream, TransportError> {
+        self.inner.open_stream(server, request, context).await
     }
 
     async fn fetch_transitions(

@@ -1,5 +1,5 @@
 //! The CPU time that one call costs the client, the relay and the gateway, each on its own thread.
-//! The client's and the gateway's figures include building or comparing the page.
+//! The client's and the gateway's figures include building or comparing the records.
 //!
 //! Usage: `cargo bench -p qcf-relay --bench transport`. `CALLS_IN_FLIGHT` sets the concurrency.
 //! `ROUND_TRIP_MS` delays both hops in a proxy, which models neither TCP's handshake nor its
@@ -19,7 +19,7 @@ use std::{io, net::SocketAddr, time::Duration};
 
 use delay::forward_with_delay;
 use futures::{StreamExt, stream};
-use harness::{Cluster, SERVER_COUNT, fetch_page};
+use harness::{Cluster, SERVER_COUNT, read_records};
 use node::Node;
 use qcf_net::transport::Pooling;
 use rustix::time::{ClockId, clock_gettime};
@@ -53,14 +53,15 @@ async fn main() {
     for (name, pooling, record_count, call_count) in [
         ("warm-up", shared, 256, 5_000),
         ("small, pooled", shared, 1, 20_000),
-        ("page, pooled", shared, 256, 20_000),
+        ("970, pooled", shared, 970, 5_000),
         ("small, new connection", Pooling::PerOperation, 1, 2_000),
+        ("970, new connection", Pooling::PerOperation, 970, 2_000),
     ] {
         let transport = cluster.create_transport(pooling);
         let (start, cpu_before) = (Instant::now(), measure_cpu_times(&cluster).await);
         let byte_count: u64 = stream::iter(servers.iter().cycle().take(call_count))
             .map(async |server| {
-                fetch_page(&transport, server, &cluster.create_context(), record_count).await
+                read_records(&transport, server, &cluster.create_context(), record_count).await
             })
             .buffer_unordered(calls_in_flight)
             .fold(0, async |sum, reply| sum + reply.unwrap().bytes_received)
@@ -81,8 +82,8 @@ async fn main() {
         (cluster.create_transport(Pooling::PerOperation), cluster.create_context());
     for name in ["first", "second"] {
         let start = Instant::now();
-        fetch_page(&transport, &servers[0], &context, 256).await.unwrap();
-        println!("{name} page on a new connection: {:.1?}", start.elapsed());
+        read_records(&transport, &servers[0], &context, 256).await.unwrap();
+        println!("{name} read on a new connection: {:.1?}", start.elapsed());
     }
 }
 

@@ -7,7 +7,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use qcf_channel::Reservation;
-use qcf_protocol::oblivious::RequestClass;
+use qcf_protocol::oblivious::{RequestClass, RequestKind};
 use tokio::time::sleep;
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     roster::Upstreams,
 };
 
-/// Above the bursts of a healthy path: 8 pages after a pause take TCP two more round trips.
+/// Above the bursts of a healthy path: a stream of the largest size takes two more round trips.
 const TARGET_PATH_DELAY: Duration = Duration::from_millis(200);
 /// The first requests in each update interval that no delay can refuse: 10 and 100 a second.
 const MIN_OPERATIONS_PER_UPDATE: usize = 1;
@@ -46,14 +46,17 @@ impl CongestionControl {
         if class.is_first && reservation.get_write_delay() > TARGET_PATH_DELAY {
             return None;
         }
-        let send_permit =
-            if class.is_send { Some(self.sends.admit_request(class.is_first)?) } else { None };
+        let send_permit = if class.kind == RequestKind::Send {
+            Some(self.sends.admit_request(class.is_first)?)
+        } else {
+            None
+        };
         Some((self.path.admit_request(class.is_first)?, send_permit))
     }
 
     /// Returns whether new operations of `class` are being limited.
     pub fn is_congested(&self, class: RequestClass) -> bool {
-        self.path.is_limiting() || (class.is_send && self.sends.is_limiting())
+        self.path.is_limiting() || (class.kind == RequestKind::Send && self.sends.is_limiting())
     }
 
     /// Probes the servers while the relay is in use, and adjusts the limits.

@@ -4,19 +4,39 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use qcf_channel::{CONGESTED_STATUS, HttpResponse, Reservation, Service, StatusCode};
+use futures::StreamExt;
+use qcf_channel::{
+    CONGESTED_STATUS, HttpResponse, Reservation, Responder, Segment, Service, StatusCode,
+};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     EpochRange, Network, codec,
-    oblivious::{KEY_PATH, KeyList, RelayGreeting, RequestClass, Route, TRANSITIONS_PATH},
+    oblivious::{
+        KEY_PATH, KEY_WAIT_PATH, KeyList, RelayGreeting, RequestClass, RequestKind, Route,
+        TRANSITIONS_PATH,
+    },
 };
 use rand::{Rng, RngExt};
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::{Notify, Semaphore, watch},
+    time::{sleep, timeout},
+};
 
-use crate::{congestion::CongestionControl, roster::Upstreams, upstream::Session};
+use crate::{
+    congestion::CongestionControl, roster::Upstreams, stream_delay::forward_with_delay,
+    upstream::Session,
+};
+
+/// How long a read waits for the end of an outage. It exceeds a client's longest hedging delay, so a
+/// waiting client always has a request here.
+const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Further reads fail at once. These take an eighth of the default memory budget.
+const MAX_WAITING_READ_COUNT: usize = 8192;
 
 pub struct Forwarder {
     upstreams: Upstreams,
+    session_signal: Arc<Notify>,
+    waiting_reads: Semaphore,
     network: watch::Receiver<Arc<Network>>,
     mean_delay: Duration,
     congestion: CongestionControl,
@@ -25,10 +45,18 @@ pub struct Forwarder {
 impl Forwarder {
     pub fn new(
         upstreams: Upstreams,
+        session_signal: Arc<Notify>,
         network: watch::Receiver<Arc<Network>>,
         mean_delay: Duration,
     ) -> Self {
-        Self { upstreams, network, mean_delay, congestion: CongestionControl::new() }
+        Self {
+            upstreams,
+            session_signal,
+            waiting_reads: Semaphore::new(MAX_WAITING_READ_COUNT),
+            network,
+            mean_delay,
+            congestion: CongestionControl::new(),
+        }
     }
 
     /// Adjusts the admission of new operations until the future is dropped.
@@ -41,13 +69,17 @@ impl Forwarder {
         class: RequestClass,
         body: Bytes,
         reservation: &mut Reservation,
+        responder: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
+        let route = Route::decode_prefix(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        if class.kind == RequestKind::Stream {
+            self.wait_for_end_of_outage(&route.server).await;
+        }
         // A refusal needs no deliberate delay, because no server sees the request.
         let _permits = self
             .congestion
             .admit_request(class, reservation)
             .ok_or(StatusCode::TOO_MANY_REQUESTS)?;
-        let route = Route::decode_prefix(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
         let session = self.find_session(&route.server).await?;
         let key = *session.get_key().get_signed_key();
         if route.key != key.key {
@@ -58,18 +90,30 @@ impl Forwarder {
                 body: codec::encode(&key).into(),
             });
         }
+        let get_status = || match class.is_first && self.congestion.is_congested(class) {
+            true => CONGESTED_STATUS,
+            false => StatusCode::OK,
+        };
+        let sealed_request = body.slice(Route::SIZE..);
         self.wait_for_delay().await;
-        let response = session.send_request(body.slice(Route::SIZE..), Some(reservation)).await;
+        if class.kind == RequestKind::Stream {
+            let segments = session.open_stream(sealed_request, reservation.create_sibling());
+            let segments = segments.map(|bytes| Segment::new(bytes?, reservation));
+            let delay = sample_delay(self.mean_delay, &mut rand::rng());
+            let send_segment = |segment| responder.send_segment(get_status(), segment);
+            forward_with_delay(segments, delay, send_segment).await?;
+            return Ok(HttpResponse::from_status(StatusCode::OK));
+        }
+        let response = session.send_request(sealed_request, Some(reservation)).await;
         self.wait_for_delay().await;
-        let is_congested = class.is_first && self.congestion.is_congested(class);
-        Ok(HttpResponse {
-            status: if is_congested { CONGESTED_STATUS } else { StatusCode::OK },
-            body: response?,
-        })
+        Ok(HttpResponse { status: get_status(), body: response? })
     }
 
-    async fn look_up_key(&self, body: &[u8]) -> Result<HttpResponse, StatusCode> {
+    async fn look_up_key(&self, body: &[u8], may_wait: bool) -> Result<HttpResponse, StatusCode> {
         let server = ed25519::PublicKey(body.try_into().map_err(|_| StatusCode::BAD_REQUEST)?);
+        if may_wait {
+            self.wait_for_end_of_outage(&server).await;
+        }
         Ok(HttpResponse::from_body(codec::encode(
             self.find_session(&server).await?.get_key().get_signed_key(),
         )))
@@ -100,6 +144,25 @@ impl Forwarder {
                 false => StatusCode::SERVICE_UNAVAILABLE,
             }
         })
+    }
+
+    /// Returns once `server` or a quorum is reachable, or after [`OUTAGE_WAIT_TIMEOUT`].
+    async fn wait_for_end_of_outage(&self, server: &ed25519::PublicKey) {
+        let is_outage = || {
+            let upstreams = self.upstreams.borrow();
+            upstreams.0.get(server).is_some_and(|upstream| upstream.get_session().is_none())
+                && !upstreams.reaches_quorum()
+        };
+        let wait = async {
+            loop {
+                let new_session = self.session_signal.notified();
+                let (true, Ok(_permit)) = (is_outage(), self.waiting_reads.try_acquire()) else {
+                    return;
+                };
+                new_session.await;
+            }
+        };
+        let _ = timeout(OUTAGE_WAIT_TIMEOUT, wait).await;
     }
 
     async fn wait_for_delay(&self) {
@@ -133,10 +196,12 @@ impl Service for Forwarder {
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
+        responder: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
         match RequestClass::from_path(path) {
-            Some(class) => self.forward_request(class, body, reservation).await,
-            None if path == KEY_PATH => self.look_up_key(&body).await,
+            Some(class) => self.forward_request(class, body, reservation, responder).await,
+            None if path == KEY_PATH => self.look_up_key(&body, false).await,
+            None if path == KEY_WAIT_PATH => self.look_up_key(&body, true).await,
             None if path == TRANSITIONS_PATH => self.look_up_links(&body, reservation),
             None => Err(StatusCode::BAD_REQUEST),
         }

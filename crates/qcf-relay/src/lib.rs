@@ -12,6 +12,7 @@ mod forward;
 mod key_file;
 mod link_source;
 mod roster;
+mod stream_delay;
 mod upstream;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -99,6 +100,7 @@ impl Relay {
         };
         let forwarder = Arc::new(Forwarder::new(
             self.follower.get_upstreams(),
+            self.follower.get_session_signal(),
             self.follower.subscribe_to_network(),
             Duration::from_millis(self.config.delay_ms),
         ));

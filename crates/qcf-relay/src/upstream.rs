@@ -12,17 +12,22 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use futures::future::{select_all, try_join_all};
+use futures::{
+    Stream, TryFutureExt,
+    future::{select_all, try_join_all},
+    stream,
+};
 use parking_lot::Mutex;
 use qcf_channel::{
-    ChannelError, Connection, ConnectionOptions, Reservation, StatusCode, connect_tcp,
+    ChannelError, Connection, ConnectionOptions, Reservation, StatusCode, StreamResponse,
+    connect_tcp,
 };
 use qcf_protocol::oblivious::{
-    KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, SendBacklog, SignedGatewayKey,
-    VerifiedGatewayKey,
+    KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, STREAM_PATH, SendBacklog,
+    SignedGatewayKey, VerifiedGatewayKey,
 };
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, Semaphore, SemaphorePermit, watch},
     time::{sleep, timeout},
 };
 
@@ -95,8 +100,12 @@ impl Upstream {
             .await;
     }
 
-    /// Keeps a session of `connection_count` connections open.
-    pub async fn maintain_session(self: Arc<Self>, connection_count: usize) -> Infallible {
+    /// Keeps a session of `connection_count` connections open. Notifies `signal` of each new one.
+    pub async fn maintain_session(
+        self: Arc<Self>,
+        connection_count: usize,
+        signal: Arc<Notify>,
+    ) -> Infallible {
         let name = &self.destination.name;
         let kind = if self.destination.is_mix { "mix" } else { "server" };
         loop {
@@ -104,6 +113,7 @@ impl Upstream {
                 Ok(session) => {
                     tracing::info!(name, "connected to a {kind}");
                     self.state.send_replace(State::Connected(session.clone()));
+                    signal.notify_waiters();
                     let Err(error) = session.monitor_server(&self.destination).await;
                     error
                 }
@@ -148,17 +158,39 @@ impl Session {
         sealed_request: Bytes,
         reservation: Option<&mut Reservation>,
     ) -> Result<Bytes, StatusCode> {
-        let _permit = self.pending_requests.try_acquire().map_err(|_| StatusCode::BAD_GATEWAY)?;
-        let connection = self.choose_connection().ok_or(StatusCode::BAD_GATEWAY)?;
-        let result = tokio::select! {
-            result = connection.post_with_reservation(REQUEST_PATH, sealed_request, reservation) => result,
-            () = connection.wait_until_silent() => Err(ChannelError::TimedOut),
+        let (connection, _permit) = self.start_request()?;
+        let request = connection.post_with_reservation(REQUEST_PATH, sealed_request, reservation);
+        let response = wait_for_server(connection, request).await?;
+        (response.status == StatusCode::OK).then_some(response.body).ok_or(StatusCode::BAD_GATEWAY)
+    }
+
+    /// Like [`Self::send_request`], for the segments that answer a read. `reservation` holds the
+    /// bytes of an incomplete one.
+    pub fn open_stream(
+        &self,
+        sealed_request: Bytes,
+        reservation: Reservation,
+    ) -> impl Stream<Item = Result<Bytes, StatusCode>> {
+        let open = async move {
+            let (connection, permit) = self.start_request()?;
+            let request = connection.open_stream(STREAM_PATH, sealed_request);
+            let StreamResponse::Opened(_, mut receiver) =
+                wait_for_server(connection, request).await?
+            else {
+                return Err(StatusCode::BAD_GATEWAY);
+            };
+            receiver.set_reservation(reservation);
+            Ok(stream::try_unfold((receiver, permit), move |(mut receiver, permit)| async move {
+                let segment = wait_for_server(connection, receiver.read_segment()).await?;
+                Ok(segment.map(|segment| (segment, (receiver, permit))))
+            }))
         };
-        match result {
-            Ok(response) if response.status == StatusCode::OK => Ok(response.body),
-            Err(ChannelError::Overloaded) => Err(StatusCode::TOO_MANY_REQUESTS),
-            _ => Err(StatusCode::BAD_GATEWAY),
-        }
+        open.try_flatten_stream()
+    }
+
+    fn start_request(&self) -> Result<(&Connection, SemaphorePermit<'_>), StatusCode> {
+        let permit = self.pending_requests.try_acquire().ok();
+        self.choose_connection().zip(permit).ok_or(StatusCode::BAD_GATEWAY)
     }
 
     /// Takes the responsive connections in turn, so that the choice says nothing about the client.
@@ -229,5 +261,20 @@ impl Session {
             }
             let _ = timeout(IDLE_PROBE_INTERVAL, self.probe_request.notified()).await;
         }
+    }
+}
+
+/// Returns the result of `step`, or the status for the client if it fails or the server is silent.
+async fn wait_for_server<T>(
+    connection: &Connection,
+    step: impl Future<Output = Result<T, ChannelError>>,
+) -> Result<T, StatusCode> {
+    tokio::select! {
+        biased;
+        result = step => result.map_err(|error| match error {
+            ChannelError::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            _ => StatusCode::BAD_GATEWAY,
+        }),
+        () = connection.wait_until_silent() => Err(StatusCode::BAD_GATEWAY),
     }
 }

@@ -1,5 +1,9 @@
 //! The listening end of a channel.
 
+mod batched_stream;
+mod responder;
+mod send_queue;
+
 use std::{
     collections::HashMap,
     convert::Infallible,
@@ -15,8 +19,8 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use h2::{Reason, RecvStream, server::SendResponse};
-use http::{Method, Request, Response, StatusCode};
+use h2::RecvStream;
+use http::{Method, Request, StatusCode};
 use qcf_crypto::ed25519::SigningKey;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -26,27 +30,24 @@ use tokio::{
 use tokio_rustls::{
     LazyConfigAcceptor,
     rustls::{ServerConfig, server::Acceptor},
-    server::TlsStream,
 };
 
+pub use self::responder::{Responder, Segment};
+use self::{batched_stream::BatchedStream, send_queue::SendQueue};
 use crate::{
-    ChannelError, HttpResponse, MAX_FRAME_BYTES, MAX_HEADER_LIST_BYTES, MAX_ROUND_TRIP,
-    MAX_STREAMS_PER_CONNECTION, Reservation,
+    ChannelError, HttpResponse, MAX_HEADER_LIST_BYTES, MAX_ROUND_TRIP, MAX_STREAMS_PER_CONNECTION,
+    REQUEST_TIMEOUT, Reservation,
     body::read_body,
     budget::{Account, Budget, QueuedBody},
     greeting::encode_greeting,
     idle::IdleConnections,
-    socket::{self, MeteredStream},
-    tls,
+    socket, tls,
 };
 
 /// The reservation of a request apart from its bodies: its task, stream state and cipher contexts.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 /// 10 MB/s of requests at a 100 ms round trip, which is 10,000 sends a second on one connection.
 const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
-/// Reading pauses after this many bytes until every decoded request has been accepted. Otherwise
-/// the canceled requests that queue up during a stall of this process would exceed the reset limit.
-const READ_QUOTA_BYTES: usize = 32 << 10;
 /// A connection with queued responses must read this much in each stall timeout.
 const MIN_PROGRESS_BYTES: u64 = 16 << 10;
 /// Progress is checked this many times per stall timeout. Under contention one failure suffices.
@@ -80,11 +81,14 @@ pub trait Service: Send + Sync + 'static {
     /// Answers a POST request for `path`, which includes any query. An error is a status with an
     /// empty body. The future is dropped if the dialer cancels. The service adds the response body
     /// to `reservation` as soon as it holds it.
+    ///
+    /// To stream the response, the service passes segments to `responder`. The result then ends it.
     async fn answer_request(
         &self,
         path: &str,
         body: Bytes,
         reservation: &mut Reservation,
+        responder: &Responder,
     ) -> Result<HttpResponse, StatusCode>;
 
     /// Returns how long a canceled request keeps running.
@@ -169,7 +173,7 @@ impl Connections {
     }
 }
 
-type Http2Connection = h2::server::Connection<MeteredStream<TlsStream<TcpStream>>, QueuedBody>;
+type Http2Connection = h2::server::Connection<BatchedStream<TcpStream>, QueuedBody>;
 
 struct Endpoint {
     tls_config: Arc<ServerConfig>,
@@ -195,21 +199,27 @@ impl Endpoint {
             + HANDSHAKES_PER_STALL_TIMEOUT * start.elapsed().min(MAX_ROUND_TRIP);
         let idle_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT;
         let mut stalled = pin!(self.wait_until_stalled(&account, stall_timeout));
+        let queue = Arc::new(SendQueue::default());
         loop {
             let accept_request = poll_fn(|context| {
                 let poll = connection.poll_accept(context);
                 if poll.is_pending() {
                     read_bytes.store(0, Ordering::Relaxed);
+                    queue.release_bodies();
                 }
                 poll
             });
             let accepted = tokio::select! {
-                accepted = timeout(idle_timeout, accept_request) => accepted?,
+                accepted = timeout(idle_timeout, accept_request) => match accepted {
+                    Err(_) if account.is_in_use() => continue,
+                    accepted => accepted?,
+                },
                 () = &mut stalled => return Err(ChannelError::TimedOut),
                 never = self.idle.mark_idle(idle_delay, &account) => match never {},
             };
             idle_delay = stall_timeout;
-            let Some((request, mut responder)) = accepted.transpose()? else { return Ok(()) };
+            let Some((request, head_sender)) = accepted.transpose()? else { return Ok(()) };
+            let responder = Responder::new(head_sender, queue.clone());
             let mut reservation = account.create_reservation();
             if !is_outdated && reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
                 tokio::spawn(self.clone().serve_request(
@@ -223,8 +233,7 @@ impl Endpoint {
                     true => StatusCode::UPGRADE_REQUIRED,
                     false => StatusCode::TOO_MANY_REQUESTS,
                 };
-                // An error means that the dialer has canceled this request.
-                let _ = send_answer(&mut responder, HttpResponse::from_status(status), reservation);
+                responder.finish_response(HttpResponse::from_status(status), reservation);
             }
         }
     }
@@ -252,14 +261,12 @@ impl Endpoint {
             written = tls.writer().write_all(&greeting);
         });
         written?;
-        let stream =
-            MeteredStream { stream: handshake.await?, read_bytes, quota_bytes: READ_QUOTA_BYTES };
+        let stream = BatchedStream::new(handshake.await?, read_bytes);
         let connection = h2::server::Builder::new()
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .max_header_list_size(MAX_HEADER_LIST_BYTES)
             .initial_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-            .max_send_buffer_size(MAX_FRAME_BYTES as usize)
             // Hedging cancels requests in bursts. The default limit would close a pooled
             // connection for that, and the memory budget already bounds the cost of a reset flood.
             .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
@@ -288,31 +295,33 @@ impl Endpoint {
     async fn serve_request(
         self: Arc<Self>,
         request: Request<RecvStream>,
-        mut responder: SendResponse<QueuedBody>,
+        responder: Responder,
         mut reservation: Reservation,
         stall_timeout: Duration,
-    ) -> Result<(), h2::Error> {
+    ) {
         let answer = {
-            let mut answering = pin!(self.answer_request(request, &mut reservation, stall_timeout));
+            let mut answering =
+                pin!(self.answer_request(request, &mut reservation, &responder, stall_timeout));
             tokio::select! {
                 biased;
-                _ = poll_fn(|context| responder.poll_reset(context)) => {
+                () = poll_fn(|context| responder.poll_cancellation(context)) => {
                     let delay = self.service.sample_cancellation_delay();
                     if !delay.is_zero() {
                         let _ = timeout(delay, answering).await;
                     }
-                    return Err(Reason::CANCEL.into());
+                    return;
                 }
                 answer = &mut answering => answer.unwrap_or_else(HttpResponse::from_status),
             }
         };
-        send_answer(&mut responder, answer, reservation)
+        responder.finish_response(answer, reservation);
     }
 
     async fn answer_request(
         &self,
         request: Request<RecvStream>,
         reservation: &mut Reservation,
+        responder: &Responder,
         stall_timeout: Duration,
     ) -> Result<HttpResponse, StatusCode> {
         let (head, stream) = request.into_parts();
@@ -329,20 +338,9 @@ impl Endpoint {
                 _ => StatusCode::BAD_REQUEST,
             })?;
         let path = head.uri.path_and_query().ok_or(StatusCode::BAD_REQUEST)?;
-        self.service.answer_request(path.as_str(), body, reservation).await
+        let answer = self.service.answer_request(path.as_str(), body, reservation, responder);
+        timeout(REQUEST_TIMEOUT, answer).await.map_err(|_| StatusCode::BAD_GATEWAY)?
     }
-}
-
-fn send_answer(
-    responder: &mut SendResponse<QueuedBody>,
-    answer: HttpResponse,
-    reservation: Reservation,
-) -> Result<(), h2::Error> {
-    let mut response = Response::new(());
-    *response.status_mut() = answer.status;
-    // Even an empty body gets a frame, which holds the reservation until the dialer reads.
-    let mut stream = responder.send_response(response, false)?;
-    stream.send_data(QueuedBody::new(answer.body, reservation), true)
 }
 
 #[cfg(test)]

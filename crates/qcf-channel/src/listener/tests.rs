@@ -29,6 +29,7 @@ impl Service for NoService {
         _: &str,
         _: Bytes,
         _: &mut Reservation,
+        _: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
         Err(StatusCode::NOT_FOUND)
     }

@@ -12,11 +12,13 @@ use std::{
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use qcf_client::transport::{
     OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
+    TransportStream,
 };
-use qcf_protocol::{Descriptor, EpochRange, Network, Record, Request, ServerIndex};
+use qcf_protocol::{Descriptor, EpochRange, Network, ReadRequest, Record, Request, ServerIndex};
 use tokio::time::Instant;
 
 use super::{
@@ -103,6 +105,20 @@ impl Tap {
         Ok(View { calls, link })
     }
 
+    /// Returns the index of the new call.
+    fn record_request(&self, recorder: &Recorder, server: &Descriptor, request: &Request) -> usize {
+        let server = self.network.get_config().roster.find_index(&server.identity_key);
+        let mut calls = recorder.calls.lock();
+        calls.push(Call {
+            server: server.expect("the roster never changes"),
+            request: request.clone(),
+            request_size: request.encode().len(),
+            start: Instant::now(),
+            response: None,
+        });
+        calls.len() - 1
+    }
+
     /// Waits until the current operation may start.
     async fn acquire_transport(&self) -> Arc<RelayTransport> {
         let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
@@ -132,6 +148,28 @@ impl Transport for Tap {
         self.acquire_transport().await.connect(context).await
     }
 
+    async fn open_stream(
+        &self,
+        server: &Descriptor,
+        request: &ReadRequest,
+        context: &OperationContext,
+    ) -> Result<TransportStream, TransportError> {
+        let transport = self.acquire_transport().await;
+        let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
+            return transport.open_stream(server, request, context).await;
+        };
+        let index = self.record_request(&recorder, server, &Request::Read(request.clone()));
+        let stream = transport.open_stream(server, request, context).await?;
+        let record_chunk = move |(_, size): &(_, u64)| {
+            // The recording may have ended.
+            if let Some(Call { response, .. }) = recorder.calls.lock().get_mut(index) {
+                let earlier_size = response.map_or(0, |(_, size)| size);
+                *response = Some((Instant::now(), earlier_size + *size as usize));
+            }
+        };
+        Ok(TransportStream { chunks: stream.chunks.inspect_ok(record_chunk).boxed(), ..stream })
+    }
+
     async fn fetch_transitions(
         &self,
         epochs: EpochRange,
@@ -150,22 +188,7 @@ impl Transport for Tap {
         let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
             return transport.call(server, request, context).await;
         };
-        let index = {
-            let mut calls = recorder.calls.lock();
-            calls.push(Call {
-                server: self
-                    .network
-                    .get_config()
-                    .roster
-                    .find_index(&server.identity_key)
-                    .expect("the roster never changes"),
-                request: request.clone(),
-                request_size: request.encode().len(),
-                start: Instant::now(),
-                response: None,
-            });
-            calls.len() - 1
-        };
+        let index = self.record_request(&recorder, server, request);
         let reply = transport.call(server, request, context).await?;
         if !recorder.lookup_delay.is_zero()
             && matches!(request, Request::Submit(_) | Request::Registration(_))

@@ -3,13 +3,21 @@
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use qcf_client::{
     core::{Core, Timing},
     transport::{
         OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
+        TransportStream,
     },
 };
-use qcf_protocol::{Descriptor, EpochRange, Network, Request};
+use qcf_protocol::{
+    Descriptor, EpochRange, Network, ReadRequest, Request, read::MAX_STREAM_CHUNK_COUNT,
+};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use super::Host;
 use crate::transport::{WorkTap, create_relay_transport};
@@ -38,6 +46,20 @@ impl Transport for DelayedTransport {
         self.inner.connect(context).await
     }
 
+    async fn open_stream(
+        &self,
+        server: &Descriptor,
+        request: &ReadRequest,
+        context: &OperationContext,
+    ) -> Result<TransportStream, TransportError> {
+        tokio::time::sleep(self.one_way_delay).await;
+        let result = self.inner.open_stream(server, request, context).await.map(|stream| {
+            TransportStream { chunks: delay_stream(stream.chunks, self.one_way_delay), ..stream }
+        });
+        tokio::time::sleep(self.one_way_delay).await;
+        result
+    }
+
     async fn fetch_transitions(
         &self,
         epochs: EpochRange,
@@ -63,6 +85,27 @@ impl DelayedTransport {
         tokio::time::sleep(self.one_way_delay).await;
         result
     }
+}
+
+/// Yields each of `chunks` once `delay` has passed since its arrival.
+fn delay_stream<T: Send + 'static>(
+    mut chunks: BoxStream<'static, T>,
+    delay: Duration,
+) -> BoxStream<'static, T> {
+    let ((sender, receiver), mut task) = (mpsc::channel(MAX_STREAM_CHUNK_COUNT), JoinSet::new());
+    task.spawn(async move {
+        while let Some(chunk) = chunks.next().await {
+            let _ = sender.send((Instant::now() + delay, chunk)).await;
+        }
+    });
+    stream::unfold((receiver, task), |(mut receiver, task)| async move {
+        let (due, chunk) = receiver.recv().await?;
+        if due > Instant::now() {
+            tokio::time::sleep_until(due).await;
+        }
+        Some((chunk, (receiver, task)))
+    })
+    .boxed()
 }
 
 impl Host {

@@ -5,6 +5,7 @@
 
 mod connector;
 mod context;
+mod exchange;
 mod pool;
 mod relay;
 mod selection;
@@ -12,10 +13,12 @@ mod socks5;
 
 use async_trait::async_trait;
 pub use context::{OperationContext, OperationId};
+use futures::stream::BoxStream;
 pub use pool::Pooling;
 use qcf_crypto::ed25519;
 use qcf_protocol::{
-    Descriptor, EpochRange, Request, Response, oblivious::SealError, version::VersionMismatch,
+    Descriptor, EpochRange, ReadChunk, ReadRequest, Request, Response, oblivious::SealError,
+    version::VersionMismatch,
 };
 pub use relay::RelayTransport;
 pub use socks5::{Socks5Dialer, Socks5Error};
@@ -55,6 +58,17 @@ pub trait Transport: Send + Sync {
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError>;
 
+    /// Like [`Self::call`], for a read. Returns once the first chunk has arrived; a later failure is
+    /// an error in the stream. By default no server answers reads.
+    async fn open_stream(
+        &self,
+        _server: &Descriptor,
+        _request: &ReadRequest,
+        _context: &OperationContext,
+    ) -> Result<TransportStream, TransportError> {
+        Err(ErrorKind::ServerUnreachable.into_unsent_error())
+    }
+
     /// Returns [`Response::Transitions`] with the first links of `epochs`. No server may learn of
     /// this call.
     async fn fetch_transitions(
@@ -72,6 +86,16 @@ pub struct TransportResponse {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     /// Whether the relay says that its queues are long. No server can cause this.
+    pub is_congested: bool,
+}
+
+/// The answer to a read. The other fields are those of [`TransportResponse`], without the chunks.
+pub struct TransportStream {
+    /// Each chunk with its sealed size. A stream that is cut ends with an error. Dropping it cancels
+    /// the read.
+    pub chunks: BoxStream<'static, Result<(ReadChunk, u64), TransportError>>,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
     pub is_congested: bool,
 }
 

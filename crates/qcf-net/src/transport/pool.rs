@@ -55,6 +55,7 @@ pub struct RelayConnection {
     pub relay_index: usize,
     pub channel: Connection,
     pub greeting: RelayGreeting,
+    pub greeting_time: Instant,
     pub verified_keys: Mutex<HashMap<ed25519::PublicKey, VerifiedGatewayKey>>,
     /// The size of the greeting, until a response has reported it.
     pub unreported_bytes: AtomicU64,
@@ -241,6 +242,7 @@ impl Relay {
             relay_index: self.index,
             greeting: codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)
                 .map_err(|error| self.describe_failure(error))?,
+            greeting_time: Instant::now(),
             verified_keys: Mutex::default(),
             unreported_bytes: AtomicU64::new(channel.get_greeting().len() as u64),
             channel,

@@ -1,28 +1,21 @@
 //! The transport through the network's relays, with failover between them.
 
-use std::{
-    pin::pin,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-};
+use std::{pin::pin, sync::atomic::Ordering::Relaxed};
 
 use async_trait::async_trait;
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::{BoxFuture, select_ok},
 };
-use qcf_channel::{CONGESTED_STATUS, HttpResponse, StatusCode};
 use qcf_crypto::ed25519;
-use qcf_protocol::{
-    Descriptor, EpochRange, RelayEntry, Request, Response, codec,
-    constants::MAX_MESSAGE_SIZE,
-    oblivious::{KEY_PATH, RequestClass, Route, TRANSITIONS_PATH, VerifiedGatewayKey},
-};
+use qcf_protocol::{Descriptor, EpochRange, ReadRequest, RelayEntry, Request, Response};
 
 use super::{
-    ErrorKind, OperationContext, Transport, TransportError, TransportResponse,
+    ErrorKind, OperationContext, Transport, TransportError, TransportResponse, TransportStream,
     connector::Connector,
+    exchange::{Exchange, Traffic},
     pool::{Pool, Pooling, RelayConnection},
-    selection::{Admission, EpochClaim},
+    selection::Admission,
 };
 
 /// One call is sent on this many connections at most, so that overload is not multiplied.
@@ -49,27 +42,8 @@ impl RelayTransport {
         Self { pool: Pool::new(relays, Pooling::PerOperation, Some(proxy_address)) }
     }
 
-    async fn run_call(
-        &self,
-        target: Target<'_>,
-        context: &OperationContext,
-    ) -> Result<TransportResponse, TransportError> {
-        let connector = Connector::new(&self.pool, context);
-        let call = Call { connector, target, traffic: Traffic::default() };
-        // The retry of a refused operation ends at its first refusal.
-        let is_refused = context.selection.lock().admission == Admission::Refused;
-        let attempt_count = if is_refused { REFUSAL_ATTEMPT_COST } else { MAX_ATTEMPT_COUNT };
-        let result = call.run_attempts(Vec::new(), attempt_count).await;
-        let Traffic { was_sent, bytes_sent, bytes_received, is_congested } = call.traffic;
-        match result {
-            Ok(response) => Ok(TransportResponse {
-                response,
-                bytes_sent: bytes_sent.into_inner(),
-                bytes_received: bytes_received.into_inner(),
-                is_congested: is_congested.into_inner(),
-            }),
-            Err(kind) => Err(TransportError { kind, was_sent: was_sent.into_inner() }),
-        }
+    fn create_call<'a>(&'a self, target: Target<'a>, context: &'a OperationContext) -> Call<'a> {
+        Call { connector: Connector::new(&self.pool, context), target, traffic: Traffic::default() }
     }
 }
 
@@ -90,7 +64,25 @@ impl Transport for RelayTransport {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        self.run_call(Target::Server(&server.identity_key, request), context).await
+        let call = self.create_call(Target::Server(&server.identity_key), context);
+        call.get_response(|exchange| exchange.call_gateway(&server.identity_key, request)).await
+    }
+
+    async fn open_stream(
+        &self,
+        server: &Descriptor,
+        request: &ReadRequest,
+        context: &OperationContext,
+    ) -> Result<TransportStream, TransportError> {
+        let (server, request) = (&server.identity_key, &Request::Read(request.clone()));
+        let call = self.create_call(Target::Read(server), context);
+        let chunks = call.run_call(|exchange| exchange.open_stream(server, request)).await?;
+        Ok(TransportStream {
+            chunks: chunks.map_err(|kind| TransportError { kind, was_sent: true }).boxed(),
+            bytes_sent: call.traffic.bytes_sent.load(Relaxed),
+            bytes_received: call.traffic.bytes_received.load(Relaxed),
+            is_congested: call.traffic.is_congested.load(Relaxed),
+        })
     }
 
     async fn call_mix(
@@ -99,7 +91,9 @@ impl Transport for RelayTransport {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        self.run_call(Target::Mix(mix, request), context).await.map_err(|error| match error.kind {
+        let call = self.create_call(Target::Mix, context);
+        let result = call.get_response(|exchange| exchange.call_gateway(mix, request)).await;
+        result.map_err(|error| match error.kind {
             ErrorKind::ServerUnreachable => {
                 TransportError { kind: ErrorKind::MixUnreachable, ..error }
             }
@@ -112,7 +106,8 @@ impl Transport for RelayTransport {
         epochs: EpochRange,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        self.run_call(Target::Transitions(epochs), context).await
+        let call = self.create_call(Target::Relay, context);
+        call.get_response(|exchange| exchange.fetch_transitions(epochs)).await
     }
 }
 
@@ -124,42 +119,68 @@ struct Call<'a> {
 
 #[derive(Clone, Copy)]
 enum Target<'a> {
-    Server(&'a ed25519::PublicKey, &'a Request),
-    Mix(&'a ed25519::PublicKey, &'a Request),
-    /// The relay answers this itself.
-    Transitions(EpochRange),
+    Server(&'a ed25519::PublicKey),
+    /// A server, for a stream.
+    Read(&'a ed25519::PublicKey),
+    Mix,
+    Relay,
 }
 
-/// The totals of a call's attempts, which may overlap.
-#[derive(Default)]
-struct Traffic {
-    was_sent: AtomicBool,
-    bytes_sent: AtomicU64,
-    bytes_received: AtomicU64,
-    is_congested: AtomicBool,
-}
+impl<'a> Call<'a> {
+    async fn get_response<F: Future<Output = Result<Response, ErrorKind>> + Send>(
+        &'a self,
+        attempt: impl Fn(Exchange<'a>) -> F + Sync,
+    ) -> Result<TransportResponse, TransportError> {
+        Ok(TransportResponse {
+            response: self.run_call(attempt).await?,
+            bytes_sent: self.traffic.bytes_sent.load(Relaxed),
+            bytes_received: self.traffic.bytes_received.load(Relaxed),
+            is_congested: self.traffic.is_congested.load(Relaxed),
+        })
+    }
 
-impl Call<'_> {
-    /// Sends the request through the first relay outside `excluded` that connects, and through the
-    /// next one if that fails or becomes silent. A silent relay may still answer first.
-    fn run_attempts(
-        &self,
+    async fn run_call<T: Send, F: Future<Output = Result<T, ErrorKind>> + Send>(
+        &'a self,
+        attempt: impl Fn(Exchange<'a>) -> F + Sync,
+    ) -> Result<T, TransportError> {
+        // The retry of a refused operation ends at its first refusal.
+        let is_refused = self.connector.context.selection.lock().admission == Admission::Refused;
+        let attempt_count = if is_refused { REFUSAL_ATTEMPT_COST } else { MAX_ATTEMPT_COUNT };
+        let result = self.run_attempts(&attempt, Vec::new(), attempt_count).await;
+        result
+            .map_err(|kind| TransportError { kind, was_sent: self.traffic.was_sent.load(Relaxed) })
+    }
+
+    /// Runs `attempt` at the first relay outside `excluded` that connects, and at the next one if
+    /// that fails or becomes silent. A silent relay may still answer first.
+    fn run_attempts<'b, T: Send + 'b, F: Future<Output = Result<T, ErrorKind>> + Send + 'b>(
+        &'a self,
+        attempt: &'b (impl Fn(Exchange<'a>) -> F + Sync),
         mut excluded: Vec<usize>,
         attempt_count: usize,
-    ) -> BoxFuture<'_, Result<Response, ErrorKind>> {
+    ) -> BoxFuture<'b, Result<T, ErrorKind>>
+    where
+        'a: 'b,
+    {
         async move {
-            let selection = &self.connector.context.selection;
+            let (context, traffic) = (self.connector.context, &self.traffic);
+            let selection = &context.selection;
             let has_candidate =
                 |excluded: &[usize]| !selection.lock().list_candidates(excluded).is_empty();
             let connection = self.connector.connect(&mut excluded).await?;
             let relay_index = connection.relay_index;
             excluded.push(relay_index);
-            let mut exchange = pin!(self.exchange(&connection));
+            let exchange = Exchange { connection: connection.clone(), context, traffic };
+            if let Target::Read(server) = self.target {
+                exchange.check_key_list(server)?;
+            }
+            let mut exchange = pin!(attempt(exchange));
             let result = tokio::select! {
                 result = &mut exchange => result,
                 () = connection.channel.wait_until_silent(), if attempt_count > 1 && has_candidate(&excluded) => {
                     self.connector.record_failure(relay_index);
-                    let attempts = [exchange.left_future(), self.run_attempts(excluded, attempt_count - 1).right_future()];
+                    let next = self.run_attempts(attempt, excluded, attempt_count - 1);
+                    let attempts = [exchange.left_future(), next.right_future()];
                     return select_ok(attempts).await.map(|(response, _)| response);
                 }
             };
@@ -174,7 +195,7 @@ impl Call<'_> {
             if attempt_count <= attempt_cost || !has_candidate(&excluded) {
                 return result;
             }
-            self.run_attempts(excluded, attempt_count - attempt_cost).await
+            self.run_attempts(attempt, excluded, attempt_count - attempt_cost).await
         }
         .boxed()
     }
@@ -206,10 +227,10 @@ impl Call<'_> {
             | ErrorKind::ServerVersion
             | ErrorKind::InvalidResponse(_) => {
                 let server = match self.target {
-                    Target::Server(server, _) => server,
+                    Target::Server(server) | Target::Read(server) => server,
                     // No other mix can take the call, so one relay must not be able to block it.
-                    Target::Mix(..) => return Some(1),
-                    Target::Transitions(_) => return None,
+                    Target::Mix => return Some(1),
+                    Target::Relay => return None,
                 };
                 selection.lock().record_reachability(relay_index, *server, false);
                 self.connector.exclude_if_over_unreachable_limit(connection).then_some(())?;
@@ -217,112 +238,4 @@ impl Call<'_> {
         }
         Some(1)
     }
-
-    async fn exchange(&self, connection: &RelayConnection) -> Result<Response, ErrorKind> {
-        match self.target {
-            Target::Server(server, request) | Target::Mix(server, request) => {
-                let response = self.call_server(connection, server, request).await?;
-                let mut selection = self.connector.context.selection.lock();
-                selection.admission = Admission::Admitted;
-                selection.promote_relay(connection.relay_index);
-                selection.record_reachability(connection.relay_index, *server, true);
-                Ok(response)
-            }
-            Target::Transitions(epochs) => {
-                let response =
-                    self.post(connection, TRANSITIONS_PATH, codec::encode(&epochs)).await?;
-                let links = codec::decode(&response.body, MAX_MESSAGE_SIZE).map_err(blame_relay)?;
-                Ok(Response::Transitions(links))
-            }
-        }
-    }
-
-    async fn call_server(
-        &self,
-        connection: &RelayConnection,
-        server: &ed25519::PublicKey,
-        request: &Request,
-    ) -> Result<Response, ErrorKind> {
-        let mut key = self.get_key(connection, server).await?;
-        let is_first = self.connector.context.selection.lock().admission != Admission::Admitted;
-        let class = RequestClass { is_first, is_send: request.is_send() };
-        // The relay refuses an outdated key and returns the current one.
-        for _ in 0..2 {
-            let (sealed, opener) = key.seal_request(request)?;
-            let route = Route { server: *server, key: key.get_signed_key().key };
-            self.traffic.was_sent.store(true, Relaxed);
-            let response =
-                self.post(connection, class.to_path(), route.prepend_to(&sealed)).await?;
-            if response.status.is_success() {
-                self.traffic.is_congested.fetch_or(response.status == CONGESTED_STATUS, Relaxed);
-                return Ok(opener.open_response(&response.body)?);
-            }
-            key = store_key(connection, server, &response.body)?;
-        }
-        Err(ErrorKind::ServerUnreachable)
-    }
-
-    async fn get_key(
-        &self,
-        connection: &RelayConnection,
-        server: &ed25519::PublicKey,
-    ) -> Result<VerifiedGatewayKey, ErrorKind> {
-        let identity_key = *server;
-        if let Some(key) = connection.verified_keys.lock().get(&identity_key) {
-            return Ok(*key);
-        }
-        if let Some(key) = connection.greeting.keys.find_key(&identity_key) {
-            return Ok(*connection.verified_keys.lock().entry(identity_key).or_insert(key));
-        }
-        let response = self.post(connection, KEY_PATH, identity_key.0.into()).await?;
-        store_key(connection, server, &response.body)
-    }
-
-    /// Returns a response with status 200, 203 or 409.
-    async fn post(
-        &self,
-        connection: &RelayConnection,
-        path: &str,
-        body: Vec<u8>,
-    ) -> Result<HttpResponse, ErrorKind> {
-        self.traffic.bytes_sent.fetch_add(body.len() as u64, Relaxed);
-        let response = connection.channel.post(path, body.into()).await.map_err(blame_relay)?;
-        self.traffic.bytes_received.fetch_add(response.body.len() as u64, Relaxed);
-        match response.status {
-            StatusCode::OK | CONGESTED_STATUS | StatusCode::CONFLICT => {
-                self.traffic
-                    .bytes_received
-                    .fetch_add(connection.unreported_bytes.swap(0, Relaxed), Relaxed);
-                Ok(response)
-            }
-            StatusCode::NOT_FOUND => {
-                // The roster may have changed since the greeting.
-                let context = self.connector.context;
-                let epoch = context.get_network().get_config().epoch + 1;
-                let claim = EpochClaim { relay_index: connection.relay_index, epoch };
-                context.selection.lock().record_epoch_claim(claim);
-                Err(ErrorKind::ServerUnreachable)
-            }
-            StatusCode::BAD_GATEWAY => Err(ErrorKind::ServerUnreachable),
-            StatusCode::HTTP_VERSION_NOT_SUPPORTED => Err(ErrorKind::ServerVersion),
-            StatusCode::TOO_MANY_REQUESTS => Err(ErrorKind::RelayOverloaded),
-            StatusCode::SERVICE_UNAVAILABLE => Err(ErrorKind::QuorumUnreachable),
-            status => Err(blame_relay(format_args!("the relay answered with status {status}"))),
-        }
-    }
-}
-
-fn store_key(
-    connection: &RelayConnection,
-    server: &ed25519::PublicKey,
-    bytes: &[u8],
-) -> Result<VerifiedGatewayKey, ErrorKind> {
-    // A relay verifies each key before it serves it, so a bad one is the relay's fault.
-    let key = VerifiedGatewayKey::decode(bytes, server).map_err(blame_relay)?;
-    connection.verified_keys.lock().insert(*server, key);
-    Ok(key)
-}
-
-fn blame_relay(cause: impl ToString) -> ErrorKind {
-    ErrorKind::RelayUnavailable(cause.to_string())
 }

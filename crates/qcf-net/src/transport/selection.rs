@@ -115,6 +115,11 @@ impl RelaySelection {
         Some(EpochClaim { relay_index, epoch: self.claimed_epochs.remove(&relay_index)? })
     }
 
+    /// Returns whether a call to `server` has ended at the relay.
+    pub fn has_called(&self, relay_index: usize, server: ed25519::PublicKey) -> bool {
+        self.reachability.contains_key(&(relay_index, server))
+    }
+
     pub fn record_reachability(
         &mut self,
         relay_index: usize,

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use qcf_net::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
 
 use crate::{
-    harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until},
+    harness::{Cluster, WITHHELD_REQUEST, read_records, wait_until},
     node::Node,
 };
 
@@ -21,7 +21,7 @@ async fn fetch_in_each(
     contexts: &[OperationContext],
 ) {
     let server = cluster.get_server(0);
-    try_join_all(contexts.iter().map(|context| fetch_page(transport, &server, context, 1)))
+    try_join_all(contexts.iter().map(|context| read_records(transport, &server, context, 1)))
         .await
         .unwrap();
 }
@@ -75,7 +75,7 @@ async fn request_is_unsent_if_no_relay_connects() {
     cluster.relay_entries[1].key = cluster.relay_entries[0].key;
     for entries in [&cluster.relay_entries[..], &[]] {
         let transport = RelayTransport::new(entries, Pooling::PerOperation);
-        let error = fetch_page(&transport, &cluster.get_server(0), &cluster.create_context(), 1)
+        let error = read_records(&transport, &cluster.get_server(0), &cluster.create_context(), 1)
             .await
             .unwrap_err();
         assert!(
@@ -83,7 +83,7 @@ async fn request_is_unsent_if_no_relay_connects() {
             "{error:?}"
         );
     }
-    assert_eq!(cluster.script.page_request_count.load(SeqCst), 0);
+    assert_eq!(cluster.script.read_count.load(SeqCst), 0);
 }
 
 #[tokio::test]
@@ -107,9 +107,9 @@ async fn dead_or_paused_server_is_reported_and_used_again_when_it_returns() {
     let (transport, server) =
         (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
     let context = cluster.create_context();
-    let fetch = async || fetch_page(&transport, &server, &context, 1).await;
+    let fetch = async || read_records(&transport, &server, &context, 1).await;
     for index in 0..cluster.gateways.len() {
-        fetch_page(&transport, &cluster.get_server(index), &context, 1).await.unwrap();
+        read_records(&transport, &cluster.get_server(index), &context, 1).await.unwrap();
     }
 
     let pause = cluster.gateways[0].pause().await;

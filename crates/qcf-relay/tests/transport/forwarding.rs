@@ -9,12 +9,12 @@ use futures::future::{join_all, try_join_all};
 use qcf_channel::StatusCode;
 use qcf_net::transport::{ErrorKind, Pooling, Transport};
 use qcf_protocol::{
-    oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH, Route, SignedGatewayKey},
+    oblivious::{KEY_PATH, MAX_SEALED_SIZE, REQUEST_PATH, Route, STREAM_PATH, SignedGatewayKey},
     testing::TestNetwork,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_REQUEST, fetch_page, wait_until};
+use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_REQUEST, read_records, wait_until};
 
 #[tokio::test]
 async fn concurrent_calls_get_their_own_responses() {
@@ -23,9 +23,9 @@ async fn concurrent_calls_get_their_own_responses() {
     cluster.start_all();
     let transport = cluster.create_transport(Pooling::Shared { connections_per_relay: 2 });
     let servers: Vec<_> = (0..SERVER_COUNT).map(|index| cluster.get_server(index)).collect();
-    let calls = (0..=256).map(async |count| {
+    let calls = (1..=257).map(async |count| {
         let (server, context) = (&servers[count % SERVER_COUNT], cluster.create_context());
-        fetch_page(&transport, server, &context, count as u64).await
+        read_records(&transport, server, &context, count as u64).await
     });
     try_join_all(calls).await.unwrap();
 }
@@ -42,7 +42,7 @@ async fn each_operation_has_its_own_connection_unless_pooling_is_shared() {
         for context in [(); 3].map(|()| cluster.create_context()) {
             for _ in 0..2 {
                 sizes.push(
-                    fetch_page(&transport, &server, &context, 1).await.unwrap().bytes_received,
+                    read_records(&transport, &server, &context, 1).await.unwrap().bytes_received,
                 );
             }
         }
@@ -87,7 +87,7 @@ async fn server_outside_the_roster_is_refused() {
         TestNetwork::new(4, 0, 2).servers[0].identity_key.get_public_key();
     let transport = cluster.create_transport(Pooling::PerOperation);
     let error =
-        fetch_page(&transport, &unknown_server, &cluster.create_context(), 1).await.unwrap_err();
+        read_records(&transport, &unknown_server, &cluster.create_context(), 1).await.unwrap_err();
     assert_eq!((error.kind, error.was_sent), (ErrorKind::ServerUnreachable, false));
 }
 
@@ -109,7 +109,7 @@ async fn malformed_requests_are_refused_and_service_continues() {
         // A valid Oblivious HTTP header takes the noise as far as the decryption.
         let with_header = [&[route.key.key_id, 0, 0x20, 0, 1, 0, 1], &noise[..]].concat();
         for body in [route.prepend_to(&noise), route.prepend_to(&with_header), noise] {
-            for path in [REQUEST_PATH, KEY_PATH, "/other"] {
+            for path in [REQUEST_PATH, STREAM_PATH, KEY_PATH, "/other"] {
                 statuses.insert(connection.post(path, body.clone().into()).await.unwrap().status);
             }
         }
@@ -121,8 +121,8 @@ async fn malformed_requests_are_refused_and_service_continues() {
     let oversized =
         connection.post(REQUEST_PATH, vec![0; MAX_SEALED_SIZE + 1].into()).await.unwrap();
     assert_eq!(oversized.status, StatusCode::PAYLOAD_TOO_LARGE);
-    assert_eq!(cluster.script.page_request_count.load(SeqCst), 0);
-    fetch_page(
+    assert_eq!(cluster.script.read_count.load(SeqCst), 0);
+    read_records(
         &cluster.create_transport(Pooling::PerOperation),
         &server,
         &cluster.create_context(),
@@ -143,7 +143,7 @@ async fn relay_and_gateway_log_no_client_address() {
     let mut cluster = Cluster::start(1);
     let transport = cluster.create_transport(Pooling::PerOperation);
     let server = cluster.get_server(0);
-    fetch_page(&transport, &server, &cluster.create_context(), 1).await.unwrap();
+    read_records(&transport, &server, &cluster.create_context(), 1).await.unwrap();
     cluster.connect_relay().await.post(REQUEST_PATH, "noise".into()).await.unwrap();
     cluster.relays[0].kill();
 

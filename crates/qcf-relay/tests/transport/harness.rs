@@ -11,17 +11,23 @@ use std::{
 };
 
 use async_trait::async_trait;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES};
 use qcf_gateway::Handler;
 use qcf_net::transport::{
-    OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
+    ErrorKind, OperationContext, Pooling, RelayTransport, Transport, TransportError,
+    TransportStream,
 };
 use qcf_protocol::{
-    Descriptor, EpochRange, EpochTransition, LogId, MailboxQuery, Network, Nonce, Page,
-    PageRequest, Record, RelayEntry, Request, Response, codec,
+    Descriptor, EpochRange, EpochTransition, LogId, MailboxQuery, Network, Nonce, ReadChunk,
+    ReadRequest, Record, RelayEntry, Request, Response, codec,
     constants::RECORD_SIZE,
     oblivious::{MAX_SEALED_SIZE, RelayGreeting},
+    read::{CHUNK_RECORD_COUNT, RangeRequest},
     testing::TestNetwork,
 };
 use qcf_relay::{Relay, RelayConfig};
@@ -39,6 +45,14 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 pub const WITHHELD_REQUEST: Request = Request::Transitions(u64::MAX);
 /// Nor does it answer a request with this nonce.
 pub const WITHHELD_NONCE: Nonce = Nonce([0; 32]);
+/// Nor does it end a stream of this period.
+const WITHHELD_PERIOD: u32 = 1;
+
+#[derive(Debug)]
+pub struct ReadTraffic {
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
 
 pub struct Cluster {
     pub keys: TestNetwork,
@@ -58,7 +72,7 @@ pub struct Script {
     /// What every gateway returns for an epoch that `ledger` lacks.
     pub links: Mutex<Vec<EpochTransition>>,
     pub link_request_count: AtomicUsize,
-    pub page_request_count: AtomicUsize,
+    pub read_count: AtomicUsize,
     /// Each withheld request holds a clone until it is canceled.
     withheld: Arc<()>,
 }
@@ -100,7 +114,7 @@ impl Cluster {
             ledger: Mutex::new(ledger),
             links: Mutex::default(),
             link_request_count: AtomicUsize::new(0),
-            page_request_count: AtomicUsize::new(0),
+            read_count: AtomicUsize::new(0),
             withheld: Arc::default(),
         });
         Self {
@@ -198,10 +212,6 @@ impl Script {
 impl Handler for Script {
     async fn handle(&self, request: Request) -> Response {
         match request {
-            Request::Page(request) => {
-                self.page_request_count.fetch_add(1, SeqCst);
-                create_page(&request)
-            }
             request
                 if request == WITHHELD_REQUEST
                     || matches!(request, Request::Fresh(WITHHELD_NONCE, _)) =>
@@ -226,20 +236,47 @@ impl Handler for Script {
             request => panic!("unexpected {request:?}"),
         }
     }
+
+    fn read(self: Arc<Self>, request: ReadRequest) -> BoxStream<'static, ReadChunk> {
+        let ReadRequest::Range(range) = request else { panic!("unexpected {request:?}") };
+        self.read_count.fetch_add(1, SeqCst);
+        let withheld = (range.log.period == WITHHELD_PERIOD).then(|| self.withheld.clone());
+        let end = stream::iter(withheld).then(async |_withheld| std::future::pending().await);
+        stream::iter(create_chunks(range)).chain(end).boxed()
+    }
 }
 
-/// Fetches `record_count` records whose content is random for each call, and checks them.
-pub async fn fetch_page(
+/// Returns a request for `record_count` records whose content is random for each call.
+pub fn create_range(record_count: u64, is_withheld: bool) -> RangeRequest {
+    let log =
+        LogId { period: if is_withheld { WITHHELD_PERIOD } else { 0 }, mailbox: rand::random() };
+    RangeRequest { log, length: record_count, start: 0, end: record_count }
+}
+
+/// Reads `record_count` records and checks them.
+pub async fn read_records(
     transport: &dyn Transport,
     server: &Descriptor,
     context: &OperationContext,
     record_count: u64,
-) -> Result<TransportResponse, TransportError> {
-    let log = LogId { period: 0, mailbox: rand::random() };
-    let request = PageRequest { log, length: record_count, start: 0, end: record_count };
-    let response = transport.call(server, &Request::Page(request), context).await?;
-    assert!(response.response == create_page(&request), "the response is for another request");
-    Ok(response)
+) -> Result<ReadTraffic, TransportError> {
+    let range = create_range(record_count, false);
+    let request = ReadRequest::Range(range);
+    let TransportStream { mut chunks, bytes_sent, mut bytes_received, .. } =
+        match transport.open_stream(server, &request, context).await {
+            // The greeting of a relay that is starting may omit the server.
+            Err(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: false }) => {
+                transport.open_stream(server, &request, context).await?
+            }
+            result => result?,
+        };
+    let mut expected_chunks = create_chunks(range);
+    while let Some((chunk, size)) = chunks.try_next().await? {
+        assert!(Some(chunk) == expected_chunks.next(), "the chunk is for another request");
+        bytes_received += size;
+    }
+    assert_eq!(expected_chunks.count(), 0, "chunks are missing");
+    Ok(ReadTraffic { bytes_sent, bytes_received })
 }
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
@@ -254,7 +291,9 @@ pub fn create_query() -> MailboxQuery {
     MailboxQuery(vec![LogId { period: 0, mailbox: 0 }])
 }
 
-fn create_page(request: &PageRequest) -> Response {
-    let record = Record([request.log.mailbox as u8; RECORD_SIZE]);
-    Response::Page(Page { proof: Vec::new(), records: vec![record; request.end as usize] })
+fn create_chunks(range: RangeRequest) -> impl Iterator<Item = ReadChunk> {
+    let record = Record([range.log.mailbox as u8; RECORD_SIZE]);
+    (0..range.end).step_by(CHUNK_RECORD_COUNT as usize).map(move |start| {
+        ReadChunk::Records(vec![record; CHUNK_RECORD_COUNT.min(range.end - start) as usize])
+    })
 }

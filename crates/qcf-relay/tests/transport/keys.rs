@@ -6,7 +6,7 @@ use qcf_channel::StatusCode;
 use qcf_net::transport::Pooling;
 use qcf_protocol::oblivious::{KEY_PATH, REQUEST_PATH, Route, VerifiedGatewayKey};
 
-use crate::harness::{Cluster, WITHHELD_REQUEST, fetch_page, wait_until};
+use crate::harness::{Cluster, WITHHELD_REQUEST, read_records, wait_until};
 
 #[tokio::test]
 async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
@@ -15,7 +15,7 @@ async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
     cluster.start_all();
     let (server, context) = (cluster.get_server(0), cluster.create_context());
     let transport = cluster.create_transport(Pooling::PerOperation);
-    let first_reply = fetch_page(&transport, &server, &context, 1).await.unwrap();
+    let first_reply = read_records(&transport, &server, &context, 1).await.unwrap();
 
     let connection = cluster.connect_relay().await;
     let fetch_key = async || {
@@ -32,7 +32,7 @@ async fn replaced_key_is_never_forwarded_and_the_client_adopts_its_successor() {
     let response = connection.post(REQUEST_PATH, route.prepend_to(&sealed).into()).await.unwrap();
     assert_eq!(response.status, StatusCode::CONFLICT);
 
-    let second_reply = fetch_page(&transport, &server, &context, 1).await.unwrap();
+    let second_reply = read_records(&transport, &server, &context, 1).await.unwrap();
     assert!(second_reply.bytes_sent > first_reply.bytes_sent, "the request is sealed twice");
-    assert_eq!(cluster.script.page_request_count.load(SeqCst), 2);
+    assert_eq!(cluster.script.read_count.load(SeqCst), 2);
 }

@@ -10,3 +10,4 @@ mod node;
 mod overload;
 mod roster;
 mod socks5;
+mod streams;

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use qcf_channel::{Connection, HttpResponse, Limits, Reservation, Service, StatusCode};
+use qcf_channel::{Connection, HttpResponse, Limits, Reservation, Responder, Service, StatusCode};
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
 use qcf_net::{
     core::{Core, Timing},
@@ -62,6 +62,7 @@ impl Service for SteeringRelay {
         path: &str,
         body: Bytes,
         _: &mut Reservation,
+        _: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
         let server = match path {
             TRANSITIONS_PATH => None,
@@ -74,7 +75,7 @@ impl Service for SteeringRelay {
                 Ok(self.upstream.post(path, body).await.unwrap())
             }
             Tactic::DenyMembership => Err(StatusCode::NOT_FOUND),
-            Tactic::GarbleResponses => Ok(HttpResponse::from_body(vec![0; 3112])),
+            Tactic::GarbleResponses => Ok(HttpResponse::from_body(vec![0; 3113])),
             Tactic::WithholdResponses => std::future::pending().await,
             _ => Err(StatusCode::BAD_GATEWAY),
         }

@@ -7,7 +7,7 @@ use qcf_net::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, T
 use qcf_protocol::{MailboxQuery, Nonce, Request};
 use tokio::task::JoinSet;
 
-use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_NONCE, fetch_page, wait_until};
+use crate::harness::{Cluster, SERVER_COUNT, WITHHELD_NONCE, read_records, wait_until};
 
 /// Above the count from which a gateway reports a backlog.
 const WAITING_SEND_COUNT: usize = 150;
@@ -25,7 +25,7 @@ async fn create_backlog(cluster: &Cluster, transport: &Arc<RelayTransport>) -> J
         sends.spawn(async move {
             let request = create_send_request(WITHHELD_NONCE);
             // On a loaded machine, the relay may refuse before the backlog is complete.
-            while fetch_page(&*transport, &server, &context, 1).await.is_err() {}
+            while read_records(&*transport, &server, &context, 1).await.is_err() {}
             while transport.call(&server, &request, &context).await.is_err() {}
         });
     }
@@ -55,7 +55,7 @@ async fn backlog_refuses_new_sends_but_neither_admitted_ones_nor_fetches() {
     wait_until("a new send is refused", is_refused).await;
     send(&admitted_context).await.unwrap();
     let is_served =
-        async || fetch_page(&*transport, &server, &cluster.create_context(), 1).await.is_ok();
+        async || read_records(&*transport, &server, &cluster.create_context(), 1).await.is_ok();
     wait_until("a new fetch is served", is_served).await;
 
     drop(sends);

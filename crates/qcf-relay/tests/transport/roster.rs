@@ -13,7 +13,7 @@ use qcf_net::{
 use qcf_protocol::{Config, EpochTransition, Nonce, RelayEntry};
 
 use crate::{
-    harness::{Cluster, ROUND_TRIP, SERVER_COUNT, create_query, fetch_page, wait_until},
+    harness::{Cluster, ROUND_TRIP, SERVER_COUNT, create_query, read_records, wait_until},
     node::Node,
 };
 
@@ -39,7 +39,7 @@ async fn relay_follows_a_replacement_and_remembers_it() {
 
     let transport = cluster.create_transport(Pooling::PerOperation);
     let context = cluster.create_context();
-    let is_served = async |server| fetch_page(&transport, server, &context, 1).await.is_ok();
+    let is_served = async |server| read_records(&transport, server, &context, 1).await.is_ok();
 
     // This checkpoint is authentic, but commits to the old configuration.
     let checkpoint = cluster.keys.create_heads(&Nonce([0; 32]), &create_query()).0.checkpoint;

@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use crate::{
-    harness::{Cluster, SERVER_COUNT, fetch_page},
+    harness::{Cluster, SERVER_COUNT, read_records},
     node::Node,
 };
 
@@ -49,7 +49,7 @@ async fn proxy_leads_to_a_relay_by_name_with_one_connection_and_credential_for_e
     for _ in 0..3 {
         let context = cluster.create_context();
         for index in 0..SERVER_COUNT {
-            fetch_page(&transport, &cluster.get_server(index), &context, 256).await.unwrap();
+            read_records(&transport, &cluster.get_server(index), &context, 256).await.unwrap();
         }
         let ((user_name, password), target) = reports.recv().await.unwrap();
         assert_eq!(target, TargetAddr::Domain("relay.invalid".into(), 443));
@@ -74,7 +74,7 @@ async fn microsocks_carries_requests_and_failures_name_their_party() {
     let transport =
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
     let context = cluster.create_context();
-    let fetch = async || fetch_page(&transport, &server, &context, 256).await;
+    let fetch = async || read_records(&transport, &server, &context, 256).await;
     let error = fetch().await.unwrap_err();
     assert!(matches!(error.kind, ErrorKind::ProxyUnavailable(_)) && !error.was_sent, "{error:?}");
 

@@ -1,0 +1,122 @@
+//! Whether the listener of a connection is responsive.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use h2::{Ping, PingPong};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep},
+};
+
+use crate::{LinkMeter, tls_records::RecordTracker};
+
+const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
+/// An unresponsive connection is closed after this further silence.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than the listener's idle timeout, so that a new request never races with its close.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Activity {
+    /// The requests and pings that await an answer.
+    pending_count: AtomicUsize,
+    /// Whether a byte has arrived in this monitor interval.
+    has_read: AtomicBool,
+    meter: Arc<LinkMeter>,
+}
+
+impl Activity {
+    pub fn new(meter: Arc<LinkMeter>) -> Arc<Self> {
+        Arc::new(Self { meter, ..Self::default() })
+    }
+
+    /// Returns the function to call with the bytes of each read from the socket.
+    pub fn create_read_observer(self: Arc<Self>) -> impl FnMut(&[u8]) {
+        let mut records = RecordTracker::default();
+        move |bytes| {
+            self.has_read.fetch_or(!bytes.is_empty(), Relaxed);
+            self.meter.record_read(bytes.len());
+            records.add_bytes(bytes);
+            if !records.is_inside_record() {
+                self.meter.record_response();
+            }
+        }
+    }
+}
+
+pub struct PendingRequest(Arc<Activity>);
+
+impl PendingRequest {
+    pub fn new(activity: &Arc<Activity>) -> Self {
+        activity.pending_count.fetch_add(1, Relaxed);
+        Self(activity.clone())
+    }
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        self.0.pending_count.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Distinguishes a slow request from a silent listener, by pinging while a request waits.
+pub struct Monitor {
+    activity: Arc<Activity>,
+    is_responsive: watch::Sender<bool>,
+    silence_timeout: Duration,
+    ping_request: Notify,
+}
+
+impl Monitor {
+    /// The receiver shows whether the listener is responsive, and closes when the monitor is dropped.
+    pub fn new(
+        activity: Arc<Activity>,
+        silence_timeout: Duration,
+    ) -> (Self, watch::Receiver<bool>) {
+        let (is_responsive, receiver) = watch::channel(true);
+        (Self { activity, is_responsive, silence_timeout, ping_request: Notify::new() }, receiver)
+    }
+
+    /// Returns when the connection has been idle or silent for too long. Durations are counted in
+    /// intervals, so that time during which this process did not run is excluded.
+    pub async fn wait_until_expired(&self) {
+        let (mut silence, mut idleness) = (Duration::ZERO, Duration::ZERO);
+        while silence < self.get_silence_limit() + CLOSE_TIMEOUT && idleness < IDLE_TIMEOUT {
+            sleep(MONITOR_INTERVAL).await;
+            if self.activity.has_read.swap(false, Relaxed) {
+                (silence, idleness) = (Duration::ZERO, Duration::ZERO);
+            } else if self.activity.pending_count.load(Relaxed) == 0 {
+                idleness += MONITOR_INTERVAL;
+            } else {
+                silence += MONITOR_INTERVAL;
+                self.ping_request.notify_waiters();
+            }
+            let is_responsive = silence < self.get_silence_limit();
+            self.is_responsive
+                .send_if_modified(|value| std::mem::replace(value, is_responsive) != is_responsive);
+        }
+    }
+
+    fn get_silence_limit(&self) -> Duration {
+        self.silence_timeout + 2 * self.activity.meter.get_round_trip()
+    }
+
+    pub async fn send_pings(&self, mut ping_pong: PingPong) -> Result<(), h2::Error> {
+        loop {
+            self.ping_request.notified().await;
+            let _pending = PendingRequest::new(&self.activity);
+            let meter = &self.activity.meter;
+            let (start, transfer_time_before) = (Instant::now(), meter.get_transfer_time());
+            ping_pong.ping(Ping::opaque()).await?;
+            // The acknowledgement may have waited behind responses.
+            let transfer_time = meter.get_transfer_time() - transfer_time_before;
+            meter.record_round_trip(start.elapsed().saturating_sub(transfer_time));
+        }
+    }
+}

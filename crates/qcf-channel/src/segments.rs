@@ -1,0 +1,119 @@
+//! The body of a streamed response, and the dialer's reading of it.
+//!
+//! The body is a sequence of *segments*, each a 4-byte length and that many bytes. A length with its
+//! top bit set is instead the status of a failure. Resetting the HTTP/2 stream would discard the
+//! segments that are still queued before it.
+
+use bytes::{Buf, Bytes, BytesMut};
+use h2::RecvStream;
+use http::StatusCode;
+use qcf_protocol::oblivious::MAX_SEALED_STREAM_SIZE;
+
+use crate::{ChannelError, Reservation, connection::OpenRequest};
+
+pub const PREFIX_BYTES: usize = 4;
+/// Less than any flow-control window, and more than the largest chunk of a read.
+const MAX_SEGMENT_BYTES: usize = 32 << 10;
+const FAILURE_BIT: u32 = 1 << 31;
+/// A segment counts as at least this large, which bounds the number of segments in a stream.
+pub const MIN_SEGMENT_COST_BYTES: usize = 256;
+
+/// Reads a streamed response. Dropping it cancels the request.
+pub struct SegmentReceiver {
+    stream: RecvStream,
+    /// The unread bytes of the last HTTP/2 frame.
+    frame: Bytes,
+    /// The first bytes of a prefix or a segment that spans frames.
+    partial: BytesMut,
+    /// That of the next segment, once its prefix has been read.
+    segment_length: Option<usize>,
+    remaining_bytes: usize,
+    reservation: Option<Reservation>,
+    _request: OpenRequest,
+}
+
+pub fn encode_length_prefix(length: usize) -> [u8; PREFIX_BYTES] {
+    (length as u32).to_be_bytes()
+}
+
+pub fn encode_failure_prefix(status: StatusCode) -> [u8; PREFIX_BYTES] {
+    (FAILURE_BIT | u32::from(status.as_u16())).to_be_bytes()
+}
+
+impl SegmentReceiver {
+    pub(crate) fn new(stream: RecvStream, request: OpenRequest) -> Self {
+        Self {
+            stream,
+            frame: Bytes::new(),
+            partial: BytesMut::new(),
+            segment_length: None,
+            remaining_bytes: MAX_SEALED_STREAM_SIZE,
+            reservation: None,
+            _request: request,
+        }
+    }
+
+    /// Adds the bytes of an incomplete segment to `reservation` until the rest has arrived.
+    pub fn set_reservation(&mut self, reservation: Reservation) {
+        self.reservation = Some(reservation);
+    }
+
+    /// Returns the next whole segment, or `None` at the end. Canceling the future loses nothing.
+    pub async fn read_segment(&mut self) -> Result<Option<Bytes>, ChannelError> {
+        let length = match self.segment_length {
+            Some(length) => length,
+            None => {
+                let Some(mut prefix) = self.read_bytes(PREFIX_BYTES).await? else {
+                    return Ok(None);
+                };
+                let length = self.check_prefix(prefix.get_u32())?;
+                *self.segment_length.insert(length)
+            }
+        };
+        let segment = self.read_bytes(length).await?.ok_or(ChannelError::Truncated)?;
+        self.segment_length = None;
+        // A slice keeps the connection's whole read buffer allocated.
+        let is_small = length < MIN_SEGMENT_COST_BYTES;
+        Ok(Some(if is_small { Bytes::copy_from_slice(&segment) } else { segment }))
+    }
+
+    /// Returns the length of the segment that `prefix` starts.
+    fn check_prefix(&mut self, prefix: u32) -> Result<usize, ChannelError> {
+        if prefix & FAILURE_BIT != 0 {
+            let status = StatusCode::from_u16(prefix as u16).map_err(http::Error::from)?;
+            return Err(ChannelError::Aborted { status });
+        }
+        if prefix as usize > MAX_SEGMENT_BYTES {
+            return Err(ChannelError::TooLarge { limit_bytes: MAX_SEGMENT_BYTES });
+        }
+        let cost_bytes = MIN_SEGMENT_COST_BYTES.max(prefix as usize);
+        self.remaining_bytes = (self.remaining_bytes.checked_sub(cost_bytes))
+            .ok_or(ChannelError::TooLarge { limit_bytes: MAX_SEALED_STREAM_SIZE })?;
+        Ok(prefix as usize)
+    }
+
+    /// Returns `None` if the body ends before the first of the `byte_count` bytes. Bytes within one
+    /// frame are not copied.
+    async fn read_bytes(&mut self, byte_count: usize) -> Result<Option<Bytes>, ChannelError> {
+        loop {
+            if self.partial.is_empty() && self.frame.len() >= byte_count {
+                return Ok(Some(self.frame.split_to(byte_count)));
+            }
+            let part = self.frame.split_to(self.frame.len().min(byte_count - self.partial.len()));
+            if let Some(reservation) = self.reservation.as_mut().filter(|_| !part.is_empty()) {
+                reservation.reserve_bytes(part.len())?;
+            }
+            self.partial.extend_from_slice(&part);
+            if self.partial.len() == byte_count {
+                self.reservation.iter_mut().for_each(Reservation::release_bytes);
+                return Ok(Some(std::mem::take(&mut self.partial).freeze()));
+            }
+            self.frame = match self.stream.data().await {
+                Some(frame) => frame?,
+                None if self.partial.is_empty() => return Ok(None),
+                None => return Err(ChannelError::Truncated),
+            };
+            self.stream.flow_control().release_capacity(self.frame.len())?;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Streamed responses, and reads during an outage.
+
+use std::{pin::pin, time::Duration};
+
+use futures::{FutureExt, StreamExt};
+use qcf_net::transport::{ErrorKind, OperationContext, Pooling, Transport, TransportStream};
+use qcf_protocol::{ReadRequest, read::MAX_STREAM_RECORD_COUNT};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, create_range, read_records, wait_until};
+
+/// Opens a stream of the largest size at server 0, which then stalls.
+async fn open_stalling_stream(cluster: &Cluster, context: &OperationContext) -> TransportStream {
+    cluster.wait_for_complete_greeting().await;
+    let request = ReadRequest::Range(create_range(MAX_STREAM_RECORD_COUNT, true));
+    let transport = cluster.create_transport(Pooling::PerOperation);
+    transport.open_stream(&cluster.get_server(0), &request, context).await.unwrap()
+}
+
+#[tokio::test]
+async fn chunks_arrive_before_the_end_and_a_stalled_server_is_not_link_time() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.relay_configs[0].delay_ms = 5;
+    cluster.start_all();
+    let context = cluster.create_context();
+    let mut stream = open_stalling_stream(&cluster, &context).await;
+    for _ in 0..64 {
+        stream.chunks.next().await.unwrap().unwrap();
+    }
+    let transfer_time = context.get_meter().get_transfer_time();
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(context.get_meter().get_transfer_time(), transfer_time);
+
+    assert_eq!(cluster.script.get_withheld_count(), 1);
+    drop(stream);
+    wait_until("the read is canceled", async || cluster.script.get_withheld_count() == 0).await;
+}
+
+/// The client reads nothing until the server is dead, so back-pressure would lose most chunks.
+#[tokio::test]
+async fn relay_takes_a_stream_at_the_pace_of_the_server_and_reports_its_death_after_the_chunks() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.relay_configs[0].connections_per_server = 1;
+    cluster.start_all();
+    let (transport, context) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.create_context());
+    let stream = open_stalling_stream(&cluster, &context).await;
+    // The gateway writes these streams after the older one.
+    for _ in 0..2 {
+        read_records(
+            &transport,
+            &cluster.get_server(0),
+            &cluster.create_context(),
+            MAX_STREAM_RECORD_COUNT,
+        )
+        .await
+        .unwrap();
+    }
+    cluster.gateways[0].kill();
+    let mut results = stream.chunks.collect::<Vec<_>>().await;
+    assert_eq!(results.pop().unwrap().unwrap_err().kind, ErrorKind::ServerUnreachable);
+    assert_eq!(results.iter().flatten().count(), 64);
+}
+
+#[tokio::test]
+async fn stream_ends_with_an_error_if_its_relay_dies() {
+    let mut cluster = Cluster::start(1);
+    let stream = open_stalling_stream(&cluster, &cluster.create_context()).await;
+    cluster.relays[0].kill();
+    let error = stream.chunks.collect::<Vec<_>>().await.pop().unwrap().unwrap_err();
+    assert!(matches!(error.kind, ErrorKind::RelayUnavailable(_)), "{error:?}");
+}
+
+#[tokio::test]
+async fn server_that_the_greeting_omits_fails_without_a_round_trip() {
+    let mut cluster = Cluster::prepare(1);
+    (1..4).for_each(|index| cluster.start_gateway(index));
+    cluster.start_relay(0);
+    let (transport, server) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
+    read_records(&transport, &cluster.get_server(1), &cluster.create_context(), 1).await.unwrap();
+
+    let (context, request) = (cluster.create_context(), ReadRequest::Range(create_range(1, false)));
+    transport.connect(&context).await.unwrap();
+    let open_without_waiting = || transport.open_stream(&server, &request, &context).now_or_never();
+    assert_eq!(open_without_waiting().unwrap().err().unwrap().kind, ErrorKind::ServerUnreachable);
+    assert!(open_without_waiting().is_none(), "the second call did not ask the relay");
+}
+
+#[tokio::test]
+async fn read_during_an_outage_is_served_when_its_server_returns() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.start_relay(0);
+    let (transport, server) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
+    let context = cluster.create_context();
+    let mut read = pin!(read_records(&transport, &server, &context, 100));
+    assert!(timeout(Duration::from_millis(300), &mut read).await.is_err(), "the read did not wait");
+    cluster.start_gateway(0);
+    read.await.unwrap();
+}
