@@ -12,6 +12,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(ProposalMessage::Whole(block)) = decode_message(bytes) {
         block.body.compute_digest();
         block.body.build_nonce_tree();
+        block.body.groups.iter().for_each(|group| _ = group.check_records(&NETWORK));
     }
     if let Some(PendingMessage { change: Some(change), .. }) = decode_message(bytes) {
         let _ = change.verify(&NETWORK);

@@ -1,13 +1,24 @@
 //! Blocks, and the proof that one holds a client's nonce.
 
+use std::{
+    io::{self, Read, Write},
+    sync::Arc,
+};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, define_byte_array, hash::hash_labeled};
 
 use crate::{
-    Change, Header, Submission, VerifiedCheckpoint, VerifyError,
+    Change, Header, LogId, Record, RecordGroup, Submission, VerifiedCheckpoint, VerifyError,
     change::encoding::{read_block_field, write_block_field},
+    codec::{read_list, read_value},
+    constants::{MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT},
     merkle::{LeafProof, Tree, hash_leaf},
 };
+
+/// Starts the encoding of a body with groups. No list of submissions has this length, so a body
+/// without groups keeps the encoding, and so the digest, that earlier releases gave it.
+const GROUPS_MARKER: [u8; 4] = [u8::MAX; 4];
 
 define_byte_array!(
     /// A random value that a client uses for one request.
@@ -21,13 +32,14 @@ pub struct Block {
     pub body: Body,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Body {
     pub submissions: Vec<Submission>,
+    /// Their records are appended after `submissions`.
+    pub groups: Vec<Arc<RecordGroup>>,
     /// The roots of the servers' trees of pending nonces; one for each server at most.
     pub nonce_roots: Vec<Digest>,
     /// Makes this block the last of its epoch.
-    #[borsh(serialize_with = "write_block_field", deserialize_with = "read_block_field")]
     pub change: Option<Box<Change>>,
 }
 
@@ -38,7 +50,52 @@ pub struct NonceProof {
     pub in_block: LeafProof,
 }
 
+impl BorshSerialize for Body {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.groups.is_empty() {
+            (GROUPS_MARKER, &self.groups).serialize(writer)?;
+        }
+        (&self.submissions, &self.nonce_roots).serialize(writer)?;
+        write_block_field(&self.change, writer)
+    }
+}
+
+impl BorshDeserialize for Body {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_limited(reader, MAX_CHANGE_SIZE)
+    }
+}
+
 impl Body {
+    /// Refuses lists that are longer than a valid block's, and a change above `max_change_size`.
+    pub fn read_limited(reader: &mut impl Read, max_change_size: usize) -> io::Result<Self> {
+        let (groups, length) = match read_value(reader)? {
+            GROUPS_MARKER => {
+                (read_list::<_, _, MAX_BLOCK_GROUP_COUNT>(reader)?, read_value(reader)?)
+            }
+            length => (Vec::new(), length),
+        };
+        Ok(Self {
+            groups,
+            submissions: read_list::<_, _, MAX_BLOCK_RECORD_COUNT>(
+                &mut <[u8; 4]>::as_slice(&length).chain(&mut *reader),
+            )?,
+            nonce_roots: read_list::<_, _, MAX_SERVER_COUNT>(reader)?,
+            change: read_block_field(&mut reader.take(1 + max_change_size as u64))?,
+        })
+    }
+
+    /// Returns the records of the submissions, and then those of the groups.
+    pub fn list_records(&self) -> impl Iterator<Item = (LogId, &Record)> {
+        let grouped = self.groups.iter().flat_map(|group| &group.records);
+        (self.submissions.iter().map(|submission| (submission.log, &submission.record)))
+            .chain(grouped.map(|(log, record)| (*log, record)))
+    }
+
+    pub fn count_records(&self) -> usize {
+        self.submissions.len() + self.groups.iter().map(|group| group.records.len()).sum::<usize>()
+    }
+
     pub fn compute_digest(&self) -> Digest {
         hash_labeled("qcf-v1-body", self)
     }

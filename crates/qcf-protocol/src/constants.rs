@@ -70,6 +70,8 @@ pub const CURSOR_ALIGNMENT: u64 = 32;
 
 /// 8,192 records are 2.7 MB, and 50,000 records a second at the default block interval.
 pub const MAX_BLOCK_RECORD_COUNT: usize = 8192;
+/// A full block of full groups.
+pub const MAX_BLOCK_GROUP_COUNT: usize = MAX_BLOCK_RECORD_COUNT / MAX_GROUP_RECORD_COUNT;
 /// Holds the free allowance for this long at most.
 pub const ALLOWANCE_BURST_S: u64 = 10;
 

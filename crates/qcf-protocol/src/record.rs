@@ -11,9 +11,10 @@ use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
 use crate::{
-    Address, FormatError, LogId, Network,
+    Address, FormatError, LogId, Network, VerifyError, WorkTerms,
     codec::check_size,
     constants::{MAX_NOTE_SIZE, PROTOCOL_VERSION, RECORD_SIZE},
+    error::require,
     merkle::hash_leaf,
 };
 
@@ -172,6 +173,16 @@ impl Record {
 impl Submission {
     pub fn compute_id(&self) -> Digest {
         compute_record_id(self.log, &self.record.hash_leaf())
+    }
+
+    /// Checks that the record has work, a mailbox that exists and a slot's expiry. Returns the terms
+    /// that its work and its block must meet.
+    pub fn find_terms(&self, network: &Network) -> Result<WorkTerms, VerifyError> {
+        let layout = network.get_config().parameters.get_layout(self.log.period);
+        require(self.work.is_some(), "the record has neither work nor a pass")?;
+        require(self.log.mailbox < layout.get_mailbox_count(), "the mailbox does not exist")?;
+        (network.find_work_terms(self.log.period, self.record.get_expiry_s()))
+            .ok_or(VerifyError::Invalid("no slot has the record's period and expiry"))
     }
 }
 

@@ -48,6 +48,12 @@ pub fn create_mix_key(index: usize) -> ed25519::SigningKey {
     ed25519::SigningKey::from_bytes(&[index as u8; 32])
 }
 
+/// Returns the signing key of one of the mixes of [`create_mixes`].
+pub fn find_mix_key(identity_key: &ed25519::PublicKey) -> ed25519::SigningKey {
+    let mut keys = (0..=u8::MAX.into()).map(create_mix_key);
+    keys.find(|key| key.get_public_key() == *identity_key).expect("the key is a test mix's")
+}
+
 pub fn create_mixes(count: usize) -> Vec<MixDescriptor> {
     let create_mix = |index| MixDescriptor {
         name: format!("mix-{index}"),

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_consensus::Inbound;
 use qcf_consensus::PeerSender;
-use qcf_protocol::{Network, Submission};
+use qcf_protocol::{Network, RecordGroup, Submission};
 
 use crate::{
     Handler, ReplicaHandle,
@@ -47,6 +47,11 @@ pub trait Hooks: Send + Sync + 'static {
 
     /// Returns whether the server, as leader, proposes `submission`.
     fn admits_submission(&self, _submission: &Submission) -> bool {
+        true
+    }
+
+    /// Returns whether the server, as leader, proposes `group`.
+    fn admits_group(&self, _group: &Arc<RecordGroup>) -> bool {
         true
     }
 

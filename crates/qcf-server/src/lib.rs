@@ -15,7 +15,7 @@ mod service;
 #[cfg(feature = "fault-injection")]
 pub use hooks::{Hooks, NoHooks};
 #[cfg(feature = "fault-injection")]
-pub use ledger::{Executed, Executor, InitialLogs, Ledger, execute_block};
+pub use ledger::{Executed, Executor, InitialLogs, Ledger, execute_block, hash_group};
 pub use process::run;
 #[cfg(feature = "fault-injection")]
 pub use process::run_with_hooks;

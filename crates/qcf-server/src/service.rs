@@ -49,7 +49,9 @@ impl Service {
             Request::Submit(submission) => Response::Receipt(Box::new(
                 self.wait_for_commit(self.replica.submit_record(*submission)).await?,
             )),
-            Request::SubmitGroup(_) => return Err(Rejection::Unavailable),
+            Request::SubmitGroup(submission) => Response::GroupReceipts(Box::new(
+                self.wait_for_commit(self.replica.submit_group(*submission)).await?,
+            )),
             Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,
             ]),

@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender, votes::encode_vote};
-use qcf_protocol::{Request, Response, Submission, VoteSubject};
+use qcf_protocol::{RecordGroup, Request, Response, Submission, VoteSubject};
 use qcf_server::{
     Handler, Ledger, ReplicaHandle,
     replica::messages::{QueryResponse, RecoveryMessage, decode_message, encode_message},
@@ -37,6 +37,10 @@ pub trait Behavior: Send + Sync {
     }
 
     fn admits_submission(&self, _server: &Server, _submission: &Submission) -> bool {
+        true
+    }
+
+    fn admits_group(&self, _server: &Server, _group: &Arc<RecordGroup>) -> bool {
         true
     }
 

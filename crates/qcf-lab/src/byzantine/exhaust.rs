@@ -222,7 +222,7 @@ impl Behavior for Exhaust {
                 QueryResponse::Pages(_) => {
                     *response = builder.create_response(Large::PagesResponse)
                 }
-                QueryResponse::Records(_) => {
+                QueryResponse::Records(..) => {
                     *response = builder.create_response(Large::RecordsResponse)
                 }
                 QueryResponse::Extent(_) => {
@@ -454,9 +454,10 @@ impl<'a> MessageBuilder<'a> {
                 let page = Page { proof: vec![Digest(rand::random()); 64], records };
                 QueryResponse::Pages(vec![page; MAX_BATCH_PAGE_COUNT])
             }
-            Large::RecordsResponse => {
-                QueryResponse::Records(self.factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT))
-            }
+            Large::RecordsResponse => QueryResponse::Records(
+                self.factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT),
+                Vec::new(),
+            ),
             Large::ExtentResponse => QueryResponse::Extent(vec![0; MAX_COPY_SIZE]),
             Large::SummaryResponse => QueryResponse::Summary(self.tip.create_summary().into()),
             _ => QueryResponse::Blocks(vec![self.create_block(self.view).into()]),
@@ -481,6 +482,7 @@ impl<'a> MessageBuilder<'a> {
     fn create_block(&self, view: u64) -> Block {
         let body = Body {
             submissions: self.factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT),
+            groups: Vec::new(),
             nonce_roots: Vec::new(),
             change: Some(self.create_change().into()),
         };
@@ -490,7 +492,13 @@ impl<'a> MessageBuilder<'a> {
 
     fn create_compact_block(&self, view: u64) -> CompactBlock {
         let header = Header { epoch: self.epoch, view, ..self.tip.checkpoint.header.clone() };
-        CompactBlock { header, records: Vec::new(), nonce_roots: Vec::new(), change: None }
+        CompactBlock {
+            header,
+            records: Vec::new(),
+            groups: Vec::new(),
+            nonce_roots: Vec::new(),
+            change: None,
+        }
     }
 
     /// Returns a change for a distant epoch, which a receiver ignores without blaming its sender.

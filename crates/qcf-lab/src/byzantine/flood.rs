@@ -52,8 +52,11 @@ fn create_messages(tip: &Tip) -> Vec<(Channel, Bytes)> {
         header: Header { view, parent: Digest(rng.random()), ..header.clone() },
         body: Body { submissions: submissions.clone(), ..Body::default() },
     };
-    let pending =
-        PendingMessage { submissions, nonce_root: Some(Digest(rng.random())), change: None };
+    let pending = PendingMessage {
+        submissions,
+        nonce_root: Some(Digest(rng.random())),
+        ..PendingMessage::default()
+    };
     let query = match rng.random_range(0..3) {
         0 => Query::Status { epoch: header.epoch },
         1 => Query::Summary,

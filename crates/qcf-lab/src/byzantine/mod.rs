@@ -30,7 +30,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender};
-use qcf_protocol::{Descriptor, Request, Response, Roster, Submission};
+use qcf_protocol::{Descriptor, RecordGroup, Request, Response, Roster, Submission};
 use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
 
 use self::behavior::{Behavior, Server, TICK_INTERVAL};
@@ -112,6 +112,10 @@ impl Hooks for ByzantineHooks {
     fn admits_submission(&self, submission: &Submission) -> bool {
         (self.get_behavior())
             .is_none_or(|(server, behavior)| behavior.admits_submission(server, submission))
+    }
+
+    fn admits_group(&self, group: &Arc<RecordGroup>) -> bool {
+        self.get_behavior().is_none_or(|(server, behavior)| behavior.admits_group(server, group))
     }
 
     fn observe_message(&self, message: &Inbound) {

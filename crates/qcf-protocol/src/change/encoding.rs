@@ -50,8 +50,7 @@ pub(crate) fn write_block_field<W: Write>(
     }
 }
 
-/// Reads the change field of a block, for a decoder that limits the size of each field.
-pub fn read_block_field<R: Read>(reader: &mut R) -> io::Result<Option<Box<Change>>> {
+pub(crate) fn read_block_field<R: Read>(reader: &mut R) -> io::Result<Option<Box<Change>>> {
     match read_value(reader)? {
         NO_CHANGE_TAG => Ok(None),
         version => Ok(Some(Box::new(read_change(version, reader)?))),

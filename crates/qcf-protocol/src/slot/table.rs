@@ -97,6 +97,7 @@ impl Network {
         let time_ms = time_ms.max(schedule.get_period_start_ms(period));
         let SlotSpan { start_ms, end_ms, terms, .. } =
             self.get_slot_table().find_span_at(time_ms)?;
+        let start_ms = start_ms.max(schedule.get_period_start_ms(period));
         let difficulty = terms.settings.record_difficulty;
         (compute_expiry_s(schedule, period, end_ms) == expiry_s).then_some(WorkTerms {
             period,

@@ -7,13 +7,15 @@ use std::{
 
 use qcf_consensus::leaders::{LeaderSchedule, Penalties};
 use qcf_protocol::{
-    Block, Body, Config, Digest, Header, LogId, Network, Submission, VerifyError,
-    constants::{MAX_BLOCK_RECORD_COUNT, PROTOCOL_VERSION},
+    Block, Body, Config, Digest, Header, LogId, Network, Record, RecordGroup, Submission,
+    VerifyError,
+    constants::{MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, PROTOCOL_VERSION},
     error::require,
+    pass::compute_group_id,
     record::compute_record_id,
 };
 
-use super::{Ledger, PeriodState, RecordKey, get_allowances, to_record_key};
+use super::{Ledger, Mailbox, PeriodState, RecordKey, get_allowances, to_record_key};
 
 /// Why a block, or one record of it, is not valid on its parent.
 pub type Invalid = VerifyError;
@@ -22,8 +24,10 @@ pub type Invalid = VerifyError;
 pub struct Executed {
     pub block: Arc<Block>,
     pub ledger: Arc<Ledger>,
-    /// The key and position of each of the block's submissions.
-    pub placements: Vec<(RecordKey, u64)>,
+    /// The key of each of the block's submissions, and then of each of its groups.
+    pub payload_keys: Vec<RecordKey>,
+    /// The key and position of each record of the body. A group's record has none if it is a repeat.
+    pub placements: Vec<Option<(RecordKey, u64)>>,
     /// Each key with its expiry, as in the `RecordIndex`, so that a commit changes no verdict on
     /// two records with one key.
     pub keys: HashSet<(RecordKey, u32)>,
@@ -31,20 +35,28 @@ pub struct Executed {
     pub next_config: Option<Config>,
 }
 
+#[derive(Clone, Copy)]
+pub struct RecordHashes {
+    pub id: Digest,
+    pub leaf: Digest,
+}
+
 /// Applies one block's records to a copy of its parent's state.
 pub struct Executor<'a> {
     network: &'a Network,
     parent_digest: Digest,
     ledger: Ledger,
-    placements: Vec<(RecordKey, u64)>,
+    payload_keys: Vec<RecordKey>,
+    group_count: usize,
+    placements: Vec<Option<(RecordKey, u64)>>,
     keys: HashSet<(RecordKey, u32)>,
     changed_logs: BTreeSet<LogId>,
 }
 
 /// Checks `block` against `parent`, in the latest epoch of `network`.
 ///
-/// `is_included` says whether an ancestor holds a record. The records' work is costly, and does not
-/// depend on the state, so a voter verifies it afterwards.
+/// `is_included` says whether an ancestor holds a record. Work and passes are costly, and do not
+/// depend on the state, so a voter verifies them afterwards.
 pub fn execute_block(
     network: &Network,
     parent: &Ledger,
@@ -53,17 +65,49 @@ pub fn execute_block(
 ) -> Result<Executed, Invalid> {
     let mut executor = Executor::new(network, parent, block.header.view, block.header.time_ms)?;
     for submission in &block.body.submissions {
-        let leaf = submission.record.hash_leaf();
-        let key = to_record_key(&compute_record_id(submission.log, &leaf));
+        let RecordHashes { id, leaf } = RecordHashes::new(submission.log, &submission.record);
+        let key = to_record_key(&id);
         require(
             !is_included(&key, submission.record.get_expiry_s()),
             "an earlier block holds the record",
         )?;
         executor.add_record(submission, key, leaf)?;
     }
+    for group in &block.body.groups {
+        let (id, hashes) = hash_group(group);
+        executor.add_group(group, to_record_key(&id), &hashes, &is_included)?;
+    }
     let (header, next_config) = executor.create_header(&block.body)?;
     require(header == block.header, "the header does not match the state after the block")?;
     Ok(executor.finish(block.clone(), next_config))
+}
+
+/// Returns the id of `group` and the hashes of its records.
+pub fn hash_group(group: &RecordGroup) -> (Digest, Vec<RecordHashes>) {
+    let hashes =
+        Vec::from_iter(group.records.iter().map(|(log, record)| RecordHashes::new(*log, record)));
+    (compute_group_id(group.slot, &Vec::from_iter(hashes.iter().map(|hashes| hashes.id))), hashes)
+}
+
+impl RecordHashes {
+    pub fn new(log: LogId, record: &Record) -> Self {
+        let leaf = record.hash_leaf();
+        Self { id: compute_record_id(log, &leaf), leaf }
+    }
+
+    pub fn get_key(&self) -> RecordKey {
+        to_record_key(&self.id)
+    }
+}
+
+impl Executed {
+    /// Returns each record that the block appends, with its log, key and position.
+    pub fn list_placements(&self) -> impl Iterator<Item = (LogId, &Record, RecordKey, u64)> {
+        let records = self.block.body.list_records().zip(&self.placements);
+        records.filter_map(|((log, record), placement)| {
+            placement.map(|(key, position)| (log, record, key, position))
+        })
+    }
 }
 
 impl<'a> Executor<'a> {
@@ -99,54 +143,82 @@ impl<'a> Executor<'a> {
             server_count: config.roster.members.len(),
         };
         ledger.control.penalties = schedule.record_block(parent.get_penalties(), parent_view, view);
+        ledger.control.remove_expired_slots(network, time_ms);
         Ok(Self {
             network,
             parent_digest: parent.digest,
             ledger,
+            payload_keys: Vec::new(),
+            group_count: 0,
             placements: Vec::new(),
             keys: HashSet::new(),
             changed_logs: BTreeSet::new(),
         })
     }
 
-    /// Appends a record that no ancestor holds and whose work, if it has any, the caller checks. An
-    /// error changes nothing.
+    /// Appends a record that no ancestor holds and whose work the caller checks. An error changes
+    /// nothing.
     pub fn add_record(
         &mut self,
         submission: &Submission,
         key: RecordKey,
         leaf: Digest,
     ) -> Result<(), Invalid> {
+        assert_eq!(self.group_count, 0, "a submission follows a group");
         let (log, time_ms) = (submission.log, self.ledger.time_ms);
         let expiry_s = submission.record.get_expiry_s();
-        require(self.placements.len() < MAX_BLOCK_RECORD_COUNT, "the block has too many records")?;
+        self.check_capacity(1)?;
         require(!self.keys.contains(&(key, expiry_s)), "the block holds a record twice")?;
-        let is_admitted = self.network.get_schedule().admits_record(time_ms, log.period, expiry_s);
-        require(is_admitted, "the record's period or expiry is not open")?;
-        let unknown_mailbox = Invalid::Invalid("the mailbox does not exist");
-        let mut mailbox_full_us =
-            self.ledger.get_head(log).ok_or(unknown_mailbox)?.allowance_full_us;
-        if submission.work.is_none() {
-            let (overall, mailbox) = get_allowances(&self.network.get_config().parameters, log);
-            let overall_full_us = &mut self.ledger.control.overall_allowance_full_us;
-            let states = overall
-                .take_tokens(*overall_full_us, time_ms, 1)
-                .zip(mailbox.take_tokens(mailbox_full_us, time_ms, 1));
-            (*overall_full_us, mailbox_full_us) =
-                states.ok_or(Invalid::Invalid("the record exceeds the free allowance"))?;
+        if self.network.get_config().parameters.is_legacy() {
+            self.charge_legacy_record(submission)?;
+        } else {
+            let is_open = submission.find_terms(self.network)?.start_ms <= time_ms
+                && !submission.record.is_expired(time_ms)
+                && self.ledger.get_head(log).is_some();
+            require(is_open, "the record's period or expiry is not open")?;
         }
-        let state = self
-            .ledger
-            .periods
-            .iter_mut()
-            .find(|state| state.period == log.period)
-            .expect("the log has a head");
-        let mailbox = Arc::make_mut(&mut Arc::make_mut(state).mailboxes[log.mailbox as usize]);
-        self.placements.push((key, mailbox.frontier.get_length()));
-        mailbox.frontier.push(leaf);
-        mailbox.head.allowance_full_us = mailbox_full_us;
-        self.keys.insert((key, expiry_s));
-        self.changed_logs.insert(log);
+        self.payload_keys.push(key);
+        self.append_record(log, key, expiry_s, leaf);
+        Ok(())
+    }
+
+    /// Appends the records of a group whose pass the caller checks, except those that this block or,
+    /// by `is_included`, an ancestor holds. Whoever knows a record can save it first with work, so a
+    /// repeat must not void its group. An error changes nothing.
+    pub fn add_group(
+        &mut self,
+        group: &RecordGroup,
+        key: RecordKey,
+        hashes: &[RecordHashes],
+        is_included: impl Fn(&RecordKey, u32) -> bool,
+    ) -> Result<(), Invalid> {
+        let (record_count, time_ms) = (group.records.len(), self.ledger.time_ms);
+        require(self.group_count < MAX_BLOCK_GROUP_COUNT, "the block has too many groups")?;
+        self.check_capacity(record_count)?;
+        let slot = group.check_records(self.network)?;
+        require(time_ms >= slot.end_ms, "the group's slot has not ended")?;
+        let is_open =
+            time_ms <= slot.get_expiry_ms() && self.ledger.get_period(slot.period).is_some();
+        require(is_open, "the group's slot has expired")?;
+        require(
+            self.ledger.has_pass_capacity(&slot, record_count),
+            "the group exceeds its slot's pass limit",
+        )?;
+        let is_new = |executor: &Self, key| {
+            !executor.keys.contains(&(key, slot.expiry_s)) && !is_included(&key, slot.expiry_s)
+        };
+        // Otherwise a leader could use up the slot's pass limit by repeating one group.
+        let has_new_record = hashes.iter().any(|hashes| is_new(self, hashes.get_key()));
+        require(has_new_record, "the chain holds every record of the group")?;
+        self.ledger.control.add_passes(slot.number, record_count as u64);
+        self.payload_keys.push(key);
+        self.group_count += 1;
+        for ((log, _), hashes) in group.records.iter().zip(hashes) {
+            match is_new(self, hashes.get_key()) {
+                true => self.append_record(*log, hashes.get_key(), slot.expiry_s, hashes.leaf),
+                false => self.placements.push(None),
+            }
+        }
         Ok(())
     }
 
@@ -154,6 +226,50 @@ impl<'a> Executor<'a> {
     pub fn build_block(mut self, body: Body) -> Result<Executed, Invalid> {
         let (header, next_config) = self.create_header(&body)?;
         Ok(self.finish(Arc::new(Block { header, body }), next_config))
+    }
+
+    fn check_capacity(&self, record_count: usize) -> Result<(), Invalid> {
+        require(
+            self.placements.len() + record_count <= MAX_BLOCK_RECORD_COUNT,
+            "the block has too many records",
+        )
+    }
+
+    /// Applies the rules of parameters of version 1: a record without work takes a token from two
+    /// buckets.
+    fn charge_legacy_record(&mut self, submission: &Submission) -> Result<(), Invalid> {
+        let (Submission { log, record, work }, time_ms) = (submission, self.ledger.time_ms);
+        let is_admitted =
+            self.network.get_schedule().admits_record(time_ms, log.period, record.get_expiry_s());
+        require(is_admitted, "the record's period or expiry is not open")?;
+        let head =
+            self.ledger.get_head(*log).ok_or(Invalid::Invalid("the mailbox does not exist"))?;
+        if work.is_none() {
+            let (overall, mailbox) = get_allowances(&self.network.get_config().parameters, *log);
+            let states = overall
+                .take_tokens(self.ledger.control.overall_allowance_full_us, time_ms, 1)
+                .zip(mailbox.take_tokens(head.allowance_full_us, time_ms, 1));
+            let (overall_full_us, mailbox_full_us) =
+                states.ok_or(Invalid::Invalid("the record exceeds the free allowance"))?;
+            self.ledger.control.overall_allowance_full_us = overall_full_us;
+            self.get_mailbox_mut(*log).head.allowance_full_us = mailbox_full_us;
+        }
+        Ok(())
+    }
+
+    fn append_record(&mut self, log: LogId, key: RecordKey, expiry_s: u32, leaf: Digest) {
+        let frontier = &mut self.get_mailbox_mut(log).frontier;
+        let position = frontier.get_length();
+        frontier.push(leaf);
+        self.placements.push(Some((key, position)));
+        self.keys.insert((key, expiry_s));
+        self.changed_logs.insert(log);
+    }
+
+    fn get_mailbox_mut(&mut self, log: LogId) -> &mut Mailbox {
+        let state = self.ledger.periods.iter_mut().find(|state| state.period == log.period);
+        let state = Arc::make_mut(state.expect("the log has a head"));
+        Arc::make_mut(&mut state.mailboxes[log.mailbox as usize])
     }
 
     fn create_header(&mut self, body: &Body) -> Result<(Header, Option<Config>), Invalid> {
@@ -205,6 +321,7 @@ impl<'a> Executor<'a> {
 
     fn finish(self, block: Arc<Block>, next_config: Option<Config>) -> Executed {
         let ledger = Arc::new(Ledger { digest: block.header.compute_digest(), ..self.ledger });
-        Executed { block, ledger, placements: self.placements, keys: self.keys, next_config }
+        let Self { payload_keys, placements, keys, .. } = self;
+        Executed { block, ledger, payload_keys, placements, keys, next_config }
     }
 }

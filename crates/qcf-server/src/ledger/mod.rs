@@ -4,6 +4,7 @@
 //! records.
 
 mod allowance;
+mod control;
 mod executor;
 mod initial;
 mod record_index;
@@ -14,13 +15,12 @@ mod tests;
 use std::sync::Arc;
 
 pub use allowance::Allowance;
-use borsh::{BorshDeserialize, BorshSerialize};
-pub use executor::{Executed, Executor, Invalid, execute_block};
+use control::Control;
+pub use executor::{Executed, Executor, Invalid, RecordHashes, execute_block, hash_group};
 pub use initial::InitialLogs;
 use qcf_consensus::leaders::Penalties;
-use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
-    Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Parameters,
+    Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Parameters, Slot,
     constants::ALLOWANCE_BURST_S, merkle::Tree,
 };
 pub use record_index::{
@@ -41,13 +41,6 @@ pub struct Ledger {
     control: Control,
     /// The retained periods, oldest first.
     periods: Vec<Arc<PeriodState>>,
-}
-
-/// The state that clients never read.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Control {
-    overall_allowance_full_us: u64,
-    penalties: Penalties,
 }
 
 #[derive(Clone, Debug)]
@@ -108,6 +101,11 @@ impl Ledger {
         })
     }
 
+    /// Returns whether the pass limit of `slot` leaves room for `record_count` more records.
+    pub fn has_pass_capacity(&self, slot: &Slot, record_count: usize) -> bool {
+        self.control.get_pass_count(slot.number) + record_count as u64 <= slot.pass_limit
+    }
+
     /// Returns whether, at `time_ms`, the free allowance covers `log_count` more records in `log`
     /// and `overall_count` more in all.
     pub fn has_allowance(
@@ -128,12 +126,6 @@ impl Ledger {
 
     fn get_period(&self, period: u32) -> Option<&Arc<PeriodState>> {
         self.periods.iter().find(|state| state.period == period)
-    }
-}
-
-impl Control {
-    fn compute_digest(&self) -> Digest {
-        hash_labeled("qcf-v1-control", self)
     }
 }
 

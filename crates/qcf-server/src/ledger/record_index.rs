@@ -80,8 +80,7 @@ impl RecordIndex {
     ) -> qcf_store::Result<Self> {
         let (mut index, mut result) = (Self::default(), Ok(()));
         // A record that expired this long ago entered its log before every unexpired one.
-        let horizon_ms =
-            ledger.time_ms.saturating_sub(network.get_schedule().get_max_lifetime_ms());
+        let horizon_ms = ledger.time_ms.saturating_sub(network.get_max_record_lifetime_ms());
         for state in &ledger.periods {
             for (mailbox, contents) in (0..).zip(&state.mailboxes) {
                 let log = LogId { period: state.period, mailbox };

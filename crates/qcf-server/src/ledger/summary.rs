@@ -14,9 +14,10 @@ use qcf_store::Store;
 
 use super::{Control, Ledger, Mailbox, PeriodState};
 
-/// Holds a penalty for each server of the largest roster. With the next limit, it keeps a peer's
-/// summary from costing more to decode than an honest one.
-const MAX_CONTROL_SIZE: usize = 4096;
+/// Holds a penalty for each server of the largest roster, and a pass count for an hour of the
+/// shortest slots. With the next limit, it keeps a peer's summary from costing more to decode than
+/// an honest one.
+const MAX_CONTROL_SIZE: usize = 64 << 10;
 /// `Schedule::get_retained_periods` returns no more.
 const MAX_PERIOD_COUNT: usize = 3;
 

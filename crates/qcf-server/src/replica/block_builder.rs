@@ -3,19 +3,17 @@
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
-    time::Duration,
 };
 
-use qcf_crypto::work::Work;
-use qcf_protocol::{Block, Body, Digest};
+use qcf_protocol::{Block, Body, Digest, pass::get_block_quota};
 
 use super::{
-    assembler::RecordCounts,
-    block_size_limiter::BlockSizeLimiter,
+    candidate::{Candidate, Payload},
     chain::{Branch, Chain, ChainError},
     costs,
     engine_supervisor::ProposalRequest,
     epoch::Epoch,
+    mempool::Mempool,
     pending_pool::PendingPool,
     time::{Time, to_ms},
 };
@@ -24,20 +22,23 @@ use crate::{
     ledger::{Executed, Executor, Invalid},
 };
 
-/// Always allowed in a block: 3,400 records a second at the default block interval.
-const MIN_RECORD_LIMIT: usize = 512;
-/// The CPU time for the work that a block may hold beyond what the voters have recently held. A
-/// voter that lacks these records verifies them within the view.
-const UNPROVEN_WORK_COST: Duration = Duration::from_millis(25);
-/// The CPU time for all the work of a block, of which each origin gets an equal part. Committed work
-/// is refunded to its sender, so this part is what limits a peer that has work to spare.
-const MAX_WORK_COST: Duration = Duration::from_millis(100);
+/// A leader proposes while its parent's finalize votes travel, so the committed view is two behind.
+pub const USUAL_VIEW_GAP: u64 = 2;
+/// The payloads of each kind that a block takes however late it is. Four groups are 3,400 records a
+/// second at the default block interval.
+const MIN_SHARE_SIZE: usize = 4;
 
 pub struct BlockBuilder {
     hooks: Arc<dyn Hooks>,
-    record_limiter: BlockSizeLimiter,
-    /// For the records that carry work.
-    paid_record_limiter: BlockSizeLimiter,
+}
+
+/// The part of a block for one kind of payload. It is a local choice that no voter checks, and
+/// depends on nothing that a peer has sent.
+#[derive(Clone, Copy)]
+struct BlockShare {
+    /// Bounds what voters must fetch and verify for an origin that gossips to the leader alone.
+    origin_quota: usize,
+    size: usize,
 }
 
 pub enum BuilderAction {
@@ -53,17 +54,7 @@ pub enum BuilderAction {
 
 impl BlockBuilder {
     pub fn new(hooks: Arc<dyn Hooks>) -> Self {
-        Self {
-            hooks,
-            record_limiter: BlockSizeLimiter::new(MIN_RECORD_LIMIT),
-            paid_record_limiter: BlockSizeLimiter::new(count_verifications(UNPROVEN_WORK_COST)),
-        }
-    }
-
-    /// This server `held` some of a committed block's records without fetching them.
-    pub fn record_commit(&mut self, total: RecordCounts, held: RecordCounts) {
-        self.record_limiter.record_commit(total.record_count, held.record_count);
-        self.paid_record_limiter.record_commit(total.paid_record_count, held.paid_record_count);
+        Self { hooks }
     }
 
     pub fn prepare_proposal(
@@ -128,56 +119,72 @@ impl BlockBuilder {
         let time_ms = time.wall_ms.max(parent.ledger.time_ms + 1);
         let mut executor = Executor::new(&epoch.network, &parent.ledger, view, time_ms)?;
         let mut body = Body {
-            submissions: Vec::new(),
             nonce_roots: pending.nonces.take_roots(),
             change: pending.get_timely_change(epoch, time_ms),
+            ..Body::default()
         };
         if !self.hooks.admits_nonces() {
             body.nonce_roots.clear();
         }
         let committed = chain.get_committed();
         let committed_view = if committed.epoch == epoch.number { committed.view } else { 0 };
-        let view_gap = view.saturating_sub(committed_view);
-        let record_limit = self.record_limiter.get_record_limit(view_gap, MIN_RECORD_LIMIT);
-        // The oldest record of each origin always fits.
-        let server_count = epoch.get_server_count();
-        let mut paid_capacity = self.paid_record_limiter.get_record_limit(view_gap, server_count);
-        let origin_paid_limit = (count_verifications(MAX_WORK_COST) / server_count).max(1);
-        let mut origin_paid_counts = HashMap::<_, usize>::new();
-        let mut examined_keys = HashSet::new();
-        for (origin, entry) in pending.list_proposable_records() {
-            let candidate = &entry.candidate;
-            let (submission, key) = (&candidate.submission, candidate.get_key());
-            if body.submissions.len() == record_limit {
-                break;
-            }
-            costs::record_table_accesses(1);
-            let paid_count = usize::from(submission.work.is_some());
-            let origin_paid_count = origin_paid_counts.entry(origin).or_default();
-            if paid_count <= paid_capacity.min(origin_paid_limit - *origin_paid_count)
-                && examined_keys.insert(key)
-                && !chain.is_included(parent, &key, submission.record.get_expiry_s())
-                && self.hooks.admits_submission(submission)
-                && executor.add_record(submission, key, candidate.leaf).is_ok()
-            {
-                assert!(
-                    candidate.is_verified(epoch.get_record_difficulty()),
-                    "the mempool holds work that is below the difficulty of epoch {}",
-                    epoch.number
-                );
-                paid_capacity -= paid_count;
-                *origin_paid_count += paid_count;
-                body.submissions.push(submission.clone());
-            }
+        let share = BlockShare::new(epoch.get_server_count(), view.saturating_sub(committed_view));
+        let is_included = |key: &_, expiry_s| chain.is_included(parent, key, expiry_s);
+        let unpaid_share =
+            BlockShare { origin_quota: 128 * share.origin_quota, size: 128 * share.size };
+        for (share, is_paid) in [(share, true), (unpaid_share, false)] {
+            body.submissions.extend(share.select_payloads(&pending.mempool, |candidate| {
+                let Payload::Record(submission) = &candidate.payload else { return None };
+                let is_added = submission.work.is_some() == is_paid
+                    && !is_included(&candidate.get_key(), submission.record.get_expiry_s())
+                    && self.hooks.admits_submission(submission)
+                    && executor
+                        .add_record(submission, candidate.get_key(), candidate.hashes[0].leaf)
+                        .is_ok();
+                is_added.then(|| (**submission).clone())
+            }));
         }
-        costs::record_records(body.submissions.len());
+        body.groups = share.select_payloads(&pending.mempool, |candidate| {
+            let Payload::Group(group) = &candidate.payload else { return None };
+            costs::record_table_accesses(group.records.len());
+            let is_added = self.hooks.admits_group(group)
+                && executor
+                    .add_group(group, candidate.get_key(), &candidate.hashes, is_included)
+                    .is_ok();
+            is_added.then(|| group.clone())
+        });
+        costs::record_records(body.count_records());
         executor.build_block(body)
     }
 }
 
-/// Returns the number of records whose work takes `cpu_time` to verify.
-fn count_verifications(cpu_time: Duration) -> usize {
-    cpu_time.div_duration_f64(Work::VERIFICATION_COST) as usize
+impl BlockShare {
+    /// The share halves with each late view since the committed one. Otherwise a backlog could make
+    /// a block that is too large to arrive in time, which leaves the same backlog to the next leader.
+    fn new(server_count: usize, view_gap: u64) -> Self {
+        let origin_quota = get_block_quota(server_count);
+        let late_view_count =
+            view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
+        let size = (origin_quota * server_count).unbounded_shr(late_view_count).max(MIN_SHARE_SIZE);
+        Self { origin_quota, size }
+    }
+
+    /// Offers the origins' oldest candidates to `try_add` in turn, each once, and returns what it
+    /// took.
+    fn select_payloads<T>(
+        self,
+        mempool: &Mempool,
+        mut try_add: impl FnMut(&Candidate) -> Option<T>,
+    ) -> Vec<T> {
+        let (mut origin_counts, mut offered_keys) = (HashMap::<_, usize>::new(), HashSet::new());
+        let selected = mempool.list_entries().filter_map(|(origin, entry)| {
+            let count = origin_counts.entry(origin).or_default();
+            let is_offered =
+                *count < self.origin_quota && offered_keys.insert(entry.candidate.get_key());
+            is_offered.then(|| try_add(&entry.candidate))?.inspect(|_| *count += 1)
+        });
+        selected.take(self.size).collect()
+    }
 }
 
 #[cfg(test)]
@@ -186,13 +193,7 @@ mod tests {
     use qcf_protocol::Submission;
 
     use super::*;
-    use crate::{
-        hooks::NoHooks,
-        replica::{
-            mempool::Candidate,
-            testing::{Fixture, TRIVIAL_WORK},
-        },
-    };
+    use crate::{hooks::NoHooks, replica::testing::Fixture};
 
     struct Scenario {
         fixture: Fixture,
@@ -212,8 +213,8 @@ mod tests {
             let request_ms = fixture.time.now_ms;
             let request = ProposalRequest { slot, request_ms, parent_arrival_ms: request_ms - 50 };
             Self {
+                pending: PendingPool::new(&fixture.epoch),
                 fixture,
-                pending: PendingPool::default(),
                 builder: BlockBuilder::new(Arc::new(NoHooks)),
                 request,
             }
@@ -224,10 +225,10 @@ mod tests {
         }
 
         /// The four servers are their origins in turn.
-        fn add_records(&mut self, count: usize, work: Option<Work>) {
+        fn add_records(&mut self, count: usize) {
             for index in (0..4).cycle().take(count) {
                 let origin = (index > 0).then(|| self.fixture.get_key(index));
-                self.pending.mempool.insert(self.fixture.create_candidate(work), origin, 0);
+                self.pending.mempool.insert(self.fixture.create_candidate(), origin, 0);
             }
         }
 
@@ -256,7 +257,7 @@ mod tests {
     fn a_leader_waits_longer_while_idle_and_no_longer_after_its_wall_clock_steps_back() {
         let mut scenario = Scenario::with_empty_parent();
         assert_eq!(scenario.get_delay_ms(), 260);
-        scenario.add_records(1, None);
+        scenario.add_records(1);
         assert_eq!(scenario.get_delay_ms(), 50);
         let parent_ms = scenario.fixture.time.wall_ms - 100;
         scenario.fixture.time.wall_ms -= 60_000;
@@ -268,61 +269,53 @@ mod tests {
     fn a_block_omits_the_records_of_its_uncommitted_parent() {
         let mut repeated = None;
         let mut scenario = Scenario::new(|fixture| {
-            let submission = repeated.insert(fixture.create_candidate(None)).submission.clone();
+            let submission = repeated.insert(fixture.create_submissions(1).remove(0)).clone();
             fixture.build_block(fixture.chain.get_committed(), 1, vec![submission])
         });
-        scenario.pending.mempool.insert(repeated.unwrap(), None, 0);
-        scenario.add_records(2, None);
+        scenario.pending.mempool.insert(
+            scenario.fixture.verify_payload(repeated.unwrap()),
+            None,
+            0,
+        );
+        scenario.add_records(2);
         assert_eq!(scenario.build_block().body.submissions.len(), 2);
     }
 
     #[test]
-    fn a_block_holds_only_as_much_work_as_voters_held_before_or_can_verify_in_time() {
+    fn work_and_groups_each_get_a_quota_for_each_origin_and_less_when_views_are_late() {
         let mut scenario = Scenario::with_empty_parent();
-        let paid_limit = scenario.builder.paid_record_limiter.get_record_limit(2, 0);
-        assert!(Work::VERIFICATION_COST * paid_limit as u32 <= UNPROVEN_WORK_COST);
-        scenario.add_records(paid_limit + 30, Some(TRIVIAL_WORK));
-        scenario.add_records(10, None);
-        assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 10);
-        let counts = RecordCounts { record_count: 20, paid_record_count: 20 };
-        scenario.builder.record_commit(counts, counts);
-        assert_eq!(scenario.build_block().body.submissions.len(), paid_limit + 25 + 10);
-        scenario.request.slot.view = 20;
-        assert_eq!(scenario.build_block().body.submissions.len(), 4 + 10);
-    }
-
-    #[test]
-    fn no_history_lets_one_origin_have_more_than_its_part_of_the_work_of_a_block() {
-        let mut scenario = Scenario::with_empty_parent();
-        let counts = RecordCounts { record_count: 8192, paid_record_count: 8192 };
-        (0..100).for_each(|_| scenario.builder.record_commit(counts, counts));
-        for _ in 0..1000 {
-            let candidate = scenario.fixture.create_candidate(Some(TRIVIAL_WORK));
-            scenario.pending.mempool.insert(candidate, None, 0);
+        scenario.add_records(400);
+        for (index, slot) in [(1, 0), (1, 1), (2, 0)].repeat(20) {
+            let Scenario { fixture, pending, .. } = &mut scenario;
+            let group = fixture.create_groups(slot, 1).remove(0);
+            assert!(pending.mempool.insert(
+                fixture.verify_payload(group),
+                Some(fixture.get_key(index)),
+                0
+            ));
         }
-        let record_count = scenario.build_block().body.submissions.len();
-        let server_count = scenario.fixture.epoch.get_server_count();
-        assert_eq!(record_count, count_verifications(MAX_WORK_COST) / server_count);
+        for (view, expected) in [(2, [40, 15, 5]), (4, [10, 7, 3]), (20, [4, 3, 1])] {
+            scenario.request.slot.view = view;
+            let body = &scenario.build_block().body;
+            let count_groups = |slot| body.groups.iter().filter(|group| group.slot == slot).count();
+            assert_eq!([body.submissions.len(), count_groups(0), count_groups(1)], expected);
+        }
     }
 
     #[test]
-    fn records_that_every_server_holds_get_the_parts_of_all_origins() {
+    fn records_that_every_server_holds_get_the_quotas_of_all_origins() {
         let mut scenario = Scenario::with_empty_parent();
-        let counts = RecordCounts { record_count: 8192, paid_record_count: 8192 };
-        (0..100).for_each(|_| scenario.builder.record_commit(counts, counts));
         let Scenario { fixture, pending, .. } = &mut scenario;
-        for _ in 0..200 {
-            let candidate = fixture.create_candidate(Some(TRIVIAL_WORK));
-            let gossiped = Candidate::new(candidate.submission.clone());
-            pending.mempool.insert(candidate, None, 0);
+        for submission in fixture.create_submissions(200) {
+            pending.mempool.insert(fixture.verify_payload(submission.clone()), None, 0);
+            let gossiped = Candidate::new(submission);
             for peer in fixture.epoch.list_peer_keys() {
-                assert!(!pending.precheck_peer_record(peer, &gossiped, fixture.get_view()));
+                assert!(!pending.precheck_peer_payload(peer, &gossiped, fixture.get_view()));
             }
         }
         let block = scenario.build_block();
         let ids: HashSet<_> = block.body.submissions.iter().map(Submission::compute_id).collect();
-        let expected_count = count_verifications(MAX_WORK_COST) / 4 * 4;
-        assert_eq!([block.body.submissions.len(), ids.len()], [expected_count; 2]);
+        assert_eq!([block.body.submissions.len(), ids.len()], [4 * get_block_quota(4); 2]);
     }
 
     #[test]

@@ -156,11 +156,10 @@ mod tests {
         /// The proposal of a block has arrived, and its one record has not.
         fn new() -> Self {
             let (mut fixture, mut assembler) = (Fixture::new(7), ProposalAssembler::default());
-            let submissions = fixture.create_submissions(1, None);
+            let submissions = fixture.create_submissions(1);
             let executed = fixture.build_block(fixture.chain.get_committed(), 1, submissions);
             assembler.claim_view(1);
-            assembler
-                .insert_proposal(Box::new(create_compact_block(&executed)), &Mempool::default());
+            assembler.insert_proposal(Box::new(create_compact_block(&executed)), &Mempool::new(4));
             Self { fixture, executed, assembler, fetcher: BlockFetcher::default() }
         }
 

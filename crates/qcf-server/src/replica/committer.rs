@@ -118,16 +118,9 @@ impl Committer {
 /// Appends once to each log.
 fn append_records(disk: &Disk, blocks: &[Arc<Executed>]) -> qcf_store::Result<()> {
     let mut appends = BTreeMap::new();
-    for executed in blocks {
-        for (submission, &(_, position)) in
-            executed.block.body.submissions.iter().zip(&executed.placements)
-        {
-            appends
-                .entry(submission.log)
-                .or_insert_with(|| (position, Vec::new()))
-                .1
-                .push(submission.record);
-        }
+    for (log, record, _, position) in blocks.iter().flat_map(|executed| executed.list_placements())
+    {
+        appends.entry(log).or_insert_with(|| (position, Vec::new())).1.push(*record);
     }
     appends.iter().try_for_each(|(log, (position, records))| {
         disk.store.append(log.period, log.mailbox, *position, records)
@@ -152,7 +145,7 @@ mod tests {
         let (disk, _) = Disk::open(directory.path(), fixture.test.network.clone()).unwrap();
         let keys = Arc::new(KeyDirectory::create(&directory.path().join("keys")).unwrap());
         let committer = Committer { disk, keys, tip: watch::channel(None).0 };
-        let submissions = fixture.create_submissions(MAX_BLOCK_RECORD_COUNT, None);
+        let submissions = fixture.create_submissions(MAX_BLOCK_RECORD_COUNT);
         deterministic::Runner::default().start(|context| async move {
             let (commits, receiver) = mpsc::channel(1);
             let task = context.child("committer").spawn(|context| committer.run(context, receiver));

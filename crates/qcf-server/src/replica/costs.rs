@@ -12,8 +12,6 @@ const MESSAGE_COST: Duration = Duration::from_micros(8);
 const JOB_COST: Duration = Duration::from_micros(30);
 /// Copying one record and entering it in the tables of the mempool or a ledger.
 const RECORD_COST: Duration = Duration::from_nanos(600);
-/// A little less than one gossiped record costs with its transport, decoding and hashes.
-pub const GOSSIP_REFUND: Duration = Duration::from_nanos(1400);
 /// One lookup in a table that may exceed the CPU's caches.
 const TABLE_ACCESS_COST: Duration = Duration::from_nanos(100);
 /// The reads for the proof and the records of one page, from the page cache.
@@ -51,11 +49,12 @@ pub fn record_disk_reads(page_count: usize, size: usize) {
 
 /// Each of its strings is an allocation.
 pub fn record_link_copy(link: &EpochTransition) {
-    let Config { parameters, roster, .. } = &link.config;
+    let Config { parameters, roster, slot_history, .. } = &link.config;
     let desk_count: usize = parameters.layouts.iter().map(|layout| layout.desks.len()).sum();
     let string_count = desk_count
         + parameters.intake_addresses.len()
         + parameters.dkim_domains.len()
+        + 2 * (parameters.mixes.len() + slot_history.draining_mixes.len())
         + 4 * roster.members.len();
     record_table_accesses(string_count);
 }

@@ -47,10 +47,6 @@ impl Epoch {
         self.network.get_config().roster.get_fault_limit()
     }
 
-    pub fn get_record_difficulty(&self) -> u32 {
-        self.network.get_config().parameters.record_difficulty
-    }
-
     pub fn find_index(&self, key: &PeerKey) -> Option<ServerIndex> {
         self.indexes.get(key).copied()
     }
@@ -73,15 +69,6 @@ impl Epoch {
         let members = previous.into_iter().flat_map(|config| &config.roster.members);
         let keys = members.map(|member| member.descriptor.identity_key);
         keys.filter(|key| !self.indexes.contains_key(key)).collect()
-    }
-
-    /// Returns whether a server that is still in the epoch before accepts work that this one
-    /// refuses.
-    pub fn has_raised_difficulty(&self) -> bool {
-        let previous = self.number.checked_sub(1).map(|epoch| self.network.get_config_at(epoch));
-        previous.and_then(Result::ok).is_some_and(|config| {
-            config.parameters.record_difficulty < self.get_record_difficulty()
-        })
     }
 
     pub fn log_membership(&self) {

@@ -1,4 +1,4 @@
-//! Decides when the records and nonce roots of this server's clients go to which peers.
+//! Decides when the records, groups and nonce roots of this server's clients go to which peers.
 
 use std::collections::BTreeMap;
 
@@ -7,8 +7,9 @@ use qcf_protocol::ServerIndex;
 
 use super::{
     assembler::LOOKAHEAD_VIEW_COUNT,
+    candidate::Payload,
     epoch::Epoch,
-    messages::{MAX_PENDING_RECORD_COUNT, PendingMessage},
+    messages::{MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT, PendingMessage},
     pending_pool::PendingPool,
     time::{RoundTrips, Time},
 };
@@ -96,7 +97,7 @@ impl Gossip {
         let (leaders, nonce_root) =
             (list_next_leaders(open_view, get_leader), pending.nonces.build_own_root());
         // Peers that lack the same records get the same message.
-        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut audiences: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (index, key) in epoch.list_peers() {
             let progress = &mut self.progress[usize::from(index)];
             let led_view =
@@ -110,25 +111,32 @@ impl Gossip {
                 .filter(|&nonces| nonce_root.is_some() && nonces != progress.nonces);
             progress.nonces = nonces.unwrap_or(progress.nonces);
             if lacks_records || nonces.is_some() {
-                groups.entry((first_sequence, nonces.is_some())).or_default().push(key);
+                audiences.entry((first_sequence, nonces.is_some())).or_default().push(key);
             }
         }
-        if groups.is_empty() {
+        if audiences.is_empty() {
             return None;
         }
         self.next_flush_ms = time.add(FLUSH_INTERVAL);
         let mut messages = Vec::new();
-        for ((first_sequence, has_nonce_root), recipients) in groups {
-            let mut submissions = first_sequence
-                .map(|first| pending.mempool.list_own_submissions(first))
-                .unwrap_or_default();
-            while submissions.len() > MAX_PENDING_RECORD_COUNT {
-                let submissions = submissions.drain(..MAX_PENDING_RECORD_COUNT).collect();
-                let message = PendingMessage { submissions, ..PendingMessage::default() };
+        for ((first_sequence, has_nonce_root), recipients) in audiences {
+            let entries = first_sequence
+                .into_iter()
+                .flat_map(|first| pending.mempool.list_own_entries(first));
+            let (submissions, groups) =
+                Payload::split_list(entries.map(|entry| entry.candidate.payload.clone()));
+            let mut submissions = submissions.chunks(MAX_PENDING_RECORD_COUNT);
+            let mut groups = groups.chunks(MAX_PENDING_GROUP_COUNT);
+            let mut nonce_root = nonce_root.filter(|_| has_nonce_root);
+            while nonce_root.is_some() || submissions.len() + groups.len() > 0 {
+                let message = PendingMessage {
+                    change: None,
+                    nonce_root: nonce_root.take(),
+                    submissions: submissions.next().unwrap_or_default().to_vec(),
+                    groups: groups.next().unwrap_or_default().to_vec(),
+                };
                 messages.push((recipients.clone(), message));
             }
-            let nonce_root = nonce_root.filter(|_| has_nonce_root);
-            messages.push((recipients, PendingMessage { change: None, nonce_root, submissions }));
         }
         Some(GossipAction::Send(messages))
     }
@@ -158,7 +166,7 @@ mod tests {
     use tokio::sync::oneshot;
 
     use super::*;
-    use crate::replica::testing::{Fixture, TRIVIAL_WORK};
+    use crate::replica::testing::Fixture;
 
     struct Scenario {
         fixture: Fixture,
@@ -170,11 +178,11 @@ mod tests {
         fn new(dissemination: Dissemination) -> Self {
             let fixture = Fixture::new(7);
             let gossip = Gossip::new(dissemination, &fixture.epoch);
-            Self { fixture, pending: PendingPool::default(), gossip }
+            Self { pending: PendingPool::new(&fixture.epoch), fixture, gossip }
         }
 
         fn add_record(&mut self, origin: Option<PeerKey>) {
-            self.pending.mempool.insert(self.fixture.create_candidate(None), origin, 0);
+            self.pending.mempool.insert(self.fixture.create_candidate(), origin, 0);
         }
 
         /// Server `view` leads each view, and server 2 is down.
@@ -184,14 +192,18 @@ mod tests {
             self.gossip.flush_pending(epoch, &mut self.pending, open_view, get_leader, time)
         }
 
-        /// Returns each message's recipients, record count and whether it has a nonce root.
+        /// Returns each message's recipients, payload count and whether it has a nonce root.
         fn list_messages(&mut self, open_view: u64) -> Vec<(Vec<ServerIndex>, usize, bool)> {
             let Some(GossipAction::Send(messages)) = self.flush_pending(open_view) else {
                 return Vec::new();
             };
             let summarize_message = |(keys, message): (Vec<PeerKey>, PendingMessage)| {
                 let indexes = keys.iter().map(|key| self.fixture.epoch.find_index(key).unwrap());
-                (indexes.collect(), message.submissions.len(), message.nonce_root.is_some())
+                (
+                    indexes.collect(),
+                    message.submissions.len() + message.groups.len(),
+                    message.nonce_root.is_some(),
+                )
             };
             messages.into_iter().map(summarize_message).collect()
         }
@@ -217,13 +229,14 @@ mod tests {
     }
 
     #[test]
-    fn records_beyond_the_limit_of_a_message_go_in_another() {
+    fn groups_beyond_the_limit_of_a_message_go_in_another() {
         let mut scenario = Scenario::new(Dissemination::Gossip);
-        (0..MAX_PENDING_RECORD_COUNT).for_each(|_| scenario.add_record(None));
-        let paid = scenario.fixture.create_candidate(Some(TRIVIAL_WORK));
-        scenario.pending.mempool.insert(paid, None, 0);
+        for _ in 0..=MAX_PENDING_GROUP_COUNT {
+            let group = scenario.fixture.create_groups(0, 1).remove(0);
+            scenario.pending.mempool.insert(scenario.fixture.verify_payload(group), None, 0);
+        }
         let counts = Vec::from_iter(scenario.list_messages(1).iter().map(|message| message.1));
-        assert_eq!(counts, [MAX_PENDING_RECORD_COUNT, 1]);
+        assert_eq!(counts, [MAX_PENDING_GROUP_COUNT, 1]);
     }
 
     #[test]

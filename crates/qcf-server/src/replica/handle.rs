@@ -6,17 +6,13 @@ use qcf_ceremony::RosterKeys;
 use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
     Change, Checkpoint, Digest, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
-    NonceProof, Page, PageRequest, ReceiptProof, Rejection, ServerIndex, Submission,
-    change::readiness::ReadinessMap,
+    NonceProof, Page, PageRequest, Rejection, ServerIndex, change::readiness::ReadinessMap,
 };
 use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
-    Status,
-    disk::read_page,
-    mempool::{Candidate, PositionReply},
-    nonces::NonceReply,
+    Status, candidate::Candidate, disk::read_page, mempool::OutcomeReply, nonces::NonceReply,
 };
 use crate::ledger::{Ledger, Summary};
 
@@ -45,7 +41,7 @@ pub struct ReplicaHandle {
 }
 
 pub(super) enum Command {
-    Submit(Box<Candidate>, PositionReply),
+    Submit(Box<Candidate>, OutcomeReply),
     CommitNonce(Nonce, NonceReply),
     /// A verified change.
     ProposeChange(Box<Change>),
@@ -105,34 +101,6 @@ impl ReplicaHandle {
         receiver.await.map_err(|_| Rejection::Overloaded)
     }
 
-    /// Returns the receipt of `submission` once it is committed, now or earlier.
-    pub async fn submit_record(&self, submission: Submission) -> Result<ReceiptProof, Rejection> {
-        let (log, mut candidate) = (submission.log, Box::new(Candidate::new(submission)));
-        let difficulty = self.get_serving_tip()?.network.get_config().parameters.record_difficulty;
-        if !candidate.verify_work(difficulty) {
-            return Err(Rejection::Invalid);
-        }
-        let (reply, receiver) = oneshot::channel();
-        self.send_command(Command::Submit(candidate, reply))?;
-        let position = receiver.await.map_err(|_| Rejection::Overloaded)??;
-        let tip = self.wait_for_length(log, position + 1).await?;
-        let head = tip.ledger.prove_head(log).ok_or(Rejection::Expired)?;
-        let page = self.read_stored_page(&PageRequest {
-            log,
-            length: head.head.length,
-            start: position,
-            end: position + 1,
-        })?;
-        Ok(ReceiptProof {
-            checkpoint: tip.checkpoint.clone(),
-            log,
-            head,
-            position,
-            record: page.records[0],
-            path: page.proof,
-        })
-    }
-
     /// Waits until the log has the requested length, since the client's checkpoint may be a block
     /// ahead.
     pub async fn read_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
@@ -172,11 +140,11 @@ impl ReplicaHandle {
         let _ = self.commands.send(Command::AdoptNetwork(Box::new(network))).await;
     }
 
-    fn send_command(&self, command: Command) -> Result<(), Rejection> {
+    pub(super) fn send_command(&self, command: Command) -> Result<(), Rejection> {
         self.commands.try_send(command).map_err(|_| Rejection::Overloaded)
     }
 
-    fn read_stored_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
+    pub(super) fn read_stored_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
         let page = read_page(&self.store, request).unwrap_or_else(|error| {
             let _ = self.storage_errors.try_send(error);
             None
@@ -193,7 +161,10 @@ impl ReplicaHandle {
         .await
     }
 
-    async fn wait_for_tip(&self, is_ready: impl Fn(&Tip) -> bool) -> Result<Arc<Tip>, Rejection> {
+    pub(super) async fn wait_for_tip(
+        &self,
+        is_ready: impl Fn(&Tip) -> bool,
+    ) -> Result<Arc<Tip>, Rejection> {
         let mut receiver = self.tip.clone();
         let tip = receiver.wait_for(|tip| tip.as_deref().is_some_and(&is_ready)).await;
         tip.ok().and_then(|tip| tip.clone()).ok_or(Rejection::Unavailable)

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use qcf_consensus::{Dissemination, Engine, Inbound, PeerKey, PeerSender, Runtime};
+use qcf_consensus::{Engine, Inbound, PeerKey, PeerSender, Runtime};
 use qcf_crypto::meter::{self, Meter};
 use qcf_protocol::{Block, ServerIndex};
 
@@ -14,17 +14,17 @@ use super::{
     admission::{Expectations, Item, Lane, MessageKind, Verdict, Violation},
     assembler::{LOOKAHEAD_VIEW_COUNT, ProposalAssembler},
     block_fetcher::Holders,
+    candidate::{Candidate, Payload},
     chain::Chain,
     costs,
     disk::run_blocking,
     jobs::{Checked, Job, decode_pending, decode_query, decode_readiness},
-    mempool::Candidate,
     messages::{PeerStatus, ProposalMessage, Query, QueryKind, QueryResponse},
     peers::{Peers, PendingQuery, Requester},
     pending_pool::ChainView,
     responder::{list_blocks, list_records},
     time::to_system_time,
-    voter::WORK_CHECK_RECORD_COUNT,
+    voter::PROOF_CHECK_SIZE,
 };
 
 /// After work of this cost on its lanes, the event loop turns to the engine and to other tasks.
@@ -98,7 +98,7 @@ impl<E: Runtime> Replica<E> {
             let mut has_served = false;
             for lane in Lane::ALL {
                 // The vote of this view needs the cores more than the records of later blocks do.
-                if lane == Lane::GossipChecks && self.voter.is_checking_work() {
+                if lane == Lane::GossipChecks && self.voter.is_checking_proofs() {
                     continue;
                 }
                 if let Some((peer, item)) =
@@ -163,7 +163,7 @@ impl<E: Runtime> Replica<E> {
             Item::Records(mut candidates) => {
                 let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
                 costs::record_table_accesses(2 * candidates.len());
-                candidates.retain(|record| self.pending.precheck_peer_record(peer, record, view));
+                candidates.retain(|record| self.pending.precheck_peer_payload(peer, record, view));
                 (!candidates.is_empty()).then_some(Job::VerifyRecords(candidates))
             }
             Item::Response(pending, bytes) => self.create_response_job(pending, bytes),
@@ -216,30 +216,39 @@ impl<E: Runtime> Replica<E> {
         if let Some((index, root)) = self.epoch.find_index(&peer).zip(message.nonce_root) {
             self.pending.nonces.insert_peer_root(index, root, self.time.now_ms);
         }
-        costs::record_records(message.submissions.len());
-        let candidates: Vec<_> = message.submissions.into_iter().map(Candidate::new).collect();
-        let blocks = self.assembler.offer_records(&candidates);
-        self.insert_blocks(blocks);
+        let candidates =
+            self.offer_payloads(Payload::join_lists(message.submissions, message.groups));
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
-        let (mut paid, mut has_overflowed) = (Vec::new(), false);
-        for candidate in candidates {
-            self.pending.observe_peer_record(peer, &candidate, &self.time);
-            if candidate.submission.work.is_none() {
-                self.pending.accept_peer_record(peer, candidate, view);
-            } else if self.pending.precheck_peer_record(peer, &candidate, view) {
-                paid.push(candidate);
+        let mut unverified = Vec::new();
+        for mut candidate in candidates {
+            if !self.pending.precheck_peer_payload(peer, &candidate, view) {
+                continue;
             }
-            if paid.len() == WORK_CHECK_RECORD_COUNT {
-                has_overflowed |= self.admission.queue_records(peer, std::mem::take(&mut paid));
+            // Work takes ten times as long as a pass, so workers verify it.
+            if matches!(&candidate.payload, Payload::Record(submission) if submission.work.is_some())
+            {
+                unverified.push(candidate);
+            } else if candidate.verify_proof(&self.epoch.network) {
+                self.pending.accept_peer_payload(peer, candidate, view);
+            } else {
+                self.admission.ignore_gossip(&peer, &self.time);
+                return Ok(());
             }
         }
-        if !paid.is_empty() {
-            has_overflowed |= self.admission.queue_records(peer, paid);
-        }
-        if has_overflowed {
-            self.pending.mark_flooder(peer, &self.time);
+        while !unverified.is_empty() {
+            let records = unverified.drain(..unverified.len().min(PROOF_CHECK_SIZE));
+            self.admission.queue_records(peer, records.collect());
         }
         Ok(())
+    }
+
+    /// Hashes `payloads`, and stores the proposed blocks that they complete.
+    fn offer_payloads(&mut self, payloads: impl Iterator<Item = Payload>) -> Vec<Candidate> {
+        let candidates: Vec<_> = payloads.map(Candidate::new).collect();
+        costs::record_records(candidates.iter().map(|candidate| candidate.hashes.len()).sum());
+        let blocks = self.assembler.offer_candidates(&candidates);
+        self.insert_blocks(blocks);
+        candidates
     }
 
     fn answer_query(&mut self, peer: PeerKey, bytes: Bytes) -> Result<Dispatch, Violation> {
@@ -286,12 +295,10 @@ impl<E: Runtime> Replica<E> {
             Checked::Proposal(message) => self.receive_proposal(peer, message),
             Checked::Response(pending, response) => self.receive_response(peer, pending, response),
             Checked::Records { verified, has_invalid_work } => {
-                let blocks = self.assembler.offer_records(&verified);
                 for candidate in verified {
-                    self.pending.accept_peer_record(peer, candidate, view);
+                    self.pending.accept_peer_payload(peer, candidate, view);
                 }
-                self.insert_blocks(blocks);
-                if has_invalid_work && !self.epoch.has_raised_difficulty() {
+                if has_invalid_work {
                     self.admission.ignore_gossip(&peer, &self.time);
                 }
             }
@@ -305,12 +312,7 @@ impl<E: Runtime> Replica<E> {
 
     fn receive_proposal(&mut self, leader: PeerKey, message: ProposalMessage) {
         let block = match message {
-            ProposalMessage::Whole(block) if block.header.epoch == self.epoch.number => {
-                if self.tuning.dissemination == Dissemination::WholeBlocks {
-                    self.assembler.count_whole_block(&block);
-                }
-                Some(block)
-            }
+            ProposalMessage::Whole(block) if block.header.epoch == self.epoch.number => Some(block),
             ProposalMessage::Compact(compact) if compact.header.epoch == self.epoch.number => {
                 let (digest, view) = (compact.header.compute_digest(), compact.header.view);
                 let block = self.assembler.insert_proposal(compact, &self.pending.mempool);
@@ -349,12 +351,12 @@ impl<E: Runtime> Replica<E> {
                 };
                 self.repairer.receive_copy(peer, extent, length, copy);
             }
-            (_, Query::Records { indexes, .. }, Some(QueryResponse::Records(submissions))) => {
-                let requested = submissions.into_iter().take(indexes.len());
-                let candidates: Vec<_> = requested.map(Candidate::new).collect();
-                costs::record_records(candidates.len());
-                let blocks = self.assembler.offer_records(&candidates);
-                self.insert_blocks(blocks);
+            (
+                _,
+                Query::Records { indexes, .. },
+                Some(QueryResponse::Records(submissions, groups)),
+            ) => {
+                self.offer_payloads(Payload::join_lists(submissions, groups).take(indexes.len()));
             }
             _ => {}
         }
@@ -379,7 +381,6 @@ impl<E: Runtime> Replica<E> {
         for peer in self.peers.take_blocked_peers() {
             self.status.blocked_peers_total += 1;
             self.admission.block_peer(&peer, &self.time);
-            self.pending.record_blocked_peer(peer, &self.time);
         }
     }
 }

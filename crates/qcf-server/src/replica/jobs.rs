@@ -12,7 +12,7 @@ use qcf_protocol::{
 use super::{
     ReplicaHandle,
     admission::Violation,
-    mempool::Candidate,
+    candidate::Candidate,
     messages::{
         PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage, decode_message,
     },
@@ -156,9 +156,8 @@ fn preverify_change(change: Option<&Change>, network: &Network) {
 }
 
 fn verify_records(mut candidates: Vec<Candidate>, network: &Network) -> Checked {
-    let difficulty = network.get_config().parameters.record_difficulty;
     let invalid_index =
-        candidates.iter_mut().position(|candidate| !candidate.verify_work(difficulty));
+        candidates.iter_mut().position(|candidate| !candidate.verify_proof(network));
     candidates.truncate(invalid_index.unwrap_or(candidates.len()));
     Checked::Records { verified: candidates, has_invalid_work: invalid_index.is_some() }
 }

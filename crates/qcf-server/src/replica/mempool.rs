@@ -1,68 +1,60 @@
-//! The records that wait for a block, and the clients that wait for them.
+//! The records and groups that wait for a block, and the clients that wait for them.
 //!
-//! Each server that sends records, this one included, has two queues here: one for those with work
-//! and one for those without. A record is stored once, and is in a queue of every server that sent
-//! it.
+//! Each origin, which is a peer or this server's own clients, has one queue for records with work
+//! and one for the groups of each exit. A payload is stored once, and is in a queue of every origin
+//! that sent it. Capacities are fixed, so nothing that one origin or exit does affects another.
 
-use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use hashlink::LinkedHashMap;
 use qcf_consensus::PeerKey;
-use qcf_crypto::meter;
-use qcf_protocol::{Digest, LogId, Rejection, Submission, record::compute_record_id};
+use qcf_crypto::ed25519;
+use qcf_protocol::{
+    Rejection,
+    pass::{get_block_quota, get_group_window},
+};
 use tokio::sync::oneshot;
 
-use super::costs;
-use crate::ledger::{RecordKey, to_record_key};
+use super::{
+    candidate::{Candidate, ProofRule},
+    costs,
+};
+use crate::ledger::RecordKey;
 
-/// The capacity of each queue of this server's own clients. A quorum of servers at this limit
-/// fills several blocks, so a longer queue would only add latency.
-pub const MAX_OWN_RECORD_COUNT: usize = 1024;
-/// The capacity of each queue of a peer, which may be a few blocks ahead, and so have replaced
-/// records that this server still holds.
-const MAX_PEER_RECORD_COUNT: usize = 4 * MAX_OWN_RECORD_COUNT;
+/// This server's queue of records with work holds its quota of this many blocks, which is most of
+/// the time that a request waits for its receipt.
+const WORK_QUEUE_BLOCK_COUNT: usize = 24;
+/// A peer may be a few blocks ahead, and so have replaced payloads that this server still holds.
+const PEER_CAPACITY_FACTOR: usize = 2;
 const MAX_WAITER_COUNT: usize = 4;
-/// The evicted records that stay available for rebuilding a proposal: two of the largest blocks.
-const MAX_EVICTED_RECORD_COUNT: usize = 16_384;
-/// The entries of peers that one call of [`Mempool::evict_entries`] examines.
-const EVICTION_SCAN_COUNT: usize = 2048;
+/// The records in peers' entries that one call of [`Mempool::evict_entries`] examines.
+const EVICTION_SCAN_RECORD_COUNT: usize = 4096;
 
-/// Takes the position of a committed record.
-pub type PositionReply = oneshot::Sender<Result<u64, Rejection>>;
-
-/// A submission with its hashes.
-pub struct Candidate {
-    pub submission: Submission,
-    pub id: Digest,
-    pub leaf: Digest,
-    /// The difficulty at which its work was verified, and what that cost.
-    verification: Option<(u32, Duration)>,
-}
+/// The height of a committed block that has every record of a payload, and their positions.
+pub type Outcome = Result<(u64, Vec<u64>), Rejection>;
+pub type OutcomeReply = oneshot::Sender<Outcome>;
 
 pub struct Entry {
     pub candidate: Candidate,
     /// When this server's client last submitted it, or else when it last entered a peer's queue.
     pub arrival_ms: u64,
-    /// The peer that was charged for it.
-    pub payer: Option<PeerKey>,
-    /// The queues that hold it, one of each origin at most, with its sequence number in each.
-    queue_items: Vec<(QueueId, u64)>,
-    waiters: Vec<PositionReply>,
+    kind: QueueKind,
+    /// Each origin that sent it, with its sequence number in that origin's queue.
+    origins: Vec<(Option<PeerKey>, u64)>,
+    waiters: Vec<OutcomeReply>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct QueueId {
-    /// The peer that sent the records, or `None` for this server's own clients.
-    origin: Option<PeerKey>,
-    /// Whether `origin` sent them with work.
-    is_paid: bool,
+pub enum QueueKind {
+    Unpaid,
+    Work,
+    Pass { exit: ed25519::PublicKey },
 }
 
-#[derive(Default)]
+/// The origin is a peer, or `None` for this server's own clients.
+type QueueId = (Option<PeerKey>, QueueKind);
+
 pub struct Mempool {
+    pub server_count: usize,
     /// By entry number, which is the order of arrival.
     entries: BTreeMap<u64, Entry>,
     entry_numbers: HashMap<RecordKey, u64>,
@@ -70,83 +62,41 @@ pub struct Mempool {
     queues: BTreeMap<QueueId, BTreeMap<u64, u64>>,
     /// Shared by all queues. An entry's number is its first sequence number.
     next_sequence: u64,
-    /// The entries without work in each log.
-    free_counts: HashMap<LogId, u64>,
     /// The entry number at which the next eviction scan starts.
     scan_start: u64,
-    /// Oldest first. Another server may propose a record just after this one has evicted it.
-    evicted: LinkedHashMap<RecordKey, Submission>,
-}
-
-impl Candidate {
-    pub fn new(submission: Submission) -> Self {
-        let leaf = submission.record.hash_leaf();
-        Self { id: compute_record_id(submission.log, &leaf), leaf, submission, verification: None }
-    }
-
-    /// Returns `false` if the submission has work that does not meet `difficulty`.
-    #[must_use]
-    pub fn verify_work(&mut self, difficulty: u32) -> bool {
-        let Some(work) = self.submission.work else { return true };
-        let (is_valid, cost) = meter::measure(|| work.verify(&self.id, difficulty));
-        self.verification = is_valid.then_some((difficulty, cost));
-        is_valid
-    }
-
-    /// Returns whether the submission has no work, or work that was verified at `difficulty` or
-    /// above.
-    pub fn is_verified(&self, difficulty: u32) -> bool {
-        self.submission.work.is_none()
-            || self.verification.is_some_and(|(verified, _)| verified >= difficulty)
-    }
-
-    pub fn get_verification_cost(&self) -> Duration {
-        self.verification.map_or(Duration::ZERO, |(_, cost)| cost)
-    }
-
-    pub fn get_key(&self) -> RecordKey {
-        to_record_key(&self.id)
-    }
-
-    /// Returns the queue that it enters when `origin` sends it.
-    pub fn select_queue(&self, origin: Option<PeerKey>) -> QueueId {
-        QueueId { origin, is_paid: self.submission.work.is_some() }
-    }
 }
 
 impl Entry {
     pub fn is_own(&self) -> bool {
-        self.has_origin(None)
-    }
-
-    fn has_origin(&self, origin: Option<PeerKey>) -> bool {
-        self.queue_items.iter().any(|(queue, _)| queue.origin == origin)
+        self.origins.iter().any(|(origin, _)| origin.is_none())
     }
 }
 
 impl Mempool {
-    pub fn get_count(&self) -> usize {
-        self.entries.len()
+    pub fn new(server_count: usize) -> Self {
+        let (entries, entry_numbers, queues) = Default::default();
+        Self { server_count, entries, entry_numbers, queues, next_sequence: 0, scan_start: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn count_records(&self) -> usize {
+        self.entries.values().map(|entry| entry.candidate.hashes.len()).sum()
     }
 
     pub fn get_entry(&self, key: &RecordKey) -> Option<&Entry> {
         self.entries.get(self.entry_numbers.get(key)?)
     }
 
-    /// Also finds a record that was recently evicted.
-    pub fn find_submission(&self, key: &RecordKey) -> Option<&Submission> {
-        self.get_entry(key).map(|entry| &entry.candidate.submission).or(self.evicted.get(key))
-    }
-
     /// Returns the entries in the order in which a block takes them: the oldest of each queue in
-    /// turn, with the queue's origin. An entry appears once for each origin. One server's flood then
-    /// takes neither the capacity nor the free allowance of the others, and delays no record that
-    /// another has sent too.
+    /// turn, with the queue's origin. An entry appears once for each origin.
     pub fn list_entries(&self) -> impl Iterator<Item = (Option<PeerKey>, &Entry)> {
         let mut queues = Vec::from_iter(&self.queues);
         queues.sort_by_key(|(_, items)| items.keys().next());
         let mut cursors: VecDeque<_> =
-            queues.into_iter().map(|(queue, items)| (queue.origin, items.values())).collect();
+            queues.into_iter().map(|((origin, _), items)| (*origin, items.values())).collect();
         std::iter::from_fn(move || {
             let (origin, mut numbers) = cursors.pop_front()?;
             costs::record_table_accesses(1);
@@ -162,87 +112,72 @@ impl Mempool {
         last_items.map(|(sequence, _)| sequence + 1).max().unwrap_or(0)
     }
 
-    /// Returns the submissions of this server's clients from `first_sequence` on.
-    pub fn list_own_submissions(&self, first_sequence: u64) -> Vec<Submission> {
-        (self.list_own_queues().flat_map(|items| items.range(first_sequence..)))
-            .map(|(_, number)| self.entries[number].candidate.submission.clone())
-            .collect()
+    /// Returns the entries of this server's clients from `first_sequence` on.
+    pub fn list_own_entries(&self, first_sequence: u64) -> impl Iterator<Item = &Entry> {
+        let items = self.list_own_queues().flat_map(move |items| items.range(first_sequence..));
+        items.map(|(_, number)| &self.entries[number])
     }
 
-    /// Returns how many entries without work are in `log`, and how many at most come before the
-    /// next one of this server's clients.
-    pub fn get_free_counts(&self, log: LogId) -> (u64, u64) {
-        let turn_count = self.get_length(QueueId { origin: None, is_paid: false }) + 1;
-        let free_queues = self.queues.iter().filter(|(queue, _)| !queue.is_paid);
-        let item_count: usize = free_queues.map(|(_, items)| items.len().min(turn_count)).sum();
-        (self.free_counts.get(&log).copied().unwrap_or(0), item_count.min(self.get_count()) as u64)
-    }
-
-    pub fn is_work_verified(&self, key: &RecordKey, submission: &Submission) -> bool {
-        self.get_entry(key).is_some_and(|entry| entry.candidate.submission == *submission)
-    }
-
-    /// Returns whether a peer's `queue` has more records than an honest server has waiting, with
-    /// those of a block that it has committed first.
-    pub fn has_excess_records(&self, queue: QueueId) -> bool {
-        self.get_length(queue) >= MAX_OWN_RECORD_COUNT * 3 / 2
-    }
-
-    pub fn has_capacity(&self, queue: QueueId) -> bool {
-        self.get_length(queue)
-            < queue.origin.map_or(MAX_OWN_RECORD_COUNT, |_| MAX_PEER_RECORD_COUNT)
-    }
-
-    /// Stores `candidate`, and calls [`Self::enqueue_entry`] for `origin`. If the record is here
-    /// already, its entry gains the work that it lacked.
-    pub fn insert(&mut self, candidate: Candidate, origin: Option<PeerKey>, now_ms: u64) {
-        let (key, queue) = (candidate.get_key(), candidate.select_queue(origin));
-        assert!(candidate.is_verified(0), "a record with unverified work entered the mempool");
-        assert!(self.has_capacity(queue), "{queue:?} is full");
-        let log = candidate.submission.log;
-        let number = *self.entry_numbers.entry(key).or_insert(self.next_sequence);
-        match self.entries.get_mut(&number) {
-            None => {
-                if !queue.is_paid {
-                    *self.free_counts.entry(log).or_default() += 1;
-                }
-                let (payer, queue_items, waiters) = (origin, Vec::new(), Vec::new());
-                let entry = Entry { candidate, arrival_ms: now_ms, payer, queue_items, waiters };
-                self.entries.insert(number, entry);
-            }
-            Some(entry) if queue.is_paid && entry.candidate.submission.work.is_none() => {
-                (entry.candidate, entry.payer) = (candidate, origin);
-                self.decrement_free_count(log);
-            }
-            Some(_) => {}
-        }
-        self.enqueue_entry(&key, queue, now_ms);
-    }
-
-    /// Appends the entry with `key`, if there is one, to `queue`, unless that is full. A peer's
-    /// repeat changes nothing. A client's repeat gets a new sequence number, so it is gossiped again.
-    pub fn enqueue_entry(&mut self, key: &RecordKey, queue: QueueId, now_ms: u64) {
-        let Some(&number) = self.entry_numbers.get(key).filter(|_| self.has_capacity(queue)) else {
-            return;
+    pub fn has_capacity(&self, origin: Option<PeerKey>, kind: QueueKind) -> bool {
+        let own_capacity = match kind {
+            QueueKind::Unpaid => 1024,
+            QueueKind::Work => WORK_QUEUE_BLOCK_COUNT * get_block_quota(self.server_count),
+            QueueKind::Pass { .. } => get_group_window(self.server_count),
         };
-        let entry = self.entries.get_mut(&number).expect("each key has an entry");
-        if queue.origin.is_some() && entry.has_origin(queue.origin) {
-            return;
+        self.queues.get(&(origin, kind)).map_or(0, BTreeMap::len)
+            < own_capacity * origin.map_or(1, |_| PEER_CAPACITY_FACTOR)
+    }
+
+    /// Stores `candidate`, whose proof is verified, unless it is here already, and calls
+    /// [`Self::enqueue_entry`]. Returns `false` if the queue of `origin` is full.
+    pub fn insert(&mut self, candidate: Candidate, origin: Option<PeerKey>, now_ms: u64) -> bool {
+        let key = candidate.get_key();
+        let kind =
+            match candidate.get_verified_rule().expect("an unverified proof entered the mempool") {
+                ProofRule::Unpaid => QueueKind::Unpaid,
+                ProofRule::Work { .. } => QueueKind::Work,
+                ProofRule::Pass { exit } => QueueKind::Pass { exit },
+            };
+        if kind == QueueKind::Work
+            && self.get_entry(&key).is_some_and(|entry| entry.kind == QueueKind::Unpaid)
+        {
+            self.resolve_entry(&key, |_| Err(Rejection::WorkRequired));
         }
-        if queue.origin.is_none() || !entry.is_own() {
+        if !self.entry_numbers.contains_key(&key) && self.has_capacity(origin, kind) {
+            let (origins, waiters) = (Vec::new(), Vec::new());
+            self.entry_numbers.insert(key, self.next_sequence);
+            let entry = Entry { candidate, arrival_ms: now_ms, kind, origins, waiters };
+            self.entries.insert(self.next_sequence, entry);
+        }
+        self.enqueue_entry(&key, origin, now_ms)
+    }
+
+    /// Appends the entry with `key` to the queue of `origin`, and returns whether it is in that
+    /// queue now. A peer's repeat changes nothing. A client's repeat gets a new sequence number, so
+    /// it is gossiped again.
+    pub fn enqueue_entry(&mut self, key: &RecordKey, origin: Option<PeerKey>, now_ms: u64) -> bool {
+        let Some(&number) = self.entry_numbers.get(key) else { return false };
+        let has_capacity = self.has_capacity(origin, self.entries[&number].kind);
+        let entry = self.entries.get_mut(&number).expect("each key has an entry");
+        let index = entry.origins.iter().position(|(sender, _)| *sender == origin);
+        if index.map_or(!has_capacity, |_| origin.is_some()) {
+            return index.is_some();
+        }
+        if origin.is_none() || !entry.is_own() {
             entry.arrival_ms = now_ms;
         }
-        let replaced =
-            entry.queue_items.extract_if(.., |item| item.0.origin == queue.origin).next();
-        entry.queue_items.reserve_exact(1);
-        entry.queue_items.push((queue, self.next_sequence));
-        self.queues.entry(queue).or_default().insert(self.next_sequence, number);
+        let queue = self.queues.entry((origin, entry.kind)).or_default();
+        if let Some(index) = index {
+            queue.remove(&entry.origins.swap_remove(index).1);
+        }
+        queue.insert(self.next_sequence, number);
+        entry.origins.push((origin, self.next_sequence));
         self.next_sequence += 1;
-        replaced.into_iter().for_each(|item| self.remove_queue_item(item));
+        true
     }
 
-    /// Drops `reply` if the record is not here or has too many waiters.
-    pub fn add_waiter(&mut self, key: &RecordKey, reply: PositionReply) {
+    /// Drops `reply` if the entry is not here or has too many waiters.
+    pub fn add_waiter(&mut self, key: &RecordKey, reply: OutcomeReply) {
         if let Some(entry) =
             self.entry_numbers.get(key).and_then(|number| self.entries.get_mut(number))
         {
@@ -253,171 +188,112 @@ impl Mempool {
         }
     }
 
-    /// Removes and returns the entry with `key`, and sends `outcome` to its waiters.
-    pub fn resolve_entry(
-        &mut self,
-        key: &RecordKey,
-        outcome: Result<u64, Rejection>,
-    ) -> Option<Entry> {
-        let mut entry = self.remove(key)?;
-        for waiter in entry.waiters.drain(..) {
-            let _ = waiter.send(outcome);
-        }
-        if outcome.is_err() {
-            self.evicted.insert(*key, entry.candidate.submission.clone());
-            if self.evicted.len() > MAX_EVICTED_RECORD_COUNT {
-                self.evicted.pop_front();
+    /// Removes the entry with `key`, if there is one, and sends its outcome to its waiters.
+    pub fn resolve_entry(&mut self, key: &RecordKey, get_outcome: impl Fn(&Candidate) -> Outcome) {
+        let Some(number) = self.entry_numbers.remove(key) else { return };
+        let entry = self.entries.remove(&number).expect("each key has an entry");
+        for (origin, sequence) in entry.origins {
+            let queue =
+                self.queues.get_mut(&(origin, entry.kind)).expect("each origin has a queue");
+            queue.remove(&sequence);
+            if queue.is_empty() {
+                self.queues.remove(&(origin, entry.kind));
             }
         }
-        Some(entry)
+        for waiter in entry.waiters {
+            let _ = waiter.send(get_outcome(&entry.candidate));
+        }
     }
 
     /// Resolves the entries for which `get_outcome` has an outcome. It examines every entry of this
-    /// server's clients and the next [`EVICTION_SCAN_COUNT`] of all, so a flood does not raise its
-    /// cost.
-    pub fn evict_entries(
-        &mut self,
-        mut get_outcome: impl FnMut(&Entry) -> Option<Result<u64, Rejection>>,
-    ) {
-        let mut remaining = self.entries.range(self.scan_start..).map(|(number, _)| *number);
-        let mut numbers: Vec<_> = remaining.by_ref().take(EVICTION_SCAN_COUNT).collect();
-        self.scan_start = remaining.next().unwrap_or(0);
+    /// server's clients and the next [`EVICTION_SCAN_RECORD_COUNT`] records of all, so a flood does
+    /// not raise its cost.
+    pub fn evict_entries(&mut self, get_outcome: impl Fn(&Entry) -> Option<Outcome>) {
+        let (mut numbers, mut record_count) = (Vec::new(), 0);
+        for (&number, entry) in self.entries.range(std::mem::take(&mut self.scan_start)..) {
+            if record_count >= EVICTION_SCAN_RECORD_COUNT {
+                self.scan_start = number;
+                break;
+            }
+            record_count += entry.candidate.hashes.len();
+            numbers.push(number);
+        }
         numbers.extend(self.list_own_queues().flat_map(BTreeMap::values));
         costs::record_table_accesses(numbers.len());
         for number in numbers {
             if let Some(entry) = self.entries.get(&number)
                 && let Some(outcome) = get_outcome(entry)
             {
-                self.resolve_entry(&entry.candidate.get_key(), outcome);
+                self.resolve_entry(&entry.candidate.get_key(), |_| outcome.clone());
             }
         }
     }
 
-    /// Evicts the entries whose work was verified below `difficulty`. Their clients retry.
-    pub fn evict_underpaid_entries(&mut self, difficulty: u32) {
+    /// Evicts every entry whose candidate fails `is_kept`. Their clients retry.
+    pub fn retain_entries(&mut self, is_kept: impl Fn(&Candidate) -> bool) {
         let candidates = self.entries.values().map(|entry| &entry.candidate);
-        let underpaid = candidates.filter(|candidate| !candidate.is_verified(difficulty));
-        for key in underpaid.map(Candidate::get_key).collect::<Vec<_>>() {
-            self.resolve_entry(&key, Err(Rejection::Unavailable));
+        let evicted = candidates.filter(|candidate| !is_kept(candidate));
+        for key in evicted.map(Candidate::get_key).collect::<Vec<_>>() {
+            self.resolve_entry(&key, |_| Err(Rejection::Unavailable));
         }
-    }
-
-    fn get_length(&self, queue: QueueId) -> usize {
-        self.queues.get(&queue).map_or(0, BTreeMap::len)
     }
 
     fn list_own_queues(&self) -> impl Iterator<Item = &BTreeMap<u64, u64>> {
-        self.queues.iter().take_while(|(queue, _)| queue.origin.is_none()).map(|(_, items)| items)
-    }
-
-    fn remove(&mut self, key: &RecordKey) -> Option<Entry> {
-        let number = self.entry_numbers.remove(key)?;
-        let entry = self.entries.remove(&number).expect("each key has an entry");
-        entry.queue_items.iter().for_each(|&item| self.remove_queue_item(item));
-        if entry.candidate.submission.work.is_none() {
-            self.decrement_free_count(entry.candidate.submission.log);
-        }
-        Some(entry)
-    }
-
-    fn remove_queue_item(&mut self, (queue, sequence): (QueueId, u64)) {
-        let items = self.queues.get_mut(&queue).expect("each item has a queue");
-        items.remove(&sequence);
-        if items.is_empty() {
-            self.queues.remove(&queue);
-        }
-    }
-
-    fn decrement_free_count(&mut self, log: LogId) {
-        if let Some(count @ 2..) = self.free_counts.remove(&log) {
-            self.free_counts.insert(log, count - 1);
-        }
+        self.queues.iter().take_while(|((origin, _), _)| origin.is_none()).map(|(_, items)| items)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qcf_protocol::constants::MAX_GROUP_RECORD_COUNT;
+
     use super::*;
-    use crate::replica::testing::{Fixture, TRIVIAL_WORK, verify_submission};
+    use crate::replica::testing::Fixture;
 
     #[test]
     fn a_flood_from_one_peer_comes_before_one_record_of_each_other_origin_at_most() {
-        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::new(4));
         let [flooder, peer] = [1, 2].map(|index| Some(fixture.get_key(index)));
         for origin in [flooder; 100].into_iter().chain([peer, None]) {
-            mempool.insert(fixture.create_candidate(None), origin, 0);
+            mempool.insert(fixture.create_candidate(), origin, 0);
         }
         let origins: Vec<_> = mempool.list_entries().map(|(origin, _)| origin).collect();
         assert_eq!(origins[..4], [flooder, peer, None, flooder]);
-        assert_eq!(mempool.get_free_counts(LogId { period: 0, mailbox: 0 }), (102, 4));
     }
 
     #[test]
-    fn a_flooding_peer_delays_no_record_that_an_honest_one_has_sent_too() {
-        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
-        let [flooder, peer] = [1, 2].map(|index| fixture.get_key(index));
-        (0..100).for_each(|_| mempool.insert(fixture.create_candidate(None), Some(flooder), 0));
-        let find_index = |mempool: &Mempool, key| {
-            mempool.list_entries().position(|(_, entry)| entry.candidate.get_key() == key)
-        };
-        let candidate = fixture.create_candidate(None);
-        let (key, submission) = (candidate.get_key(), candidate.submission.clone());
-        mempool.insert(candidate, Some(flooder), 0);
-        assert_eq!(find_index(&mempool, key), Some(100));
-        mempool.insert(Candidate::new(submission.clone()), Some(peer), 0);
-        assert_eq!(find_index(&mempool, key), Some(1));
-
-        let paid = Submission { work: Some(TRIVIAL_WORK), ..submission };
-        mempool.insert(verify_submission(paid.clone()), Some(flooder), 0);
-        assert_eq!(find_index(&mempool, key), Some(1));
-        assert!(mempool.is_work_verified(&key, &paid));
-        assert_eq!(mempool.get_free_counts(paid.log).0, 100);
-        assert_eq!(mempool.list_entries().count(), 102);
-        mempool.resolve_entry(&key, Ok(0));
-        assert_eq!(mempool.list_entries().count(), 100);
-    }
-
-    #[test]
-    fn a_repeat_of_a_client_is_listed_for_gossip_again_and_queued_once() {
-        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
-        let submissions = fixture.create_submissions(1, None);
-        for _ in 0..2 {
-            let own_end = mempool.get_own_end();
-            mempool.insert(Candidate::new(submissions[0].clone()), None, 0);
-            assert_eq!(mempool.list_own_submissions(own_end), submissions);
-            assert_eq!(mempool.list_entries().count(), 1);
+    fn an_entry_is_queued_once_for_each_origin_and_leaves_all_queues_together() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::new(4));
+        let (candidate, peer) = (fixture.create_candidate(), Some(fixture.get_key(1)));
+        let key = candidate.get_key();
+        mempool.insert(candidate, peer, 0);
+        for (origin, expected_end) in [(peer, 0), (None, 2), (None, 3)] {
+            assert!(mempool.enqueue_entry(&key, origin, 0));
+            assert_eq!(mempool.get_own_end(), expected_end);
         }
+        assert_eq!((mempool.count_records(), mempool.list_entries().count()), (1, 2));
+        mempool.resolve_entry(&key, |_| Err(Rejection::Expired));
+        assert!(mempool.is_empty() && mempool.queues.is_empty());
     }
 
     #[test]
-    fn an_eviction_scan_is_bounded_and_always_covers_the_own_records() {
-        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
-        let origins =
-            [Some(fixture.get_key(1)); EVICTION_SCAN_COUNT + 10].into_iter().chain([None]);
-        origins.for_each(|origin| mempool.insert(fixture.create_candidate(None), origin, 0));
+    fn an_eviction_scan_is_bounded_and_always_covers_the_own_entries() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::new(4));
+        let group_count = EVICTION_SCAN_RECORD_COUNT / MAX_GROUP_RECORD_COUNT + 2;
+        for group in fixture.create_groups(0, group_count * MAX_GROUP_RECORD_COUNT) {
+            mempool.insert(fixture.verify_payload(group), Some(fixture.get_key(1)), 0);
+        }
+        mempool.insert(fixture.create_candidate(), None, 0);
         mempool.evict_entries(|_| Some(Err(Rejection::NoQuorum)));
-        assert_eq!((mempool.get_count(), mempool.get_own_end()), (10, 0));
+        assert_eq!((mempool.entries.len(), mempool.get_own_end()), (2, 0));
         mempool.evict_entries(|_| Some(Err(Rejection::NoQuorum)));
-        assert_eq!(mempool.get_count(), 0);
+        assert!(mempool.is_empty());
     }
 
     #[test]
-    fn an_evicted_record_can_rebuild_a_proposal_but_its_work_counts_as_unverified() {
-        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::default());
-        let candidate = fixture.create_candidate(Some(TRIVIAL_WORK));
-        let (key, submission) = (candidate.get_key(), candidate.submission.clone());
-        mempool.insert(candidate, None, 0);
-        mempool.evict_underpaid_entries(4);
-        assert!(mempool.is_work_verified(&key, &submission));
-        mempool.evict_underpaid_entries(5);
-        assert!(!mempool.is_work_verified(&key, &submission));
-        assert_eq!(mempool.find_submission(&key), Some(&submission));
-    }
-
-    #[test]
-    #[should_panic(expected = "unverified work")]
+    #[should_panic(expected = "unverified proof")]
     fn a_record_with_unverified_work_cannot_be_inserted() {
-        let submission = Fixture::new(4).create_submissions(1, Some(TRIVIAL_WORK)).remove(0);
-        Mempool::default().insert(Candidate::new(submission), None, 0);
+        let submission = Fixture::new(4).create_submissions(1).remove(0);
+        Mempool::new(4).insert(Candidate::new(submission), None, 0);
     }
 }

@@ -11,23 +11,26 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
-use qcf_crypto::work::Work;
+use qcf_crypto::{ed25519::Signature, work::Work};
 use qcf_protocol::{
     Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, Page, PageRequest,
-    Submission,
-    change::{encoding::read_block_field, readiness::Readiness},
+    RecordGroup, Submission,
+    change::readiness::Readiness,
     codec::{self, read_length, read_limited, read_list},
-    constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
+    constants::{
+        MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT,
+        PROTOCOL_VERSION,
+    },
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
 
-pub use super::{
-    mempool::MAX_OWN_RECORD_COUNT as MAX_PENDING_RECORD_COUNT,
-    transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT},
-};
+pub use super::transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT};
 use crate::ledger::Summary;
 pub use crate::ledger::{RecordKey, to_record_key};
 
+/// The submissions and the groups in one gossip message, which the event loop takes in one step.
+pub const MAX_PENDING_RECORD_COUNT: usize = 256;
+pub const MAX_PENDING_GROUP_COUNT: usize = 8;
 /// A header with the roots of three periods has 293 bytes.
 pub const MAX_HEADER_SIZE: usize = 512;
 /// The blocks in one response: more than a server keeps in memory.
@@ -41,7 +44,7 @@ pub enum ProposalMessage {
     Compact(Box<CompactBlock>),
 }
 
-/// A block that names its records by key, for voters that have received them already.
+/// A block that names its records and groups by key, for voters that have received them already.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CompactBlock {
     #[borsh(deserialize_with = "read_header")]
@@ -51,6 +54,8 @@ pub struct CompactBlock {
     pub change: Option<Box<Change>>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")]
     pub records: Vec<(RecordKey, Option<Work>)>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
+    pub groups: Vec<(RecordKey, Signature)>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_SERVER_COUNT>")]
     pub nonce_roots: Vec<Digest>,
 }
@@ -65,6 +70,8 @@ pub struct PendingMessage {
     pub nonce_root: Option<Digest>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_RECORD_COUNT>")]
     pub submissions: Vec<Submission>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_GROUP_COUNT>")]
+    pub groups: Vec<Arc<RecordGroup>>,
 }
 
 /// A query or its response, with the id that pairs them, on `Channel::Recovery`.
@@ -105,7 +112,8 @@ pub enum Query {
     Summary,
     /// One batch of a state transfer.
     Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<PageRequest>),
-    /// The submissions at `indexes` of the block `digest`, which a voter lacks to rebuild it.
+    /// What a voter lacks to rebuild the block `digest`. The indexes of its groups follow those of its
+    /// submissions.
     Records {
         digest: Digest,
         #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")]
@@ -126,6 +134,8 @@ pub enum QueryResponse {
     Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<Page>),
     Records(
         #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_RECORD_COUNT>")] Vec<Submission>,
+        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
+        Vec<Arc<RecordGroup>>,
     ),
     Extent(#[borsh(deserialize_with = "read_list::<_, _, MAX_COPY_SIZE>")] Vec<u8>),
 }
@@ -175,11 +185,7 @@ fn read_change(reader: &mut impl Read) -> io::Result<Option<Box<Change>>> {
 
 fn read_block(reader: &mut impl Read, max_change_size: usize) -> io::Result<Arc<Block>> {
     let header = read_header(reader)?;
-    let body = Body {
-        submissions: read_list::<_, _, MAX_BLOCK_RECORD_COUNT>(reader)?,
-        nonce_roots: read_list::<_, _, MAX_SERVER_COUNT>(reader)?,
-        change: read_block_field(&mut reader.take(1 + max_change_size as u64))?,
-    };
+    let body = Body::read_limited(reader, max_change_size)?;
     Ok(Arc::new(Block { header, body }))
 }
 

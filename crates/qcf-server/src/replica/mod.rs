@@ -12,7 +12,7 @@ mod agreement;
 mod assembler;
 mod block_builder;
 mod block_fetcher;
-mod block_size_limiter;
+mod candidate;
 mod chain;
 mod clock_monitor;
 mod committer;
@@ -22,7 +22,6 @@ mod engine_supervisor;
 mod epoch;
 mod fence;
 mod finalizer;
-mod flood_detector;
 mod gossip;
 mod handle;
 mod handover;
@@ -41,6 +40,7 @@ mod repair;
 mod responder;
 mod status;
 mod status_poller;
+mod submit;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]
@@ -99,7 +99,7 @@ use self::{
     status_poller::StatusPoller,
     time::{RoundTrips, Time, to_unix_ms},
     transfer::{StateTransfer, Transferred},
-    voter::{Voter, WorkCheckResult},
+    voter::{ProofCheckResult, Voter},
 };
 use crate::{
     hooks::{Hooks, NoHooks},
@@ -182,7 +182,7 @@ enum Event {
 enum Completion {
     Nothing,
     BlockSaved(Digest),
-    WorkChecked(WorkCheckResult),
+    ProofChecked(ProofCheckResult),
     Job { lane: Lane, peer: PeerKey, checked: Checked, cost: Duration },
     Transferred(Option<Box<Transferred>>),
     RepairAttempted { extent: ExtentId, is_repaired: bool },
@@ -271,7 +271,7 @@ impl<E: Runtime> Replica<E> {
             tasks: FuturesUnordered::new(),
             status: Status::default(),
             chain: Chain::new(Arc::new(ledger), index),
-            pending: PendingPool::default(),
+            pending: PendingPool::new(&epoch),
             admission: Admission::default(),
             supervisor: EngineSupervisor::new(tuning.vote_routing, peers.clone()),
             gossip: Gossip::new(tuning.dissemination, &epoch),
@@ -419,7 +419,7 @@ impl<E: Runtime> Replica<E> {
         match command {
             Command::Submit(candidate, reply) => {
                 let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
-                self.pending.accept_client_record(*candidate, reply, view);
+                self.pending.accept_client_payload(*candidate, reply, view);
             }
             Command::CommitNonce(nonce, reply) => self.pending.nonces.insert(nonce, reply),
             Command::ProposeChange(change) => self.propose_change(change),
@@ -435,7 +435,7 @@ impl<E: Runtime> Replica<E> {
         match completion {
             Completion::Nothing => {}
             Completion::BlockSaved(digest) => self.chain.mark_saved(digest),
-            Completion::WorkChecked(result) => self.voter.finish_work_check(result),
+            Completion::ProofChecked(result) => self.voter.finish_proof_check(result),
             Completion::Job { lane, peer, checked, cost } => {
                 self.finish_item(lane, peer, checked, cost)?
             }

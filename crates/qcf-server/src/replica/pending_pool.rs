@@ -1,37 +1,30 @@
 //! The records, nonces and change that wait for a block, with the rules by which they enter and
 //! leave.
 
-use std::collections::VecDeque;
-
 use qcf_consensus::PeerKey;
-use qcf_protocol::{Change, Rejection, Submission, constants::MAX_CLOCK_LEAD_MS};
+use qcf_protocol::{Change, Rejection, constants::MAX_CLOCK_LEAD_MS};
 
 use super::{
+    candidate::{Candidate, Payload},
     chain::Chain,
     epoch::Epoch,
-    flood_detector::FloodDetector,
-    mempool::{Candidate, Entry, Mempool, PositionReply},
+    mempool::{Entry, Mempool, Outcome, OutcomeReply, QueueKind},
     nonces::NoncePool,
     time::{RoundTrips, Time},
 };
+use crate::ledger::Executed;
 
 /// A record that a client repeats after this long is sent to the peers again.
 const RESEND_AGE: RoundTrips = RoundTrips(10.0);
-/// A record that no block has taken after this long is evicted; its client repeats it.
-const MAX_RECORD_AGE: RoundTrips = RoundTrips(100.0);
-/// A record without work is evicted if its allowance is used up, once it has waited this long and
-/// for this many commits. Two blocks may be in flight when it arrives, and a third may be built
-/// before it reaches that leader.
-const MAX_UNPAID_AGE: RoundTrips = RoundTrips(6.0);
-const MAX_UNPAID_COMMIT_COUNT: usize = 4;
+/// A younger entry is probably in an uncommitted block, so it is not examined for eviction.
+const MIN_EVICTION_AGE: RoundTrips = RoundTrips(6.0);
 /// The least time between two broadcasts of clients' changes. Anyone can repeat a valid change, and
 /// peers block a server that floods them.
 const CHANGE_BROADCAST_INTERVAL: RoundTrips = RoundTrips(10.0);
 const MAX_NONCE_ROOT_AGE: RoundTrips = RoundTrips(20.0);
 
-#[derive(Default)]
 pub struct PendingPool {
-    /// The work of every entry meets the difficulty of the latest epoch.
+    /// The work or the pass of every entry is valid in the latest epoch.
     pub mempool: Mempool,
     pub nonces: NoncePool,
     /// Verified, and leads to the next epoch.
@@ -39,9 +32,6 @@ pub struct PendingPool {
     /// Whether a client has submitted a change since the last broadcast.
     is_change_unsent: bool,
     next_change_broadcast_ms: u64,
-    /// Of the last [`MAX_UNPAID_COMMIT_COUNT`] blocks, oldest first.
-    commit_times_ms: VecDeque<u64>,
-    flood_detector: FloodDetector,
 }
 
 /// What a record is checked against.
@@ -53,92 +43,84 @@ pub struct ChainView<'a> {
 }
 
 impl PendingPool {
+    pub fn new(epoch: &Epoch) -> Self {
+        Self {
+            mempool: Mempool::new(epoch.get_server_count()),
+            nonces: NoncePool::default(),
+            change: None,
+            is_change_unsent: false,
+            next_change_broadcast_ms: 0,
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.mempool.get_count() == 0 && self.nonces.is_empty() && self.change.is_none()
+        self.mempool.is_empty() && self.nonces.is_empty() && self.change.is_none()
     }
 
     pub fn enter_epoch(&mut self, epoch: &Epoch) {
-        self.mempool.evict_underpaid_entries(epoch.get_record_difficulty());
+        self.mempool.server_count = epoch.get_server_count();
+        self.mempool.retain_entries(|candidate| candidate.is_verified(&epoch.network));
         self.nonces.remove_abandoned(u64::MAX);
         self.change = None;
     }
 
-    /// `reply` gets the record's position once it is committed, or the reason why it will not be.
-    pub fn accept_client_record(
+    /// `reply` gets the positions of the records once they are committed, or the reason why they
+    /// will not be.
+    pub fn accept_client_payload(
         &mut self,
         candidate: Candidate,
-        reply: PositionReply,
+        reply: OutcomeReply,
         view: ChainView,
     ) {
         let key = candidate.get_key();
-        if let Some(position) = view.find_position(&candidate) {
-            let _ = reply.send(Ok(position));
-            return;
-        }
-        let is_disseminated = self.mempool.get_entry(&key).is_some_and(|entry| {
-            entry.is_own()
-                && !self.is_new_or_adds_work(&candidate)
-                && entry.arrival_ms > view.time.subtract(RESEND_AGE)
-        });
-        if !is_disseminated {
-            if let Err(rejection) = self.admit_client_record(&candidate, view) {
-                let _ = reply.send(Err(rejection));
-                return;
-            }
-            self.mempool.insert(candidate, None, view.time.now_ms);
-        }
-        self.mempool.add_waiter(&key, reply);
-    }
-
-    /// Notes that `peer` has gossiped `candidate`, before any check.
-    pub fn observe_peer_record(&mut self, peer: PeerKey, candidate: &Candidate, time: &Time) {
-        if self.mempool.has_excess_records(candidate.select_queue(Some(peer)))
-            && self.mempool.get_entry(&candidate.get_key()).is_none()
-        {
-            self.flood_detector.record_waste(peer, time);
+        let outcome = view
+            .find_positions(&candidate)
+            .or_else(|| self.admit_client_payload(candidate, view).err().map(Err));
+        match outcome {
+            Some(outcome) => _ = reply.send(outcome),
+            None => self.mempool.add_waiter(&key, reply),
         }
     }
 
-    pub fn record_blocked_peer(&mut self, peer: PeerKey, time: &Time) {
-        self.flood_detector.record_block(peer, time);
-    }
-
-    /// Returns [`Mempool::list_entries`] without the queues of flooders.
-    pub fn list_proposable_records(&self) -> impl Iterator<Item = (Option<PeerKey>, &Entry)> {
-        let is_flooder = |peer| self.flood_detector.is_flooder(&peer);
-        self.mempool.list_entries().filter(move |(origin, _)| !origin.is_some_and(is_flooder))
-    }
-
-    /// Leaves the records of `peer` out of this server's blocks, as those of the worst flooder.
-    pub fn mark_flooder(&mut self, peer: PeerKey, time: &Time) {
-        self.flood_detector.record_max_waste(peer, time);
-    }
-
-    /// Returns whether `candidate` from `peer` would enter the mempool if its work is valid. A record
-    /// that is there already needs no check: it enters the queue of `peer`, and this returns `false`.
-    pub fn precheck_peer_record(
+    /// Returns whether the proof of `candidate` from `peer` is worth verifying. If the payload is
+    /// here already, it joins the queue of `peer` instead.
+    pub fn precheck_peer_payload(
         &mut self,
         peer: PeerKey,
         candidate: &Candidate,
         view: ChainView,
     ) -> bool {
-        let queue = candidate.select_queue(Some(peer));
-        if !self.is_new_or_adds_work(candidate) {
-            self.mempool.enqueue_entry(&candidate.get_key(), queue, view.time.now_ms);
+        let key = candidate.get_key();
+        let is_unpaid = |candidate: &Candidate| matches!(&candidate.payload, Payload::Record(submission) if submission.work.is_none());
+        if self
+            .mempool
+            .get_entry(&key)
+            .is_some_and(|entry| is_unpaid(candidate) || !is_unpaid(&entry.candidate))
+        {
+            self.mempool.enqueue_entry(&key, Some(peer), view.time.now_ms);
             return false;
         }
-        self.mempool.has_capacity(queue)
-            && view.get_validity_delay_ms(&candidate.submission).is_ok()
-            && view.find_position(candidate).is_none()
+        // The peer's checkpoint and clock may be ahead of this server's.
+        let kind = view.check_payload(&candidate.payload, MAX_CLOCK_LEAD_MS);
+        kind.is_ok_and(|kind| self.mempool.has_capacity(Some(peer), kind))
+            && view.find_positions(candidate).is_none()
     }
 
-    /// Drops `candidate` unless it is admitted and its work, if any, is verified.
-    pub fn accept_peer_record(&mut self, peer: PeerKey, candidate: Candidate, view: ChainView) {
-        if candidate.is_verified(view.epoch.get_record_difficulty())
-            && self.precheck_peer_record(peer, &candidate, view)
+    /// Drops `candidate` unless its proof is verified and the queue of `peer` has capacity.
+    pub fn accept_peer_payload(&mut self, peer: PeerKey, candidate: Candidate, view: ChainView) {
+        if candidate.is_verified(&view.epoch.network)
+            && self.precheck_peer_payload(peer, &candidate, view)
         {
             self.mempool.insert(candidate, Some(peer), view.time.now_ms);
         }
+    }
+
+    /// `view` has committed `executed`.
+    pub fn remove_committed_payloads(&mut self, executed: &Executed, view: ChainView) {
+        // The index has dropped a record that expired in a later block of the same commit.
+        let get_outcome =
+            |candidate: &_| view.find_positions(candidate).unwrap_or(Err(Rejection::Expired));
+        executed.payload_keys.iter().for_each(|key| self.mempool.resolve_entry(key, get_outcome));
     }
 
     /// `change` is verified, possibly in an earlier epoch.
@@ -181,267 +163,236 @@ impl PendingPool {
         self.change.clone()
     }
 
-    pub fn record_commit(&mut self, time: &Time) {
-        if self.commit_times_ms.len() == MAX_UNPAID_COMMIT_COUNT {
-            self.commit_times_ms.pop_front();
-        }
-        self.commit_times_ms.push_back(time.now_ms);
-    }
-
-    /// Evicts what no block will take, and what has waited too long.
+    /// Evicts what no block will take. Age is no reason: leaders take the oldest entries first, so
+    /// during a stall the voters would always just have evicted those of the next proposal.
     pub fn evict_stale_items(&mut self, view: ChainView) {
-        let (oldest_ms, oldest_unpaid_ms) =
-            (view.time.subtract(MAX_RECORD_AGE), view.time.subtract(MAX_UNPAID_AGE));
-        let (ledger, parameters) =
-            (view.chain.get_committed(), &view.epoch.network.get_config().parameters);
-        let nth_commit_ms = self.commit_times_ms.iter().nth_back(MAX_UNPAID_COMMIT_COUNT - 1);
-        self.mempool.evict_entries(|entry| {
-            let Submission { log, record, work } = &entry.candidate.submission;
-            let has_missed_blocks = Some(&entry.arrival_ms) < nth_commit_ms;
-            let outcome = if entry.arrival_ms >= oldest_unpaid_ms {
-                None
-            } else if let Some(position) = view.find_position(&entry.candidate) {
-                Some(Ok(position))
-            } else if record.is_expired(ledger.time_ms) {
-                Some(Err(Rejection::Expired))
-            } else if work.is_none()
-                && has_missed_blocks
-                && !ledger.has_allowance(parameters, *log, ledger.time_ms, 1, 1)
-            {
-                Some(Err(Rejection::WorkRequired))
-            } else {
-                (entry.arrival_ms < oldest_ms).then_some(Err(Rejection::NoQuorum))
-            };
-            if let (Some(Err(_)), Some(peer), true) =
-                (outcome, entry.payer, has_missed_blocks && !entry.is_own())
-            {
-                self.flood_detector.record_waste(peer, view.time);
+        let newest_ms = view.time.subtract(MIN_EVICTION_AGE);
+        self.mempool.evict_entries(|Entry { candidate, arrival_ms, .. }| {
+            if *arrival_ms >= newest_ms {
+                return None;
             }
-            outcome
+            let rejection = view.check_payload(&candidate.payload, MAX_CLOCK_LEAD_MS).err();
+            let rejection = rejection
+                .or(view.lacks_allowance(&candidate.payload).then_some(Rejection::WorkRequired));
+            view.find_positions(candidate).or(rejection.map(Err))
         });
-        self.flood_detector.update_flooders(view.epoch.get_fault_limit(), view.time);
         self.nonces.remove_abandoned(view.time.subtract(MAX_NONCE_ROOT_AGE));
     }
 
-    fn is_new_or_adds_work(&self, candidate: &Candidate) -> bool {
-        self.mempool.get_entry(&candidate.get_key()).is_none_or(|entry| {
-            candidate.submission.work.is_some() && entry.candidate.submission.work.is_none()
-        })
-    }
-
-    fn admit_client_record(&self, candidate: &Candidate, view: ChainView) -> Result<(), Rejection> {
-        let Submission { log, work, .. } = candidate.submission;
-        // A record that waited here to become valid would look like a backlog to the relays. Work
-        // was verified at the difficulty of the tip, which may be of the epoch before.
-        if view.get_validity_delay_ms(&candidate.submission)? > 0
-            || !candidate.is_verified(view.epoch.get_record_difficulty())
-        {
-            return Err(Rejection::Unavailable);
-        }
-        if !self.mempool.has_capacity(candidate.select_queue(None)) {
-            return Err(Rejection::Overloaded);
-        }
-        if work.is_some() || self.mempool.get_entry(&candidate.get_key()).is_some() {
+    fn admit_client_payload(
+        &mut self,
+        candidate: Candidate,
+        view: ChainView,
+    ) -> Result<(), Rejection> {
+        let entry = self.mempool.get_entry(&candidate.get_key());
+        if entry.is_some_and(|entry| {
+            entry.is_own()
+                && entry.candidate.get_verified_rule() == candidate.get_verified_rule()
+                && entry.arrival_ms > view.time.subtract(RESEND_AGE)
+        }) {
             return Ok(());
         }
-        let (log_count, overall_count) = self.mempool.get_free_counts(log);
-        let (ledger, parameters) =
-            (view.chain.get_committed(), &view.epoch.network.get_config().parameters);
-        let time_ms = view.time.wall_ms.max(ledger.time_ms);
-        match ledger.has_allowance(parameters, log, time_ms, log_count + 1, overall_count + 1) {
-            true => Ok(()),
-            false => Err(Rejection::WorkRequired),
+        // A record that waited here to become valid would look like a backlog to the relays.
+        view.check_payload(&candidate.payload, 0)?;
+        // The proof was verified under the tip, which may be of the epoch before.
+        if !candidate.is_verified(&view.epoch.network) {
+            return Err(Rejection::Unavailable);
         }
+        if view.lacks_allowance(&candidate.payload) {
+            return Err(Rejection::WorkRequired);
+        }
+        self.mempool
+            .insert(candidate, None, view.time.now_ms)
+            .then_some(())
+            .ok_or(Rejection::Overloaded)
     }
 }
 
 impl ChainView<'_> {
-    fn find_position(&self, candidate: &Candidate) -> Option<u64> {
-        let expiry_s = candidate.submission.record.get_expiry_s();
-        self.chain.get_index().get_position(&candidate.get_key(), expiry_s)
+    /// Returns `None` unless every record of `candidate` is committed.
+    fn find_positions(&self, candidate: &Candidate) -> Option<Outcome> {
+        let records = candidate.payload.list_records().zip(&candidate.hashes);
+        let positions = records.map(|((_, record), hashes)| {
+            self.chain.get_index().get_position(&hashes.get_key(), record.get_expiry_s())
+        });
+        Some(Ok((self.chain.get_committed().height, positions.collect::<Option<_>>()?)))
     }
 
-    /// Returns 0 if a block could hold `submission` now, and [`MAX_CLOCK_LEAD_MS`] if only one that
-    /// far ahead could: the sender's checkpoint may be ahead of this server's checkpoint and clock.
-    fn get_validity_delay_ms(&self, submission: &Submission) -> Result<u64, Rejection> {
-        let Submission { log, record, .. } = submission;
-        let (agreed_ms, network) = (self.chain.get_committed().time_ms, &self.epoch.network);
-        if record.is_expired(agreed_ms) {
+    /// Checks, except for its proof, that a block could hold `payload` within `lead_ms` from now.
+    fn check_payload(&self, payload: &Payload, lead_ms: u64) -> Result<QueueKind, Rejection> {
+        let (ledger, network) = (self.chain.get_committed(), &self.epoch.network);
+        if payload.is_expired(ledger.time_ms) {
             return Err(Rejection::Expired);
         }
-        if log.mailbox >= network.get_config().parameters.get_layout(log.period).get_mailbox_count()
-        {
-            return Err(Rejection::Invalid);
-        }
-        let is_admitted_at = |time_ms| {
-            network.get_schedule().admits_record(time_ms, log.period, record.get_expiry_s())
+        let (kind, start_ms) = match payload {
+            Payload::Record(submission) if network.get_config().parameters.is_legacy() => {
+                let (log, expiry_s) = (submission.log, submission.record.get_expiry_s());
+                let times_ms =
+                    [ledger.time_ms, self.time.wall_ms, self.time.wall_ms + MAX_CLOCK_LEAD_MS];
+                let start_ms = (times_ms.into_iter())
+                    .find(|&time_ms| {
+                        network.get_schedule().admits_record(time_ms, log.period, expiry_s)
+                    })
+                    .filter(|_| {
+                        log.mailbox
+                            < network
+                                .get_config()
+                                .parameters
+                                .get_layout(log.period)
+                                .get_mailbox_count()
+                    });
+                (
+                    submission.work.map_or(QueueKind::Unpaid, |_| QueueKind::Work),
+                    start_ms.ok_or(Rejection::Invalid)?,
+                )
+            }
+            Payload::Record(submission) => {
+                let terms = submission.find_terms(network).map_err(|_| Rejection::Invalid)?;
+                (QueueKind::Work, terms.start_ms)
+            }
+            Payload::Group(group) => {
+                let slot = group.check_records(network).ok();
+                let slot = slot.filter(|slot| ledger.has_pass_capacity(slot, group.records.len()));
+                slot.map(|slot| (QueueKind::Pass { exit: slot.exit }, slot.end_ms))
+                    .ok_or(Rejection::Invalid)?
+            }
         };
-        if is_admitted_at(agreed_ms) || is_admitted_at(self.time.wall_ms) {
-            Ok(0)
-        } else if is_admitted_at(self.time.wall_ms + MAX_CLOCK_LEAD_MS) {
-            Ok(MAX_CLOCK_LEAD_MS)
-        } else {
-            Err(Rejection::Invalid)
-        }
+        let is_open = start_ms <= ledger.time_ms.max(self.time.wall_ms + lead_ms);
+        is_open.then_some(kind).ok_or(Rejection::Unavailable)
+    }
+
+    fn lacks_allowance(&self, payload: &Payload) -> bool {
+        let (ledger, parameters) =
+            (self.chain.get_committed(), &self.epoch.network.get_config().parameters);
+        matches!(payload, Payload::Record(submission) if submission.work.is_none()
+            && !ledger.has_allowance(parameters, submission.log, ledger.time_ms, 1, 1))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use qcf_protocol::Parameters;
-    use tokio::sync::oneshot;
+    use qcf_protocol::{Body, Parameters, pass::get_group_window, testing::START_MS};
+    use tokio::sync::oneshot::{self, error::TryRecvError};
 
     use super::*;
-    use crate::replica::{
-        mempool::MAX_OWN_RECORD_COUNT,
-        testing::{Fixture, TRIVIAL_WORK, verify_submission},
-    };
+    use crate::replica::testing::Fixture;
 
-    type Outcome = oneshot::Receiver<Result<u64, Rejection>>;
-
-    fn submit_record(pool: &mut PendingPool, fixture: &Fixture, submission: Submission) -> Outcome {
+    fn submit_payload(
+        pool: &mut PendingPool,
+        fixture: &Fixture,
+        payload: impl Into<Payload>,
+    ) -> oneshot::Receiver<Outcome> {
         let (reply, outcome) = oneshot::channel();
-        pool.accept_client_record(verify_submission(submission), reply, fixture.get_view());
+        pool.accept_client_payload(fixture.verify_payload(payload), reply, fixture.get_view());
         outcome
     }
 
-    #[test]
-    fn a_record_that_is_valid_only_by_a_faster_clock_is_taken_from_a_peer_but_not_a_client() {
-        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
-        fixture.advance_time(3_600_000 - 2000);
-        let mut submission = fixture.create_submissions(1, None).remove(0);
-        submission.log.period = 1;
-        let mut outcome = submit_record(&mut pool, &fixture, submission.clone());
-        assert_eq!(outcome.try_recv(), Ok(Err(Rejection::Unavailable)));
-        let peer = fixture.get_key(1);
-        assert!(pool.precheck_peer_record(
-            peer,
-            &Candidate::new(submission.clone()),
-            fixture.get_view()
-        ));
-        submission.log.period = 2;
-        assert!(!pool.precheck_peer_record(peer, &Candidate::new(submission), fixture.get_view()));
+    fn create_pool(server_count: usize) -> (Fixture, PendingPool) {
+        let fixture = Fixture::new(server_count);
+        let pool = PendingPool::new(&fixture.epoch);
+        (fixture, pool)
+    }
+
+    fn commit_body(pool: &mut PendingPool, fixture: &mut Fixture, body: Body) {
+        let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
+        fixture.chain.insert_executed(executed.clone());
+        let branch = fixture.chain.execute_branch(&fixture.epoch.network, executed.ledger.digest);
+        fixture.chain.commit_branch(&branch.ok().unwrap());
+        pool.remove_committed_payloads(&executed, fixture.get_view());
     }
 
     #[test]
-    fn a_client_beyond_the_allowance_is_asked_for_work_and_then_accepted() {
-        let parameters =
-            Parameters { mailbox_allowance_per_s: 1, record_difficulty: 4, ..Parameters::new(2) };
-        let (mut fixture, mut pool) =
-            (Fixture::with_parameters(4, parameters), PendingPool::default());
-        let submissions = fixture.create_submissions(11, None);
-        let submit =
-            |submission: &Submission| submit_record(&mut pool, &fixture, submission.clone());
-        let mut outcomes: Vec<_> = submissions.iter().map(submit).collect();
-        assert!(outcomes[9].try_recv().is_err());
-        assert_eq!(outcomes[10].try_recv(), Ok(Err(Rejection::WorkRequired)));
-        submit_record(
-            &mut pool,
-            &fixture,
-            Submission { work: Some(TRIVIAL_WORK), ..submissions[10] },
-        );
-        assert_eq!(pool.mempool.get_count(), 11);
+    fn a_payload_that_is_valid_only_by_a_faster_clock_is_taken_from_a_peer_but_not_a_client() {
+        let (mut fixture, mut pool) = create_pool(4);
+        fixture.time.wall_ms = START_MS + 10_000;
+        let payloads: [Payload; 2] = [
+            fixture.create_submissions(1).remove(0).into(),
+            fixture.create_groups(9, 1).remove(0).into(),
+        ];
+        for (lead_ms, is_taken) in [(1, true), (MAX_CLOCK_LEAD_MS + 1, false)] {
+            fixture.time.wall_ms = START_MS + 10_000 - lead_ms;
+            for payload in payloads.clone() {
+                let mut outcome = submit_payload(&mut pool, &fixture, payload.clone());
+                assert_eq!(outcome.try_recv(), Ok(Err(Rejection::Unavailable)));
+                let (peer, candidate) = (fixture.get_key(1), Candidate::new(payload));
+                assert_eq!(
+                    pool.precheck_peer_payload(peer, &candidate, fixture.get_view()),
+                    is_taken
+                );
+            }
+        }
+    }
 
-        fixture.advance_time(10_001);
+    #[test]
+    fn a_full_queue_of_one_exit_refuses_neither_another_exit_nor_work() {
+        let (mut fixture, mut pool) = create_pool(40);
+        let mut submit_group = |slot| {
+            let group = fixture.create_groups(slot, 1).remove(0);
+            submit_payload(&mut pool, &fixture, group).try_recv()
+        };
+        (0..get_group_window(40))
+            .for_each(|_| assert_eq!(submit_group(0), Err(TryRecvError::Empty)));
+        assert_eq!(submit_group(0), Ok(Err(Rejection::Overloaded)));
+        assert_eq!(submit_group(1), Err(TryRecvError::Empty));
+        let submissions = fixture.create_submissions(100).into_iter();
+        let outcomes = submissions
+            .map(|submission| submit_payload(&mut pool, &fixture, submission).try_recv());
+        assert_eq!(
+            outcomes.filter(|outcome| *outcome != Ok(Err(Rejection::Overloaded))).count(),
+            24
+        );
+    }
+
+    #[test]
+    fn a_commit_answers_a_group_and_later_whatever_it_made_a_repeat_or_excess() {
+        let parameters = Parameters { pass_limit_per_s: 100, ..Fixture::create_parameters(2) };
+        let mut fixture = Fixture::with_parameters(4, parameters);
+        let mut pool = PendingPool::new(&fixture.epoch);
+        let [group, excess] = [3, 98].map(|count| fixture.create_groups(0, count).remove(0));
+        let repeat = fixture.sign_groups(0, &group.records[1..]).remove(0);
+        let mut outcomes =
+            [group.clone(), repeat, excess].map(|group| submit_payload(&mut pool, &fixture, group));
+        commit_body(&mut pool, &mut fixture, Body { groups: vec![group], ..Body::default() });
+        assert_eq!(outcomes[0].try_recv(), Ok(Ok((1, vec![0, 1, 2]))));
+        fixture.advance_time(601);
         pool.evict_stale_items(fixture.get_view());
-        assert_eq!(outcomes[9].try_recv(), Ok(Err(Rejection::NoQuorum)));
+        assert_eq!(outcomes[1].try_recv(), Ok(Ok((1, vec![1, 2]))));
+        assert_eq!(outcomes[2].try_recv(), Ok(Err(Rejection::Invalid)));
         assert!(pool.is_empty());
     }
 
     #[test]
-    fn a_full_queue_of_records_with_work_refuses_no_record_without() {
-        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
-        for _ in 0..MAX_OWN_RECORD_COUNT {
-            pool.mempool.insert(fixture.create_candidate(Some(TRIVIAL_WORK)), None, 0);
-        }
-        let outcomes = [Some(TRIVIAL_WORK), None].map(|work| {
-            let submission = fixture.create_submissions(1, work).remove(0);
-            submit_record(&mut pool, &fixture, submission).try_recv().ok()
-        });
-        assert_eq!(outcomes, [Some(Err(Rejection::Overloaded)), None]);
-    }
-
-    #[test]
-    fn a_record_without_work_waits_for_its_turn_however_slow_the_blocks_are() {
-        let parameters = Parameters { mailbox_allowance_per_s: 1, ..Parameters::new(2) };
-        let (mut fixture, mut pool) =
-            (Fixture::with_parameters(4, parameters), PendingPool::default());
-        let mut submissions = fixture.create_submissions(11, None);
-        let mut outcome = submit_record(&mut pool, &fixture, submissions.pop().unwrap());
-        // Other records use up the allowance.
-        let executed = fixture.build_block(fixture.chain.get_committed(), 1, submissions);
-        fixture.chain.commit_transfer(executed.ledger.clone(), Default::default());
-        for _ in 0..MAX_UNPAID_COMMIT_COUNT {
-            fixture.advance_time(400);
-            pool.evict_stale_items(fixture.get_view());
-            assert!(outcome.try_recv().is_err());
-            pool.record_commit(&fixture.time);
-        }
+    fn a_record_that_no_block_takes_stays_until_it_expires_in_agreed_time() {
+        let (mut fixture, mut pool) = create_pool(4);
+        let submission = fixture.create_submissions(1).remove(0);
+        let mut outcome = submit_payload(&mut pool, &fixture, submission);
+        fixture.advance_time(3_700_000);
         pool.evict_stale_items(fixture.get_view());
-        assert_eq!(outcome.try_recv(), Ok(Err(Rejection::WorkRequired)));
+        assert_eq!(outcome.try_recv(), Err(TryRecvError::Empty));
+        commit_body(&mut pool, &mut fixture, Body::default());
+        pool.evict_stale_items(fixture.get_view());
+        assert_eq!(outcome.try_recv(), Ok(Err(Rejection::Expired)));
     }
 
+    /// The second record was verified by a clock that was an hour ahead of the change's block.
     #[test]
-    fn no_record_of_a_flooder_is_proposed_unless_another_peer_sends_it_too() {
-        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
-        let (flood, honest) =
-            (fixture.create_submissions(2000, None), fixture.create_submissions(1024, None));
-        let receive_records = |pool: &mut PendingPool, index, submissions: &[Submission]| {
-            for candidate in submissions.iter().cloned().map(Candidate::new) {
-                pool.observe_peer_record(fixture.get_key(index), &candidate, &fixture.time);
-                pool.accept_peer_record(fixture.get_key(index), candidate, fixture.get_view());
-            }
-            pool.evict_stale_items(fixture.get_view());
-            pool.list_proposable_records().count()
-        };
-        assert_eq!(receive_records(&mut pool, 1, &honest), 1024);
-        assert_eq!(receive_records(&mut pool, 2, &flood), 1024);
-        assert_eq!(receive_records(&mut pool, 1, &flood[..1]), 1025);
-        assert_eq!(receive_records(&mut pool, 2, &honest), 1025);
-    }
-
-    #[test]
-    fn evictions_mark_a_flooder_only_if_blocks_were_committed_meanwhile() {
-        for (commit_count, expected_count) in [(0, 1), (MAX_UNPAID_COMMIT_COUNT, 0)] {
-            let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
-            let peer = fixture.get_key(1);
-            (0..1000).for_each(|_| {
-                pool.accept_peer_record(peer, fixture.create_candidate(None), fixture.get_view())
-            });
-            fixture.advance_time(10_001);
-            (0..commit_count).for_each(|_| pool.record_commit(&fixture.time));
-            pool.evict_stale_items(fixture.get_view());
-            pool.accept_peer_record(peer, fixture.create_candidate(None), fixture.get_view());
-            assert_eq!(pool.list_proposable_records().count(), expected_count);
-        }
-    }
-
-    #[test]
-    fn work_that_was_verified_before_the_difficulty_rose_enters_no_block() {
-        let (mut fixture, mut pool) = (Fixture::new(4), PendingPool::default());
-        let submissions = fixture.create_submissions(3, Some(TRIVIAL_WORK));
-        let mut earlier = submit_record(&mut pool, &fixture, submissions[0].clone());
+    fn a_higher_price_evicts_only_work_for_a_slot_beyond_the_offer_horizon() {
+        let (mut fixture, mut pool) = create_pool(4);
         let last_block = fixture
             .build_last_block(Parameters { record_difficulty: 2048, ..fixture.get_parameters() });
-        fixture.epoch = fixture.create_next_epoch(&last_block);
-        assert!(fixture.epoch.has_raised_difficulty());
-        pool.enter_epoch(&fixture.epoch);
-        let mut later = submit_record(&mut pool, &fixture, submissions[1].clone());
-        pool.accept_peer_record(
-            fixture.get_key(1),
-            verify_submission(submissions[2].clone()),
-            fixture.get_view(),
-        );
-        assert_eq!(
-            [earlier.try_recv(), later.try_recv()],
-            [const { Ok(Err(Rejection::Unavailable)) }; 2]
-        );
-        assert!(pool.is_empty());
+        let mut outcomes = [0, 3_600_000].map(|delay_ms| {
+            fixture.advance_time(delay_ms);
+            let submission = fixture.create_submissions(1).remove(0);
+            submit_payload(&mut pool, &fixture, submission)
+        });
+        pool.enter_epoch(&fixture.create_next_epoch(&last_block));
+        assert_eq!(outcomes[0].try_recv(), Err(TryRecvError::Empty));
+        assert_eq!(outcomes[1].try_recv(), Ok(Err(Rejection::Unavailable)));
     }
 
     #[test]
     fn a_change_that_clients_repeat_is_broadcast_once_in_an_interval() {
-        let (fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        let (fixture, mut pool) = create_pool(4);
         let change = fixture.create_change(fixture.get_parameters(), Some(u64::MAX));
         let mut time = fixture.time;
         for is_first in [true, false, false] {
@@ -456,7 +407,7 @@ mod tests {
 
     #[test]
     fn a_gossiped_change_replaces_only_one_that_expires_sooner() {
-        let (fixture, mut pool) = (Fixture::new(4), PendingPool::default());
+        let (fixture, mut pool) = create_pool(4);
         let now_ms = fixture.time.wall_ms;
         for expiry_ms in [None, Some(now_ms + 1), Some(now_ms + 3), Some(now_ms + 2)] {
             pool.accept_peer_change(

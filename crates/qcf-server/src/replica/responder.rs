@@ -6,6 +6,7 @@ use qcf_store::{ExtentId, MAX_COPY_SIZE, Store};
 
 use super::{
     Tip,
+    candidate::Payload,
     chain::Chain,
     costs,
     disk::read_page,
@@ -33,7 +34,7 @@ pub fn list_blocks(chain: &Chain, digest: &Digest, above_height: u64) -> Option<
         .chain(ancestors)
         .take(MAX_RESPONSE_BLOCK_COUNT)
         .take_while(|block| {
-            costs::record_table_accesses(1 + block.body.submissions.len());
+            costs::record_table_accesses(1 + block.body.count_records());
             total_size += borsh::object_length(block).expect("a block has a size");
             total_size <= MAX_BLOCKS_SIZE
         });
@@ -41,13 +42,15 @@ pub fn list_blocks(chain: &Chain, digest: &Digest, above_height: u64) -> Option<
 }
 
 pub fn list_records(chain: &Chain, digest: &Digest, indexes: &[u32]) -> Option<QueryResponse> {
-    let submissions = &chain.get_block(digest)?.body.submissions;
-    if indexes.len() > submissions.len() {
+    let body = &chain.get_block(digest)?.body;
+    // A repeated index would make the response larger than the block.
+    if !indexes.is_sorted_by(|left, right| left < right) {
         return None;
     }
     costs::record_table_accesses(indexes.len());
-    let records = indexes.iter().map(|&index| submissions.get(index as usize).cloned());
-    records.collect::<Option<_>>().map(QueryResponse::Records)
+    let payloads = indexes.iter().map(|&index| Payload::from_body(body, index as usize));
+    let (submissions, groups) = Payload::split_list(payloads.collect::<Option<Vec<_>>>()?);
+    Some(QueryResponse::Records(submissions, groups))
 }
 
 pub fn create_summary(tip: &Tip) -> QueryResponse {

@@ -92,7 +92,7 @@ impl<E: Runtime> Replica<E> {
             peers_heard: self.admission.list_connected_peers(&self.epoch, &self.time).len() as u64,
             transfer_copied_records,
             transfer_target_records,
-            pending_records: self.pending.mempool.get_count() as u64,
+            pending_records: self.pending.mempool.count_records() as u64,
             queued_peer_bytes: self.admission.get_queued_size() as u64,
             timeout_factor: self.supervisor.get_timeout_factor(),
             dropped_peer_messages_total: self.admission.get_dropped_message_count(),

@@ -8,13 +8,20 @@ use qcf_ceremony::RosterKeys;
 use qcf_consensus::{Channel, PeerKey, PeerSender, Slot, Timeouts};
 use qcf_crypto::{ibe::G1Bytes, work::Work};
 use qcf_protocol::{
-    Body, Change, Digest, EpochTransition, LogId, Parameters, Proposal, Record, Roster, Schedule,
-    Submission,
-    testing::{START_MS, TestNetwork},
+    Body, Change, Digest, EpochTransition, LogId, Parameters, Proposal, Record, RecordGroup,
+    Roster, Schedule, SlotSettings, Submission,
+    constants::MAX_GROUP_RECORD_COUNT,
+    testing::{START_MS, TestNetwork, create_mixes, find_mix_key},
 };
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::{chain::Chain, epoch::Epoch, mempool::Candidate, pending_pool::ChainView, time::Time};
+use super::{
+    candidate::{Candidate, Payload},
+    chain::Chain,
+    epoch::Epoch,
+    pending_pool::ChainView,
+    time::Time,
+};
 use crate::ledger::{Executed, Executor, Ledger, RecordIndex};
 
 /// Solves every record at a difficulty of 4 or less.
@@ -34,10 +41,13 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(server_count: usize) -> Self {
-        Self::with_parameters(
-            server_count,
-            Parameters { record_difficulty: 4, ..Parameters::new(2) },
-        )
+        Self::with_parameters(server_count, Self::create_parameters(2))
+    }
+
+    /// Has two mixes, slots of 1 s, and work that [`TRIVIAL_WORK`] meets.
+    pub fn create_parameters(mailbox_bits: u8) -> Parameters {
+        let settings = SlotSettings { record_difficulty: 4, ..SlotSettings::LOCAL };
+        Parameters::new(mailbox_bits).with_mixes(create_mixes(2), settings)
     }
 
     pub fn with_parameters(server_count: usize, parameters: Parameters) -> Self {
@@ -50,7 +60,7 @@ impl Fixture {
             chain: Chain::new(genesis, RecordIndex::default()),
             time: Time {
                 now_ms: 1_000_000,
-                wall_ms: START_MS + 1000,
+                wall_ms: START_MS + 2000,
                 timeouts: Timeouts { round_trip: Duration::from_millis(100) },
             },
             rng: StdRng::seed_from_u64(2),
@@ -71,22 +81,49 @@ impl Fixture {
         ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time }
     }
 
-    /// Returns valid records for mailbox 0 that all carry `work`.
-    pub fn create_submissions(&mut self, count: usize, work: Option<Work>) -> Vec<Submission> {
-        let expiry_s = self.test.network.get_schedule().choose_expiry_s(self.time.wall_ms);
-        let create_submission = |_| Submission {
-            log: LogId { period: 0, mailbox: 0 },
-            record: Record::create_cover(&G1Bytes([0; 48]), expiry_s, &mut self.rng),
-            work,
-        };
-        (0..count).map(create_submission).collect()
+    /// Returns records with valid work for mailbox 0.
+    pub fn create_submissions(&mut self, count: usize) -> Vec<Submission> {
+        let terms = self.epoch.network.get_work_terms_at(self.time.wall_ms).unwrap();
+        let records = self.create_records(terms.period, terms.expiry_s, count).into_iter();
+        records.map(|(log, record)| Submission { log, record, work: Some(TRIVIAL_WORK) }).collect()
     }
 
-    pub fn create_candidate(&mut self, work: Option<Work>) -> Candidate {
-        verify_submission(self.create_submissions(1, work).remove(0))
+    /// Returns the fewest groups of `slot` that hold `record_count` records for mailbox 0. Slots 0
+    /// and 1 have ended at the start, and have different exits.
+    pub fn create_groups(&mut self, slot: u64, record_count: usize) -> Vec<Arc<RecordGroup>> {
+        let slot = self.epoch.network.get_slot(slot).unwrap();
+        let records = self.create_records(slot.period, slot.expiry_s, record_count);
+        self.sign_groups(slot.number, &records)
     }
 
-    /// Returns a block at the wall time whose header is right. Work and replays are not checked.
+    pub fn sign_groups(&self, slot: u64, records: &[(LogId, Record)]) -> Vec<Arc<RecordGroup>> {
+        let network = &self.epoch.network;
+        let key = find_mix_key(&network.get_slot(slot).unwrap().exit);
+        let sign_group =
+            |records: &[_]| RecordGroup::sign(network, slot, records.to_vec(), &key).into();
+        records.chunks(MAX_GROUP_RECORD_COUNT).map(sign_group).collect()
+    }
+
+    /// Returns a record whose work is verified.
+    pub fn create_candidate(&mut self) -> Candidate {
+        let submission = self.create_submissions(1).remove(0);
+        self.verify_payload(submission)
+    }
+
+    pub fn verify_payload(&self, payload: impl Into<Payload>) -> Candidate {
+        let mut candidate = Candidate::new(payload);
+        assert!(candidate.verify_proof(&self.epoch.network));
+        candidate
+    }
+
+    fn create_records(&mut self, period: u32, expiry_s: u32, count: usize) -> Vec<(LogId, Record)> {
+        let log = LogId { period, mailbox: 0 };
+        (0..count)
+            .map(|_| (log, Record::create_cover(&G1Bytes([0; 48]), expiry_s, &mut self.rng)))
+            .collect()
+    }
+
+    /// Returns a block at the wall time whose header is right. Proofs and replays are not checked.
     pub fn build_block(
         &self,
         parent: &Ledger,
@@ -101,7 +138,13 @@ impl Fixture {
         let mut executor = Executor::new(&self.epoch.network, parent, view, time_ms).unwrap();
         for submission in &body.submissions {
             let candidate = Candidate::new(submission.clone());
-            executor.add_record(submission, candidate.get_key(), candidate.leaf).unwrap();
+            executor.add_record(submission, candidate.get_key(), candidate.hashes[0].leaf).unwrap();
+        }
+        for group in &body.groups {
+            let candidate = Candidate::new(group.clone());
+            executor
+                .add_group(group, candidate.get_key(), &candidate.hashes, |_, _| false)
+                .unwrap();
         }
         Arc::new(executor.build_block(body).unwrap())
     }
@@ -163,13 +206,6 @@ impl Fixture {
 pub fn create_roster_keys(test: &TestNetwork) -> RosterKeys {
     let server = &test.servers[0];
     RosterKeys { signing_key: server.signing_key.clone(), share: server.share.into() }
-}
-
-/// Verifies the work of `submission` at the difficulty of [`Fixture::new`].
-pub fn verify_submission(submission: Submission) -> Candidate {
-    let mut candidate = Candidate::new(submission);
-    assert!(candidate.verify_work(4));
-    candidate
 }
 
 /// Keeps what a server sends, and whom it blocks.

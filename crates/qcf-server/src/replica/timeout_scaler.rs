@@ -7,7 +7,7 @@
 //! is fast again. The time from a view's notarization to its finalization shows that: it is one hop
 //! of votes, whatever the leader waited for, and faulty servers can at most double it.
 
-use super::block_size_limiter::USUAL_VIEW_GAP;
+use super::block_builder::USUAL_VIEW_GAP;
 
 const MAX_FACTOR: u32 = 16;
 /// The timed finalizations whose slowest decides whether the timeouts shrink.

@@ -1,12 +1,13 @@
 //! Decides whether this server votes for a proposal. The checks run in order of cost: the header,
-//! the execution of the block, and last the work of its records, on worker threads.
+//! the execution of the block, and last its work and passes, on worker threads.
 
 use std::sync::Arc;
 
 use qcf_consensus::Slot;
-use qcf_protocol::{Block, Digest, constants::MAX_CLOCK_LEAD_MS};
+use qcf_protocol::{Block, Digest, Network, constants::MAX_CLOCK_LEAD_MS};
 
 use super::{
+    candidate::{Candidate, Payload},
     chain::{Chain, ChainError},
     costs,
     epoch::Epoch,
@@ -15,13 +16,13 @@ use super::{
 };
 use crate::ledger::{Executed, Invalid};
 
-/// The records in one job. It bounds the work that is wasted after the engine has left the view.
-pub const WORK_CHECK_RECORD_COUNT: usize = 8;
+/// The proofs in one job. It bounds the work that is wasted after the engine has left the view.
+pub const PROOF_CHECK_SIZE: usize = 8;
 const WORKER_COUNT: usize = 2;
 
 #[derive(Default)]
 pub struct Voter {
-    /// The latest proposal that passed every check but that of its work.
+    /// The latest proposal that passed every check but that of its proofs.
     proposal: Option<ExecutedProposal>,
     /// The jobs that are running, for that proposal or an earlier one.
     running_count: usize,
@@ -32,17 +33,17 @@ struct ExecutedProposal {
     /// Tells its jobs from those of an earlier request for the same block.
     number: u64,
     executed: Arc<Executed>,
-    /// The first submission that is in no job and may have unverified work.
+    /// The first payload that is in no job and may have an unverified proof.
     next_index: usize,
     running_count: usize,
-    has_invalid_work: bool,
+    has_invalid_proof: bool,
 }
 
 pub enum VoterAction {
     /// Fetch these blocks, of which the first is the proposed one unless that has arrived.
     Fetch(Vec<Digest>),
-    /// Run each job on a worker, and pass its result to [`Voter::finish_work_check`].
-    CheckWork(Vec<WorkCheck>),
+    /// Run each job on a worker, and pass its result to [`Voter::finish_proof_check`].
+    CheckProofs(Vec<ProofCheck>),
     /// Vote for the block once it is on disk.
     Accept(Arc<Block>),
     Refuse(Refusal),
@@ -58,27 +59,27 @@ pub enum Refusal {
     WrongParent { expected: Digest, actual: Digest },
     #[error("the change has the format of release 0.1, whose approvals never expire")]
     LegacyChange,
-    #[error("the work of a record is invalid")]
-    InvalidWork,
+    #[error("a record's work or a group's pass is invalid")]
+    InvalidProof,
     #[error(transparent)]
     InvalidBlock(Invalid),
 }
 
-pub struct WorkCheck {
+pub struct ProofCheck {
     proposal_number: u64,
     block: Arc<Block>,
     indexes: Vec<usize>,
-    difficulty: u32,
+    network: Arc<Network>,
 }
 
-pub struct WorkCheckResult {
+pub struct ProofCheckResult {
     proposal_number: u64,
     is_valid: bool,
 }
 
 impl Voter {
     /// Checks the block `digest`, which the engine wants in `slot`. Returns `None` while workers
-    /// verify its work, or its time is too far ahead of the wall clock.
+    /// verify its proofs, or its time is too far ahead of the wall clock.
     pub fn check_proposal(
         &mut self,
         (slot, digest): (Slot, Digest),
@@ -113,29 +114,29 @@ impl Voter {
             return None;
         }
         match chain.execute_branch(&epoch.network, digest).map(|mut branch| branch.blocks.pop()) {
-            Ok(Some(executed)) => self.check_work(executed, epoch, mempool),
+            Ok(Some(executed)) => self.check_proofs(executed, epoch, mempool),
             // The block is committed already.
             Ok(None) => Some(VoterAction::Accept(block)),
             Err(error) => Some(error.into()),
         }
     }
 
-    pub fn is_checking_work(&self) -> bool {
+    pub fn is_checking_proofs(&self) -> bool {
         self.running_count > 0
     }
 
-    pub fn finish_work_check(&mut self, result: WorkCheckResult) {
-        assert!(self.running_count > 0, "a work check finished that was not started");
+    pub fn finish_proof_check(&mut self, result: ProofCheckResult) {
+        assert!(self.running_count > 0, "a proof check finished that was not started");
         self.running_count -= 1;
         if let Some(proposal) = &mut self.proposal
             && proposal.number == result.proposal_number
         {
             proposal.running_count -= 1;
-            proposal.has_invalid_work |= !result.is_valid;
+            proposal.has_invalid_proof |= !result.is_valid;
         }
     }
 
-    fn check_work(
+    fn check_proofs(
         &mut self,
         executed: Arc<Executed>,
         epoch: &Epoch,
@@ -150,47 +151,47 @@ impl Voter {
                 executed,
                 next_index: 0,
                 running_count: 0,
-                has_invalid_work: false,
+                has_invalid_proof: false,
             }
         });
-        if proposal.has_invalid_work {
-            return Some(VoterAction::Refuse(Refusal::InvalidWork));
+        if proposal.has_invalid_proof {
+            return Some(VoterAction::Refuse(Refusal::InvalidProof));
         }
         let mut checks = Vec::new();
-        while self.running_count < WORKER_COUNT && proposal.skip_verified_records(mempool) {
+        while self.running_count < WORKER_COUNT && proposal.skip_verified_payloads(mempool) {
             let mut indexes = Vec::new();
-            while indexes.len() < WORK_CHECK_RECORD_COUNT && proposal.skip_verified_records(mempool)
-            {
+            while indexes.len() < PROOF_CHECK_SIZE && proposal.skip_verified_payloads(mempool) {
                 indexes.push(proposal.next_index);
                 proposal.next_index += 1;
             }
             self.running_count += 1;
             proposal.running_count += 1;
-            checks.push(WorkCheck {
+            checks.push(ProofCheck {
                 proposal_number: proposal.number,
                 block: proposal.executed.block.clone(),
                 indexes,
-                difficulty: epoch.get_record_difficulty(),
+                network: epoch.network.clone(),
             });
         }
-        if proposal.running_count == 0 && !proposal.skip_verified_records(mempool) {
+        if proposal.running_count == 0 && !proposal.skip_verified_payloads(mempool) {
             return Some(VoterAction::Accept(proposal.executed.block.clone()));
         }
-        (!checks.is_empty()).then_some(VoterAction::CheckWork(checks))
+        (!checks.is_empty()).then_some(VoterAction::CheckProofs(checks))
     }
 }
 
 impl ExecutedProposal {
-    /// Moves `next_index` to the next submission whose work `mempool` has not verified. Returns
+    /// Moves `next_index` to the next payload whose proof `mempool` has not verified. Returns
     /// whether there is one.
-    fn skip_verified_records(&mut self, mempool: &Mempool) -> bool {
-        let Executed { block, placements, .. } = &*self.executed;
-        while let Some(submission) = block.body.submissions.get(self.next_index) {
-            if submission.work.is_some() {
-                costs::record_table_accesses(1);
-                if !mempool.is_work_verified(&placements[self.next_index].0, submission) {
-                    return true;
-                }
+    fn skip_verified_payloads(&mut self, mempool: &Mempool) -> bool {
+        let Executed { block, payload_keys, .. } = &*self.executed;
+        while let Some(payload) = Payload::from_body(&block.body, self.next_index) {
+            costs::record_table_accesses(1);
+            let entry = mempool.get_entry(&payload_keys[self.next_index]);
+            let is_unpaid =
+                matches!(&payload, Payload::Record(submission) if submission.work.is_none());
+            if !is_unpaid && entry.is_none_or(|entry| entry.candidate.payload != payload) {
+                return true;
             }
             self.next_index += 1;
         }
@@ -198,15 +199,13 @@ impl ExecutedProposal {
     }
 }
 
-impl WorkCheck {
-    pub fn run(self) -> WorkCheckResult {
+impl ProofCheck {
+    pub fn run(self) -> ProofCheckResult {
         let is_valid = self.indexes.iter().all(|&index| {
-            let submission = &self.block.body.submissions[index];
-            submission
-                .work
-                .is_some_and(|work| work.verify(&submission.compute_id(), self.difficulty))
+            let payload = Payload::from_body(&self.block.body, index);
+            payload.is_some_and(|payload| Candidate::new(payload).verify_proof(&self.network))
         });
-        WorkCheckResult { proposal_number: self.proposal_number, is_valid }
+        ProofCheckResult { proposal_number: self.proposal_number, is_valid }
     }
 }
 
@@ -244,7 +243,7 @@ mod tests {
     use qcf_protocol::{Body, Submission};
 
     use super::*;
-    use crate::replica::testing::{Fixture, INVALID_WORK, TRIVIAL_WORK, verify_submission};
+    use crate::replica::testing::{Fixture, INVALID_WORK};
 
     struct Scenario {
         fixture: Fixture,
@@ -254,7 +253,7 @@ mod tests {
 
     impl Scenario {
         fn new() -> Self {
-            Self { fixture: Fixture::new(4), mempool: Mempool::default(), voter: Voter::default() }
+            Self { fixture: Fixture::new(4), mempool: Mempool::new(4), voter: Voter::default() }
         }
 
         /// Stores a block of `submissions` after the committed one, and returns the engine's request.
@@ -281,10 +280,10 @@ mod tests {
             let mut checked_count = 0;
             loop {
                 match self.check_proposal(request).expect("the voter waits") {
-                    VoterAction::CheckWork(checks) => {
+                    VoterAction::CheckProofs(checks) => {
                         for check in checks {
                             checked_count += check.indexes.len();
-                            self.voter.finish_work_check(check.run());
+                            self.voter.finish_proof_check(check.run());
                         }
                     }
                     VoterAction::Accept(_) => return (checked_count, Ok(())),
@@ -298,10 +297,9 @@ mod tests {
     #[test]
     fn workers_verify_exactly_the_work_that_the_mempool_has_not() {
         let mut scenario = Scenario::new();
-        let mut submissions = scenario.fixture.create_submissions(30, Some(TRIVIAL_WORK));
-        submissions.extend(scenario.fixture.create_submissions(5, None));
+        let mut submissions = scenario.fixture.create_submissions(30);
         for submission in &submissions[..10] {
-            scenario.mempool.insert(verify_submission(submission.clone()), None, 0);
+            scenario.mempool.insert(scenario.fixture.verify_payload(submission.clone()), None, 0);
         }
         let request = scenario.propose_block(1, submissions.clone());
         assert_eq!(scenario.decide_vote(request), (20, Ok(())));
@@ -309,22 +307,37 @@ mod tests {
         // The mempool holds this record with other work.
         submissions[9].work = Some(INVALID_WORK);
         let request = scenario.propose_block(2, submissions);
-        assert_eq!(scenario.decide_vote(request).1, Err(Refusal::InvalidWork));
+        assert_eq!(scenario.decide_vote(request).1, Err(Refusal::InvalidProof));
+    }
+
+    #[test]
+    fn a_pass_is_verified_unless_the_mempool_holds_its_group_with_that_pass() {
+        let mut scenario = Scenario::new();
+        let mut groups = scenario.fixture.create_groups(0, 300);
+        scenario.mempool.insert(scenario.fixture.verify_payload(groups[0].clone()), None, 0);
+        for (view, expected) in [(1, (2, Ok(()))), (2, (3, Err(Refusal::InvalidProof)))] {
+            let (fixture, body) =
+                (&scenario.fixture, Body { groups: groups.clone(), ..Body::default() });
+            let executed = fixture.build_block_with_body(fixture.chain.get_committed(), view, body);
+            let request = scenario.store_block(&executed);
+            assert_eq!(scenario.decide_vote(request), expected);
+            Arc::make_mut(&mut groups[0]).pass = groups[1].pass;
+        }
     }
 
     #[test]
     fn invalid_work_in_the_last_record_is_found() {
         let mut scenario = Scenario::new();
-        let mut submissions = scenario.fixture.create_submissions(40, Some(TRIVIAL_WORK));
+        let mut submissions = scenario.fixture.create_submissions(40);
         submissions[39].work = Some(INVALID_WORK);
         let request = scenario.propose_block(1, submissions);
-        assert_eq!(scenario.decide_vote(request), (40, Err(Refusal::InvalidWork)));
+        assert_eq!(scenario.decide_vote(request), (40, Err(Refusal::InvalidProof)));
     }
 
     #[test]
     fn a_block_with_a_wrong_header_is_refused_before_any_work_is_verified() {
         let mut scenario = Scenario::new();
-        let submissions = scenario.fixture.create_submissions(1000, Some(TRIVIAL_WORK));
+        let submissions = scenario.fixture.create_submissions(1000);
         let (slot, digest) = scenario.propose_block(1, submissions);
         let mut twin = Block::clone(scenario.fixture.chain.get_block(&digest).unwrap());
         twin.header.control_digest = Digest([1; 32]);
@@ -354,7 +367,7 @@ mod tests {
     #[test]
     fn a_record_that_the_parent_holds_is_refused() {
         let mut scenario = Scenario::new();
-        let submissions = scenario.fixture.create_submissions(1, None);
+        let submissions = scenario.fixture.create_submissions(1);
         let parent = scenario.fixture.build_block(
             scenario.fixture.chain.get_committed(),
             1,
@@ -408,19 +421,18 @@ mod tests {
     #[test]
     fn the_voter_is_checking_work_until_its_last_job_has_finished() {
         let mut scenario = Scenario::new();
-        let submissions =
-            scenario.fixture.create_submissions(WORK_CHECK_RECORD_COUNT + 1, Some(TRIVIAL_WORK));
+        let submissions = scenario.fixture.create_submissions(PROOF_CHECK_SIZE + 1);
         let request = scenario.propose_block(1, submissions);
-        let Some(VoterAction::CheckWork(checks)) = scenario.check_proposal(request) else {
+        let Some(VoterAction::CheckProofs(checks)) = scenario.check_proposal(request) else {
             panic!("no work is checked");
         };
         let record_counts: Vec<_> = checks.iter().map(|check| check.indexes.len()).collect();
-        assert_eq!(record_counts, [WORK_CHECK_RECORD_COUNT, 1]);
+        assert_eq!(record_counts, [PROOF_CHECK_SIZE, 1]);
         for check in checks {
-            assert!(scenario.voter.is_checking_work());
-            scenario.voter.finish_work_check(check.run());
+            assert!(scenario.voter.is_checking_proofs());
+            scenario.voter.finish_proof_check(check.run());
         }
-        assert!(!scenario.voter.is_checking_work());
+        assert!(!scenario.voter.is_checking_proofs());
     }
 
     #[test]
@@ -450,16 +462,17 @@ mod tests {
     #[test]
     fn the_jobs_of_an_abandoned_proposal_occupy_the_workers_and_decide_nothing() {
         let mut scenario = Scenario::new();
-        let invalid = scenario.fixture.create_submissions(100, Some(INVALID_WORK));
+        let mut invalid = scenario.fixture.create_submissions(100);
+        invalid.iter_mut().for_each(|submission| submission.work = Some(INVALID_WORK));
         let abandoned = scenario.propose_block(1, invalid);
-        let Some(VoterAction::CheckWork(checks)) = scenario.check_proposal(abandoned) else {
+        let Some(VoterAction::CheckProofs(checks)) = scenario.check_proposal(abandoned) else {
             panic!("no work was checked");
         };
         assert_eq!(checks.len(), WORKER_COUNT);
-        let valid = scenario.fixture.create_submissions(3, Some(TRIVIAL_WORK));
+        let valid = scenario.fixture.create_submissions(3);
         let request = scenario.propose_block(2, valid);
         assert!(scenario.check_proposal(request).is_none());
-        checks.into_iter().for_each(|check| scenario.voter.finish_work_check(check.run()));
+        checks.into_iter().for_each(|check| scenario.voter.finish_proof_check(check.run()));
         assert_eq!(scenario.decide_vote(request), (3, Ok(())));
     }
 }

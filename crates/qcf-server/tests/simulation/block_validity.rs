@@ -30,8 +30,7 @@ fn every_honest_server_votes_for_a_valid_twin() {
 fn no_honest_server_votes_for_a_block_that_breaks_a_rule() {
     let is_accepted = |&violation: &Violation| {
         println!("{violation:?}");
-        let has_default_allowances = violation == Violation::ExceededAllowance;
-        let setup = Setup { has_default_allowances, record_difficulty: 64, ..Setup::new(4) };
+        let setup = Setup { pass_limit_per_s: 100, ..Setup::new(4) };
         setup.run(async |cluster| {
             cluster.check_convergence().await;
             if matches!(violation, Violation::OtherParent | Violation::RepeatedParent) {

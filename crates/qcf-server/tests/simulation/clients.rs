@@ -1,35 +1,30 @@
 //! Simulated senders and operators. They retry at random servers, and replay saved records.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use qcf_protocol::{
-    Change, Digest, LogId, Nonce, NonceProof, Proposal, ReceiptProof, Record, Submission,
-};
+use qcf_crypto::work::Work;
+use qcf_protocol::{Change, Digest, Nonce, NonceProof, Proposal, ReceiptProof, Submission};
 use qcf_server::{ReplicaHandle, Tip};
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::{
-    cluster::{Cluster, USED_MAILBOX_COUNT},
-    connection::STEP,
-    handover::set_readiness,
-    history::History,
-};
+use crate::{cluster::Cluster, handover::set_readiness, history::History};
 
 const SEND_INTERVAL_MS: u64 = 200;
-const REQUEST_TIMEOUT_MS: u64 = 1500;
+pub const REQUEST_TIMEOUT_MS: u64 = 1500;
 
 #[derive(Default)]
 pub struct Clients {
     /// Submitted until its epoch starts.
     pub change: Option<Change>,
-    /// Sent besides the records whose receipts are checked.
+    /// Released at the end of each slot.
     pub bulk_records_per_s: u64,
     /// Every record that was sent.
     submissions: Vec<Submission>,
     /// Each with its deadline.
     requests: Vec<(u64, BoxFuture<'static, Option<Reply>>)>,
     next_send_ms: u64,
+    next_slot: u64,
     /// When each record got its first receipt.
     pub save_times_ms: Vec<u64>,
 }
@@ -59,10 +54,8 @@ impl Cluster {
                 None => {}
             }
         }
-        let count_bulk_records = |time_ms| time_ms * self.clients.bulk_records_per_s / 1000;
-        let step_start_ms = now_ms - STEP.as_millis() as u64;
-        let bulk_count = count_bulk_records(now_ms) - count_bulk_records(step_start_ms);
-        self.send_bulk_records(bulk_count as usize);
+        self.release_ended_slot();
+        self.run_exit();
         if now_ms < self.clients.next_send_ms {
             return;
         }
@@ -111,16 +104,6 @@ impl Cluster {
         }
     }
 
-    /// Sends new records without checking their receipts, which would take a pairing each.
-    pub fn send_bulk_records(&mut self, count: usize) {
-        for _ in 0..count {
-            let submission = self.create_submission();
-            self.send_request(async move |replica| {
-                replica.submit_record(submission).await.ok().and(None)
-            });
-        }
-    }
-
     /// Starts submitting a change of the parameters, and of the roster to the servers `members`.
     pub fn propose_change(&mut self, members: Option<Vec<usize>>) {
         self.clients.change = Some(self.create_change(members));
@@ -145,7 +128,7 @@ impl Cluster {
                 .is_some()
                 .then(|| roster.members.iter().map(|member| member.descriptor.clone()).collect()),
         };
-        proposal.parameters.overall_allowance_per_s += 1;
+        proposal.parameters.challenge_difficulty += 1;
         let approvers = self.list_members().into_iter().map(|server| &keys[server]);
         let mut change = Change::create_approved(proposal, approvers);
         if let Some(members) = members {
@@ -154,15 +137,36 @@ impl Cluster {
         change
     }
 
+    /// Returns a new record with valid work.
     pub fn create_submission(&mut self) -> Submission {
-        let (schedule, now_ms) = (*self.network.get_schedule(), self.get_time_ms());
-        let log = LogId {
-            period: schedule.get_period(now_ms),
-            mailbox: self.rng.random_range(0..USED_MAILBOX_COUNT),
+        let terms = self.network.get_work_terms_at(self.get_time_ms()).unwrap();
+        let (log, record) = self.create_record(terms.period, terms.expiry_s);
+        self.add_work(Submission { log, record, work: None })
+    }
+
+    pub fn add_work(&self, submission: Submission) -> Submission {
+        let work = match self.setup.record_difficulty {
+            ..=4 => Some(Work([0, 1, 2, 3])),
+            difficulty => {
+                Work::solve(&submission.compute_id(), difficulty, || ControlFlow::Continue(()))
+            }
         };
-        let point = qcf_crypto::ibe::G1Bytes(self.rng.random());
-        let record = Record::create_cover(&point, schedule.choose_expiry_s(now_ms), &mut self.rng);
-        Submission { log, record, work: None }
+        Submission { work, ..submission }
+    }
+
+    /// One group of each slot repeats records that were sent with work, before or after it is saved.
+    fn release_ended_slot(&mut self) {
+        let slot = self.get_last_ended_slot();
+        if slot.number < self.clients.next_slot || slot.end_ms > self.get_time_ms() {
+            return;
+        }
+        self.clients.next_slot = slot.number + 1;
+        let mut records = vec![self.create_record(slot.period, slot.expiry_s)];
+        let recent = self.clients.submissions.iter().rev().take(3);
+        records.extend(recent.map(|submission| (submission.log, submission.record)));
+        records.retain(|(log, record)| slot.check_record(*log, record).is_ok());
+        self.release_group(self.sign_group(&slot, records));
+        self.send_bulk_records(self.clients.bulk_records_per_s as usize);
     }
 
     fn submit_record(&mut self, submission: Submission) {

@@ -46,6 +46,11 @@ fn paid_records_stay_within_the_limits() {
 }
 
 #[test]
+fn small_groups_stay_within_the_limits() {
+    run_floods(&[SmallGroups]);
+}
+
+#[test]
 fn votes_for_distant_views_stay_within_the_limits() {
     run_floods(&[FutureVotes]);
 }
@@ -87,8 +92,7 @@ fn full_blocks_that_f_honest_servers_lack_cost_no_honest_leader_its_turns() {
         for server in list_byzantine_servers() {
             let leader =
                 TwinLeader::new((0..get_server_count()).collect(), |cluster, mut draft| {
-                    (0..MAX_BLOCK_RECORD_COUNT)
-                        .for_each(|_| draft.add_submission(cluster.create_submission()));
+                    draft.fill_with_groups(cluster);
                     draft.build_block()
                 });
             cluster.add_attack(
@@ -159,8 +163,7 @@ fn a_network_restarts_while_servers_forge_certificates_and_responses() {
 
 #[test]
 fn staggered_gossip_costs_no_honest_leader_its_turns() {
-    let setup =
-        Setup { mailbox_bits: 6, has_default_allowances: true, ..Setup::new(get_server_count()) };
+    let setup = Setup { mailbox_bits: 6, ..Setup::new(get_server_count()) };
     setup.run(async |cluster| {
         settle_cluster(cluster).await;
         cluster.add_attack(0, StaggeredGossip::default());
@@ -249,6 +252,7 @@ fn incomplete_proposals_do_not_raise_the_cost_of_a_pending_message() {
             let block = CompactBlock {
                 header,
                 records: records.clone(),
+                groups: Vec::new(),
                 nonce_roots: Vec::new(),
                 change: None,
             };
@@ -297,18 +301,18 @@ fn run_floods(kinds: &[FloodKind]) {
 
 /// Waits until the views that failed during the start are committed past, and sets nearly the
 /// longest delay that the timeouts allow for.
-async fn settle_cluster(cluster: &mut Cluster) {
+pub async fn settle_cluster(cluster: &mut Cluster) {
     cluster.check_convergence().await;
     cluster.run_for(1000).await;
     cluster.peers.lock().conditions.delay_ms = 35..=45;
 }
 
-fn get_server_count() -> usize {
+pub fn get_server_count() -> usize {
     let count = std::env::var("QCF_SIMULATION_SERVER_COUNT");
     count.map_or(DEFAULT_SERVER_COUNT, |count| count.parse().unwrap())
 }
 
-fn list_byzantine_servers() -> Range<usize> {
+pub fn list_byzantine_servers() -> Range<usize> {
     0..get_fault_limit(get_server_count())
 }
 

@@ -208,8 +208,9 @@ fn a_record_that_is_not_yet_valid_does_not_wait_at_a_server() {
     Setup { period_ms: PERIOD_MS, ..Setup::new(4) }.run(async |cluster| {
         cluster.check_convergence().await;
         cluster.run_for(START_MS + PERIOD_MS - 1000 - cluster.get_time_ms()).await;
-        let mut submission = cluster.create_submission();
-        submission.log.period += 1;
+        let terms = cluster.network.get_work_terms_at(START_MS + PERIOD_MS).unwrap();
+        let (log, record) = cluster.create_record(terms.period, terms.expiry_s);
+        let submission = cluster.add_work(qcf_protocol::Submission { log, record, work: None });
         let replica = cluster.get_replica(0).unwrap().clone();
         let outcome = replica.submit_record(submission.clone()).await;
         assert_eq!(outcome.err(), Some(Rejection::Unavailable));

@@ -92,8 +92,7 @@ fn consecutive_withheld_full_blocks_cost_no_honest_leader_its_turns() {
             cluster.add_attack(leader, WithheldVotes::default());
             cluster.add_attack(leader, IgnoredQueries);
             let filler = TwinLeader::new(cluster.list_members(), |cluster, mut draft| {
-                (0..MAX_BLOCK_RECORD_COUNT)
-                    .for_each(|_| draft.add_submission(cluster.create_submission()));
+                draft.fill_with_groups(cluster);
                 draft.build_block()
             });
             cluster.add_attack(leader, filler);

@@ -34,8 +34,4 @@ impl Budget {
         self.charge(rate, 0, now_ms);
         self.debt
     }
-
-    pub fn refund(&mut self, amount: u64) {
-        self.debt = self.debt.saturating_sub(amount);
-    }
 }

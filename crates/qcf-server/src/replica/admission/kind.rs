@@ -4,12 +4,14 @@
 use borsh::BorshDeserialize;
 use qcf_consensus::{Channel, MAX_ENGINE_MESSAGE_SIZE, MAX_PEER_MESSAGE_SIZE};
 use qcf_protocol::constants::{
-    MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, RECORD_SIZE,
+    MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_GROUP_RECORD_COUNT,
+    MAX_SERVER_COUNT, RECORD_SIZE,
 };
 
 use super::Lane;
 use crate::replica::messages::{
-    MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT, MAX_PENDING_RECORD_COUNT, QueryKind, read_header,
+    MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT, MAX_PENDING_GROUP_COUNT,
+    MAX_PENDING_RECORD_COUNT, QueryKind, read_header,
 };
 
 /// Holds the tags, ids and lengths of any message, a header and a certificate.
@@ -18,6 +20,9 @@ const FRAMING_SIZE: usize = 1024;
 const SUBMISSION_SIZE: usize = 8 + RECORD_SIZE + 17;
 /// A record key and its work.
 const RECORD_REFERENCE_SIZE: usize = 16 + 17;
+/// A group's slot, length and pass; or its key and pass.
+const GROUP_OVERHEAD_SIZE: usize = 16 + 64;
+const GROUP_SIZE: usize = GROUP_OVERHEAD_SIZE + MAX_GROUP_RECORD_COUNT * (8 + RECORD_SIZE);
 /// Two lengths, and two hashes for each level of a log of 2^40 records.
 const PAGE_PROOF_SIZE: usize = 8 + 2 * 40 * 32;
 const NONCE_ROOTS_SIZE: usize = MAX_SERVER_COUNT * 32;
@@ -88,16 +93,21 @@ impl MessageKind {
 
     /// Returns the size in bytes that no message of an honest server exceeds.
     pub const fn get_size_limit(self) -> usize {
-        const COMPACT_SIZE: usize =
-            MAX_BLOCK_RECORD_COUNT * RECORD_REFERENCE_SIZE + NONCE_ROOTS_SIZE;
-        const SUBMISSIONS_SIZE: usize = MAX_BLOCK_RECORD_COUNT * SUBMISSION_SIZE;
+        const COMPACT_SIZE: usize = MAX_BLOCK_RECORD_COUNT * RECORD_REFERENCE_SIZE
+            + MAX_BLOCK_GROUP_COUNT * GROUP_OVERHEAD_SIZE
+            + NONCE_ROOTS_SIZE;
+        const SUBMISSIONS_SIZE: usize =
+            MAX_BLOCK_RECORD_COUNT * SUBMISSION_SIZE + MAX_BLOCK_GROUP_COUNT * GROUP_OVERHEAD_SIZE;
         FRAMING_SIZE
             + match self {
                 Self::Engine => return MAX_ENGINE_MESSAGE_SIZE,
                 Self::CompactProposal => COMPACT_SIZE,
                 Self::CompactProposalWithChange => COMPACT_SIZE + MAX_CHANGE_SIZE,
                 Self::WholeProposal => SUBMISSIONS_SIZE + NONCE_ROOTS_SIZE + MAX_CHANGE_SIZE,
-                Self::PendingRecords => MAX_PENDING_RECORD_COUNT * SUBMISSION_SIZE,
+                Self::PendingRecords => {
+                    MAX_PENDING_RECORD_COUNT * SUBMISSION_SIZE
+                        + MAX_PENDING_GROUP_COUNT * GROUP_SIZE
+                }
                 Self::PendingChange => MAX_CHANGE_SIZE,
                 Self::Query(QueryKind::Pages) => MAX_BATCH_PAGE_COUNT * 32,
                 Self::Query(QueryKind::Records) => MAX_BLOCK_RECORD_COUNT * 4,

@@ -19,7 +19,7 @@ pub enum Lane {
     Blocks,
     /// Queries that are answered from memory.
     Queries,
-    /// Records and nonce roots, up to the verification of work.
+    /// Groups, nonce roots, and records up to the verification of their work.
     Gossip,
     /// Proposals and responses that may be large or hold addresses.
     BlockDecoding,
@@ -86,7 +86,7 @@ impl Lane {
         let (worker_count, cpu_ms_per_s, burst_ms, max_item_count, max_size) = match self {
             Self::Blocks => (0, 1000, None, 64, 12 * MIB),
             Self::Queries => (0, 80, Some(15), 64, MIB / 4),
-            Self::Gossip => (0, 160, Some(15), 256, MIB),
+            Self::Gossip => (0, 160, Some(15), 256, 2 * MIB),
             Self::BlockDecoding => (2, 1000, None, 16, 6 * MIB),
             Self::GossipChecks => (1, 120, Some(100), 256, MIB),
             Self::RecoveryChecks => (1, 80, Some(30), 8, MIB / 2),
@@ -172,12 +172,6 @@ impl<T> FairQueue<T> {
         assert!(self.running_count > 0, "an item finished that was not started");
         self.running_count -= 1;
         self.budgets.entry(peer).or_default().charge(self.rate, to_ns(cost), now_ms);
-    }
-
-    pub fn refund_peer(&mut self, peer: &PeerKey, cost: Duration) {
-        if let Some(budget) = self.budgets.get_mut(peer) {
-            budget.refund(to_ns(cost));
-        }
     }
 
     pub fn clear_queue(&mut self, peer: &PeerKey) {
@@ -292,16 +286,5 @@ mod tests {
         assert_eq!([(); 3].map(|()| queue.start_item(0).is_some()), [true, true, false]);
         queue.finish_item(create_key(0), Duration::ZERO, 0);
         assert!(queue.start_item(0).is_some());
-    }
-
-    #[test]
-    fn a_refund_restores_a_budget_at_once() {
-        let (mut queue, peer) = (create_queue(Lane::GossipChecks), create_key(0));
-        (0..2).for_each(|item| _ = queue.push_item(peer, item, 1));
-        queue.start_item(0);
-        queue.finish_item(peer, Duration::from_secs(1), 0);
-        assert_eq!(queue.start_item(0), None);
-        queue.refund_peer(&peer, Duration::from_secs(1));
-        assert_eq!(queue.start_item(0), Some((peer, 1)));
     }
 }

@@ -12,26 +12,26 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound, PeerKey, p2p::get_peer_byte_rate};
-use qcf_protocol::{ServerIndex, constants::PROTOCOL_VERSION};
+use qcf_protocol::{ServerIndex, Submission, constants::PROTOCOL_VERSION};
 
-pub use self::{
-    budget::{Budget, Rate},
-    kind::MessageKind,
-    lane::{Lane, LaneLimits},
-};
 use self::{
+    budget::{Budget, Rate},
     kind::Subject,
     lane::{Dropped, FairQueue},
 };
+pub use self::{
+    kind::MessageKind,
+    lane::{Lane, LaneLimits},
+};
 use super::{
+    candidate::Candidate,
     epoch::Epoch,
-    mempool::Candidate,
     messages::QueryKind,
     peers::PendingQuery,
     time::{RoundTrips, Time, to_ms},
 };
 
-/// How long the gossip of a peer that sent invalid work is ignored.
+/// How long the gossip of a peer that sent invalid work or a forged pass is ignored.
 const IGNORE_DURATION: RoundTrips = RoundTrips(100.0);
 /// A peer that sent a message this recently counts as connected.
 const CONNECTED_DURATION: RoundTrips = RoundTrips(20.0);
@@ -221,13 +221,10 @@ impl Admission {
         }
     }
 
-    /// Queues `records` of `peer` for the verification of their work. Returns whether that dropped
-    /// older items.
-    #[must_use]
-    pub fn queue_records(&mut self, peer: PeerKey, records: Vec<Candidate>) -> bool {
-        let size = size_of_val(records.as_slice());
-        self.get_lane(Lane::GossipChecks).push_item(peer, Item::Records(records), size).item_count
-            > 0
+    /// Queues `records` of `peer` for the verification of their work.
+    pub fn queue_records(&mut self, peer: PeerKey, records: Vec<Candidate>) {
+        let size = records.len() * (size_of::<Candidate>() + size_of::<Submission>());
+        self.get_lane(Lane::GossipChecks).push_item(peer, Item::Records(records), size);
     }
 
     pub fn get_lane(&mut self, lane: Lane) -> &mut FairQueue<Item> {

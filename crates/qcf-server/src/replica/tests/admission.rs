@@ -5,15 +5,20 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound};
 use qcf_crypto::{ed25519::PublicKey, work::Work};
-use qcf_protocol::{Address, Block, Body, EpochTransition, Parameters, Submission};
+use qcf_protocol::{
+    Address, Block, Body, EpochTransition, Parameters, RecordGroup, Submission,
+    constants::MAX_GROUP_RECORD_COUNT, pass::get_block_quota,
+};
 
 use super::Harness;
 use crate::replica::{
     Lane,
     admission::{Admission, Item},
     assembler::LOOKAHEAD_VIEW_COUNT,
+    costs,
     messages::*,
-    testing::{Fixture, INVALID_WORK, TRIVIAL_WORK},
+    responder::list_records,
+    testing::{Fixture, INVALID_WORK},
     time::to_ms,
 };
 
@@ -41,6 +46,10 @@ fn encode_costly_status(fixture: &Fixture, id: u64) -> Bytes {
     let status =
         PeerStatus { epoch: 0, wall_clock_ms: 0, checkpoint: None, link, held_votes: Vec::new() };
     encode_message(&RecoveryMessage::Response(id, Some(QueryResponse::Status(Box::new(status)))))
+}
+
+fn encode_groups(groups: Vec<Arc<RecordGroup>>) -> Bytes {
+    encode_message(&PendingMessage { groups, ..PendingMessage::default() })
 }
 
 fn encode_records(submissions: Vec<Submission>) -> Bytes {
@@ -74,7 +83,7 @@ fn a_proposal_is_decoded_only_once_and_from_the_leader_of_a_nearby_view() {
         let (view, distant_view) =
             (views.next().unwrap(), views.find(|&view| view > 1 + LOOKAHEAD_VIEW_COUNT).unwrap());
         let (leader, distant_leader) = (harness.get_leader(view), harness.get_leader(distant_view));
-        let submissions = harness.fixture.create_submissions(200, None);
+        let submissions = harness.fixture.create_submissions(200);
         let cases = [
             (view, leader % 3 + 1, false),
             (distant_view, distant_leader, false),
@@ -143,7 +152,7 @@ fn a_message_that_no_honest_server_sends_blocks_its_sender_for_a_while() {
             (Channel::Votes, vec![0; 1000].into()),
             (
                 Channel::Pending,
-                encode_records(fixture.create_submissions(MAX_PENDING_RECORD_COUNT + 1, None)),
+                encode_records(fixture.create_submissions(MAX_PENDING_RECORD_COUNT + 1)),
             ),
             (
                 Channel::Pending,
@@ -157,7 +166,7 @@ fn a_message_that_no_honest_server_sends_blocks_its_sender_for_a_while() {
                 encode_message(&RecoveryMessage::EpochEnd(Box::new(forged_checkpoint))),
             ),
         ];
-        let records = encode_records(fixture.create_submissions(1, None));
+        let records = encode_records(fixture.create_submissions(1));
         for (peer, (channel, bytes)) in (1..).zip(messages) {
             harness.receive_message(peer, channel, bytes).await;
             assert!(harness.is_blocked(peer), "peer {peer}");
@@ -169,7 +178,7 @@ fn a_message_that_no_honest_server_sends_blocks_its_sender_for_a_while() {
 
         harness.replica.time.now_ms += to_ms(BLOCK_DURATION);
         harness.receive_message(1, Channel::Pending, records).await;
-        assert_eq!(harness.replica.pending.mempool.get_count(), 1);
+        assert_eq!(harness.replica.pending.mempool.count_records(), 1);
     });
 }
 
@@ -195,11 +204,11 @@ fn a_response_holds_a_change_only_in_its_first_block() {
 #[test]
 fn invalid_work_ends_the_verification_and_the_gossip_of_its_sender_but_not_its_votes() {
     Harness::run(Fixture::new(4), async |harness| {
-        let mut submissions = harness.fixture.create_submissions(100, Some(TRIVIAL_WORK));
+        let mut submissions = harness.fixture.create_submissions(100);
         submissions[2].work = Some(INVALID_WORK);
         let cost = harness.receive_message(1, Channel::Pending, encode_records(submissions)).await;
         assert_eq!(cost.on_workers, 2 * Work::VERIFICATION_COST);
-        assert_eq!(harness.replica.pending.mempool.get_count(), 2);
+        assert_eq!(harness.replica.pending.mempool.count_records(), 2);
         let change = encode_costly_change(&harness.fixture);
         assert_eq!(
             harness.receive_message(1, Channel::Pending, change).await.get_total(),
@@ -224,36 +233,62 @@ fn a_flood_stops_at_its_senders_budget_and_leaves_that_of_another_peer() {
         assert!(flood_cost < limits.burst.unwrap() + single_cost, "{flood_cost:?}");
         assert!(harness.replica.admission.get_queued_size() <= limits.max_size);
 
-        let records = encode_records(harness.fixture.create_submissions(10, Some(TRIVIAL_WORK)));
+        let records = encode_records(harness.fixture.create_submissions(10));
         harness.receive_message(2, Channel::Pending, records).await;
-        assert_eq!(harness.replica.pending.mempool.get_count(), 10);
+        assert_eq!(harness.replica.pending.mempool.count_records(), 10);
     });
 }
 
-/// One origin passes several times its burst in paid records, while no time passes to refill it.
 #[test]
-fn records_that_are_committed_cost_their_sender_nothing() {
+fn a_forged_pass_ends_the_gossip_of_its_sender() {
     Harness::run(Fixture::new(4), async |harness| {
-        let burst = Lane::GossipChecks.get_limits().burst.unwrap();
-        let record_count = (burst / 2).div_duration_f64(Work::VERIFICATION_COST) as usize;
-        for view in 1..=4 {
-            let submissions = harness.fixture.create_submissions(record_count, Some(TRIVIAL_WORK));
-            harness.receive_message(1, Channel::Pending, encode_records(submissions.clone())).await;
-            assert_eq!(harness.replica.pending.mempool.get_count(), record_count, "view {view}");
-            let executed = harness.fixture.build_block(
-                harness.replica.chain.get_committed(),
-                view,
-                submissions,
-            );
-            harness.commit_block(&executed).await;
+        let mut groups = harness.fixture.create_groups(0, 300);
+        Arc::make_mut(&mut groups[1]).pass = groups[0].pass;
+        harness.receive_message(1, Channel::Pending, encode_groups(groups.clone())).await;
+        for (peer, expected_count) in [(1, 128), (2, 128 + 44)] {
+            harness
+                .receive_message(peer, Channel::Pending, encode_groups(groups[2..].to_vec()))
+                .await;
+            assert_eq!(harness.replica.pending.mempool.count_records(), expected_count);
         }
+        assert!(!harness.is_blocked(1));
     });
+}
+
+/// No cost is refunded, so the fixed budgets must cover what blocks take of an honest server.
+#[test]
+fn the_quota_of_a_server_costs_less_than_its_part_of_the_gossip_budget() {
+    const BLOCK_COUNT_PER_S: u32 = 7;
+    Harness::run(Fixture::new(40), async |harness| {
+        let groups = harness.fixture.create_groups(0, get_block_quota(40) * MAX_GROUP_RECORD_COUNT);
+        let bytes = encode_groups(groups);
+        let transport_cost = costs::get_transport_cost(bytes.len());
+        let cost =
+            harness.receive_message(1, Channel::Pending, bytes).await.get_total() + transport_cost;
+        assert!(!harness.replica.pending.is_empty());
+        assert!(
+            cost * BLOCK_COUNT_PER_S < Lane::Gossip.get_limits().cpu_time_per_s / 40,
+            "{cost:?}"
+        );
+    });
+}
+
+#[test]
+fn a_query_that_repeats_the_index_of_a_group_is_refused() {
+    let mut fixture = Fixture::new(4);
+    let body = Body { groups: fixture.create_groups(0, 300), ..Body::default() };
+    let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
+    fixture.chain.insert_executed(executed.clone());
+    let is_answered = |indexes: [u32; 2]| {
+        list_records(&fixture.chain, &executed.ledger.digest, &indexes).is_some()
+    };
+    assert_eq!([[0, 2], [0, 0], [0, 3]].map(is_answered), [true, false, false]);
 }
 
 #[test]
 fn a_peer_that_has_used_up_its_response_budget_is_refused() {
     Harness::run(Fixture::new(40), async |harness| {
-        let submissions = harness.fixture.create_submissions(8192, Some(TRIVIAL_WORK));
+        let submissions = harness.fixture.create_submissions(8192);
         let executed =
             harness.fixture.build_block(harness.fixture.chain.get_committed(), 1, submissions);
         harness.replica.chain.insert_executed(executed.clone());
@@ -261,11 +296,6 @@ fn a_peer_that_has_used_up_its_response_budget_is_refused() {
         let mut sent_size = 0;
         for id in 0..20 {
             harness.replica.time.now_ms += 1;
-            harness
-                .replica
-                .admission
-                .get_lane(Lane::Queries)
-                .refund_peer(&harness.fixture.get_key(1), Duration::MAX);
             harness
                 .receive_message(
                     1,
@@ -283,13 +313,13 @@ fn a_peer_that_has_used_up_its_response_budget_is_refused() {
 #[test]
 fn a_record_behind_a_flood_moves_up_when_another_peer_gossips_it() {
     Harness::run(Fixture::new(4), async |harness| {
-        let flood = harness.fixture.create_submissions(1000, None);
-        let repeated = flood[999].clone();
+        let flood = harness.fixture.create_submissions(100);
+        let repeated = flood[99].clone();
         harness.receive_message(1, Channel::Pending, encode_records(flood)).await;
         harness.receive_message(2, Channel::Pending, encode_records(vec![repeated.clone()])).await;
         assert_eq!(
-            harness.replica.pending.mempool.list_entries().nth(1).unwrap().1.candidate.submission,
-            repeated
+            harness.replica.pending.mempool.list_entries().nth(1).unwrap().1.candidate.payload,
+            repeated.into()
         );
     });
 }
@@ -298,8 +328,9 @@ fn a_record_behind_a_flood_moves_up_when_another_peer_gossips_it() {
 fn a_peer_is_blocked_when_it_sends_useless_bytes_faster_than_an_honest_one_can() {
     Harness::run(Fixture::new(4), async |harness| {
         let unsolicited = encode_costly_status(&harness.fixture, 0);
-        let gossip =
-            encode_records(harness.fixture.create_submissions(MAX_PENDING_RECORD_COUNT, None));
+        let gossip = encode_groups(
+            harness.fixture.create_groups(0, MAX_PENDING_GROUP_COUNT * MAX_GROUP_RECORD_COUNT),
+        );
         // Each round lasts 100 ms. Peer 1 sends 1.8 MB a second, and the others over 10.
         for _ in 0..300 {
             harness.replica.time.now_ms += 100;
@@ -366,41 +397,4 @@ fn one_peer_gets_responses_at_the_rate_of_a_transfer_and_thirteen_share_a_tenth_
         assert!(expected_mib_per_s.contains(&mib_per_s), "{mib_per_s} MiB/s to {peer_count} peers");
         assert!(admission.has_response_capacity(&fixture.get_key(39), &fixture.time));
     }
-}
-
-#[test]
-fn no_record_of_a_blocked_peer_is_proposed_even_just_after_its_block_has_ended() {
-    Harness::run(Fixture::new(4), async |harness| {
-        harness.receive_message(1, Channel::Recovery, encode_message(&u8::MAX)).await;
-        harness.replica.time.now_ms += to_ms(BLOCK_DURATION) + 1000;
-        for peer in [1, 2] {
-            let records = encode_records(harness.fixture.create_submissions(10, None));
-            harness.receive_message(peer, Channel::Pending, records).await;
-        }
-        harness.replica.run_tick();
-        let pending = &harness.replica.pending;
-        assert_eq!(
-            (pending.mempool.get_count(), pending.list_proposable_records().count()),
-            (20, 10)
-        );
-    });
-}
-
-#[test]
-fn no_record_is_proposed_of_a_peer_whose_work_overflows_its_queue() {
-    Harness::run(Fixture::new(10), async |harness| {
-        for peer in 2..=3 {
-            let bytes = encode_records(harness.fixture.create_submissions(1, None));
-            harness.receive_message(peer, Channel::Pending, bytes).await;
-        }
-        for _ in 0..4 {
-            let bytes =
-                encode_records(harness.fixture.create_submissions(1024, Some(TRIVIAL_WORK)));
-            harness.receive_message(2, Channel::Pending, bytes).await;
-        }
-        harness.replica.run_tick();
-        let entries = harness.replica.pending.list_proposable_records();
-        let origins = Vec::from_iter(entries.map(|(origin, _)| origin));
-        assert_eq!(origins, [Some(harness.fixture.get_key(3))]);
-    });
 }

@@ -12,10 +12,12 @@ use qcf_consensus::{Channel, EngineEvent};
 use qcf_crypto::ed25519::Signature;
 use qcf_protocol::{
     Address, Block, Body, Change, Checkpoint, Config, Digest, EpochTransition, Header, LogId,
-    Nonce, Page, PageRequest, Parameters, ServerIndex, Submission,
+    Nonce, Page, PageRequest, Parameters, RecordGroup, ServerIndex, Submission,
     change::readiness::{MemberState, Readiness},
     codec,
-    constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_MAILBOX_BITS},
+    constants::{
+        MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_GROUP_RECORD_COUNT, MAX_MAILBOX_BITS,
+    },
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
 use tokio::sync::oneshot;
@@ -23,12 +25,7 @@ use tokio::sync::oneshot;
 use super::{Cost, Harness};
 use crate::{
     ledger::Executed,
-    replica::{
-        Lane, MessageKind,
-        assembler::create_compact_block,
-        messages::*,
-        testing::{Fixture, TRIVIAL_WORK, verify_submission},
-    },
+    replica::{Lane, MessageKind, assembler::create_compact_block, messages::*, testing::Fixture},
 };
 
 const DOCUMENT: &str = include_str!("../../../../../docs/peer-messages.md");
@@ -46,7 +43,7 @@ struct Scenario<'a> {
 
 #[test]
 fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
-    let parameters = Parameters { record_difficulty: 4, ..Parameters::new(MAX_MAILBOX_BITS) };
+    let parameters = Fixture::create_parameters(MAX_MAILBOX_BITS);
     let mut fixture = Fixture::with_parameters(SERVER_COUNT, parameters);
     // Three periods of the most mailboxes are the largest state.
     fixture.advance_time(2 * 3_600_000);
@@ -110,7 +107,7 @@ async fn commit_largest_blocks(harness: &mut Harness) -> Arc<Executed> {
     harness.replica.reconcile_engine();
     harness.fixture.epoch = harness.fixture.create_next_epoch(&executed);
     for (view, record_count) in [(1, 6500), (2, MAX_BLOCK_RECORD_COUNT)] {
-        let mut submissions = harness.fixture.create_submissions(record_count, Some(TRIVIAL_WORK));
+        let mut submissions = harness.fixture.create_submissions(record_count);
         submissions.iter_mut().for_each(|submission| submission.log = LOG);
         executed = harness.fixture.build_block(&executed.ledger, view, submissions);
         harness.commit_block(&executed).await;
@@ -179,9 +176,10 @@ impl Scenario<'_> {
             MessageKind::PendingRecords => {
                 // Its sender's budget ends the verification; the rest waits.
                 let submissions = self.create_submissions(MAX_PENDING_RECORD_COUNT);
+                let groups = self.create_groups(MAX_PENDING_GROUP_COUNT * MAX_GROUP_RECORD_COUNT);
                 (
                     Channel::Pending,
-                    encode_message(&PendingMessage { submissions, ..Default::default() }),
+                    encode_message(&PendingMessage { submissions, groups, ..Default::default() }),
                 )
             }
             MessageKind::PendingChange => {
@@ -237,11 +235,22 @@ impl Scenario<'_> {
 
     /// Returns paid records, each for another mailbox.
     fn create_submissions(&mut self, count: usize) -> Vec<Submission> {
-        let mut submissions = self.harness.fixture.create_submissions(count, Some(TRIVIAL_WORK));
+        let mut submissions = self.harness.fixture.create_submissions(count);
         for (submission, index) in submissions.iter_mut().zip(0..) {
             submission.log = LogId { mailbox: 4 * index, ..LOG };
         }
         submissions
+    }
+
+    /// Returns groups of the slot that ended last, each record for another mailbox.
+    fn create_groups(&mut self, record_count: usize) -> Vec<Arc<RecordGroup>> {
+        self.harness.fixture.time.wall_ms -= 1000;
+        let submissions = self.create_submissions(record_count);
+        let fixture = &mut self.harness.fixture;
+        let slot = fixture.epoch.network.get_slot_at(fixture.time.wall_ms).unwrap();
+        fixture.time.wall_ms += 1000;
+        let records = submissions.iter().map(|submission| (submission.log, submission.record));
+        fixture.sign_groups(slot.number, &Vec::from_iter(records))
     }
 
     /// Returns a change of the largest size, whose last approval is forged.
@@ -262,10 +271,14 @@ impl Scenario<'_> {
     /// Returns a full block for the next view that another server leads, and that fails only the
     /// last check of its execution.
     fn build_invalid_block(&mut self, has_change: bool) -> Executed {
+        let body = Body { groups: self.create_groups(MAX_BLOCK_RECORD_COUNT), ..Body::default() };
+        self.build_invalid_block_with_body(body, has_change)
+    }
+
+    fn build_invalid_block_with_body(&mut self, body: Body, has_change: bool) -> Executed {
         let view = (self.next_view..).find(|&view| self.harness.get_leader(view) != 0).unwrap();
         self.next_view = view + 1;
-        let submissions = self.create_submissions(MAX_BLOCK_RECORD_COUNT);
-        let valid = self.harness.fixture.build_block(&self.committed.ledger, view, submissions);
+        let valid = self.harness.fixture.build_block_with_body(&self.committed.ledger, view, body);
         let body = Body {
             change: has_change.then(|| self.create_costly_change()),
             ..valid.block.body.clone()
@@ -292,19 +305,21 @@ impl Scenario<'_> {
         let message = if kind == MessageKind::WholeProposal {
             ProposalMessage::Whole(executed.block)
         } else {
-            self.hold_records(&executed.block.body.submissions);
+            self.hold_groups(&executed.block.body.groups);
             ProposalMessage::Compact(Box::new(create_compact_block(&executed)))
         };
         (self.harness.get_leader(slot.view), message, verdict)
     }
 
-    fn hold_records(&mut self, submissions: &[Submission]) {
-        for chunk in submissions.chunks(4 * MAX_PENDING_RECORD_COUNT) {
-            let origin = Some(self.harness.fixture.get_key(self.senders.pop().unwrap()));
-            for submission in chunk {
-                let candidate = verify_submission(Submission { work: None, ..*submission });
-                self.harness.replica.pending.mempool.insert(candidate, origin, 0);
-            }
+    fn hold_groups(&mut self, groups: &[Arc<RecordGroup>]) {
+        let Harness { fixture, replica, .. } = &mut *self.harness;
+        for (group, origin) in groups.iter().zip(fixture.epoch.list_peer_keys().into_iter().cycle())
+        {
+            assert!(replica.pending.mempool.insert(
+                fixture.verify_payload(group.clone()),
+                Some(origin),
+                0
+            ));
         }
     }
 
@@ -363,7 +378,7 @@ impl Scenario<'_> {
             }
             QueryKind::Blocks => {
                 let mut parent = Block::clone(&self.build_invalid_block(false).block);
-                parent.body.submissions.truncate(6000);
+                parent.body.groups.truncate(50);
                 parent.header.body_digest = parent.body.compute_digest();
                 let mut block = Block::clone(&self.build_invalid_block(true).block);
                 block.header.parent = parent.header.compute_digest();
@@ -382,7 +397,11 @@ impl Scenario<'_> {
                 (query, QueryResponse::Pages(vec![page; MAX_BATCH_PAGE_COUNT]))
             }
             QueryKind::Records => {
-                let executed = self.build_invalid_block(false);
+                let body = Body {
+                    submissions: self.create_submissions(MAX_BLOCK_RECORD_COUNT),
+                    ..Body::default()
+                };
+                let executed = self.build_invalid_block_with_body(body, false);
                 let (replica, header) = (&mut self.harness.replica, &executed.block.header);
                 replica.assembler.claim_view(header.view);
                 replica.assembler.insert_proposal(
@@ -393,7 +412,7 @@ impl Scenario<'_> {
                 let indexes = replica.assembler.request_missing_records(&digest).unwrap();
                 (
                     Query::Records { digest, indexes },
-                    QueryResponse::Records(executed.block.body.submissions.clone()),
+                    QueryResponse::Records(executed.block.body.submissions.clone(), Vec::new()),
                 )
             }
         }

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use qcf_consensus::{Channel, votes::encode_certificate};
-use qcf_crypto::{ed25519, work::Work};
+use qcf_crypto::ed25519;
 use qcf_protocol::{
     Address, Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, LogId, PageRequest,
-    Parameters, Submission, VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
+    Parameters, VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
 };
 use qcf_server::replica::messages::{
     PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage,
@@ -42,6 +42,8 @@ pub enum FloodKind {
     LargeProposals,
     /// New records with valid work, which only a difficulty of 4 makes free for the sender.
     PaidRecords,
+    /// Groups of one record, which a lying exit signs.
+    SmallGroups,
     EmptyPendingMessages,
     OneRecordPageQueries,
     SummaryQueries,
@@ -57,7 +59,7 @@ pub struct Flood {
 }
 
 impl FloodKind {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::AddressesInResponses,
         Self::AddressesInChanges,
         Self::ForgedChanges,
@@ -67,6 +69,7 @@ impl FloodKind {
         Self::ForgedVotes,
         Self::LargeProposals,
         Self::PaidRecords,
+        Self::SmallGroups,
         Self::EmptyPendingMessages,
         Self::OneRecordPageQueries,
         Self::SummaryQueries,
@@ -129,8 +132,13 @@ impl FloodKind {
                 (Channel::Proposals, encode_message(&message))
             }
             Self::PaidRecords => {
-                let submissions = (0..8).map(|_| create_paid_submission(cluster)).collect();
+                let submissions = (0..8).map(|_| cluster.create_submission()).collect();
                 pending(PendingMessage { submissions, ..PendingMessage::default() })
+            }
+            Self::SmallGroups => {
+                let slot = cluster.get_last_ended_slot();
+                let groups = (0..8).map(|_| cluster.create_group(&slot, 1).into()).collect();
+                pending(PendingMessage { groups, ..PendingMessage::default() })
             }
             Self::EmptyPendingMessages => pending(PendingMessage::default()),
             Self::OneRecordPageQueries => query(Query::Pages(create_page_requests(cluster)?)),
@@ -186,10 +194,6 @@ pub fn create_costly_status(cluster: &Cluster, address_size: usize) -> Option<Bo
         link,
         held_votes: Vec::new(),
     }))
-}
-
-pub fn create_paid_submission(cluster: &mut Cluster) -> Submission {
-    Submission { work: Some(Work([0, 1, 2, 3])), ..cluster.create_submission() }
 }
 
 /// The domain needs Punycode, which is the slowest to check.

@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use qcf_crypto::work::Work;
 use qcf_protocol::{
-    Block, Body, Digest, Header, Network, Submission,
-    constants::{ALLOWANCE_BURST_S, MAX_BLOCK_RECORD_COUNT, MAX_CLOCK_LEAD_MS},
+    Block, Body, Digest, Header, Network, RecordGroup, Submission,
+    constants::{
+        MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CLOCK_LEAD_MS, MAX_GROUP_RECORD_COUNT,
+    },
+    testing::find_mix_key,
 };
-use qcf_server::{Executor, Ledger, replica::messages::to_record_key};
+use qcf_server::{Executor, Ledger, hash_group, replica::messages::to_record_key};
 use rand::RngExt;
 
-use super::flood::create_paid_submission;
 use crate::cluster::Cluster;
 
 /// What a valid block for the leader's view is built from.
@@ -26,6 +28,8 @@ pub struct BlockDraft {
     time_ms: u64,
     /// Each with the submission that the executor checks in its place.
     submissions: Vec<(Submission, Submission)>,
+    /// Likewise.
+    groups: Vec<(RecordGroup, RecordGroup)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,12 +45,14 @@ pub enum Violation {
     RepeatedRecord,
     ExpiredRecord,
     DistantExpiry,
-    ExpiryBetweenSteps,
     UnopenedPeriod,
     UnknownMailbox,
-    /// It needs the default allowances.
-    ExceededAllowance,
-    /// It needs a difficulty above 4.
+    PassOfEntry,
+    GroupOfCurrentSlot,
+    GroupWithOtherExpiry,
+    /// It needs a pass limit below the size of a group.
+    ExceededPassLimit,
+    MissingWork,
     InvalidWork,
     TooManyRecords,
     TooManyNonceRoots,
@@ -71,6 +77,7 @@ impl BlockDraft {
             view: proposal.view,
             time_ms: proposal.time_ms,
             submissions: vec![],
+            groups: vec![],
         }
     }
 
@@ -83,10 +90,18 @@ impl BlockDraft {
         self.submissions.push((submission.clone(), submission));
     }
 
-    /// Fills the block with new records whose work is valid at a difficulty of 4.
+    /// Fills the block with new records with valid work.
     pub fn fill_with_paid_records(&mut self, cluster: &mut Cluster) {
         while self.submissions.len() < MAX_BLOCK_RECORD_COUNT {
-            self.add_submission(create_paid_submission(cluster));
+            self.add_submission(cluster.create_submission());
+        }
+    }
+
+    pub fn fill_with_groups(&mut self, cluster: &mut Cluster) {
+        let slot = self.network.get_slot_at(self.time_ms - 1000).unwrap();
+        while self.groups.len() < MAX_BLOCK_GROUP_COUNT {
+            let group = cluster.create_group(&slot, MAX_GROUP_RECORD_COUNT);
+            self.groups.push((group.clone(), group));
         }
     }
 
@@ -98,14 +113,20 @@ impl BlockDraft {
             let key = to_record_key(&substitute.compute_id());
             executor.add_record(substitute, key, submission.record.hash_leaf()).ok()?;
         }
+        for (group, substitute) in &self.groups {
+            let (id, hashes) = hash_group(group);
+            executor.add_group(substitute, to_record_key(&id), &hashes, |_, _| false).ok()?;
+        }
+        let groups = self.groups.into_iter().map(|(group, _)| group.into()).collect();
         let submissions = self.submissions.into_iter().map(|(submission, _)| submission).collect();
-        let executed = executor.build_block(Body { submissions, ..Body::default() }).ok()?;
+        let executed =
+            executor.build_block(Body { submissions, groups, ..Body::default() }).ok()?;
         Some(Block::clone(&executed.block))
     }
 }
 
 impl Violation {
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 28] = [
         Self::LaterView,
         Self::OtherParent,
         Self::RepeatedParent,
@@ -115,10 +136,13 @@ impl Violation {
         Self::RepeatedRecord,
         Self::ExpiredRecord,
         Self::DistantExpiry,
-        Self::ExpiryBetweenSteps,
         Self::UnopenedPeriod,
         Self::UnknownMailbox,
-        Self::ExceededAllowance,
+        Self::PassOfEntry,
+        Self::GroupOfCurrentSlot,
+        Self::GroupWithOtherExpiry,
+        Self::ExceededPassLimit,
+        Self::MissingWork,
         Self::InvalidWork,
         Self::TooManyRecords,
         Self::TooManyNonceRoots,
@@ -146,8 +170,7 @@ impl Violation {
 
     fn alter_draft(self, cluster: &mut Cluster, draft: &mut BlockDraft) -> Option<()> {
         let substitute = cluster.create_submission();
-        let (mut submission, schedule) = (substitute.clone(), *draft.network.get_schedule());
-        let lifetime_ms = schedule.get_max_lifetime_ms();
+        let mut submission = substitute.clone();
         let mut set_expiry_s = |expiry_s: u32| {
             submission.record.0[..4].copy_from_slice(&expiry_s.to_le_bytes());
         };
@@ -174,34 +197,16 @@ impl Violation {
             }
             Self::RepeatedRecord => {
                 submission = Submission { log: substitute.log, ..cluster.create_submission() };
-                draft.add_submission(submission.clone());
+                draft.add_submission(cluster.add_work(submission.clone()));
             }
-            Self::ExpiredRecord => {
-                set_expiry_s(schedule.choose_expiry_s(draft.time_ms - lifetime_ms))
-            }
-            Self::DistantExpiry => {
-                set_expiry_s(schedule.choose_expiry_s(draft.time_ms + lifetime_ms))
-            }
-            Self::ExpiryBetweenSteps => set_expiry_s(substitute.record.get_expiry_s() - 1),
+            Self::ExpiredRecord => set_expiry_s((draft.time_ms / 1000) as u32 - 1),
+            Self::DistantExpiry => set_expiry_s(substitute.record.get_expiry_s() + 60),
             Self::UnopenedPeriod => submission.log.period += 1,
             Self::UnknownMailbox => submission.log.mailbox = u32::MAX,
-            Self::ExceededAllowance => {
-                let rate_per_s = draft.network.get_config().parameters.mailbox_allowance_per_s;
-                let record_count = Some(u64::from(rate_per_s) * ALLOWANCE_BURST_S + 1)
-                    .filter(|&count| count < MAX_BLOCK_RECORD_COUNT as u64)?;
-                for _ in 0..record_count {
-                    let paid =
-                        Submission { log: substitute.log, ..create_paid_submission(cluster) };
-                    draft.submissions.push((Submission { work: None, ..paid }, paid));
-                }
-            }
-            Self::InvalidWork => {
-                let paid = create_paid_submission(cluster);
-                let difficulty = draft.network.get_config().parameters.record_difficulty;
-                let is_valid = |work: Work| work.verify(&paid.compute_id(), difficulty);
-                paid.work.filter(|&work| !is_valid(work))?;
-                draft.add_submission(paid);
-            }
+            Self::PassOfEntry
+            | Self::GroupOfCurrentSlot
+            | Self::GroupWithOtherExpiry
+            | Self::ExceededPassLimit => return self.add_invalid_group(cluster, draft),
             Self::TooManyRecords => {
                 while draft.submissions.len() < MAX_BLOCK_RECORD_COUNT - 1 {
                     draft.add_submission(cluster.create_submission());
@@ -209,7 +214,46 @@ impl Violation {
             }
             _ => {}
         }
+        submission.work = match self {
+            Self::MissingWork => None,
+            Self::InvalidWork => Some(Work([0; 4])),
+            _ => cluster.add_work(submission.clone()).work,
+        };
         draft.submissions.push((submission, substitute));
+        Some(())
+    }
+
+    fn add_invalid_group(self, cluster: &mut Cluster, draft: &mut BlockDraft) -> Option<()> {
+        let [slot, current] =
+            [1000, 0].map(|age_ms| draft.network.get_slot_at(draft.time_ms - age_ms).unwrap());
+        let mut substitute = cluster.create_group(&slot, 1);
+        let mut records = substitute.records.clone();
+        let group = match self {
+            Self::PassOfEntry => {
+                RecordGroup::sign(&draft.network, slot.number, records, &find_mix_key(&slot.entry))
+            }
+            Self::GroupWithOtherExpiry => {
+                records[0].1.0[..4].copy_from_slice(&(slot.expiry_s - 1).to_le_bytes());
+                cluster.sign_group(&slot, records)
+            }
+            Self::GroupOfCurrentSlot => {
+                // `alter_block` moves the time back by 1 ms.
+                (draft.time_ms, substitute) = (current.end_ms, cluster.create_group(&current, 1));
+                substitute.clone()
+            }
+            _ => {
+                let record_count = Some(slot.pass_limit as usize + 1)
+                    .filter(|&count| count <= MAX_GROUP_RECORD_COUNT)?;
+                substitute = cluster.create_group(&slot, record_count);
+                // `alter_block` restores the digest of the configuration.
+                let mut genesis = draft.network.get_genesis().clone();
+                genesis.config.parameters.pass_limit_per_s *= 2;
+                draft.parent.config_digest = genesis.config.compute_digest();
+                draft.network = Network::new(genesis, Vec::new()).unwrap();
+                substitute.clone()
+            }
+        };
+        draft.groups.push((group, substitute));
         Some(())
     }
 
@@ -229,6 +273,10 @@ impl Violation {
                 body.change = Some(Box::new(change));
             }
             Self::OtherBody => return body.submissions.clear(),
+            Self::GroupOfCurrentSlot => header.time_ms -= 1,
+            Self::ExceededPassLimit => {
+                header.config_digest = cluster.network.get_config().compute_digest()
+            }
             Self::WrongVersion => header.version += 1,
             Self::WrongEpoch => header.epoch += 1,
             Self::WrongHeight => header.height += 1,

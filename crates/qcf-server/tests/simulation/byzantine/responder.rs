@@ -24,7 +24,7 @@ impl Attack for CostlyResponses {
                 let header = Header { body_digest: body.compute_digest(), ..header };
                 QueryResponse::Blocks(vec![Block { header, body }.into()])
             }
-            Query::Records { .. } => QueryResponse::Records(submissions),
+            Query::Records { .. } => QueryResponse::Records(submissions, Vec::new()),
             Query::Status { .. } => {
                 QueryResponse::Status(create_costly_status(cluster, 180 << 10)?)
             }

@@ -1,11 +1,11 @@
-//! Gossips valid records with work, some to every honest server and some to a few. The first kind
-//! makes leaders propose larger blocks. Voters must fetch the second kind, and verify its work,
-//! within the view.
+//! Gossips valid records with work, some to every honest server and some to a few. Voters must fetch
+//! the second kind, and verify its work, within the view.
+
+use std::sync::Arc;
 
 use qcf_consensus::Channel;
-use qcf_crypto::work::Work;
-use qcf_protocol::Submission;
-use qcf_server::replica::messages::{PendingMessage, encode_message};
+use qcf_protocol::{constants::MAX_GROUP_RECORD_COUNT, pass::get_block_quota};
+use qcf_server::replica::messages::{MAX_PENDING_GROUP_COUNT, PendingMessage, encode_message};
 use rand::RngExt;
 
 use super::Attack;
@@ -23,6 +23,7 @@ pub struct SelectiveGossip {
     /// The records of each kind in a batch.
     shared_count: usize,
     selective_count: usize,
+    has_groups: bool,
     next_batch_ms: u64,
 }
 
@@ -34,8 +35,14 @@ impl SelectiveGossip {
             shared_count: shared_per_s / batch_count_per_s,
             selective_count: (selective_per_s as f64 / RECIPIENT_PROBABILITY) as usize
                 / batch_count_per_s,
+            has_groups: false,
             next_batch_ms: 0,
         }
+    }
+
+    /// Adds full groups of a lying exit, each for a few servers, and more than the sender's quota.
+    pub fn with_groups(self) -> Self {
+        Self { has_groups: true, ..self }
     }
 }
 
@@ -48,17 +55,28 @@ impl Attack for SelectiveGossip {
         let create_submission = |_| {
             let mut submission = cluster.create_submission();
             submission.log.mailbox += USED_MAILBOX_COUNT;
-            Submission { work: Some(Work([0, 1, 2, 3])), ..submission }
+            submission
         };
         let batch: Vec<_> =
             (0..self.shared_count + self.selective_count).map(create_submission).collect();
         let (shared, selective) = batch.split_at(self.shared_count);
+        let group_count =
+            usize::from(self.has_groups) * 2 * get_block_quota(cluster.setup.roster_size);
+        let slot = cluster.get_last_ended_slot();
+        let groups = Vec::from_iter(
+            (0..group_count).map(|_| Arc::new(cluster.create_group(&slot, MAX_GROUP_RECORD_COUNT))),
+        );
         for recipient in cluster.list_honest_members() {
             let selected =
                 selective.iter().filter(|_| cluster.rng.random_bool(RECIPIENT_PROBABILITY));
             let submissions = shared.iter().chain(selected).cloned().collect();
-            let bytes =
-                encode_message(&PendingMessage { submissions, ..PendingMessage::default() });
+            let selected = groups.iter().filter(|_| cluster.rng.random_bool(RECIPIENT_PROBABILITY));
+            let groups = selected.take(MAX_PENDING_GROUP_COUNT).cloned().collect();
+            let bytes = encode_message(&PendingMessage {
+                submissions,
+                groups,
+                ..PendingMessage::default()
+            });
             let message = Message { sender, recipient, channel: Channel::Pending, bytes };
             cluster.peers.lock().send_message(message);
         }

@@ -1,0 +1,71 @@
+//! The agreed state that clients never read.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_consensus::leaders::Penalties;
+use qcf_crypto::hash::hash_labeled;
+use qcf_protocol::{Digest, Network, codec::read_value};
+
+/// Starts the encoding of a state with pass counts. No allowance has this time, so a state without
+/// them keeps the encoding, and so the digest, that earlier releases gave it.
+const PASS_COUNTS_MARKER: u64 = u64::MAX;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Control {
+    /// Changes only under parameters of version 1.
+    pub overall_allowance_full_us: u64,
+    pub penalties: Penalties,
+    /// Each unexpired slot with groups and the number of records in them, in order of the slot.
+    pass_counts: Vec<(u64, u64)>,
+}
+
+impl Control {
+    pub fn compute_digest(&self) -> Digest {
+        hash_labeled("qcf-v1-control", self)
+    }
+
+    pub fn get_pass_count(&self, slot: u64) -> u64 {
+        self.find_slot(slot).map_or(0, |index| self.pass_counts[index].1)
+    }
+
+    pub fn add_passes(&mut self, slot: u64, record_count: u64) {
+        match self.find_slot(slot) {
+            Ok(index) => self.pass_counts[index].1 += record_count,
+            Err(index) => self.pass_counts.insert(index, (slot, record_count)),
+        }
+    }
+
+    /// A later slot never expires earlier.
+    pub fn remove_expired_slots(&mut self, network: &Network, time_ms: u64) {
+        let is_unexpired = |&(slot, _): &(u64, u64)| {
+            network.get_slot(slot).is_ok_and(|slot| slot.get_expiry_ms() >= time_ms)
+        };
+        let expired_count =
+            self.pass_counts.iter().take_while(|count| !is_unexpired(count)).count();
+        self.pass_counts.drain(..expired_count);
+    }
+
+    fn find_slot(&self, slot: u64) -> Result<usize, usize> {
+        self.pass_counts.binary_search_by_key(&slot, |&(number, _)| number)
+    }
+}
+
+impl BorshSerialize for Control {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.pass_counts.is_empty() {
+            (PASS_COUNTS_MARKER, &self.pass_counts).serialize(writer)?;
+        }
+        (self.overall_allowance_full_us, &self.penalties).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Control {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (pass_counts, overall_allowance_full_us) = match read_value(reader)? {
+            PASS_COUNTS_MARKER => read_value(reader)?,
+            full_us => (Vec::new(), full_us),
+        };
+        Ok(Self { overall_allowance_full_us, penalties: read_value(reader)?, pass_counts })
+    }
+}

@@ -1,0 +1,119 @@
+//! A simulated exit, which submits each of its groups to random servers until it has the receipts.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::{FutureExt, future::BoxFuture};
+use qcf_crypto::ibe::G1Bytes;
+use qcf_protocol::{
+    GroupReceipts, GroupSubmission, LogId, Record, RecordGroup, Rejection, Slot,
+    constants::MAX_GROUP_RECORD_COUNT, pass::get_group_window, testing::find_mix_key,
+};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{
+    clients::REQUEST_TIMEOUT_MS,
+    cluster::{Cluster, USED_MAILBOX_COUNT},
+};
+
+#[derive(Default)]
+pub struct Exit {
+    queue: VecDeque<RecordGroup>,
+    requests: Vec<GroupRequest>,
+    /// A server that let a request time out gets none for two timeouts.
+    excluded_until_ms: BTreeMap<usize, u64>,
+    pub saved_record_count: usize,
+}
+
+struct GroupRequest {
+    group: RecordGroup,
+    server: usize,
+    deadline_ms: u64,
+    response: BoxFuture<'static, Result<GroupReceipts, Rejection>>,
+}
+
+impl Cluster {
+    /// Returns slot 0 until that has ended.
+    pub fn get_last_ended_slot(&self) -> Slot {
+        let number = self.network.get_slot_at(self.get_time_ms()).unwrap().number;
+        self.network.get_slot(number.saturating_sub(1)).unwrap()
+    }
+
+    pub fn create_record(&mut self, period: u32, expiry_s: u32) -> (LogId, Record) {
+        let log = LogId { period, mailbox: self.rng.random_range(0..USED_MAILBOX_COUNT) };
+        (log, Record::create_cover(&G1Bytes(self.rng.random()), expiry_s, &mut self.rng))
+    }
+
+    pub fn create_group(&mut self, slot: &Slot, record_count: usize) -> RecordGroup {
+        let records = (0..record_count).map(|_| self.create_record(slot.period, slot.expiry_s));
+        let records = records.collect();
+        self.sign_group(slot, records)
+    }
+
+    pub fn sign_group(&self, slot: &Slot, records: Vec<(LogId, Record)>) -> RecordGroup {
+        RecordGroup::sign(&self.network, slot.number, records, &find_mix_key(&slot.exit))
+    }
+
+    /// Releases `count` new records of the slot that ended last.
+    pub fn send_bulk_records(&mut self, count: usize) {
+        let slot = self.get_last_ended_slot();
+        for start in (0..count).step_by(MAX_GROUP_RECORD_COUNT) {
+            let group = self.create_group(&slot, MAX_GROUP_RECORD_COUNT.min(count - start));
+            self.release_group(group);
+        }
+    }
+
+    pub fn release_group(&mut self, group: RecordGroup) {
+        self.exit.queue.push_back(group);
+    }
+
+    pub fn run_exit(&mut self) {
+        while !self.exit.queue.is_empty()
+            && let Some(server) = self.choose_exit_server()
+        {
+            let group = self.exit.queue.pop_front().unwrap();
+            let exit_key = find_mix_key(&self.network.get_slot(group.slot).unwrap().exit);
+            let recipient = self.keys.servers[server].identity_key.get_public_key();
+            let submission =
+                GroupSubmission::new(&self.network, group.clone(), &recipient, &exit_key);
+            let replica = self.get_replica(server).unwrap().clone();
+            let response = async move { replica.submit_group(submission).await }.boxed();
+            let deadline_ms = self.get_time_ms() + REQUEST_TIMEOUT_MS;
+            self.exit.requests.push(GroupRequest { group, server, deadline_ms, response });
+        }
+        for mut request in std::mem::take(&mut self.exit.requests) {
+            match (&mut request.response).now_or_never() {
+                Some(Ok(receipts)) => self.check_group_receipts(&request.group, receipts),
+                Some(Err(Rejection::Expired)) => {}
+                None if self.get_time_ms() < request.deadline_ms => {
+                    self.exit.requests.push(request)
+                }
+                None => {
+                    let end_ms = self.get_time_ms() + 2 * REQUEST_TIMEOUT_MS;
+                    self.exit.excluded_until_ms.insert(request.server, end_ms);
+                    self.exit.queue.push_front(request.group);
+                }
+                Some(Err(_)) => self.exit.queue.push_front(request.group),
+            }
+        }
+    }
+
+    /// Returns a random server that serves clients, and has less than a window of groups.
+    fn choose_exit_server(&mut self) -> Option<usize> {
+        let mut servers = self.list_members();
+        let window = get_group_window(servers.len());
+        servers.retain(|&server| {
+            self.exit.requests.iter().filter(|request| request.server == server).count() < window
+                && self.exit.excluded_until_ms.get(&server) < Some(&self.get_time_ms())
+                && self.get_replica(server).is_some_and(|replica| replica.get_serving_tip().is_ok())
+        });
+        servers.choose(&mut self.rng).copied()
+    }
+
+    /// The history gets the first few receipts, which keeps a large release quick to simulate.
+    fn check_group_receipts(&mut self, group: &RecordGroup, receipts: GroupReceipts) {
+        let checkpoint = receipts.checkpoint.clone().verify(&self.network).unwrap();
+        let receipts = receipts.verify_under(&self.network, checkpoint, group).unwrap();
+        receipts.iter().take(8).for_each(|receipt| self.history.record_receipt(receipt));
+        self.exit.saved_record_count += receipts.len();
+    }
+}
