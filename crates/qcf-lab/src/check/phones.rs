@@ -42,6 +42,8 @@ fn check_phone(
     if phone.outcome != FetchOutcome::Fresh {
         return Ok(());
     }
+    // The phone may be on another host. It sends its nonce two round trips after its start, which
+    // is more than the skew of the clocks.
     let observed = (by_mailbox.get(&mailbox).into_iter().flatten())
         .filter(|observation| observation.at_us < phone.call.start_us)
         .map(|observation| (&observation.log, &observation.head.length));

@@ -15,7 +15,7 @@ use super::{
     replay::get_trace_name,
 };
 use crate::{
-    replay::{Job, Outputs, files::copy_directory, plan::Plan, run_host},
+    replay::{HostOptions, Job, Outputs, files::copy_directory, plan::Plan, run_host},
     trace::Trace,
 };
 
@@ -41,6 +41,9 @@ pub struct Arguments {
     histories: Option<PathBuf>,
     #[command(flatten)]
     run: RunArguments,
+    /// Run the reference phones on the last N load hosts, and nothing else there
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    phone_hosts: usize,
     /// Time 0 of the first trace in Unix seconds, if every host is ready by then [default: when
     /// they are]
     #[arg(long, value_name = "S")]
@@ -62,7 +65,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     }
     clear_outputs(&outputs).or_bad_input()?;
     let start_unix_ms = arguments.start_at.map(|start_s| u64::from(start_s) * 1000);
-    let options = arguments.run.into_options(name, start_unix_ms);
+    let options = HostOptions {
+        phone_shard_count: arguments.phone_hosts,
+        ..arguments.run.into_options(name, start_unix_ms)
+    };
     let reports = run_host(&arguments.directory, options, jobs)?;
 
     let (mut text, mut violations) = (String::new(), BTreeMap::new());
@@ -107,6 +113,11 @@ fn copy_prepared_directory(arguments: &Arguments, name: &String) -> Result<Plan>
     let (source, destination) = (&arguments.prepared, &arguments.directory);
     let plan = Plan::load(source)?;
     ensure!(plan.list_hosts().contains(&name), "{} gives host {name} no role", source.display());
+    let (phone_count, load_count) = (arguments.phone_hosts, plan.hosts.shards.len());
+    ensure!(
+        phone_count < load_count,
+        "--phone-hosts {phone_count} leaves none of the {load_count} load hosts"
+    );
     match Plan::load(destination) {
         Ok(own) => {
             ensure!(own.id == plan.id, "{} is from another `prepare`", destination.display())

@@ -42,6 +42,7 @@ impl RunArguments {
             },
             start_unix_ms,
             is_backlog_direct: self.direct_backlog,
+            phone_shard_count: 0,
             phone_program: self.qcf.map(|path| Program::new(path, &[])),
         }
     }

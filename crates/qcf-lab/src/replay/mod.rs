@@ -60,6 +60,8 @@ pub struct HostOptions {
     pub is_backlog_direct: bool,
     /// The `qcf` of the reference phones. `None` selects the one in this executable.
     pub phone_program: Option<Program>,
+    /// The last shards that run only reference phones. With 0, each shard runs its own.
+    pub phone_shard_count: usize,
 }
 
 /// What the roles on one host share.
@@ -226,7 +228,8 @@ impl Host {
     fn compute_input_digest(&self) -> Digest {
         let describe_job = |job: &Job| (job.trace.header.clone(), job.trace.events.len());
         let jobs = Vec::from_iter(self.jobs.iter().map(describe_job));
-        let inputs = (self.plan.id, self.options.delays, self.options.is_backlog_direct, jobs);
+        let HostOptions { delays, is_backlog_direct, phone_shard_count, .. } = self.options;
+        let inputs = (self.plan.id, delays, is_backlog_direct, phone_shard_count, jobs);
         hash_parts(&[format!("{inputs:?}").as_bytes()])
     }
 

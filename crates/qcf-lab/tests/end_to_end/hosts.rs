@@ -3,7 +3,11 @@
 use std::process::Output;
 
 use qcf::cluster::PortRange;
-use qcf_lab::{replay::plan::Plan, trace::Mode};
+use qcf_lab::{
+    history::{Entry, FetchEntry, PhoneEntry},
+    replay::plan::Plan,
+    trace::Mode,
+};
 use serde_json::json;
 
 use crate::harness::*;
@@ -40,13 +44,15 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
     lab.write_trace("crash", header.clone(), crash_events.clone());
     lab.write_trace("warm", header.clone(), crash_events);
     header["cold_start"] = true.into();
+    header["reference_phones"] = json!({"count": 1});
+    events.push(create_fetch(1000, 4, 50));
     lab.write_trace("cold", header, events);
     let _ports = prepare_hosts(&lab);
     std::thread::scope(|scope| {
         for name in HOST_NAMES {
             scope.spawn(|| {
                 expect_exit(&run_host(&lab, name, "crash.jsonl warm.jsonl"), 0);
-                expect_exit(&run_host(&lab, name, "cold.jsonl"), 0);
+                expect_exit(&run_host(&lab, name, "--phone-hosts 1 cold.jsonl"), 0);
             });
         }
     });
@@ -67,6 +73,13 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
         // Half of the backlog of one of the two mailboxes is about 750 records of 328 bytes.
         assert!((200_000..600_000).contains(&report["fetch_bytes"]["p50"].as_u64().unwrap()));
     }
+    let is_on_phone_host = |entry: &&Entry| match entry {
+        Entry::Phone(PhoneEntry { call, .. }) | Entry::Fetch(FetchEntry { call, .. }) => {
+            call.shard == 1
+        }
+        _ => false,
+    };
+    assert_eq!(lab.read_results("cold").entries.iter().filter(is_on_phone_host).count(), 1);
     // Penalties start empty in each epoch.
     let get_last_epoch = |name| lab.read_results(name).list_commits().last().unwrap().epoch;
     assert_eq!(["crash", "warm", "cold"].map(get_last_epoch), [2, 3, 4]);

@@ -17,6 +17,7 @@ use nix::{
     poll::{PollFd, PollFlags, ppoll},
     sched::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
+use parking_lot::Mutex;
 use qcf_crypto::ibe::{Ephemeral, IdentityKey, hash_identity};
 use qcf_protocol::{LogId, Record};
 use rustix::{
@@ -30,20 +31,23 @@ const CORE_COUNT: usize = 4;
 /// One trial decryption on one core.
 const RECORD_DURATION: Duration = Duration::from_millis(2);
 const RUN_SLICE: Duration = Duration::from_millis(1);
-const CALIBRATION_RECORD_COUNT: usize = 201;
+const CALIBRATION_RECORD_COUNT: usize = 11;
+/// The weight of a new measurement. The speed of a virtual machine follows the load on its host.
+const CALIBRATION_GAIN: f64 = 0.1;
 /// A process that runs longer is killed.
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(240);
 const HIGHEST_PRIORITY: i32 = -20;
 const CALLING_THREAD: nix::unistd::Pid = nix::unistd::Pid::from_raw(0);
 
 /// How many times as long as this machine a phone takes.
-static SLOWDOWN: LazyLock<f64> = LazyLock::new(measure_slowdown);
+static SLOWDOWN: LazyLock<Mutex<f64>> = LazyLock::new(|| measure_slowdown().into());
 /// Disjoint sets of cores. Each running process holds a reference to its set.
 static CORE_SETS: LazyLock<Vec<Arc<[usize]>>> = LazyLock::new(list_core_sets);
 
-/// Measures this machine unless that is done, so that no phone does it under load.
+/// Measures this machine, which takes about 10 ms.
 pub fn calibrate() {
-    LazyLock::force(&SLOWDOWN);
+    let (measured, mut slowdown) = (measure_slowdown(), SLOWDOWN.lock());
+    *slowdown = ((1.0 - CALIBRATION_GAIN) / *slowdown + CALIBRATION_GAIN / measured).recip();
     LazyLock::force(&CORE_SETS);
 }
 
@@ -73,6 +77,7 @@ pub fn run_throttled(mut command: Command) -> Result<Execution> {
         .map_err(Into::into)
         .and_then(|()| throttle_process(&child, start));
     let end = Instant::now();
+    calibrate();
     child.kill()?;
     let status = child.wait()?;
     result?;
@@ -85,6 +90,7 @@ pub fn run_throttled(mut command: Command) -> Result<Execution> {
 fn throttle_process(child: &Child, start: Instant) -> Result<()> {
     let descriptor = pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
     let (mut slice_start, mut run_duration) = (start, Duration::ZERO);
+    let slowdown = *SLOWDOWN.lock();
     while start.elapsed() < PROCESS_TIMEOUT {
         let mut descriptors = [PollFd::new(descriptor.as_fd(), PollFlags::POLLIN)];
         match ppoll(&mut descriptors, Some(RUN_SLICE.into()), None) {
@@ -92,7 +98,7 @@ fn throttle_process(child: &Child, start: Instant) -> Result<()> {
             result => return Ok(result.map(drop)?),
         }
         run_duration += slice_start.elapsed();
-        let stop_duration = run_duration.mul_f64(*SLOWDOWN).saturating_sub(start.elapsed());
+        let stop_duration = run_duration.mul_f64(slowdown).saturating_sub(start.elapsed());
         if !stop_duration.is_zero() {
             pidfd_send_signal(&descriptor, Signal::STOP)?;
             std::thread::sleep(stop_duration);
@@ -121,9 +127,6 @@ fn measure_slowdown() -> f64 {
         read_cpu_time() - start
     });
     let median = *durations.select_nth_unstable(CALIBRATION_RECORD_COUNT / 2).1;
-    tracing::info!(
-        "A trial decryption takes {median:.0?} here, and {RECORD_DURATION:?} on a phone"
-    );
     RECORD_DURATION.div_duration_f64(median.max(Duration::from_micros(1)))
 }
 

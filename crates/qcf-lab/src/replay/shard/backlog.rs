@@ -20,7 +20,7 @@ pub fn generate_initial_logs(trace: &Trace, network: &Network) -> Result<Initial
     let schedule = network.get_schedule();
     let last_expiry_ms = schedule.start_ms + schedule.get_max_lifetime_ms();
     let mut expiries_s = BTreeMap::<u32, Vec<u32>>::new();
-    for record in Workload::new(trace, network, (0, 1))?.backlog {
+    for record in Workload::new(trace, network, (0, 1), 0)?.backlog {
         if record.recipient.is_none() {
             let expiry_ms = last_expiry_ms.saturating_add_signed(record.at_us / 1000);
             expiries_s.entry(record.mailbox).or_default().push((expiry_ms / 1000) as u32);

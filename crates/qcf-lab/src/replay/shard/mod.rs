@@ -92,8 +92,9 @@ async fn run_job(
     cover: Arc<CoverPool>,
 ) -> Result<()> {
     let (header, shard_count) = (&job.trace.header, host.plan.hosts.shards.len());
-    let workload =
-        tokio::task::block_in_place(|| Workload::new(&job.trace, network, (index, shard_count)))?;
+    let workload = tokio::task::block_in_place(|| {
+        Workload::new(&job.trace, network, (index, shard_count), host.options.phone_shard_count)
+    })?;
     let path = host.get_part_path(Topic::ShardHistory(index));
     let writer = Arc::new(HistoryWriter::create(&path)?);
 
@@ -108,7 +109,9 @@ async fn run_job(
     let preload_start = Instant::now();
     preloader.save_backlog(backlog).await?;
     let preload_ms = preload_start.elapsed().as_millis() as u64;
-    let initial_lengths = preloader.read_lengths(&workload.tasks).await?;
+    let has_mailboxes = index < shard_count - host.options.phone_shard_count;
+    let initial_lengths =
+        preloader.read_lengths(if has_mailboxes { &workload.tasks } else { &[] }).await?;
     let positions =
         Positions::new(&initial_lengths, &workload.backlog, preloader.get_period(), !needs_preload);
     // Each epoch that the phones do not know costs a round trip, and the warm-up is short.

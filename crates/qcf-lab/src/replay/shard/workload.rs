@@ -65,11 +65,15 @@ struct Placement<'a> {
 }
 
 impl Workload {
+    /// If `phone_shard_count` is not 0, that many last shards run the reference phones, and have no
+    /// mailbox.
     pub fn new(
         trace: &Trace,
         network: &Network,
         (shard, shard_count): (usize, usize),
+        phone_shard_count: usize,
     ) -> Result<Self> {
+        let shard_count = shard_count - phone_shard_count;
         let placement = Placement { network, shard, shard_count };
         let mut tasks = Vec::new();
         let mut phones = HashMap::new();
@@ -93,42 +97,57 @@ impl Workload {
                 TaskKind::Register => drop(registered.insert(text)),
                 // An address that registers before it fetches gets its keys within the trace.
                 TaskKind::Fetch { .. } if !registered.contains(text) => {
-                    phones.insert(address.clone(), (mailbox, rank));
+                    phones.entry(address.clone()).or_insert((tasks.len(), rank));
                 }
                 _ => {}
             }
-            tasks.extend(mailbox.map(|mailbox| Task { at_us, address, mailbox, kind }));
+            tasks.push((placement.is_local(mailbox), Task { at_us, address, mailbox, kind }));
         }
 
-        let phone_count = phones.values().filter(|(mailbox, _)| mailbox.is_some()).count();
+        let phone_count = phones.values().filter(|(task_index, _)| tasks[*task_index].0).count();
         let mut sample = Vec::from_iter(phones);
         sample.sort_unstable_by_key(|(_, (_, rank))| *rank);
         let reference_count =
             trace.header.reference_phones.unwrap_or_default().count.min(sample.len());
         let sample_size = sample.len().div_ceil(SAMPLE_INTERVAL).max(MIN_SAMPLE_SIZE);
         sample.truncate(reference_count + sample_size);
+        // Phones that reconnect one after another get different shards.
+        sample[..reference_count].sort_unstable_by_key(|(_, (task_index, _))| *task_index);
         let sampled: HashSet<&str> = (sample.iter().map(|(address, _)| address.as_str()))
             .chain(registered.iter().map(|text| text.as_str()))
             .collect();
         let backlog = draw_backlog(trace, &placement, &sampled)?;
+        let phone_shards = (shard_count..shard_count + phone_shard_count).cycle();
+        for ((_, (task_index, _)), phone_shard) in
+            sample[..reference_count].iter().zip(phone_shards)
+        {
+            tasks[*task_index].0 = phone_shard == shard;
+        }
         let is_local =
-            |(address, (mailbox, _)): (Address, (Option<u32>, u64))| mailbox.map(|_| address);
+            |(address, (task_index, _)): (_, (usize, _))| tasks[task_index].0.then_some(address);
         let reference_phones = sample.drain(..reference_count).filter_map(is_local).collect();
         let sampled_phones = sample.into_iter().filter_map(is_local).collect();
+        let tasks = Vec::from_iter(
+            tasks.into_iter().filter_map(|(is_local, task)| is_local.then_some(task)),
+        );
         let share = tasks.len() as f64 / trace.events.len().max(1) as f64;
         Ok(Self { tasks, backlog, phone_count, share, sampled_phones, reference_phones })
     }
 }
 
 impl Placement<'_> {
-    /// Returns the mailbox of `address` if it belongs to this shard, and its rank. The rank comes
+    /// Returns the mailbox of `address`, and its rank. The rank comes
     /// from other bits of the address's hash, so it is random and independent of the mailbox.
-    fn locate_address(&self, address: &Address) -> (Option<u32>, u64) {
+    fn locate_address(&self, address: &Address) -> (u32, u64) {
         let selector = self.network.select_mailbox(address);
         let layout = self.network.get_config().parameters.get_layout(0);
         let mailbox = layout.get_mailbox(&selector);
         let rank = u64::from_be_bytes(std::array::from_fn(|index| selector.hash.0[24 + index]));
-        ((mailbox as usize % self.shard_count == self.shard).then_some(mailbox), rank)
+        (mailbox, rank)
+    }
+
+    fn is_local(&self, mailbox: u32) -> bool {
+        mailbox as usize % self.shard_count == self.shard
     }
 }
 
@@ -157,7 +176,8 @@ fn draw_backlog(
             _ => format_user_address(rng.random_range(0..header.users)),
         };
         let address = Address::parse(&text)?;
-        if let (Some(mailbox), rank) = placement.locate_address(&address) {
+        let (mailbox, rank) = placement.locate_address(&address);
+        if placement.is_local(mailbox) {
             let age_s = (record_count - index) as f64 / header.history_rate;
             let is_encrypted = (rank < MIN_ENCRYPTED_RANK && !header.desks.contains(&text))
                 || sampled.contains(text.as_str());
