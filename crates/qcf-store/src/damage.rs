@@ -18,11 +18,11 @@ pub struct ExtentId {
     pub index: u32,
 }
 
-/// The damage that a store has found since it was opened. An extent, an owner table and a copy of
-/// the snapshot each count once.
+/// The damage that a store has found since it was opened. An extent, an owner table, a period file
+/// and a copy of the snapshot each count once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DamageCounts {
-    /// The extents that are damaged now.
+    /// The extents that are damaged now, and the period files that are missing.
     pub pending: u64,
     pub found: u64,
     pub repaired: u64,
@@ -34,6 +34,8 @@ pub(crate) struct DamageList(Mutex<State>);
 #[derive(Default)]
 struct State {
     extents: BTreeSet<ExtentId>,
+    /// The periods whose files were deleted or replaced.
+    files: BTreeSet<u32>,
     found_count: u64,
     repaired_count: u64,
 }
@@ -59,6 +61,19 @@ impl DamageList {
         state.repaired_count += u64::from(state.extents.remove(&extent));
     }
 
+    /// Returns whether `period` is new in the list.
+    pub fn insert_file(&self, period: u32) -> bool {
+        let mut state = self.0.lock();
+        let is_new = state.files.insert(period);
+        state.found_count += u64::from(is_new);
+        is_new
+    }
+
+    pub fn mark_file_restored(&self, period: u32) {
+        let mut state = self.0.lock();
+        state.repaired_count += u64::from(state.files.remove(&period));
+    }
+
     /// Counts damage that was repaired as soon as it was found, without a peer.
     pub fn count_local_repair(&self) {
         let mut state = self.0.lock();
@@ -67,7 +82,9 @@ impl DamageList {
     }
 
     pub fn remove_deleted_periods(&self, first_period: u32) {
-        self.0.lock().extents.retain(|extent| extent.log.period >= first_period);
+        let mut state = self.0.lock();
+        state.files.retain(|&period| period >= first_period);
+        state.extents.retain(|extent| extent.log.period >= first_period);
     }
 
     pub fn list_extents(&self) -> Vec<ExtentId> {
@@ -76,7 +93,7 @@ impl DamageList {
 
     pub fn get_counts(&self) -> DamageCounts {
         let state = self.0.lock();
-        let pending = state.extents.len() as u64;
+        let pending = (state.extents.len() + state.files.len()) as u64;
         DamageCounts { pending, found: state.found_count, repaired: state.repaired_count }
     }
 }

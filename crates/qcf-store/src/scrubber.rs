@@ -74,9 +74,12 @@ impl Scrubber {
     }
 
     /// Verifies the next extents, and adds the damaged ones to [`Store::list_damaged_extents`].
-    /// Returns whether a pass has ended.
+    /// While a period file is missing, it restores the next 32 MiB of that instead. Returns whether
+    /// a pass has ended.
     pub fn scrub_next(&mut self) -> Result<bool> {
-        if self.store.get_damage_counts().pending >= MAX_PENDING_COUNT {
+        if self.store.restore_detached_file()?
+            || self.store.get_damage_counts().pending >= MAX_PENDING_COUNT
+        {
             return Ok(false);
         }
         let next = self.store.list_periods().into_iter().find_map(|(number, period)| {

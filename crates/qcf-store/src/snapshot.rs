@@ -1,11 +1,15 @@
 //! The snapshot file and its copy. No peer can replace it, so damage to one must not lose it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    checksum::Format, damage::DamageList, error::Result, file::Directory, period::PeriodSnapshot,
+    checksum::Format,
+    damage::DamageList,
+    error::{Result, WithPath},
+    file::Directory,
+    period::PeriodSnapshot,
 };
 
 /// After a power loss either may be one snapshot older than the other. Both are then valid, since
@@ -53,6 +57,13 @@ impl Snapshot {
             }
         }
         Ok(snapshot)
+    }
+
+    /// Reads the first intact file, and changes nothing.
+    pub fn read_unlocked(directory: &Path) -> Result<Self> {
+        let [first, second] = SNAPSHOT_NAMES.map(|name| directory.join(name));
+        let read = |path: &Path| FORMAT.decode(path, &fs::read(path).with_path(path)?);
+        read(&first).or_else(|error| read(&second).map_err(|_| error))
     }
 
     pub fn save(&self, directory: &Directory) -> Result<()> {

@@ -15,6 +15,10 @@ use crate::{
 };
 
 const PERIOD_PREFIX: &str = "period-";
+/// Names the unfinished copy of a period file.
+const COPY_PREFIX: &str = ".period-";
+/// What such a copy leaves free. A full disk would end the process, which holds the only descriptor.
+const COPY_RESERVE_SIZE: u64 = 256 << 20;
 /// No log is longer, since extent indexes have 32 bits.
 const MAX_LENGTH: u64 = 1 << 37;
 
@@ -47,7 +51,8 @@ impl Store {
     ///
     /// A damaged snapshot or owner table is restored here, and is an error only if that fails.
     pub fn open(directory: impl AsRef<Path>) -> Result<(Self, Option<Vec<u8>>)> {
-        let directory = Directory::open(directory.as_ref(), &[SNAPSHOT_NAMES[0], SCRUB_NAME])?;
+        let directory =
+            Directory::open(directory.as_ref(), &[SNAPSHOT_NAMES[0], SCRUB_NAME, PERIOD_PREFIX])?;
         let damage = Arc::<DamageList>::default();
         let has_periods = !directory.list_numbers(PERIOD_PREFIX)?.is_empty();
         let snapshot = Snapshot::load(&directory, has_periods, &damage)?;
@@ -187,6 +192,37 @@ impl Store {
         }
     }
 
+    /// Continues to write a period file that was deleted or replaced while it was open. Returns
+    /// whether it wrote anything.
+    pub(crate) fn restore_detached_file(&self) -> Result<bool> {
+        let mut detached = None;
+        for (number, period) in self.list_periods() {
+            let file = period.file.get_current();
+            if !period.file.is_copying() && !file.is_detached()? {
+                continue;
+            }
+            let required_size = file.get_size()? + COPY_RESERVE_SIZE;
+            if self.damage.insert_file(number) {
+                tracing::error!(path = %file.get_path().display(), required_size, "a period file was deleted or replaced; keep the server running, and it writes the file again once required_size bytes are free");
+            }
+            if period.file.is_copying() || self.get_available_size()? >= required_size {
+                detached.get_or_insert((number, period));
+            }
+        }
+        let Some((number, period)) = detached else { return Ok(false) };
+        let (name, copy_name) = (format_name(number), format!("{COPY_PREFIX}{number}"));
+        if period.file.continue_copy(self.directory.get_path(&copy_name))? {
+            // No snapshot deletes the period meanwhile.
+            let _guard = self.published.lock();
+            if !self.is_deleted(number) {
+                period.file.adopt_copy(&self.directory, &copy_name, &name)?;
+                tracing::info!(name, "restored the period file");
+            }
+            self.damage.mark_file_restored(number);
+        }
+        Ok(true)
+    }
+
     pub(crate) fn list_periods(&self) -> BTreeMap<u32, Arc<Period>> {
         self.periods.read().files.clone()
     }
@@ -239,10 +275,14 @@ impl Store {
 }
 
 fn remove_period_files(directory: &Directory, is_obsolete: impl Fn(u32) -> bool) -> Result<()> {
-    let numbers = directory.list_numbers(PERIOD_PREFIX)?.into_iter();
-    numbers.filter(|&n| is_obsolete(n)).try_for_each(|n| directory.remove_file(&format_name(n)))
+    for prefix in [PERIOD_PREFIX, COPY_PREFIX] {
+        for number in directory.list_numbers(prefix)?.into_iter().filter(|&n| is_obsolete(n)) {
+            directory.remove_file(&format!("{prefix}{number}"))?;
+        }
+    }
+    Ok(())
 }
 
-fn format_name(period: u32) -> String {
+pub(crate) fn format_name(period: u32) -> String {
     format!("{PERIOD_PREFIX}{period}")
 }

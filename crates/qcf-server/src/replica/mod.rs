@@ -59,7 +59,7 @@ use std::{
 pub use admission::{Lane, LaneLimits, MessageKind};
 use anyhow::Context;
 use commonware_runtime::reschedule;
-pub use disk::StorageStatus;
+pub use disk::{StorageStatus, check_period_files};
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,

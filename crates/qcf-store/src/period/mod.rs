@@ -1,5 +1,6 @@
 //! All mailbox logs of one period, in one file.
 
+mod file;
 mod repair;
 mod scrub;
 
@@ -19,6 +20,7 @@ use qcf_protocol::{
     merkle::{compute_root, hash_node},
 };
 
+use self::file::PeriodFile;
 pub use self::repair::MAX_COPY_SIZE;
 use crate::{
     checksum::{verify_frame, write_frame},
@@ -37,7 +39,7 @@ use crate::{
 /// [`Self::get_length`], which never decreases.
 pub(crate) struct Period {
     number: u32,
-    file: DataFile,
+    pub file: PeriodFile,
     /// Never locked during I/O.
     index: RwLock<Index>,
     append_lock: Mutex<()>,
@@ -49,7 +51,7 @@ pub(crate) struct Period {
 /// What a snapshot keeps of a [`Period`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct PeriodSnapshot {
-    file_size: u64,
+    pub file_size: u64,
     index: IndexSnapshot,
 }
 
@@ -83,7 +85,14 @@ impl Period {
 
     fn new(number: u32, file: DataFile, index: Index, damage: Arc<DamageList>) -> Self {
         let (append_lock, is_dirty) = Default::default();
-        Self { number, file, index: index.into(), append_lock, is_dirty, damage }
+        Self {
+            number,
+            file: PeriodFile::new(file),
+            index: index.into(),
+            append_lock,
+            is_dirty,
+            damage,
+        }
     }
 
     pub fn get_length(&self, mailbox: u32) -> u64 {
@@ -138,9 +147,12 @@ impl Period {
     /// Makes every finished append durable, and returns the state that is then safe to publish.
     pub fn sync(&self) -> Result<PeriodSnapshot> {
         let index = self.index.read().create_snapshot();
-        let file_size = self.file.get_size()?;
+        let file_size = self.file.get_current().get_size()?;
         if self.is_dirty.swap(false, Ordering::SeqCst) {
-            self.file.sync().inspect_err(|_| self.is_dirty.store(true, Ordering::SeqCst))?;
+            self.file
+                .get_current()
+                .sync()
+                .inspect_err(|_| self.is_dirty.store(true, Ordering::SeqCst))?;
         }
         Ok(PeriodSnapshot { file_size, index })
     }
@@ -230,7 +242,7 @@ impl Period {
         {
             if !self.verify_span(mailbox, span, &frames, |content| visit(index, content)) {
                 let reason = format!("checksum mismatch in {span:?} of a mailbox");
-                result = Err(Error::corrupt(self.file.get_path(), reason));
+                result = Err(Error::corrupt(self.file.get_current().get_path(), reason));
             }
         }
         result
@@ -243,7 +255,7 @@ impl Period {
         let offsets = spans.iter().map(|span| span.get_offset(extents));
         let reads = offsets.zip(buffers.iter_mut().map(Vec::as_mut_slice)).collect();
         drop(index);
-        self.file.read_batch(reads)?;
+        self.file.get_current().read_batch(reads)?;
         Ok(buffers)
     }
 
@@ -272,7 +284,7 @@ impl Period {
         let (index, _) = span.locate();
         if self.damage.insert(ExtentId { log: self.get_log(mailbox), index }) {
             let offset = span.get_offset(self.index.read().get_extents(mailbox));
-            tracing::error!(path = %self.file.get_path().display(), offset, "an extent is damaged; repairing it from the peers");
+            tracing::error!(path = %self.file.get_current().get_path().display(), offset, "an extent is damaged; repairing it from the peers");
         }
     }
 

@@ -28,7 +28,8 @@ impl Period {
         let spans: Vec<_> = extents.clone().zip(owners).flat_map(list_spans).collect();
         drop(index);
         let start = get_extent_offset(extents.start);
-        let bytes = self.file.read_uncached(start, extents.len() * EXTENT_SIZE as usize)?;
+        let bytes =
+            self.file.get_current().read_uncached(start, extents.len() * EXTENT_SIZE as usize)?;
         for (mailbox, offset, span) in spans {
             let frames = &bytes[(offset - start) as usize..][..span.get_size()];
             self.verify_span(mailbox, &span, frames, |_| ());
@@ -39,7 +40,7 @@ impl Period {
     /// Returns the mailbox of each of `extents`.
     fn scrub_owners(&self, extents: Range<u32>) -> Result<Vec<u32>> {
         let offset = get_owner_offset(extents.start);
-        let bytes = self.file.read_uncached(offset, extents.len() * OWNER_SIZE)?;
+        let bytes = self.file.get_current().read_uncached(offset, extents.len() * OWNER_SIZE)?;
         let stored: Vec<_> = bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
         let index = self.index.read();
         if extents.clone().zip(&stored).all(|(e, &owner)| index.find_extent(owner, e).is_some()) {
@@ -47,7 +48,7 @@ impl Period {
         }
         let owners = index.list_owners(extents);
         drop(index);
-        tracing::warn!(path = %self.file.get_path().display(), offset, "rewriting a damaged owner table");
+        tracing::warn!(path = %self.file.get_current().get_path().display(), offset, "rewriting a damaged owner table");
         self.write(offset, &owners.iter().flat_map(|o| o.to_le_bytes()).collect::<Vec<_>>())?;
         self.damage.count_local_repair();
         Ok(owners)

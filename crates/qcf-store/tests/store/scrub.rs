@@ -1,7 +1,7 @@
 //! The scrub's coverage, cost and saved position.
 
 use qcf_protocol::LogId;
-use qcf_store::{ExtentId, ScrubProgress, Scrubber, Store};
+use qcf_store::{DamageCounts, ExtentId, ScrubProgress, Scrubber, Store, check_period_files};
 use tempfile::tempdir;
 
 use crate::fixture::*;
@@ -99,4 +99,37 @@ fn pauses_while_many_extents_wait_for_a_repair() {
     let mut scrubber = Scrubber::load(server.store.clone()).unwrap();
     (0..100).for_each(|_| assert!(!scrubber.scrub_next().unwrap()));
     assert_eq!(server.store.get_damage_counts().pending, 4096);
+}
+
+/// The log needs two steps to copy, and grows between them at both ends of its file.
+#[test]
+fn restores_a_period_file_that_was_deleted_or_replaced_while_it_was_open() {
+    let records = create_log(110_000);
+    for is_replaced in [false, true] {
+        let server = Server::create(&records[..1]);
+        let (store, path) = (&server.store, server.get_period_path());
+        store.append(PERIOD, 0, 0, &records[..109_000]).unwrap();
+        store.snapshot(0, b"metadata").unwrap();
+        assert_eq!(check_period_files(server.directory.path()).unwrap(), 1);
+        std::fs::remove_file(&path).unwrap();
+        if is_replaced {
+            std::fs::write(&path, "another file").unwrap();
+        }
+        assert!(check_period_files(server.directory.path()).unwrap_err().is_corrupt());
+
+        let mut scrubber = Scrubber::load(store.clone()).unwrap();
+        scrubber.scrub_next().unwrap();
+        assert_eq!(store.get_damage_counts(), DamageCounts { pending: 1, found: 1, repaired: 0 });
+        store.append(PERIOD, LOG.mailbox, 0, &records[..20]).unwrap();
+        store.append(PERIOD, 0, 0, &records).unwrap();
+        scrubber.scrub_next().unwrap();
+        assert_eq!(store.get_damage_counts(), DamageCounts { pending: 0, found: 1, repaired: 1 });
+        store.append(PERIOD, LOG.mailbox, 0, &records[..40]).unwrap();
+        store.snapshot(0, b"metadata").unwrap();
+        drop(scrubber);
+
+        let server = server.restart(|directory| _ = check_period_files(directory).unwrap());
+        server.read_log(&records[..40]).unwrap();
+        check_range(&server.store, 0, &records, 0, 110_000).unwrap();
+    }
 }

@@ -59,7 +59,7 @@ fn a_server_refills_a_store_that_it_cannot_open_from_its_peers() {
 }
 
 #[test]
-fn a_flipped_bit_on_every_server_heals_while_they_run_and_when_they_start() {
+fn damage_on_every_server_heals_while_they_run_and_when_they_start() {
     let cluster = TestCluster::launch(4);
     let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
     reporter.register(ADDRESS);
@@ -79,6 +79,15 @@ fn a_flipped_bit_on_every_server_heals_while_they_run_and_when_they_start() {
     (0..4).for_each(flip_record);
     assert_eq!(reporter.fetch_notes(), notes);
     wait_until("every server is repaired", || (0..4).all(|i| get_count(i, "repairs_total") == 1));
+
+    // No peer has the file either.
+    cluster.get_server(0).unwrap().pause().unwrap();
+    (0..4).for_each(|index| fs::remove_file(&list_files(&cluster, index, "period")[0]).unwrap());
+    let check = QcfCommand::new(&["server", "check"]);
+    let check = check.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
+    check.run_json().expect_error(1, "period-0 is corrupt: the file is missing");
+    cluster.get_server(0).unwrap().resume().unwrap();
+    wait_until("every file is restored", || (0..4).all(|i| get_count(i, "repairs_total") == 2));
 
     // With that record, a bit in the snapshot, an owner table or the block log.
     for (prefix, offset) in [("snapshot", 40), ("period", 0), ("segment", 10)] {

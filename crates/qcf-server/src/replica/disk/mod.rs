@@ -27,6 +27,7 @@ use crate::ledger::{IndexChecksum, Ledger, RecordIndex, Summary};
 
 /// The first byte of each entry of the block log.
 const ENTRY_VERSION: u8 = 1;
+const STORE_NAME: &str = "mailboxes";
 /// The subdirectory that keeps a store that cannot be opened, until the server has caught up without
 /// it.
 const QUARANTINE_NAME: &str = "damaged";
@@ -48,9 +49,9 @@ pub struct Disk {
 /// The health of the data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageStatus {
-    /// The extents of 32 records that wait for a repair.
+    /// The extents of 32 records, and the missing period files, that wait for a repair.
     pub damaged_extents: u64,
-    /// These two count extents, owner tables and snapshot files.
+    /// These two count extents, owner tables, period files and snapshot files.
     pub damage_found_total: u64,
     pub repairs_total: u64,
     /// The damaged entries and headers that the block log had at the start.
@@ -91,7 +92,7 @@ pub enum LogEntry {
 impl Disk {
     /// Opens or creates `directory`, and verifies its snapshot against its own checkpoint.
     pub fn open(directory: &Path, network: Network) -> anyhow::Result<(Self, Recovered)> {
-        let (path, quarantine) = (directory.join("mailboxes"), directory.join(QUARANTINE_NAME));
+        let (path, quarantine) = (directory.join(STORE_NAME), directory.join(QUARANTINE_NAME));
         let (store, metadata) = open_or_replace_store(&path, &quarantine)?;
         let (block_log, entries) = BlockLog::open(directory.join("blocks"))?;
         let mut index_log = IndexLog::open(&directory.join("index"))?;
@@ -229,6 +230,12 @@ pub fn read_state(
     Ok((ledger, index))
 }
 
+/// Returns the number of period files in the data `directory`, unless one is missing or truncated.
+/// It may run beside the server.
+pub fn check_period_files(directory: &Path) -> qcf_store::Result<usize> {
+    qcf_store::check_period_files(&directory.join(STORE_NAME))
+}
+
 pub fn is_corrupt(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(qcf_store::Error::is_corrupt)
 }
@@ -263,7 +270,7 @@ fn open_or_replace_store(
         Err(error) if error.is_corrupt() => {
             tracing::error!(%error, "moving the mailbox logs to {}; fetching them again from the peers", quarantine.display());
             // An earlier copy is the fuller one, since the server has not caught up since.
-            let result = match quarantine.join("mailboxes") {
+            let result = match quarantine.join(STORE_NAME) {
                 target if target.exists() => fs::remove_dir_all(path),
                 target => fs::create_dir_all(quarantine).and_then(|()| fs::rename(path, target)),
             };

@@ -12,6 +12,7 @@ use qcf_protocol::Network;
 use qcf_server::{
     config::ServerConfig,
     registration::Registrar,
+    replica::check_period_files,
     resources::{self, ConnectionLimits},
 };
 use serde::Serialize;
@@ -74,6 +75,7 @@ async fn run_checks(config_file: &Path, config: &ServerConfig) -> Vec<Check> {
     let mut results = vec![
         ("permissions", check_permissions(config_file, config)),
         ("disk", check_disk(&config.data_directory)),
+        ("logs", check_logs(&config.data_directory)),
         ("key_disk", check_key_disk(&config.key_directory)),
         ("vote_journal", check_vote_journal(&config.key_directory)),
         ("open_files", check_open_files(config)),
@@ -164,6 +166,13 @@ fn check_disk(data_directory: &Path) -> CheckResult {
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     let status = if free_bytes < LOW_DISK_BYTES { CheckStatus::Warning } else { CheckStatus::Ok };
     Ok((status, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
+}
+
+fn check_logs(data_directory: &Path) -> CheckResult {
+    let file_count = check_period_files(data_directory).context(
+        "the mailbox logs need a repair, so do not stop a running server before it has made that",
+    )?;
+    Ok((CheckStatus::Ok, format!("no period file is missing or truncated, of {file_count}")))
 }
 
 fn check_key_disk(key_directory: &Path) -> CheckResult {
