@@ -17,7 +17,7 @@ pub const MESSAGE_BURST_COUNT: u32 = 64;
 /// How long [`PeerSender::block_peer`] disconnects a peer.
 pub const BLOCK_DURATION: Duration = Duration::from_secs(30);
 
-/// Each channel has its own queue and its own rate limit for each peer.
+/// Each channel has its own rate limit for each peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
     Votes,
@@ -69,6 +69,11 @@ impl Channel {
         Self::Pending,
         Self::Recovery,
     ];
+
+    /// Returns whether its messages are sent after the waiting ones of the other channels.
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Self::Pending | Self::Recovery)
+    }
 
     /// Returns the messages a second that are read from one peer: several times what an honest one
     /// sends. Beyond that rate, the sender drops messages and the receiver stops reading.

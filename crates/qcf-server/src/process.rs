@@ -74,10 +74,9 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         async move {
             // The runner has locked the directory against another process.
             repair_vote_journal(&vote_directory)?;
-            // The peer network would panic without naming the address.
-            drop(bind_listener("peer_listen", config.peer_listen)?);
+            let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
             let (peer_sender, inbound) =
-                start_network(&context, network.get_id(), &identity, config.peer_listen);
+                start_network(&context, network.get_id(), &identity, peer_listener);
             let replica_config = ReplicaConfig {
                 network,
                 identity_key: identity.get_public_key(),

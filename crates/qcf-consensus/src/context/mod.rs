@@ -5,33 +5,27 @@ mod storage;
 use std::{
     convert::Infallible,
     fmt::Display,
-    io,
-    net::{IpAddr, Ipv4Addr, SocketAddr},
     time::{Duration, Instant, SystemTime},
 };
 
 use commonware_runtime::{
-    Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, StreamOf, Supervisor,
+    Clock, Error, Handle, Metrics, Name, Spawner, Supervisor,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
     tokio::Context,
 };
-use futures::TryFutureExt;
-use parking_lot::Mutex;
 use rand::{TryCryptoRng, TryRng};
 use tokio::sync::mpsc;
 
 use self::storage::FailureReporter;
 
-/// Its time is the system time at its creation plus the time that has elapsed since. The engine and
-/// the peer network keep their deadlines as `SystemTime`, so on the system clock they would freeze
-/// for as long as that is set back.
+/// Its time is the system time at its creation plus the time that has elapsed since. The engine
+/// keeps its deadlines as `SystemTime`, so on the system clock it would freeze for as long as that is
+/// set back.
 pub struct ProcessContext {
     inner: Context,
     origin: (SystemTime, Instant),
     failures: FailureReporter,
-    /// The name that the next [`Network::dial`] of this context connects to.
-    dialed_host: Mutex<Option<String>>,
 }
 
 impl ProcessContext {
@@ -39,15 +33,7 @@ impl ProcessContext {
     pub fn new(inner: Context) -> (Self, mpsc::Receiver<Error>) {
         let (sender, failures) = mpsc::channel(1);
         let origin = (SystemTime::now(), Instant::now());
-        (
-            Self {
-                inner,
-                origin,
-                failures: FailureReporter(sender),
-                dialed_host: Mutex::default(),
-            },
-            failures,
-        )
+        (Self { inner, origin, failures: FailureReporter(sender) }, failures)
     }
 }
 
@@ -88,7 +74,6 @@ impl Supervisor for ProcessContext {
             inner: self.inner.child(label),
             origin: self.origin,
             failures: self.failures.clone(),
-            dialed_host: Mutex::default(),
         }
     }
 
@@ -112,8 +97,8 @@ impl Spawner for ProcessContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, origin, failures, dialed_host } = self;
-        inner.spawn(move |inner| create_task(Self { inner, origin, failures, dialed_host }))
+        let Self { inner, origin, failures } = self;
+        inner.spawn(move |inner| create_task(Self { inner, origin, failures }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -122,32 +107,6 @@ impl Spawner for ProcessContext {
 
     fn stopped(&self) -> Signal {
         self.inner.stopped()
-    }
-}
-
-impl Network for ProcessContext {
-    type Listener = <Context as Network>::Listener;
-
-    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(address).await
-    }
-
-    async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        let Some(host) = self.dialed_host.lock().take() else {
-            return self.inner.dial(address).await;
-        };
-        let connect = |address| self.inner.dial(address).map_err(io::Error::other);
-        let connection = qcf_dial::connect_with(&host, address.port(), connect).await;
-        connection.map_err(|_| Error::ConnectionFailed)
-    }
-}
-
-impl Resolver for ProcessContext {
-    /// The network library would dial one random address of `host`, next and on this same context.
-    /// It gets a placeholder, and that dial tries all the addresses.
-    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        *self.dialed_host.lock() = Some(host.to_owned());
-        Ok(vec![Ipv4Addr::UNSPECIFIED.into()])
     }
 }
 

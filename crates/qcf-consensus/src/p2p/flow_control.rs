@@ -1,34 +1,42 @@
-//! Bounds the bytes that each peer can make this server decrypt and hold. The network library
-//! limits only the number of messages, and any of them may have 5 MiB.
+//! Bounds the messages and bytes that each peer can make this server decrypt and hold.
 //!
 //! A budget belongs to the peer's key, so a new connection does not renew it.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_protocol::constants::MIN_SERVER_COUNT;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
-use crate::{MAX_PEER_MESSAGE_SIZE, PeerKey};
+use super::SILENCE_TIMEOUT;
+use crate::{Channel, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT};
 
 /// Divided among the roster. It fits a link of 1 Gbit/s, of which f peers get a quarter.
 const TOTAL_BYTES_PER_S: usize = 96 << 20;
 /// What a peer may send at once.
 pub const BURST_BYTES: usize = MAX_PEER_MESSAGE_SIZE + (1 << 20);
 /// What this server holds of one peer's messages.
-pub(super) const RECEIVE_BUDGET_BYTES: usize = 16 << 20;
+const RECEIVE_BUDGET_BYTES: usize = 16 << 20;
 /// What may wait to be sent to a peer with each of the two priorities.
-pub(super) const SEND_BUDGET_BYTES: usize = 16 << 20;
+const SEND_BUDGET_BYTES: usize = 16 << 20;
 /// Any frame costs a system call and several task switches. At 40 servers a peer may send 490 a
 /// second, and an honest one sends about 70.
 pub const MIN_FRAME_COST_BYTES: usize = 5 << 10;
-/// Smaller frames, such as votes, which the engine keeps, do not count as held. The queues of the
-/// channels bound their number.
+/// Smaller frames, such as votes, which the engine keeps, do not count as held. The queues that they
+/// wait in bound their number.
 const MIN_HELD_FRAME_SIZE: usize = 512;
+/// Shorter messages are not counted against a peer's send budget. Its queue bounds their number.
+const MIN_COUNTED_SEND_SIZE: usize = 4 << 10;
 
 const _: () = assert!(RECEIVE_BUDGET_BYTES >= 2 * MAX_PEER_MESSAGE_SIZE);
 
@@ -37,16 +45,20 @@ pub fn get_peer_byte_rate(server_count: usize) -> usize {
     TOTAL_BYTES_PER_S / server_count.max(MIN_SERVER_COUNT)
 }
 
-#[derive(Default)]
-pub(super) struct PeerBudgets(Mutex<Roster>);
-
-#[derive(Default)]
-struct Roster {
-    server_count: usize,
-    budgets: HashMap<PeerKey, Arc<PeerBudget>>,
+/// A token bucket for each channel, which fills at [`Channel::get_message_rate_per_s`].
+pub struct MessageRateLimiter {
+    /// A bucket holds the tokens of this duration, and [`MESSAGE_BURST_COUNT`] more.
+    burst_duration: Duration,
+    /// When each bucket is full.
+    full_times: [Duration; Channel::ALL.len()],
 }
 
 pub(super) struct PeerBudget {
+    server_count: AtomicUsize,
+    /// The origin of the times of both limiters.
+    start_time: Instant,
+    send_limiter: Mutex<MessageRateLimiter>,
+    receive_limiter: Mutex<MessageRateLimiter>,
     /// When everything that the peer has sent is paid for at its rate.
     paid_time: Mutex<Instant>,
     receive_bytes: Arc<Semaphore>,
@@ -60,60 +72,93 @@ struct ChargedBytes {
     _permits: OwnedSemaphorePermit,
 }
 
-impl PeerBudgets {
-    pub(super) fn set_peers(&self, server_count: usize, is_tracked: impl Fn(&PeerKey) -> bool) {
-        let mut roster = self.0.lock();
-        roster.server_count = server_count;
-        roster.budgets.retain(|key, _| is_tracked(key));
+impl MessageRateLimiter {
+    pub fn for_sender() -> Self {
+        Self { burst_duration: Duration::ZERO, full_times: Default::default() }
     }
 
-    pub(super) fn get_budget(&self, peer: PeerKey) -> Arc<PeerBudget> {
-        let create_budget = || PeerBudget {
+    /// After a pause that a connection survives, the receiver reads its backlog at once.
+    pub fn for_receiver() -> Self {
+        Self { burst_duration: SILENCE_TIMEOUT, ..Self::for_sender() }
+    }
+
+    /// `now` counts from any fixed origin. Fails with the time until `channel` has a token.
+    pub fn take_token(&mut self, channel: Channel, now: Duration) -> Result<(), Duration> {
+        let interval = Duration::from_secs(1) / channel.get_message_rate_per_s();
+        let full_time = self.full_times[channel as usize].max(now) + interval;
+        let latest_time = now + self.burst_duration + interval * MESSAGE_BURST_COUNT;
+        if full_time > latest_time {
+            return Err(full_time - latest_time);
+        }
+        self.full_times[channel as usize] = full_time;
+        Ok(())
+    }
+}
+
+impl PeerBudget {
+    pub(super) fn new(server_count: usize) -> Self {
+        Self {
+            server_count: AtomicUsize::new(server_count),
+            start_time: Instant::now(),
+            send_limiter: Mutex::new(MessageRateLimiter::for_sender()),
+            receive_limiter: Mutex::new(MessageRateLimiter::for_receiver()),
             paid_time: Mutex::new(Instant::now()),
             receive_bytes: Arc::new(Semaphore::new(RECEIVE_BUDGET_BYTES)),
             send_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(SEND_BUDGET_BYTES))),
-        };
-        self.0.lock().budgets.entry(peer).or_insert_with(|| Arc::new(create_budget())).clone()
+        }
     }
 
-    /// Returns once the next frame of `peer` may be read.
-    pub(super) async fn wait_for_balance(&self, peer: PeerKey) {
-        let paid_time = *self.get_budget(peer).paid_time.lock();
-        let burst = self.get_duration(BURST_BYTES);
+    pub(super) fn set_server_count(&self, server_count: usize) {
+        self.server_count.store(server_count, Relaxed);
+    }
+
+    /// Returns once the next frame may be read.
+    pub(super) async fn wait_for_balance(&self) {
+        let (paid_time, burst) = (*self.paid_time.lock(), self.get_duration(BURST_BYTES));
         if paid_time > Instant::now() + burst {
             sleep_until(paid_time - burst).await;
         }
     }
 
-    /// Charges `frame` to `peer`, and returns it once the peer is within its memory.
-    pub(super) async fn charge_receive(&self, peer: PeerKey, frame: Bytes) -> Bytes {
-        let budget = self.get_budget(peer);
+    /// Charges `frame`, and returns it once the peer is within its memory.
+    pub(super) async fn charge_receive(&self, frame: Bytes) -> Bytes {
         let cost = self.get_duration(frame.len().max(MIN_FRAME_COST_BYTES));
         {
-            let mut paid_time = budget.paid_time.lock();
+            let mut paid_time = self.paid_time.lock();
             *paid_time = Instant::now().max(*paid_time) + cost;
         }
         if frame.len() < MIN_HELD_FRAME_SIZE {
             return frame;
         }
-        let permits = budget.receive_bytes.clone().acquire_many_owned(frame.len() as u32).await;
+        let permits = self.receive_bytes.clone().acquire_many_owned(frame.len() as u32).await;
         let permits = permits.expect("the semaphore is never closed");
         Bytes::from_owner(ChargedBytes { bytes: frame, _permits: permits })
     }
 
-    /// Returns how long a peer takes to earn `size` bytes.
-    fn get_duration(&self, size: usize) -> Duration {
-        let rate = get_peer_byte_rate(self.0.lock().server_count);
-        Duration::from_secs_f64(size as f64 / rate as f64)
+    /// Returns once a received message on `channel` is within its rate.
+    pub(super) async fn wait_for_message_token(&self, channel: Channel) {
+        let take_token =
+            || self.receive_limiter.lock().take_token(channel, self.start_time.elapsed());
+        while let Err(delay) = take_token() {
+            sleep(delay).await;
+        }
     }
-}
 
-impl PeerBudget {
-    /// Returns `None` if the peer has left too much unread.
-    pub(super) fn try_charge_send(&self, bytes: Bytes, has_priority: bool) -> Option<Bytes> {
-        let semaphore = self.send_bytes[usize::from(has_priority)].clone();
+    /// Returns `None` if `channel` is over its rate, or the peer has left too much unread.
+    pub(super) fn try_charge_send(&self, channel: Channel, bytes: Bytes) -> Option<Bytes> {
+        self.send_limiter.lock().take_token(channel, self.start_time.elapsed()).ok()?;
+        if bytes.len() < MIN_COUNTED_SEND_SIZE {
+            return Some(bytes);
+        }
+        let semaphore = self.send_bytes[usize::from(channel.is_bulk())].clone();
         let permits = semaphore.try_acquire_many_owned(bytes.len() as u32).ok()?;
         Some(Bytes::from_owner(ChargedBytes { bytes, _permits: permits }))
+    }
+
+    /// Returns how long the peer takes to earn `size` bytes.
+    fn get_duration(&self, size: usize) -> Duration {
+        let rate = get_peer_byte_rate(self.server_count.load(Relaxed));
+        Duration::from_secs_f64(size as f64 / rate as f64)
     }
 }
 
@@ -125,22 +170,37 @@ impl AsRef<[u8]> for ChargedBytes {
 
 #[cfg(test)]
 mod tests {
-    use qcf_crypto::ed25519::PublicKey;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn peer_is_read_at_its_byte_rate_whatever_its_frame_size() {
-        let budgets = PeerBudgets::default();
-        budgets.set_peers(48, |_| true);
         // 2 MiB a second after a burst of 6 MiB, so 10 MiB take 2 s.
-        for (peer, frame_size, frame_count) in [(1, 2 << 20, 5), (2, 1, 2048)] {
-            let start = Instant::now();
+        for (frame_size, frame_count) in [(2 << 20, 5), (1, 2048)] {
+            let (budget, start) = (PeerBudget::new(48), Instant::now());
             for _ in 0..frame_count {
-                budgets.charge_receive(PublicKey([peer; 32]), vec![0; frame_size].into()).await;
-                budgets.wait_for_balance(PublicKey([peer; 32])).await;
+                budget.charge_receive(vec![0; frame_size].into()).await;
+                budget.wait_for_balance().await;
             }
             assert!((1990..=2010).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_of_a_short_pause_is_read_at_once_and_a_flood_at_the_rate_of_its_channel() {
+        let (budget, start) = (PeerBudget::new(4), Instant::now());
+        let mut sent_count = 0;
+        while start.elapsed() < SILENCE_TIMEOUT {
+            sent_count +=
+                u32::from(budget.try_charge_send(Channel::Pending, Bytes::new()).is_some());
+            sleep(Duration::from_millis(1)).await;
+        }
+        let rate_per_s = Channel::Pending.get_message_rate_per_s();
+        for (message_count, expected_ms) in [(sent_count, 0..=0), (rate_per_s, 990..=1010)] {
+            let start = Instant::now();
+            for _ in 0..message_count {
+                budget.wait_for_message_token(Channel::Pending).await;
+            }
+            assert!(expected_ms.contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
         }
     }
 }

@@ -2,8 +2,8 @@
 //! keep a peer out.
 //!
 //! A peer's signed first message arrives with its connection. Until then a connection is anonymous,
-//! and the oldest anonymous one makes room for a new one. After it, only a newer handshake of the
-//! same peer displaces it.
+//! and the oldest anonymous one makes room for a new one. After it, only a handshake that the
+//! same peer signed at a later time displaces it. A recorded one is earlier, and stays anonymous.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -20,8 +20,14 @@ pub(super) struct Handshakes(Mutex<Table>);
 #[derive(Default)]
 struct Table {
     next_id: u64,
-    /// The signer of each handshake, and a sender whose drop cancels it.
-    entries: BTreeMap<u64, (Option<PeerKey>, oneshot::Sender<()>)>,
+    /// Each with a sender whose drop cancels the handshake.
+    entries: BTreeMap<u64, (Option<Signer>, oneshot::Sender<()>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Signer {
+    peer: PeerKey,
+    time_ms: u64,
 }
 
 /// An entry in [`Handshakes`], which is removed on drop.
@@ -46,11 +52,30 @@ impl Handshakes {
 }
 
 impl Handshake {
-    /// Records that the first message has a valid signature of `peer`.
-    pub(super) fn set_signer(&self, peer: PeerKey) {
+    /// Records that the first message has a valid signature of `peer`, and the time `time_ms`.
+    pub(super) fn set_signer(&self, peer: PeerKey, time_ms: u64) {
         let entries = &mut self.handshakes.0.lock().entries;
-        entries.retain(|_, (signer, _)| *signer != Some(peer));
-        entries.entry(self.id).and_modify(|(signer, _)| *signer = Some(peer));
+        let is_of_peer = |signer: &Signer| signer.peer == peer;
+        entries.retain(|_, (signer, _)| {
+            signer.filter(is_of_peer).is_none_or(|signer| signer.time_ms >= time_ms)
+        });
+        if !entries.values().filter_map(|(signer, _)| signer.as_ref()).any(is_of_peer) {
+            entries
+                .entry(self.id)
+                .and_modify(|(signer, _)| *signer = Some(Signer { peer, time_ms }));
+        }
+    }
+
+    /// Records that `peer` has completed the handshake, and displaces its other one. A peer can so
+    /// make this server wait for the first frame of one connection only.
+    pub(super) fn set_authenticated(&self, peer: PeerKey) {
+        let entries = &mut self.handshakes.0.lock().entries;
+        entries.retain(|&id, (signer, _)| {
+            id == self.id || signer.is_none_or(|signer| signer.peer != peer)
+        });
+        entries
+            .entry(self.id)
+            .and_modify(|(signer, _)| _ = signer.get_or_insert(Signer { peer, time_ms: u64::MAX }));
     }
 }
 
@@ -68,21 +93,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn signed_handshake_is_displaced_only_by_its_own_signer() {
+    fn signed_handshake_is_displaced_only_by_a_later_one_of_its_own_signer() {
         let handshakes = Arc::new(Handshakes::default());
-        let start_signed = |peer| {
+        let start_signed = |peer, time_ms| {
             let (handshake, displaced) = handshakes.start_handshake();
-            handshake.set_signer(PublicKey([peer; 32]));
+            handshake.set_signer(PublicKey([peer; 32]), time_ms);
             (handshake, displaced)
         };
         let is_open = |(_, displaced): &mut (Handshake, oneshot::Receiver<()>)| {
             displaced.try_recv() == Err(TryRecvError::Empty)
         };
-        let mut honest = start_signed(1);
+        let mut honest = start_signed(1, 500);
+        let _replayed = Vec::from_iter((0..=500).map(|time_ms| start_signed(1, time_ms)));
         let mut anonymous = Vec::from_iter((0..1000).map(|_| handshakes.start_handshake()));
         assert_eq!(anonymous.iter_mut().position(is_open), Some(1000 - MAX_ANONYMOUS_COUNT));
-        let mut repeated = Vec::from_iter((0..1000).map(|_| start_signed(2)));
+        let mut repeated = Vec::from_iter((0..1000).map(|time_ms| start_signed(2, time_ms)));
         assert_eq!(repeated.iter_mut().position(is_open), Some(999));
         assert!(is_open(&mut honest));
+        let mut completed = start_signed(2, 0);
+        completed.0.set_authenticated(PublicKey([2; 32]));
+        assert_eq!([&mut completed, &mut repeated[999]].map(is_open), [true, false]);
     }
 }

@@ -1,184 +1,119 @@
-//! Adds the limits of `handshakes` and `flow_control`, and the exchange of `versions`, to the
-//! library's encrypted connections.
+//! Turns a TCP connection into an authenticated, encrypted one, and exchanges the version frames.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use commonware_codec::DecodeExt;
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
-use commonware_runtime::{Clock, IoBufs, Sink, Stream};
-use commonware_stream::{Receiver, SakeCups, Upgrader, cups};
-use qcf_protocol::version::VersionMismatch;
-use rand::CryptoRng;
-use tokio::sync::oneshot;
+use commonware_runtime::Supervisor;
+use commonware_stream::{
+    SakeCups, Upgrader as _,
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use qcf_crypto::{
+    ed25519::{PublicKey, SigningKey},
+    hash::encode_labeled,
+};
+use qcf_protocol::Digest;
+use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::{
-    flow_control::PeerBudgets,
-    handshakes::Handshakes,
-    to_peer_key,
-    versions::{PeerVersions, encode_version_frame},
+    PeerNetwork,
+    connection::{Connection, ConnectionError, FrameReceiver, MAX_FRAME_SIZE},
+    handshakes::Handshake,
+    socket::split_socket,
+    to_engine_key, to_peer_key,
+    versions::encode_version_frame,
 };
-use crate::PeerKey;
+use crate::{PeerKey, ProcessContext};
 
-type Inner = SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>;
+/// Covers the name lookup and the first retransmission of a SYN.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A server with any wrong clock must still connect, to learn that it is wrong. A replayed
+/// handshake cannot be completed.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_hours(200 * 365 * 24);
+/// A dialer sends its key and then a signed message that starts with its time. Each of the two has
+/// a length prefix of one byte.
+const KEY_RANGE: Range<usize> = 1..33;
+const TIME_RANGE: Range<usize> = 34..42;
 
-#[derive(Clone)]
-pub(super) struct LimitedUpgrader {
-    inner: Inner,
-    budgets: Arc<PeerBudgets>,
-    versions: Arc<PeerVersions>,
-    handshakes: Arc<Handshakes>,
+pub(super) struct Upgrader {
+    inner: SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>,
+    namespace: Vec<u8>,
+    context: ProcessContext,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub(super) enum UpgradeError {
-    #[error(transparent)]
-    Failed(#[from] commonware_stream::sake::Error),
-    #[error(transparent)]
-    Frame(#[from] cups::Error),
-    #[error(transparent)]
-    Version(#[from] VersionMismatch),
-    #[error("a newer handshake displaced this one")]
-    Displaced,
-}
-
-pub(super) struct LimitedReceiver<R> {
-    inner: R,
-    peer: PeerKey,
-    budgets: Arc<PeerBudgets>,
-    /// `None` once the version frame has been read.
-    versions: Option<Arc<PeerVersions>>,
-}
-
-/// Reports its first write. A listener first writes once it has verified the dialer's signature.
-pub(super) struct ObservedSink<O> {
-    inner: O,
-    first_write: Option<oneshot::Sender<()>>,
-}
-
-impl LimitedUpgrader {
+impl Upgrader {
     pub(super) fn new(
-        inner: Inner,
-        budgets: Arc<PeerBudgets>,
-        versions: Arc<PeerVersions>,
+        context: &ProcessContext,
+        network_id: &Digest,
+        identity: &SigningKey,
     ) -> Self {
-        Self { inner, budgets, versions, handshakes: Arc::default() }
-    }
-}
-
-impl Upgrader for LimitedUpgrader {
-    const MAX_SIZE: u32 = <Inner as Upgrader>::MAX_SIZE;
-
-    type PublicKey = ed25519::PublicKey;
-    type Error = UpgradeError;
-    type Sender<I: Stream, O: Sink> = <Inner as Upgrader>::Sender<I, ObservedSink<O>>;
-    type Receiver<I: Stream, O: Sink> =
-        LimitedReceiver<<Inner as Upgrader>::Receiver<I, ObservedSink<O>>>;
-
-    fn public_key(&self) -> Self::PublicKey {
-        self.inner.public_key()
+        let seed = Bytes::from_owner(identity.to_bytes());
+        let handshake = Sake {
+            signer: ed25519::PrivateKey::decode(seed).expect("every 32 bytes are an Ed25519 seed"),
+            synchrony_bound: MAX_CLOCK_DIFFERENCE,
+            max_handshake_age: MAX_CLOCK_DIFFERENCE,
+            version: sake::Version::V1,
+        };
+        Self {
+            inner: Cups::new(handshake, cups::Version::V1),
+            // Every version has this namespace, so that a peer of another one is authenticated too.
+            namespace: [&encode_labeled("qcf-v1-peers", network_id)[..], b"_STREAM"].concat(),
+            context: context.child("p2p"),
+        }
     }
 
-    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
-        self,
-        context: C,
-        namespace: &[u8],
-        max_message_size: u32,
-        peer: Self::PublicKey,
-        stream: I,
-        sink: O,
-    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), UpgradeError> {
-        let (key, sink) = (to_peer_key(&peer), ObservedSink { inner: sink, first_write: None });
-        let (mut sender, inner) =
-            self.inner.dial(context, namespace, max_message_size, peer, stream, sink).await?;
+    pub(super) async fn dial_peer(
+        &self,
+        key: &PeerKey,
+        address: &str,
+    ) -> Result<Connection, ConnectionError> {
+        let key = to_engine_key(key).ok_or(ConnectionError::UnacceptablePeer)?;
+        let stream = timeout(DIAL_TIMEOUT, qcf_dial::connect_endpoint(address)).await??;
+        let (reader, writer) = split_socket(stream, Vec::new())?;
+        let (inner, context) = (self.inner.clone(), self.context.child("dial"));
+        let upgrade = inner.dial(context, &self.namespace, MAX_FRAME_SIZE, key, reader, writer);
+        let (mut sender, receiver) = timeout(HANDSHAKE_TIMEOUT, upgrade).await??;
         // The listener's version is read with its first message, which saves a round trip.
         sender.send(encode_version_frame()).await?;
-        let (budgets, versions) = (self.budgets, Some(self.versions));
-        Ok((sender, LimitedReceiver { inner, peer: key, budgets, versions }))
+        Ok(Connection { sender, receiver: FrameReceiver::new(receiver) })
     }
 
-    async fn listen<C, I, O, B, F>(
-        self,
-        context: C,
-        namespace: &[u8],
-        max_message_size: u32,
-        is_acceptable: B,
-        stream: I,
-        sink: O,
-    ) -> Result<(Self::PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), UpgradeError>
-    where
-        C: Clock + CryptoRng,
-        I: Stream,
-        O: Sink,
-        B: FnOnce(Self::PublicKey) -> F + Send,
-        F: Future<Output = bool> + Send,
-    {
-        let (handshake, displaced) = self.handshakes.start_handshake();
-        let ((claim_sender, claim), (write_sender, first_write)) =
-            (oneshot::channel(), oneshot::channel());
-        let is_acceptable = |peer: Self::PublicKey| {
-            let _ = claim_sender.send(to_peer_key(&peer));
-            is_acceptable(peer)
-        };
-        let record_signer = async {
-            if let (Ok(peer), Ok(())) = (claim.await, first_write.await) {
-                handshake.set_signer(peer);
-            }
-            std::future::pending::<Infallible>().await
-        };
-        let sink = ObservedSink { inner: sink, first_write: Some(write_sender) };
-        let upgrade =
-            self.inner.listen(context, namespace, max_message_size, is_acceptable, stream, sink);
-        let (peer, mut sender, inner) = tokio::select! {
-            biased;
-            result = upgrade => result?,
-            never = record_signer => match never {},
-            _ = displaced => return Err(UpgradeError::Displaced),
-        };
-        let (budgets, versions) = (self.budgets, Some(self.versions));
-        let mut receiver = LimitedReceiver { inner, peer: to_peer_key(&peer), budgets, versions };
+    /// Passes the connection on `stream` to the peer of `network` that has dialed it.
+    pub(super) async fn accept_peer(
+        &self,
+        mut stream: TcpStream,
+        handshake: Arc<Handshake>,
+        network: &PeerNetwork,
+    ) -> Result<(), ConnectionError> {
+        let mut prefix = vec![0; TIME_RANGE.end];
+        stream.read_exact(&mut prefix).await?;
+        let key = PublicKey(prefix[KEY_RANGE].try_into().expect("a key has 32 bytes"));
+        let time_ms =
+            u64::from_be_bytes(prefix[TIME_RANGE].try_into().expect("a time has 8 bytes"));
+        let peer = network.get_peer(&key).filter(|peer| !peer.is_blocked());
+        let peer = peer.ok_or(ConnectionError::UnacceptablePeer)?;
+
+        let (reader, mut writer) = split_socket(stream, prefix)?;
+        // A listener first writes once it has verified the dialer's signature.
+        let signed = handshake.clone();
+        writer.on_write = Some(Box::new(move || signed.set_signer(key, time_ms)));
+        let (inner, context) = (self.inner.clone(), self.context.child("accept"));
+        let is_expected = |signer| ready(to_peer_key(&signer) == key);
+        let (_, mut sender, receiver) = inner
+            .listen(context, &self.namespace, MAX_FRAME_SIZE, is_expected, reader, writer)
+            .await?;
+        handshake.set_authenticated(key);
+
+        let mut receiver = FrameReceiver::new(receiver);
         // A dialer that expects no version frame would close the connection before it sent anything.
-        let version_check = receiver.check_version().await;
+        let version_check = receiver.check_version(&peer, network).await;
         sender.send(encode_version_frame()).await?;
         version_check?;
-        Ok((peer, sender, receiver))
-    }
-}
-
-impl<R: Receiver<Error = cups::Error>> Receiver for LimitedReceiver<R> {
-    type Error = UpgradeError;
-
-    async fn recv(&mut self) -> Result<IoBufs, UpgradeError> {
-        self.check_version().await?;
-        Ok(self.receive_frame().await?.into())
-    }
-}
-
-impl<R: Receiver<Error = cups::Error>> LimitedReceiver<R> {
-    /// Reads the peer's version frame, unless an earlier call has.
-    async fn check_version(&mut self) -> Result<(), UpgradeError> {
-        if let Some(versions) = self.versions.take() {
-            let frame = self.receive_frame().await?;
-            versions.check_frame(&self.peer, &frame)?;
-        }
+        peer.accept_connection(Connection { sender, receiver });
         Ok(())
-    }
-
-    async fn receive_frame(&mut self) -> Result<Bytes, cups::Error> {
-        // Waiting comes first, so that a new connection reads nothing while the peer is in debt.
-        self.budgets.wait_for_balance(self.peer).await;
-        let frame = Bytes::from(self.inner.recv().await?.coalesce());
-        Ok(self.budgets.charge_receive(self.peer, frame).await)
-    }
-}
-
-impl<O: Sink> Sink for ObservedSink<O> {
-    async fn send(
-        &mut self,
-        bytes: impl Into<IoBufs> + Send,
-    ) -> Result<(), commonware_runtime::Error> {
-        if let Some(sender) = self.first_write.take() {
-            let _ = sender.send(());
-        }
-        self.inner.send(bytes).await
     }
 }

@@ -13,7 +13,7 @@ use qcf_protocol::{
 
 use crate::PeerKey;
 
-/// No frame of the network library starts with this.
+/// No other frame of any version starts with this.
 const FRAME_PREFIX: &[u8] = b"qcf";
 /// The last version that sent no version frame.
 const IMPLICIT_VERSION: u16 = 2;

@@ -8,8 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use qcf_consensus::{
-    Channel, MESSAGE_BURST_COUNT,
-    p2p::{BURST_BYTES, MIN_FRAME_COST_BYTES, get_peer_byte_rate},
+    Channel,
+    p2p::{BURST_BYTES, MIN_FRAME_COST_BYTES, MessageRateLimiter, get_peer_byte_rate},
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -39,8 +39,8 @@ pub struct Connection {
     in_flight_size: usize,
     wire_idle_time: SystemTime,
     reader_idle_time: SystemTime,
-    send_limiter: RateLimiter,
-    read_limiter: RateLimiter,
+    send_limiter: MessageRateLimiter,
+    read_limiter: MessageRateLimiter,
     /// When everything that was read is paid for at the peer's byte rate.
     paid_time: SystemTime,
     unheld_size: Arc<Semaphore>,
@@ -52,20 +52,16 @@ struct HeldBytes {
     _permits: OwnedSemaphorePermit,
 }
 
-/// For each channel, the time at which its token bucket is full.
-struct RateLimiter([SystemTime; Channel::ALL.len()]);
-
 impl Default for Connection {
     fn default() -> Self {
-        let create_limiter = || RateLimiter([SystemTime::UNIX_EPOCH; Channel::ALL.len()]);
         Self {
             send_queues: Default::default(),
             in_flight: VecDeque::new(),
             in_flight_size: 0,
             wire_idle_time: SystemTime::UNIX_EPOCH,
             reader_idle_time: SystemTime::UNIX_EPOCH,
-            send_limiter: create_limiter(),
-            read_limiter: create_limiter(),
+            send_limiter: MessageRateLimiter::for_sender(),
+            read_limiter: MessageRateLimiter::for_receiver(),
             paid_time: SystemTime::UNIX_EPOCH,
             unheld_size: Arc::new(Semaphore::new(BUDGET_SIZE)),
         }
@@ -75,12 +71,11 @@ impl Default for Connection {
 impl Connection {
     /// Returns whether an honest sender's rate limit admits one more message on `channel`.
     pub fn take_send_token(&mut self, channel: Channel, now: SystemTime) -> bool {
-        self.send_limiter.take_token(channel, now)
+        take_token(&mut self.send_limiter, channel, now)
     }
 
     pub fn send_message(&mut self, message: Message, delay: Duration, now: SystemTime) {
-        let is_bulk = matches!(message.channel, Channel::Pending | Channel::Recovery);
-        let queue = &mut self.send_queues[usize::from(is_bulk)];
+        let queue = &mut self.send_queues[usize::from(message.channel.is_bulk())];
         let queued_size: usize = queue.iter().map(|(_, message)| message.bytes.len()).sum();
         if queue.len() < SEND_QUEUE_CAPACITY && queued_size + message.bytes.len() <= BUDGET_SIZE {
             queue.push_back((delay, message));
@@ -111,7 +106,7 @@ impl Connection {
         let is_read = reader.is_running()
             && self.reader_idle_time <= now + STEP
             && paid_time <= now + to_duration(BURST_BYTES)
-            && self.read_limiter.take_token(next.channel, now);
+            && take_token(&mut self.read_limiter, next.channel, now);
         let (_, message) = self.in_flight.pop_front_if(|_| is_read)?;
         self.in_flight_size -= size;
         self.paid_time = paid_time;
@@ -146,16 +141,8 @@ impl AsRef<[u8]> for HeldBytes {
     }
 }
 
-impl RateLimiter {
-    fn take_token(&mut self, channel: Channel, now: SystemTime) -> bool {
-        let interval = Duration::from_secs(1) / channel.get_message_rate_per_s();
-        let full_time = self.0[channel as usize].max(now) + interval;
-        let has_token = full_time <= now + interval * MESSAGE_BURST_COUNT;
-        if has_token {
-            self.0[channel as usize] = full_time;
-        }
-        has_token
-    }
+fn take_token(limiter: &mut MessageRateLimiter, channel: Channel, now: SystemTime) -> bool {
+    limiter.take_token(channel, now.duration_since(SystemTime::UNIX_EPOCH).unwrap()).is_ok()
 }
 
 /// Returns the CPU time that sending or receiving `bytes` takes.

@@ -16,10 +16,11 @@ use futures::{
 };
 use parking_lot::Mutex;
 use qcf_consensus::{
-    BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, MESSAGE_BURST_COUNT, PeerKey,
-    PeerSender, votes::decode_vote,
+    BLOCK_DURATION, Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender,
+    p2p::{INBOUND_QUEUE_CAPACITY, SILENCE_TIMEOUT},
+    votes::decode_vote,
 };
-use qcf_protocol::{Descriptor, Digest, Roster, VoteSubject, constants::MAX_SERVER_COUNT};
+use qcf_protocol::{Descriptor, Digest, Roster, VoteSubject};
 use rand::{RngExt, rngs::StdRng};
 use tokio::sync::mpsc;
 
@@ -29,8 +30,6 @@ use crate::{
     task::{defer_effect, get_poll_cost},
 };
 
-/// Each channel's queue at the receiver holds one burst of every possible peer, and drops the rest.
-const INBOX_CAPACITY: usize = (MAX_SERVER_COUNT + 1) * MESSAGE_BURST_COUNT as usize;
 /// The clock stands still within a poll, so a task that has worked this long gets no further
 /// message until it has been charged.
 const MAX_POLL_COST: Duration = Duration::from_micros(500);
@@ -76,8 +75,9 @@ pub struct PeerNetwork {
 /// A running server.
 struct Host {
     machine: Arc<Machine>,
-    /// By channel.
-    inboxes: Vec<mpsc::Sender<Inbound>>,
+    inbox: mpsc::Sender<Inbound>,
+    /// When the process last ran, and so could send keepalives.
+    last_run_time: SystemTime,
     /// The members of the last two rosters that the server tracked, and of the pending one.
     rosters: [Vec<PeerKey>; 3],
     /// Each peer that the server has blocked, with the end of the block.
@@ -120,21 +120,17 @@ impl PeerNetwork {
         server: usize,
         machine: Arc<Machine>,
     ) -> (Arc<dyn PeerSender>, BoxStream<'static, Inbound>) {
-        let create_inbox = |_| {
-            let (inbox, mut receiver) = mpsc::channel(INBOX_CAPACITY);
-            (inbox, stream::poll_fn(move |context| receiver.poll_recv(context)))
-        };
-        let (inboxes, receivers): (_, Vec<_>) = Channel::ALL.into_iter().map(create_inbox).unzip();
-        let mut messages = stream::select_all(receivers);
+        let (inbox, mut messages) = mpsc::channel(INBOUND_QUEUE_CAPACITY);
         let inbound = stream::poll_fn(move |context| {
             if get_poll_cost() > MAX_POLL_COST {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            messages.poll_next_unpin(context)
+            messages.poll_recv(context)
         });
         let (rosters, blocked_until) = Default::default();
-        let host = Host { machine: machine.clone(), inboxes, rosters, blocked_until };
+        let last_run_time = network.lock().now;
+        let host = Host { machine: machine.clone(), inbox, last_run_time, rosters, blocked_until };
         network.lock().hosts.insert(server, host);
         (Arc::new(Endpoint { network: network.clone(), server, machine }), inbound.boxed())
     }
@@ -152,10 +148,18 @@ impl PeerNetwork {
 
     pub fn deliver_due_messages(&mut self, now: SystemTime) {
         self.now = now;
+        for (&server, host) in &mut self.hosts {
+            if host.machine.is_running() {
+                host.last_run_time = now;
+            } else if now > host.last_run_time + SILENCE_TIMEOUT {
+                self.connections.retain(|link, _| link.0 != server && link.1 != server);
+            }
+        }
         for (&(sender, recipient), connection) in &mut self.connections {
             let Some(host) = self.hosts.get(&recipient) else { continue };
-            while let Some(message) =
-                connection.read_message(&host.machine, host.rosters[1].len(), now)
+            while host.inbox.capacity() > 0
+                && let Some(message) =
+                    connection.read_message(&host.machine, host.rosters[1].len(), now)
             {
                 if self.byzantine_servers.contains(&recipient) {
                     self.intercepted_received.push(message);
@@ -278,7 +282,7 @@ impl PeerNetwork {
 
 impl Host {
     fn enqueue_message(&self, sender: PeerKey, Message { channel, bytes, .. }: Message) {
-        let _ = self.inboxes[channel as usize].try_send(Inbound { channel, sender, bytes });
+        let _ = self.inbox.try_send(Inbound { channel, sender, bytes });
     }
 }
 
