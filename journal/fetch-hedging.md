@@ -1,5 +1,7 @@
 # Hedging in the client
 
+The paged download that this entry describes has been replaced; see [read-stream.md](read-stream.md). Its hedged calls remain.
+
 ## Problem
 A fetch has three waits: a head (one round trip), pages, and a fresh checkpoint (a block). A third of the
 servers may be silent, and a client must not remember which, or its choice would identify it. Small requests

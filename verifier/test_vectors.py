@@ -119,6 +119,10 @@ class VectorTest(unittest.TestCase):
         self.assertEqual([computed], load_cases("receipt"))
 
     def test_altered_receipts_are_refused(self) -> None:
+        mailbox = b"\x07" * 32 + encode_list([log])
+        cursor = encode_integer(receipt.period + 1, 4) + encode_integer(32, 8)
+        origin = encode_integer(receipt.period, 4) + encode_list([cursor])
+        origin += b"\x01" + encode_integer(5, 8)
         checkpoint = bytes.fromhex(load_cases("checkpoints")[-1]["encoding"])
         start = RECEIPT_FILE.index(checkpoint)
         end = start + len(checkpoint)
@@ -147,17 +151,18 @@ class VectorTest(unittest.TestCase):
         receipt = verify_receipt(NETWORK, RECEIPT_FILE)
         log = encode_log(receipt.period, receipt.mailbox)
         work = b"".join(encode_integer(counter, 4) for counter in (1, 2, 3, 4))
-        page = b"".join(encode_integer(value, 8) for value in (300, 32, 256))
+        positions = b"".join(encode_integer(value, 8) for value in (300, 32, 256))
         checkpoint = bytes.fromhex(load_cases("checkpoints")[-1]["encoding"])
         proof = RECEIPT_FILE[RECEIPT_FILE.index(checkpoint) :]
         contents = {
             ("request", "Head"): b"\x00" + encode_list([log]),
             ("request", "Fresh"): b"\x01" + b"\x07" * 32 + encode_list([log]),
             ("request", "Submit"): b"\x02" + log + receipt.record + b"\x01" + work,
-            ("request", "Page"): b"\x03" + log + page,
+            ("request", "ReadMailbox"): b"\x03\x00" + mailbox + origin,
+            ("request", "ReadRange"): b"\x03\x01" + log + positions,
             ("request", "Transitions"): b"\x04" + encode_integer(1, 8),
             ("response", "Receipt"): b"\x02" + proof,
-            ("response", "Rejected"): b"\x06\x04",
+            ("response", "Rejected"): b"\x05\x04",
         }
         cases = {(c["direction"], c["variant"]): c for c in load_cases("messages")}
         for (direction, variant), content in contents.items():

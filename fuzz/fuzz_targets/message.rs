@@ -4,6 +4,7 @@
 
 use qcf_crypto::ed25519::Signature;
 use qcf_fuzz::{CHECKPOINT, NETWORK};
+use qcf_protocol::read::{Index, ReadChunk, ReadRequest, StreamProgress};
 use qcf_protocol::registration::verify_notice;
 use qcf_protocol::{Address, EpochRange, GroupReceipts, LogId, Nonce, ReceiptFile, Record, RecordGroup, Request, Response};
 
@@ -14,6 +15,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(response) = Response::decode(bytes) {
         check_response(response);
     }
+    if let Ok(ReadChunk::Index(index)) = ReadChunk::decode(bytes) {
+        check_index(index);
+    }
     let _ = verify_notice(&NETWORK, &Address::parse("ada@news.example").unwrap(), bytes);
 });
 
@@ -21,7 +25,12 @@ fn check_request(request: Request) {
     assert_eq!(Request::decode(&request.encode()).unwrap(), request);
     match request {
         Request::Head(query) | Request::Fresh(_, query) => _ = query.get_mailbox(0),
-        Request::Page(page) => _ = page.is_valid(),
+        Request::Read(ReadRequest::Range(range)) => _ = range.is_valid(),
+        Request::Read(ReadRequest::Mailbox(request)) => {
+            let log = LogId { period: 0, mailbox: 0 };
+            let range = StreamProgress::new(&request.origin, 0).take_range(log, 5000);
+            assert!(range.is_none_or(|range| range.is_valid()));
+        }
         Request::Submit(submission) => {
             let (time_ms, period) = (CHECKPOINT.get_header().time_ms, submission.log.period);
             NETWORK.get_schedule().admits_record(time_ms, period, submission.record.get_expiry_s());
@@ -49,12 +58,6 @@ fn check_response(response: Response) {
         }
         Response::Fresh(_, proof) => _ = proof.verify(&Nonce([0; 32]), &CHECKPOINT),
         Response::Receipt(proof) => _ = proof.verify_under(&NETWORK, CHECKPOINT.clone()),
-        Response::Page(page) => {
-            let file = ReceiptFile::decode(include_bytes!("../../vectors/receipt.bin"));
-            let receipt = file.unwrap().proof;
-            let head = receipt.head.verify(&NETWORK, &CHECKPOINT, receipt.log).unwrap();
-            let _ = head.verify_page(0..page.records.len() as u64, page);
-        }
         Response::GroupReceipts(receipts) => {
             let record = (LogId { period: 0, mailbox: 0 }, Record([0; _]));
             let records = vec![record; receipts.proofs.len()];
@@ -67,5 +70,13 @@ fn check_response(response: Response) {
             _ = links.into_iter().try_for_each(|link| network.add_link(link));
         }
         Response::Mix(_) | Response::Registration(_) | Response::Readiness(_) | Response::Rejected(_) => {}
+    }
+}
+
+fn check_index(index: Index) {
+    let receipt = ReceiptFile::decode(include_bytes!("../../vectors/receipt.bin")).unwrap().proof;
+    let head = receipt.head.verify(&NETWORK, &CHECKPOINT, receipt.log).unwrap();
+    if let Ok(index) = index.verify(&head, head.create_range_request(0..head.get_length())) {
+        let _ = index.verify_chunk(0, vec![receipt.record]);
     }
 }

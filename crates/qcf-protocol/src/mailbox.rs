@@ -12,7 +12,7 @@ use crate::{
     constants::PAGE_RECORD_COUNT,
     error::require,
     merkle::{PartialTree, hash_leaf},
-    read::VerifiedIndex,
+    read::{CHUNK_RECORD_COUNT, RangeRequest, VerifiedIndex, align_position},
 };
 
 /// The log of one mailbox in one period.
@@ -189,6 +189,13 @@ impl VerifiedHead {
             start: positions.start,
             end: positions.end,
         }
+    }
+
+    /// Returns the request for the whole chunks that hold `positions`.
+    pub fn create_range_request(&self, positions: Range<u64>) -> RangeRequest {
+        let (length, start) = (self.get_length(), align_position(positions.start));
+        let end = length.min(positions.end.next_multiple_of(CHUNK_RECORD_COUNT));
+        RangeRequest { log: self.log, length, start, end }
     }
 
     /// Verifies that `page` holds exactly the records at `positions`.

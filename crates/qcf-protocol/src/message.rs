@@ -4,8 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Change, Checkpoint, Digest, EpochTransition, FormatError, GroupReceipts, GroupSubmission,
-    HeadProof, MailboxQuery, Nonce, NonceProof, Page, PageRequest, ReadRequest, ReceiptProof,
-    Submission,
+    HeadProof, MailboxQuery, Nonce, NonceProof, ReadRequest, ReceiptProof, Submission,
     change::readiness::ReadinessMap,
     codec::{check_size, to_malformed},
     constants::{
@@ -25,7 +24,8 @@ pub enum Request {
     /// Answered with [`Response::Receipt`] once a checkpoint holds the record. Repeating it is
     /// safe.
     Submit(Box<Submission>),
-    Page(PageRequest),
+    /// Answered with a stream of [`ReadChunk`](crate::ReadChunk)s, and not with a [`Response`].
+    Read(ReadRequest),
     /// Asks for the links that start this epoch and the following ones. Only relays and operators
     /// send it: a client's epoch would tell it from other clients, and from cover.
     Transitions(u64),
@@ -34,8 +34,6 @@ pub enum Request {
     SubmitChange(Box<Change>),
     /// Asks for the statements of the roster that the proposal with this digest would hand over to.
     Readiness(Digest),
-    /// Answered with a stream of [`ReadChunk`](crate::ReadChunk)s, and not with a [`Response`].
-    Read(ReadRequest),
     /// From an exit. Answered with [`Response::GroupReceipts`] once a checkpoint holds every record
     /// of the group. Repeating it is safe.
     SubmitGroup(Box<GroupSubmission>),
@@ -48,7 +46,6 @@ pub enum Response {
     Heads(Heads),
     Fresh(Heads, NonceProof),
     Receipt(Box<ReceiptProof>),
-    Page(Page),
     /// The links of consecutive epochs, as many as fit. Empty if the server knows no such epoch.
     Transitions(Vec<EpochTransition>),
     Registration(RegistrationResponse),

@@ -11,10 +11,11 @@ use qcf_crypto::{
     work::Work,
 };
 use qcf_protocol::{
-    Address, Heads, MailboxQuery, Network, Nonce, Page, PageRequest, Plaintext, ReceiptFile,
-    Record, RecordKind, Rejection, Request, Response, Submission, VoteSubject,
+    Address, Heads, MailboxQuery, Network, Nonce, Plaintext, ReceiptFile, Record, RecordKind,
+    Rejection, Request, Response, Submission, VoteSubject,
     codec::encode,
     merkle::{compute_root, hash_leaf, list_proof_subtrees},
+    read::{Index, MailboxRequest, Origin, RangeRequest, ReadChunk, ReadRequest},
     record::compute_record_id,
 };
 use serde_json::{Value, json};
@@ -189,19 +190,32 @@ fn messages_match() {
     let (log, record) = (proof.log, proof.record);
     let query = MailboxQuery(vec![log]);
     let heads = Heads { checkpoint: proof.checkpoint.clone(), proofs: vec![proof.head.clone()] };
-    let page = |count| Page { proof: proof.path.clone(), records: vec![Record([0; _]); count] };
+    let origin = Origin {
+        first_period: log.period,
+        cursors: [(log.period + 1, 32)].into(),
+        time_ms: Some(5),
+    };
+    let mailbox = MailboxRequest { nonce: Nonce([7; 32]), query: query.clone(), origin };
+    let range = RangeRequest { log, length: 300, start: 32, end: 256 };
+    let chunks = [
+        ("Heads", ReadChunk::Heads { heads: heads.clone(), start: 32 }),
+        (
+            "Index",
+            ReadChunk::Index(Index { roots: vec![record.hash_leaf()], proof: proof.path.clone() }),
+        ),
+        ("Records", ReadChunk::Records(vec![record])),
+    ];
     let submission = Submission { log, record, work: Some(Work([1, 2, 3, 4])) };
     let requests = [
         ("Head", Request::Head(query.clone())),
         ("Fresh", Request::Fresh(Nonce([7; 32]), query)),
         ("Submit", Request::Submit(submission.into())),
-        ("Page", Request::Page(PageRequest { log, length: 300, start: 32, end: 256 })),
+        ("ReadMailbox", Request::Read(ReadRequest::Mailbox(mailbox))),
+        ("ReadRange", Request::Read(ReadRequest::Range(range))),
         ("Transitions", Request::Transitions(1)),
     ];
     let responses = [
         ("Heads", Response::Heads(heads)),
-        ("Page", Response::Page(page(1))),
-        ("Page", Response::Page(page(10))),
         ("Receipt", Response::Receipt(proof.into())),
         ("Transitions", Response::Transitions(links[..1].to_vec())),
         ("Rejected", Response::Rejected(Rejection::WorkRequired)),
@@ -213,5 +227,6 @@ fn messages_match() {
     };
     let requests = requests.map(|(name, message)| describe("request", name, message.encode()));
     let responses = responses.map(|(name, message)| describe("response", name, message.encode()));
-    assert_published("messages.json", requests.into_iter().chain(responses));
+    let chunks = chunks.map(|(name, chunk)| describe("chunk", name, chunk.encode()));
+    assert_published("messages.json", requests.into_iter().chain(responses).chain(chunks));
 }

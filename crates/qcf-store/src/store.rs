@@ -9,6 +9,7 @@ use crate::{
     damage::{DamageCounts, DamageList, ExtentId},
     error::Result,
     file::Directory,
+    layout::{EXTENT_RECORD_COUNT, Span},
     period::Period,
     scrubber::SCRUB_NAME,
     snapshot::{SNAPSHOT_NAMES, Snapshot},
@@ -121,6 +122,25 @@ impl Store {
         );
         self.read_log(period, mailbox, tree_size, |log| {
             log.read_roots(mailbox, list_proof_subtrees(tree_size, &positions))
+        })
+    }
+
+    /// Returns the root of the part of `positions` in each extent.
+    ///
+    /// # Panics
+    /// If `positions` starts within an extent.
+    pub fn read_extent_roots(
+        &self,
+        period: u32,
+        mailbox: u32,
+        positions: Range<u64>,
+    ) -> Result<Option<Vec<Digest>>> {
+        assert!(
+            positions.start.is_multiple_of(EXTENT_RECORD_COUNT),
+            "positions {positions:?} start within an extent"
+        );
+        self.read_log(period, mailbox, positions.end, |log| {
+            log.read_roots(mailbox, Span::split_at_extents(positions).collect())
         })
     }
 

@@ -6,20 +6,20 @@
 use qcf_protocol::VerifiedPage;
 use tokio::{
     sync::{Notify, mpsc},
-    time::{Instant, timeout_at},
+    time::Instant,
 };
 
 use super::{page_queue::QueueAllowance, plan::Target, subscription::DownloadEnd};
 use crate::{
     Client, Error, Mailbox,
-    core::{FetchEvent, Freshness, Operation, PositionSearch, TimeoutError, Traffic},
+    core::{FetchEvent, Freshness, Operation, TimeoutError, Traffic},
 };
 
 /// The updates that may wait in memory for the disk: 86 MB of pages. Later ones are dropped, which
 /// makes the fetch stale.
-const MAX_QUEUED_UPDATE_COUNT: usize = 1024;
+const MAX_QUEUED_UPDATE_COUNT: usize = 8192;
 /// The updates that one transaction stores.
-const UPDATE_BATCH_SIZE: usize = 64;
+const UPDATE_BATCH_SIZE: usize = 512;
 
 /// The result of [`Client::download_mailbox`].
 pub(super) struct Downloaded {
@@ -31,7 +31,7 @@ pub(super) struct Downloaded {
 
 /// The progress of a download, on its way to the profile.
 enum Update {
-    Search { period: u32, search: PositionSearch },
+    Start { period: u32, position: u64 },
     Page(VerifiedPage),
 }
 
@@ -114,8 +114,8 @@ impl Client {
                 // Names and notices in these pages may be signed by the latest roster.
                 transaction.store_network(&self.core.get_network())?;
                 updates.iter().try_for_each(|update| match update {
-                    Update::Search { period, search } => {
-                        transaction.store_search(mailbox, *period, *search)
+                    Update::Start { period, position } => {
+                        transaction.store_start(mailbox, *period, *position)
                     }
                     Update::Page(page) => transaction.enqueue_page(mailbox, page, allowance),
                 })
@@ -136,45 +136,23 @@ impl Client {
 /// Fails only if no server shows a checkpoint.
 async fn run_download(
     operation: &Operation,
-    Target { fetch_plan: mut plan, start, .. }: Target,
+    Target { fetch_plan: mut plan, .. }: Target,
     deadline: Instant,
     sender: mpsc::Sender<Update>,
     mut on_event: impl FnMut(&FetchEvent),
 ) -> Result<DownloadEnd, TimeoutError> {
-    let time_budget = deadline.saturating_duration_since(Instant::now());
-    let mut search_time_ms = None;
-    let fetch = async {
-        if let Some((time_ms, search)) = start {
-            let period = *plan.periods.start();
-            let on_step = |search, checkpoint_time_ms| {
-                search_time_ms = Some(checkpoint_time_ms);
-                let _ = sender.try_send(Update::Search { period, search });
-            };
-            let search = operation.find_position(&plan.selector, period, time_ms, search, on_step);
-            let position = timeout_at(deadline, search).await.unwrap_or(Err(TimeoutError {
-                subject: "the start of the mailbox",
-                timeout: time_budget,
-                last_fault: None,
-            }))?;
-            plan.cursors.insert(period, position);
-        }
-        plan.time_budget = Some(deadline.saturating_duration_since(Instant::now()));
-        let on_event = |event| {
-            on_event(&event);
-            if let FetchEvent::Page(page) = event {
-                let _ = sender.try_send(Update::Page(page));
+    plan.time_budget = Some(deadline.saturating_duration_since(Instant::now()));
+    let on_event = |event| {
+        on_event(&event);
+        let _ = match event {
+            FetchEvent::Start { log, position } => {
+                sender.try_send(Update::Start { period: log.period, position })
             }
+            FetchEvent::Page(page) => sender.try_send(Update::Page(page)),
+            FetchEvent::Total(_) => Ok(()),
         };
-        operation.fetch(&plan, on_event).await
     };
-    match (fetch.await, search_time_ms) {
-        (Ok(fetched), _) => {
-            let time_ms = fetched.mailbox_heads.get_time_ms();
-            Ok(DownloadEnd { freshness: fetched.freshness, time_ms, logs: fetched.logs })
-        }
-        (Err(_), Some(time_ms)) => {
-            Ok(DownloadEnd { freshness: Freshness::Stale, time_ms, logs: Vec::new() })
-        }
-        (Err(unanswered), None) => Err(unanswered),
-    }
+    let fetched = operation.fetch(&plan, on_event).await?;
+    let time_ms = fetched.mailbox_heads.get_time_ms();
+    Ok(DownloadEnd { freshness: fetched.freshness, time_ms, logs: fetched.logs })
 }

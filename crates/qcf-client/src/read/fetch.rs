@@ -116,6 +116,7 @@ impl Client {
             self.run_session(targets, allowance, deadline, &page_queued, |event| {
                 update_progress(&|progress| match event {
                     FetchEvent::Total(count) => progress.total_count = *count,
+                    FetchEvent::Start { .. } => {}
                     FetchEvent::Page(page) => {
                         progress.downloaded_count += page.get_records().len() as u64
                     }

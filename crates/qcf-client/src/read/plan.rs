@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Client, Error, InputError, Mailbox,
-    core::{FetchPlan, PositionSearch},
+    core::FetchPlan,
     profile::{Identity, StorageResult, Transaction},
 };
 
@@ -36,9 +36,6 @@ pub(super) struct Target {
     pub fetch_plan: FetchPlan,
     /// If present, the mailbox is read only if the call finds that this agreed time has passed.
     pub due_time_ms: Option<u64>,
-    /// The day boundary at which a reply mailbox starts and the search for it, if the mailbox has no
-    /// cursor yet.
-    pub start: Option<(u64, PositionSearch)>,
 }
 
 impl Selection {
@@ -112,7 +109,7 @@ fn create_target(
     rng: &mut impl Rng,
 ) -> StorageResult<Option<Target>> {
     let mailbox = subscription.mailbox;
-    let (selector, last_period, start) = match mailbox {
+    let (selector, last_period, start_time_ms) = match mailbox {
         Mailbox::Own => {
             let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
             (network.select_mailbox(&identity.address), identity.last_period, None)
@@ -120,11 +117,10 @@ fn create_target(
         Mailbox::Reply(_) => {
             let Some(request) = transaction.get_polled_request(mailbox)? else { return Ok(None) };
             let ticket = request.key.get_ticket();
-            let start = (ticket.get_polling_window().start, subscription.search);
             (
                 ticket.select_mailbox(),
                 request.get_last_period(network.get_schedule()),
-                subscription.cursors.is_empty().then_some(start),
+                Some(ticket.get_polling_window().start),
             )
         }
     };
@@ -134,12 +130,15 @@ fn create_target(
         previous_due_time_ms: subscription.due_time_ms,
         due_delay_ms: draw_due_delay(mailbox, rng).as_millis() as u64,
     };
+    let period_start_ms =
+        network.get_schedule().get_period_start_ms(subscription.first_open_period);
     let fetch_plan = FetchPlan {
         periods: subscription.first_open_period..=last_period,
         cursors: subscription.cursors,
+        start_time_ms: start_time_ms.filter(|time_ms| *time_ms > period_start_ms),
         ..FetchPlan::new(selector)
     };
-    Ok(Some(Target { scope, fetch_plan, due_time_ms: None, start }))
+    Ok(Some(Target { scope, fetch_plan, due_time_ms: None }))
 }
 
 /// Returns a mailbox whose polling has ended, and whose records or messages no call has reported.

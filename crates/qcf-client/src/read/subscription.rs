@@ -8,7 +8,7 @@ use qcf_protocol::{Digest, Schedule};
 use super::schedule::MAX_DUE_DELAY;
 use crate::{
     Profile, ProfileError, WarningCause,
-    core::{Freshness, LogRange, PositionSearch},
+    core::{Freshness, LogRange},
     profile::{Entry, Identity, OpenRequest, StorageResult, Transaction},
 };
 
@@ -31,8 +31,6 @@ pub(crate) struct Subscription {
     /// The deletion of an earlier period raises no warning: its requests had outlived their
     /// promised retention before the address first registered.
     pub first_promised_period: u32,
-    /// The search for the first cursor of a reply mailbox, until that cursor exists.
-    pub search: PositionSearch,
     /// The agreed time at which the last check ends. `None` if the last download reached no fresh
     /// head, or a renewal or the start of a watch has followed it.
     pub due_time_ms: Option<u64>,
@@ -103,7 +101,6 @@ impl Subscription {
             first_open_period,
             cursors: BTreeMap::new(),
             first_promised_period: first_open_period,
-            search: PositionSearch::default(),
             due_time_ms: None,
             checked_time_ms: None,
             is_unfinished: false,
@@ -216,20 +213,19 @@ impl Transaction<'_> {
         subscriptions.try_for_each(|it| self.put(&Subscription { due_time_ms: None, ..it }))
     }
 
-    /// Stores a step of the search in `period`, and its result as the cursor, unless a concurrent
-    /// fetch has set one.
-    pub(crate) fn store_search(
+    /// Skips the records before `position`, which were agreed before a reply could be.
+    pub(crate) fn store_start(
         &self,
         mailbox: Mailbox,
         period: u32,
-        search: PositionSearch,
+        position: u64,
     ) -> StorageResult<()> {
         let Some(mut subscription) = self.get::<Subscription>(&mailbox)? else { return Ok(()) };
-        if period != subscription.first_open_period || !subscription.cursors.is_empty() {
+        if period != subscription.first_open_period {
             return Ok(());
         }
-        subscription.search = search;
-        subscription.cursors.extend(search.get_result().map(|position| (period, position)));
+        let cursor = subscription.cursors.entry(period).or_default();
+        *cursor = position.max(*cursor);
         self.put(&subscription)
     }
 

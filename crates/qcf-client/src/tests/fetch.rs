@@ -1,9 +1,9 @@
 //! The download, without a profile.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use qcf_protocol::{Layout, Record, Request, constants::RECORD_SIZE};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     simulation::{Behavior, COMMIT_TIME, Call, LIES, ROUND_TRIP, Simulation},
@@ -49,11 +49,12 @@ async fn download_overlaps_the_wait_for_the_fresh_checkpoint() {
 async fn records_that_arrive_before_the_fresh_checkpoint_are_included() {
     let (simulation, plan) = create_simulation(4, 300);
     let add_records = async {
-        tokio::time::sleep(3 * ROUND_TRIP).await;
+        sleep(3 * ROUND_TRIP).await;
         simulation.add_cover(simulation.get_log(&get_ada()), 3);
     };
     let ((fetched, records, _), ()) = tokio::join!(fetch_records(&simulation, &plan), add_records);
     assert_eq!(fetched.logs[0].positions, 0..303);
+    assert_eq!(simulation.take_calls().len(), 1);
     assert_eq!(records, simulation.get_records(fetched.logs[0].log));
 }
 
@@ -151,17 +152,70 @@ async fn fetch_follows_a_change_of_the_mailbox_layout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn position_of_a_time_is_aligned_and_skips_no_later_record() {
-    let (simulation, plan) = create_simulation(4, 1000);
-    simulation.advance_time(DAY_MS);
-    let time_ms = simulation.lock().ledger.time_ms;
-    simulation.add_cover(simulation.get_log(&get_ada()), 700);
-    let operation = simulation.create_core().start_operation();
-    let search = operation.find_position(&plan.selector, 0, time_ms, Default::default(), |_, _| {});
-    assert_eq!(search.await.unwrap(), 992);
-    let is_single_record =
-        |call: &Call| !matches!(call.request, Request::Page(page) if page.end - page.start > 1);
-    assert!(simulation.take_calls().iter().all(is_single_record));
+async fn start_for_a_time_skips_no_later_record_and_few_earlier_ones() {
+    let lies = LIES.into_iter().chain([Behavior::StartEarly, Behavior::StartLate]);
+    for (lie, later_count) in lies.flat_map(|lie| [0, 5, 700].map(|count| (lie, count))) {
+        let (simulation, mut plan) = create_simulation(4, 1000);
+        simulation.advance_time(DAY_MS);
+        plan.start_time_ms = Some(simulation.lock().ledger.time_ms);
+        simulation.add_cover(simulation.get_log(&get_ada()), later_count);
+        simulation.set_behavior(3, lie);
+        for _ in 0..3 {
+            let (fetched, records, _) = fetch_records(&simulation, &plan).await;
+            assert_eq!(
+                (fetched.freshness, fetched.logs[0].positions.clone(), records.len()),
+                (Freshness::Fresh, 992..1000 + later_count as u64, 8 + later_count),
+                "{lie:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_for_a_future_time_or_an_empty_log_needs_one_stream() {
+    for (record_count, expected_start) in [(0, 0), (100, 96)] {
+        let (simulation, mut plan) = create_simulation(4, record_count);
+        plan.start_time_ms = Some(simulation.lock().ledger.time_ms + DAY_MS);
+        let (fetched, _, _) = fetch_records(&simulation, &plan).await;
+        assert_eq!(fetched.logs[0].positions, expected_start..record_count as u64);
+        assert_eq!((fetched.freshness, simulation.take_calls().len()), (Freshness::Fresh, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_read_keeps_the_link_busy_and_uses_several_servers() {
+    for (record_count, bytes_per_s) in [(5200, 625_000), (30_000, 2_500_000)] {
+        let (simulation, plan) = create_simulation(40, record_count);
+        simulation.lock().bytes_per_s = Some(bytes_per_s);
+        let (fetched, _, elapsed) = fetch_records(&simulation, &plan).await;
+        let floor =
+            Duration::from_secs_f64((record_count * RECORD_SIZE) as f64 / bytes_per_s as f64);
+        assert_eq!(fetched.freshness, Freshness::Fresh);
+        assert!(elapsed < ROUND_TRIP + floor.mul_f64(1.03), "{elapsed:?} against {floor:?}");
+        let calls = simulation.take_calls();
+        let servers: BTreeSet<_> = calls.iter().map(|call| call.server).collect();
+        assert!((2..calls.len()).contains(&servers.len()), "{servers:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_stream_is_replaced_while_others_keep_the_link_busy() {
+    let (simulation, plan) = create_simulation(7, 45_000);
+    simulation.lock().bytes_per_s = Some(5_000_000);
+    let stall_next_stream = async {
+        sleep(3 * ROUND_TRIP).await;
+        simulation.take_calls();
+        simulation.set_all(Behavior::StallStream);
+        while simulation.take_calls().is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        simulation.set_all(Behavior::Honest);
+    };
+    let ((_, records, elapsed), ()) =
+        tokio::join!(fetch_records(&simulation, &plan), stall_next_stream);
+    assert_eq!(records.len(), 45_000);
+    // The link needs 2.95 s after the first round trip. An idle link would add 4 round trips.
+    assert!(elapsed < 33 * ROUND_TRIP, "{elapsed:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -171,18 +225,28 @@ async fn congested_network_gets_few_more_calls() {
     let (fetched, _, _) = fetch_records(&simulation, &plan).await;
     assert_eq!(fetched.freshness, Freshness::Fresh);
     let call_count = simulation.take_calls().len();
-    assert!(call_count <= 19, "{call_count} calls; an idle network gets 5");
+    assert!(call_count <= 19, "{call_count} calls; an idle network gets 1");
 }
 
 #[tokio::test(start_paused = true)]
-async fn forging_server_gets_one_page_of_a_small_fetch() {
-    let (simulation, plan) = create_simulation(4, 1500);
-    simulation.set_behavior(1, Behavior::Forge);
-    let mut forged_counts = Vec::new();
-    for _ in 0..40 {
-        fetch_records(&simulation, &plan).await;
-        let is_forged = |call: &Call| call.server == 0 && matches!(call.request, Request::Page(_));
-        forged_counts.push(simulation.take_calls().into_iter().filter(is_forged).count());
+async fn lying_server_gets_one_stream_and_wastes_few_bytes() {
+    const RECORD_COUNT: usize = 1500;
+    let (simulation, plan) = create_simulation(4, RECORD_COUNT);
+    for lie in
+        [Behavior::Forge, Behavior::ReorderStream, Behavior::CutStream, Behavior::TrickleStream]
+    {
+        simulation.set_behavior(1, lie);
+        let mut stream_counts = Vec::new();
+        for _ in 0..20 {
+            fetch_records(&simulation, &plan).await;
+            let is_lie = |call: &Call| call.server == 0 && matches!(call.request, Request::Read(_));
+            stream_counts.push(simulation.take_calls().into_iter().filter(is_lie).count());
+            let byte_count = std::mem::take(&mut simulation.lock().response_bytes) as usize;
+            assert!(
+                byte_count < RECORD_COUNT * RECORD_SIZE + 40_000,
+                "{lie:?}: {byte_count} bytes"
+            );
+        }
+        assert_eq!(stream_counts.into_iter().max(), Some(1), "{lie:?}");
     }
-    assert_eq!(forged_counts.into_iter().max(), Some(1));
 }

@@ -64,7 +64,7 @@ async fn fetch_resumes_after_its_time_budget_and_after_cancellation() {
         .fetch(&FetchOptions::default().with_time_budget(Duration::from_millis(600)))
         .await
         .unwrap();
-    assert_eq!((report.freshness, report.logs[0].positions.clone()), (Freshness::Stale, 0..256));
+    assert_eq!((report.freshness, report.logs[0].positions.clone()), (Freshness::Stale, 0..416));
 
     simulation.lock().bytes_per_s = None;
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
@@ -75,7 +75,7 @@ async fn fetch_resumes_after_its_time_budget_and_after_cancellation() {
         () = async { while receiver.recv().await.unwrap().decrypted_count == 0 {} } => {}
     }
     let report = reporter.fetch_fresh().await;
-    assert!(report.logs[0].positions.start > 256);
+    assert!(report.logs[0].positions.start > 416);
     let notes: Vec<_> = reporter
         .get_profile()
         .list_messages()

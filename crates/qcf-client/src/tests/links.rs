@@ -51,8 +51,8 @@ async fn slow_link_causes_no_further_calls() {
         simulation.create_core().start_operation().get_fresh_checkpoint().await.unwrap();
         call_counts.push(simulation.take_calls().len());
     }
-    // A head, a fresh checkpoint and 3 pages; then 2 servers for the send's checkpoint.
-    assert_eq!(call_counts, [7; 5]);
+    // One stream; then 2 servers for the send's checkpoint.
+    assert_eq!(call_counts, [3; 5]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -138,7 +138,7 @@ async fn fetch_is_stale_one_timeout_after_every_server_stops() {
     for behavior in [Behavior::Dead, Behavior::Silent] {
         let (simulation, plan) = create_simulation(7, 20_000);
         let stop_servers = async {
-            sleep(3 * ROUND_TRIP + ROUND_TRIP / 2).await;
+            sleep(ROUND_TRIP + ROUND_TRIP / 2).await;
             simulation.set_all(behavior);
             Instant::now()
         };
@@ -201,9 +201,12 @@ async fn fetch_that_keeps_making_progress_ends_at_the_overall_deadline() {
     let (fetched, records, elapsed) = fetch_records(&simulation, &plan).await;
     assert_eq!((fetched.freshness, elapsed), (Freshness::Stale, MAX_CALL_DURATION));
     assert!(records.len() > 10_000, "{}", records.len());
-    let is_page = |request: &Request| matches!(request, Request::Page(_));
-    let page_count = simulation.take_calls().iter().filter(|call| is_page(&call.request)).count();
-    assert!(page_count < 70, "{page_count} pages were requested");
+    let stream_count = simulation
+        .take_calls()
+        .iter()
+        .filter(|call| matches!(call.request, Request::Read(_)))
+        .count();
+    assert!(stream_count < 9, "{stream_count} streams were requested");
 }
 
 #[tokio::test(start_paused = true)]

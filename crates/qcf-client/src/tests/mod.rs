@@ -16,6 +16,7 @@ mod pair;
 mod privacy;
 mod replies;
 mod schedule;
+mod simulated_stream;
 mod simulation;
 mod submit;
 mod user;

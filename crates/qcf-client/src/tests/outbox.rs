@@ -157,8 +157,9 @@ async fn search_for_an_unknown_outcome_continues_after_each_cancellation() {
         ));
         simulation.advance_time(DAY_MS);
 
-        // Each call takes 2 s, so a slice has time for the head and 2 steps of the search.
-        simulation.set_all(Behavior::Congested);
+        // A slice has time for about 500 of the 3,000 records of that time.
+        simulation.set_all(Behavior::Honest);
+        simulation.lock().bytes_per_s = Some(30_000);
         let mut slice_count = 0;
         let entries = loop {
             slice_count += 1;

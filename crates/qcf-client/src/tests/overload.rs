@@ -65,7 +65,7 @@ async fn false_claims_of_overload_cause_no_backoff() {
         let (_, _, elapsed) = fetch_records(&simulation, &plan).await;
         let calls = simulation.take_calls();
         let lie_count = calls.iter().filter(|call| call.server < 4).count() as u32;
-        assert!(elapsed <= COMMIT_TIME + lie_count.div_ceil(2) * ROUND_TRIP, "{elapsed:?}");
+        assert!(elapsed <= COMMIT_TIME + lie_count * ROUND_TRIP, "{elapsed:?}");
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::{fs, ops::Range, sync::Arc, time::Duration};
 
-use qcf_protocol::{LogId, Request};
+use qcf_protocol::{LogId, ReadRequest, Request};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    simulation::{Behavior, Simulation},
+    simulation::{Call, Simulation},
     user::{DAY_MS, User, block_decryption, create_note, get_ada, list_notes},
 };
 use crate::{Client, FetchOptions, FetchReport, Freshness, MailboxState};
@@ -138,7 +138,7 @@ async fn key_of_a_finished_request_stays_until_the_page_queue_is_empty() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn search_for_the_start_of_a_reply_mailbox_continues_in_the_next_fetch() {
+async fn reply_mailbox_starts_at_its_day_in_one_stream_and_names_that_day_once() {
     let simulation = Simulation::new(4);
     let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
     for mailbox in 0..2 {
@@ -149,23 +149,19 @@ async fn search_for_the_start_of_a_reply_mailbox_continues_in_the_next_fetch() {
     reporter.fetch_fresh().await;
     let _ = reporter.reply(&id, &create_note("answer")).await.unwrap();
 
-    // Each call takes 2 s, so a fetch has time for the head and 3 of the 10 probes.
-    simulation.set_all(Behavior::Congested);
-    let options = FetchOptions::default().with_time_budget(Duration::from_secs(9));
-    let mut first_probes = Vec::new();
-    let report = loop {
+    for (expected_start, expected_notes, has_time) in
+        [(19_968, vec!["answer"], true), (20_001, vec![], false)]
+    {
         simulation.take_calls();
-        let report = source.reopen().fetch(&options).await.unwrap();
-        if report.freshness == Freshness::Fresh {
-            break report;
-        }
-        let first_probe = simulation.take_calls().into_iter().find_map(|call| match call.request {
-            Request::Page(page) => Some(page.start),
-            _ => None,
-        });
-        assert!(!first_probes.contains(&first_probe), "{first_probes:?}");
-        first_probes.push(first_probe);
-    };
-    assert!(first_probes.len() >= 2);
-    assert_eq!((report.logs[0].positions.start, list_notes(&report)), (20_000, vec!["answer"]));
+        let report = source.fetch_fresh().await;
+        // The request itself may share the reply's mailbox.
+        assert!((expected_start..=expected_start + 1).contains(&report.logs[0].positions.start));
+        assert_eq!(list_notes(&report), expected_notes);
+        let calls = simulation.take_calls();
+        let [Call { request: Request::Read(ReadRequest::Mailbox(request)), .. }] = &calls[..]
+        else {
+            panic!("expected one stream, not {calls:?}");
+        };
+        assert_eq!(request.origin.time_ms.is_some(), has_time);
+    }
 }

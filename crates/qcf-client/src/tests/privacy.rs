@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_protocol::{Nonce, Request};
+use qcf_protocol::{Nonce, ReadRequest, Request, read::MailboxRequest};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -31,6 +31,10 @@ async fn observe_fetches(
     sleep(Duration::from_secs(3600)).await;
     let requests = simulation.take_calls().into_iter().map(|call| match call.request {
         Request::Fresh(_, query) => (call.time - start, Request::Fresh(Nonce([0; 32]), query)),
+        Request::Read(ReadRequest::Mailbox(request)) => {
+            let request = MailboxRequest { nonce: Nonce([0; 32]), ..request };
+            (call.time - start, Request::Read(ReadRequest::Mailbox(request)))
+        }
         request => (call.time - start, request),
     });
     (requests.collect(), message_count)
@@ -93,10 +97,11 @@ async fn fetch_starts_at_an_aligned_position_even_with_nothing_new() {
     simulation.add_cover(simulation.get_log(&get_ada()), 45);
     let reporter = User::register(&simulation, &get_ada());
     let (requests, _) = observe_fetches(&simulation, &reporter).await;
-    let pages = requests.iter().filter_map(|(_, request)| {
-        if let Request::Page(page) = request { Some(page.start..page.end) } else { None }
+    let cursors = requests.into_iter().map(|(_, request)| match request {
+        Request::Read(ReadRequest::Mailbox(request)) => Vec::from_iter(request.origin.cursors),
+        request => panic!("unexpected {request:?}"),
     });
-    assert_eq!(pages.collect::<Vec<_>>(), [0..45, 32..45]);
+    assert_eq!(cursors.collect::<Vec<_>>(), [vec![], vec![(0, 32)]]);
 }
 
 /// Each of the 7 servers expects 100 of the first picks, with a standard deviation of 9.3.

@@ -1,13 +1,16 @@
 //! A transport whose servers answer from one in-memory log, honestly or not.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use parking_lot::{Mutex, MutexGuard};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
     Descriptor, EpochRange, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
-    NonceProof, Page, PageRequest, Parameters, ReceiptProof, Record, Rejection, Request, Response,
+    NonceProof, Parameters, ReadRequest, ReceiptProof, Record, Rejection, Request, Response,
     ServerIndex, Submission, testing::TestNetwork,
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -16,7 +19,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::{
     Core, Timing,
     transport::{
-        ErrorKind, OperationContext, OperationId, Transport, TransportError, TransportResponse,
+        ErrorKind, LinkMeter, OperationContext, OperationId, Transport, TransportError,
+        TransportResponse, TransportStream,
     },
 };
 
@@ -54,9 +58,21 @@ pub enum Behavior {
     WithholdPages,
     /// Shows a head before anyone else, and takes 5 s for a page.
     SlowPages,
+    /// Sends nothing after a stream's first records.
+    StallStream,
+    /// Sends each later chunk just before the stream would count as stalled.
+    TrickleStream,
+    /// Breaks a stream after its first records.
+    CutStream,
+    /// Swaps two valid chunks.
+    ReorderStream,
+    /// Starts at position 0 for any time.
+    StartEarly,
+    /// Skips the chunk in which a time starts.
+    StartLate,
 }
 
-pub const LIES: [Behavior; 12] = [
+pub const LIES: [Behavior; 17] = [
     Behavior::Dead,
     Behavior::Silent,
     Behavior::StaleRead,
@@ -69,6 +85,11 @@ pub const LIES: [Behavior; 12] = [
     Behavior::FalseEpoch,
     Behavior::WithholdPages,
     Behavior::SlowPages,
+    Behavior::StallStream,
+    Behavior::TrickleStream,
+    Behavior::CutStream,
+    Behavior::ReorderStream,
+    Behavior::NoQuorum,
 ];
 
 #[derive(Clone, Debug)]
@@ -83,6 +104,7 @@ pub struct Simulation {
     /// What a client is installed with.
     pub initial_network: Network,
     state: Mutex<State>,
+    weak_self: Weak<Self>,
 }
 
 pub struct State {
@@ -101,7 +123,6 @@ pub struct State {
     /// Seeds the next client's choice of servers and delays, and then increments.
     next_seed: u64,
     link_free_time: Instant,
-    pages: HashMap<(LogId, u64, u64, u64), Page>,
 }
 
 impl Simulation {
@@ -122,9 +143,12 @@ impl Simulation {
             response_bytes: 0,
             next_seed: std::env::var("QCF_CLIENT_SEED").map_or(0, |seed| seed.parse().unwrap()),
             link_free_time: Instant::now(),
-            pages: HashMap::new(),
         };
-        Arc::new(Self { initial_network, state: Mutex::new(state) })
+        Arc::new_cyclic(|weak_self| Self {
+            initial_network,
+            state: Mutex::new(state),
+            weak_self: weak_self.clone(),
+        })
     }
 
     pub fn create_core(self: &Arc<Self>) -> Core {
@@ -215,6 +239,53 @@ impl Transport for Simulation {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
+        let behavior = self.deliver_request(server, request, context).await?;
+        let response = self.lock().answer(behavior, request);
+        let response = response
+            .ok_or(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true })?;
+        Ok(TransportResponse {
+            bytes_sent: request.encode().len() as u64,
+            is_congested: behavior == Behavior::Queued,
+            ..self.receive(response, context).await
+        })
+    }
+
+    async fn open_stream(
+        &self,
+        server: &Descriptor,
+        request: &ReadRequest,
+        context: &OperationContext,
+    ) -> Result<TransportStream, TransportError> {
+        let request_time = Instant::now() + self.lock().link_delay;
+        let behavior =
+            self.deliver_request(server, &Request::Read(request.clone()), context).await?;
+        if behavior == Behavior::Dead {
+            return Err(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true });
+        }
+        let (simulation, meter) = (self.weak_self.upgrade().unwrap(), context.get_meter().clone());
+        Ok(super::simulated_stream::open_stream(simulation, meter, behavior, request, request_time))
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        let link_delay = self.lock().link_delay;
+        sleep(ROUND_TRIP / 2 + link_delay).await;
+        let links = epochs.collect_links(&self.lock().ledger.network);
+        Ok(self.receive(Response::Transitions(links), context).await)
+    }
+}
+
+impl Simulation {
+    /// Records the call, waits until its answer is due, and returns the server's behavior.
+    async fn deliver_request(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<Behavior, TransportError> {
         let server =
             self.initial_network.get_config().roster.find_index(&server.identity_key).unwrap();
         let behavior = self.lock().behaviors[usize::from(server)];
@@ -235,35 +306,24 @@ impl Transport for Simulation {
         if behavior == Behavior::RelayOverloaded {
             return Err(TransportError { kind: ErrorKind::RelayOverloaded, was_sent: true });
         }
-        let response = self.lock().answer(behavior, request);
-        let response = response
-            .ok_or(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true })?;
-        Ok(TransportResponse {
-            bytes_sent: request.encode().len() as u64,
-            is_congested: behavior == Behavior::Queued,
-            ..self.receive(response, context).await
-        })
+        Ok(behavior)
     }
 
-    async fn fetch_transitions(
-        &self,
-        epochs: EpochRange,
-        context: &OperationContext,
-    ) -> Result<TransportResponse, TransportError> {
-        let link_delay = self.lock().link_delay;
-        sleep(ROUND_TRIP / 2 + link_delay).await;
-        let links = epochs.collect_links(&self.lock().ledger.network);
-        Ok(self.receive(Response::Transitions(links), context).await)
-    }
-}
-
-impl Simulation {
-    /// Passes `response` over the downlink. The meter sees its bytes even if the call is cancelled.
     async fn receive(&self, response: Response, context: &OperationContext) -> TransportResponse {
-        const READ_COUNT: u32 = 16;
         let size = response.encode().len();
+        self.cross_downlink(size, context.get_meter()).await;
+        context.get_meter().record_response();
+        TransportResponse {
+            bytes_received: size as u64,
+            ..TransportResponse::from_response(response)
+        }
+    }
+
+    /// The meter sees the `size` bytes even if the call is cancelled.
+    pub async fn cross_downlink(&self, size: usize, meter: &Arc<LinkMeter>) {
+        const READ_COUNT: u32 = 16;
         let (start, duration) = self.lock().transmit(size as u64);
-        let meter = context.get_meter().clone();
+        let meter = meter.clone();
         let read_response = async move {
             for read_index in 1..=READ_COUNT {
                 sleep_until(start + duration * read_index / READ_COUNT).await;
@@ -273,11 +333,6 @@ impl Simulation {
         if !duration.is_zero() {
             tokio::spawn(read_response).await.unwrap();
         }
-        context.get_meter().record_response();
-        TransportResponse {
-            bytes_received: size as u64,
-            ..TransportResponse::from_response(response)
-        }
     }
 }
 
@@ -285,25 +340,24 @@ fn create_offline_error() -> TransportError {
     TransportError { kind: ErrorKind::RelayUnavailable("offline".into()), was_sent: false }
 }
 
-fn get_delay(behavior: Behavior, request: &Request) -> Option<Duration> {
+pub fn get_delay(behavior: Behavior, request: &Request) -> Option<Duration> {
     use Behavior::*;
     match (behavior, request) {
-        (Silent, _)
-        | (WithholdPages, Request::Page(_))
-        | (NoQuorum, Request::Fresh(..) | Request::Submit(_)) => None,
-        (SlowPages, Request::Page(_)) => Some(Duration::from_secs(5)),
+        (Silent, _) | (NoQuorum, Request::Fresh(..) | Request::Submit(_)) => None,
         (Congested, _) => Some(Duration::from_secs(2)),
         (Queued, _) => Some(get_delay(Honest, request)? + 5 * ROUND_TRIP),
         (Dead | RelayOverloaded, _) => Some(ROUND_TRIP),
         (StaleRead | Forge | Reject(_) | FalseEpoch, _)
-        | (WithholdPages | SlowPages, Request::Head(_)) => Some(ROUND_TRIP * 9 / 10),
+        | (WithholdPages | SlowPages, Request::Head(_) | Request::Read(_)) => {
+            Some(ROUND_TRIP * 9 / 10)
+        }
         (_, Request::Fresh(..) | Request::Submit(_)) => Some(COMMIT_TIME),
         _ => Some(ROUND_TRIP),
     }
 }
 
 impl State {
-    fn answer(&mut self, behavior: Behavior, request: &Request) -> Option<Response> {
+    pub fn answer(&mut self, behavior: Behavior, request: &Request) -> Option<Response> {
         let mut response = match (behavior, request) {
             (Behavior::Dead, _) => return None,
             (Behavior::Reject(rejection), _) => Response::Rejected(rejection),
@@ -321,10 +375,6 @@ impl State {
                 let (heads, proof) = self.create_heads(nonce, query);
                 Response::Fresh(heads, proof)
             }
-            (_, Request::Page(request)) if !self.is_retained(request.log) => {
-                Response::Rejected(Rejection::Unavailable)
-            }
-            (_, Request::Page(request)) => Response::Page(self.create_page(request)),
             (_, Request::Submit(submission)) => {
                 self.commit(submission).map_or_else(Response::Rejected, Response::Receipt)
             }
@@ -333,7 +383,6 @@ impl State {
         match (behavior, &mut response) {
             (Behavior::DropReceipt, Response::Receipt(_)) => return None,
             (Behavior::Forge, Response::Receipt(proof)) => proof.position += 1,
-            (Behavior::Forge, Response::Page(page)) => drop(page.records.pop()),
             (Behavior::FalseEpoch, Response::Heads(heads) | Response::Fresh(heads, _)) => {
                 heads.checkpoint.header.epoch += 1
             }
@@ -346,7 +395,7 @@ impl State {
         self.link_free_time = Instant::now();
     }
 
-    fn is_retained(&self, log: LogId) -> bool {
+    pub fn is_retained(&self, log: LogId) -> bool {
         self.ledger
             .network
             .get_schedule()
@@ -410,13 +459,6 @@ impl State {
         let answer = self.create_heads(&Nonce([0; 32]), query);
         (self.ledger.logs, self.ledger.time_ms) = (logs, time_ms);
         answer
-    }
-
-    fn create_page(&mut self, request: &PageRequest) -> Page {
-        assert!(request.is_valid(), "{request:?}");
-        let PageRequest { log, length, start, end } = *request;
-        let page = self.pages.entry((log, length, start, end));
-        page.or_insert_with(|| self.ledger.create_page(log, length, start..end)).clone()
     }
 
     /// Returns when a response of `size` bytes starts to cross the downlink, and how long it takes.

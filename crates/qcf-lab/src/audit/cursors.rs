@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use qcf_client::{Outcome, core::FetchPlan, retry::draw_poisson_interval};
-use qcf_protocol::{Address, LogId, PageRequest, Request, constants::CURSOR_ALIGNMENT};
+use qcf_protocol::{Address, LogId, ReadRequest, constants::CURSOR_ALIGNMENT, read::RangeRequest};
 use rand::rngs::StdRng;
 use serde::Serialize;
 
@@ -71,9 +71,8 @@ impl Experiment<'_> {
         let operation = self.core.start_operation();
         if self.is_leaky {
             // A client that starts at its exact cursor.
-            let request =
-                PageRequest { log, length, start: plan.cursors[&log.period], end: length };
-            operation.call(0, &Request::Page(request)).await?;
+            let range = RangeRequest { log, length, start: plan.cursors[&log.period], end: length };
+            drop(operation.open_stream(0, &ReadRequest::Range(range)).await?);
         } else {
             operation.fetch(plan, |_| {}).await?;
         }

@@ -227,14 +227,19 @@ impl View {
                     .map(|server| calls().filter(|call| call.server == server).count() as f32),
             );
         }
-        let pages = || {
-            self.calls.iter().filter_map(|call| match call.request {
-                Request::Page(page) => Some(page),
+        let ranges = || {
+            self.calls.iter().filter_map(|call| match &call.request {
+                Request::Read(ReadRequest::Mailbox(request)) => {
+                    Some((request.origin.cursors.values().sum(), 0))
+                }
+                Request::Read(ReadRequest::Range(range)) => {
+                    Some((range.start, range.end - range.start))
+                }
                 _ => None,
             })
         };
-        features.extend(summarize(pages().map(|page| page.start as f32)));
-        features.extend(summarize(pages().map(|page| (page.end - page.start) as f32)));
+        features.extend(summarize(ranges().map(|(start, _)| start as f32)));
+        features.extend(summarize(ranges().map(|(_, count)| count as f32)));
         features
     }
 
@@ -266,7 +271,7 @@ impl Call {
             Request::Head(_) => 0,
             Request::Fresh(..) => 1,
             Request::Submit(_) => 2,
-            Request::Page(_) => 3,
+            Request::Read(_) => 3,
             _ => 4,
         }
     }

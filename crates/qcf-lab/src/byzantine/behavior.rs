@@ -10,8 +10,11 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::BoxStream};
 use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender, votes::encode_vote};
-use qcf_protocol::{RecordGroup, Request, Response, Submission, VoteSubject};
+use qcf_protocol::{
+    ReadChunk, ReadRequest, RecordGroup, Request, Response, Submission, VoteSubject,
+};
 use qcf_server::{
     Handler, Ledger, ReplicaHandle,
     replica::messages::{QueryResponse, RecoveryMessage, decode_message, encode_message},
@@ -21,11 +24,17 @@ use crate::{serve::control::Control, trace::Mode};
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
+pub type Chunks = BoxStream<'static, ReadChunk>;
+
 /// Each default is the honest behavior.
 #[async_trait]
 pub trait Behavior: Send + Sync {
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
         server.handler.handle(request).await
+    }
+
+    fn answer_read(&self, server: &Server, request: ReadRequest) -> Chunks {
+        server.read_honestly(request)
     }
 
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
@@ -62,6 +71,7 @@ pub trait Behavior: Send + Sync {
 }
 
 /// The honest parts of the server, as one mode sees them.
+#[derive(Clone)]
 pub struct Server {
     pub mode: Mode,
     pub peer_sender: Arc<dyn PeerSender>,
@@ -77,6 +87,24 @@ pub struct RoundRobin(AtomicUsize);
 impl Server {
     pub fn record_lie(&self) {
         self.control.record_lie(self.mode);
+    }
+
+    pub fn read_honestly(&self, request: ReadRequest) -> Chunks {
+        self.handler.clone().read(request)
+    }
+
+    /// Returns the honest stream, with the result of `replace` in place of its fresh checkpoint.
+    pub fn replace_fresh_chunk<F: Future<Output = ReadChunk> + Send + 'static>(
+        &self,
+        request: ReadRequest,
+        replace: fn(Self) -> F,
+    ) -> Chunks {
+        let server = self.clone();
+        let chunks = self.read_honestly(request).then(move |chunk| match chunk {
+            ReadChunk::Fresh(..) => replace(server.clone()).left_future(),
+            chunk => std::future::ready(chunk).right_future(),
+        });
+        chunks.boxed()
     }
 
     /// Counts a lie and sends it.
@@ -95,7 +123,7 @@ impl Server {
     }
 
     /// Counts a lie, and leaves the client waiting until it cancels the request.
-    pub async fn withhold_response(&self) -> Response {
+    pub async fn withhold_response<T>(&self) -> T {
         self.record_lie();
         std::future::pending().await
     }

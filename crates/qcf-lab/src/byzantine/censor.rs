@@ -3,16 +3,21 @@
 
 use async_trait::async_trait;
 use qcf_protocol::{
-    Request, Response, Submission,
+    ReadRequest, Request, Response, Submission,
     registration::{RegistrationResponse, Step},
 };
 
-use super::behavior::{Behavior, Server};
+use super::behavior::{Behavior, Chunks, Server};
 
 pub struct Censor;
 
 #[async_trait]
 impl Behavior for Censor {
+    fn answer_read(&self, server: &Server, request: ReadRequest) -> Chunks {
+        server
+            .replace_fresh_chunk(request, |server| async move { server.withhold_response().await })
+    }
+
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
         match &request {
             Request::Registration(request) if matches!(request.step, Step::Challenge(_)) => {

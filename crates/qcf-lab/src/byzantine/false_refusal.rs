@@ -4,10 +4,10 @@
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use qcf_protocol::{Rejection, Request, Response};
+use qcf_protocol::{ReadChunk, ReadRequest, Rejection, Request, Response};
 use tokio::sync::Semaphore;
 
-use super::behavior::{Behavior, Server};
+use super::behavior::{Behavior, Chunks, Server};
 
 /// The wait before each submission. The later ones replay a record that is already saved.
 const SUBMISSION_DELAYS: [Duration; 3] =
@@ -26,6 +26,13 @@ impl Default for FalseRefusal {
 
 #[async_trait]
 impl Behavior for FalseRefusal {
+    fn answer_read(&self, server: &Server, request: ReadRequest) -> Chunks {
+        server.replace_fresh_chunk(request, |server| async move {
+            server.record_lie();
+            ReadChunk::Rejected(Rejection::NoQuorum)
+        })
+    }
+
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
         if !matches!(request, Request::Submit(_) | Request::Fresh(..)) {
             return server.handler.handle(request).await;

@@ -30,10 +30,10 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender};
-use qcf_protocol::{Descriptor, RecordGroup, Request, Response, Roster, Submission};
+use qcf_protocol::{Descriptor, ReadRequest, RecordGroup, Request, Response, Roster, Submission};
 use qcf_server::{Handler, Hooks, Ledger, ReplicaHandle};
 
-use self::behavior::{Behavior, Server, TICK_INTERVAL};
+use self::behavior::{Behavior, Chunks, Server, TICK_INTERVAL};
 use crate::{serve::control::Control, trace::Mode};
 
 /// Hooks that follow the mode in the server's settings, and change nothing while it has none.
@@ -165,6 +165,13 @@ impl Handler for Interceptor<Arc<dyn Handler>> {
         match self.hooks.get_behavior() {
             Some((server, behavior)) => behavior.answer_request(server, request).await,
             None => self.inner.handle(request).await,
+        }
+    }
+
+    fn read(self: Arc<Self>, request: ReadRequest) -> Chunks {
+        match self.hooks.get_behavior() {
+            Some((server, behavior)) => behavior.answer_read(server, request),
+            None => self.inner.clone().read(request),
         }
     }
 }

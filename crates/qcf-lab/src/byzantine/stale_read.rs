@@ -8,14 +8,17 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, PeerKey};
 use qcf_protocol::{
-    MailboxQuery, Nonce, NonceProof, PageRequest, Rejection, Request, Response, merkle::LeafProof,
+    MailboxQuery, Nonce, NonceProof, ReadChunk, ReadRequest, Rejection, Request, Response,
+    merkle::LeafProof,
+    read::{MailboxRequest, RangeRequest, StreamProgress},
 };
 use qcf_server::{Tip, replica::messages::QueryResponse};
 
-use super::behavior::{Behavior, RoundRobin, Server};
+use super::behavior::{Behavior, Chunks, RoundRobin, Server};
 
 const STATE_AGE: Duration = Duration::from_secs(15);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +43,16 @@ enum Disguise {
 
 #[async_trait]
 impl Behavior for StaleRead {
+    fn answer_read(&self, server: &Server, request: ReadRequest) -> Chunks {
+        let Some(old_tip) = self.get_old_tip() else { return server.read_honestly(request) };
+        match request {
+            ReadRequest::Mailbox(request) => {
+                answer_mailbox(server.clone(), old_tip, self.select_disguise(), request)
+            }
+            ReadRequest::Range(range) => answer_range(server, &old_tip, range),
+        }
+    }
+
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
         let Some(old_tip) = self.get_old_tip() else { return server.handler.handle(request).await };
         match request {
@@ -47,8 +60,9 @@ impl Behavior for StaleRead {
                 server.record_lie();
                 Response::Heads(old_tip.prove_heads(&query))
             }
-            Request::Fresh(nonce, query) => self.answer_nonce(server, &old_tip, nonce, query).await,
-            Request::Page(page) => answer_page(server, &old_tip, page).await,
+            Request::Fresh(nonce, query) => {
+                answer_nonce(server, &old_tip, self.select_disguise(), nonce, query).await
+            }
             request => server.handler.handle(request).await,
         }
     }
@@ -90,47 +104,69 @@ impl StaleRead {
         self.tips.lock().front().map(|(_, tip)| tip.clone())
     }
 
-    async fn answer_nonce(
-        &self,
-        server: &Server,
-        old_tip: &Tip,
-        nonce: Nonce,
-        query: MailboxQuery,
-    ) -> Response {
-        let mut old_heads = old_tip.prove_heads(&query);
-        let disguises = [Disguise::InventedProof, Disguise::RealProof, Disguise::OldHeads];
-        let disguise = self.variants.select_variant(&disguises);
-        if let Disguise::InventedProof = disguise {
-            let leaf = LeafProof { size: 1, index: 0, path: Vec::new() };
-            server.record_lie();
-            return Response::Fresh(
-                old_heads,
-                NonceProof { in_server: leaf.clone(), in_block: leaf },
-            );
-        }
-        let response = server.handler.handle(Request::Fresh(nonce, query)).await;
-        let Response::Fresh(heads, proof) = response else { return response };
-        if matches!(disguise, Disguise::OldHeads) && heads.proofs != old_heads.proofs {
-            old_heads.checkpoint = heads.checkpoint;
-        }
-        server.record_lie();
-        Response::Fresh(old_heads, proof)
+    fn select_disguise(&self) -> Disguise {
+        self.variants.select_variant(&[
+            Disguise::InventedProof,
+            Disguise::RealProof,
+            Disguise::OldHeads,
+        ])
     }
 }
 
-/// Answers as if the log had its old length.
-async fn answer_page(server: &Server, old_tip: &Tip, mut request: PageRequest) -> Response {
-    let heads = old_tip.prove_heads(&MailboxQuery(vec![request.log]));
-    let periods =
-        old_tip.network.get_schedule().get_retained_periods(heads.checkpoint.header.time_ms);
-    let old_head = periods.zip(&heads.proofs).find(|(period, _)| *period == request.log.period);
-    let old_length = old_head.map_or(0, |(_, proof)| proof.head.length);
-    if old_length < request.length {
+async fn answer_nonce(
+    server: &Server,
+    old_tip: &Tip,
+    disguise: Disguise,
+    nonce: Nonce,
+    query: MailboxQuery,
+) -> Response {
+    let mut old_heads = old_tip.prove_heads(&query);
+    if let Disguise::InventedProof = disguise {
+        let leaf = LeafProof { size: 1, index: 0, path: Vec::new() };
         server.record_lie();
-        (request.length, request.end) = (old_length, request.end.min(old_length));
-        if !request.is_valid() {
-            return Response::Rejected(Rejection::Unavailable);
-        }
+        return Response::Fresh(old_heads, NonceProof { in_server: leaf.clone(), in_block: leaf });
     }
-    server.handler.handle(Request::Page(request)).await
+    let response = server.handler.handle(Request::Fresh(nonce, query)).await;
+    let Response::Fresh(heads, proof) = response else { return response };
+    if matches!(disguise, Disguise::OldHeads) && heads.proofs != old_heads.proofs {
+        old_heads.checkpoint = heads.checkpoint;
+    }
+    server.record_lie();
+    Response::Fresh(old_heads, proof)
+}
+
+/// Serves the old heads with their records, and then a disguise in place of the fresh checkpoint.
+fn answer_mailbox(
+    server: Server,
+    old_tip: Arc<Tip>,
+    disguise: Disguise,
+    request: MailboxRequest,
+) -> Chunks {
+    let MailboxRequest { nonce, query, origin } = request;
+    let mut progress = StreamProgress::new(&origin, 0);
+    let ranges = old_tip
+        .list_lengths(&query)
+        .into_iter()
+        .filter_map(|(log, length)| progress.take_range(log, length));
+    let ranges: Vec<_> =
+        ranges.map(|range| server.read_honestly(ReadRequest::Range(range))).collect();
+    let heads = ReadChunk::Heads { heads: old_tip.prove_heads(&query), start: 0 };
+    server.record_lie();
+    let fresh = async move {
+        match answer_nonce(&server, &old_tip, disguise, nonce, query).await {
+            Response::Fresh(heads, proof) => ReadChunk::Fresh(heads, proof),
+            _ => ReadChunk::Rejected(Rejection::NoQuorum),
+        }
+    };
+    stream::iter([heads]).chain(stream::iter(ranges).flatten()).chain(stream::once(fresh)).boxed()
+}
+
+/// Answers as if the log had its old length.
+fn answer_range(server: &Server, old_tip: &Tip, mut range: RangeRequest) -> Chunks {
+    let old_length = old_tip.get_ledger().get_length(range.log);
+    if old_length < range.length {
+        server.record_lie();
+        (range.length, range.end) = (old_length, range.end.min(old_length));
+    }
+    server.read_honestly(ReadRequest::Range(range))
 }

@@ -1,49 +1,69 @@
-//! Omits trailing or interior records from pages and blocks, for clients and for peers that catch
-//! up. Its heads are right, so that clients choose it as a source of pages.
+//! Damages each range that it streams to a client, and omits records from the pages and blocks of
+//! peers that catch up. Its heads and first records are right, so that clients choose its stream.
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use qcf_consensus::{Channel, PeerKey};
-use qcf_protocol::{PageRequest, Record, Request, Response};
+use qcf_protocol::{ReadChunk, ReadRequest, Record};
 use qcf_server::replica::messages::QueryResponse;
 
-use super::behavior::{Behavior, RoundRobin, Server};
+use super::behavior::{Behavior, Chunks, RoundRobin, Server};
 
 #[derive(Default)]
 pub struct TruncateRead {
     variants: RoundRobin,
+    damages: RoundRobin,
 }
 
 #[derive(Clone, Copy)]
 enum Omission {
-    /// For a client, the shorter page comes with its own valid proof.
     Trailing,
     Interior,
     /// Repeats the record before the omitted one, so that the count is right.
     Overwritten,
 }
 
+#[derive(Clone, Copy)]
+enum Damage {
+    Omit(Omission),
+    /// Ends the stream as if it were complete.
+    Cut,
+    /// Delays each chunk by this many round trips.
+    Delay(u32),
+    /// Sends the next chunk in place of this one.
+    Reorder,
+}
+
+struct DamagedStream {
+    server: Server,
+    chunks: Chunks,
+    damage: Damage,
+    /// The chunks of records that are still sent as they are.
+    intact_count: usize,
+}
+
+const DAMAGES: [Damage; 7] = [
+    Damage::Omit(Omission::Trailing),
+    Damage::Cut,
+    Damage::Omit(Omission::Overwritten),
+    // A trickle, just below the client's limit for one chunk.
+    Damage::Delay(2),
+    Damage::Omit(Omission::Interior),
+    Damage::Delay(u32::MAX),
+    Damage::Reorder,
+];
 const OMISSIONS: [Omission; 3] = [Omission::Trailing, Omission::Interior, Omission::Overwritten];
 
-#[async_trait]
 impl Behavior for TruncateRead {
-    async fn answer_request(&self, server: &Server, request: Request) -> Response {
-        let Request::Page(request) = request else { return server.handler.handle(request).await };
-        let omission = self.variants.select_variant(&OMISSIONS);
-        let shorter = PageRequest { end: request.end.saturating_sub(1), ..request };
-        if matches!(omission, Omission::Trailing) && shorter.is_valid() {
-            server.record_lie();
-            return server.handler.handle(Request::Page(shorter)).await;
-        }
-        let mut response = server.handler.handle(Request::Page(request)).await;
-        if let Response::Page(page) = &mut response
-            && omit_record(&mut page.records, omission)
-        {
-            server.record_lie();
-        }
-        response
+    fn answer_read(&self, server: &Server, request: ReadRequest) -> Chunks {
+        let (chunks, damage) =
+            (server.read_honestly(request), self.damages.select_variant(&DAMAGES));
+        let source = DamagedStream { server: server.clone(), chunks, damage, intact_count: 0 };
+        let take_chunk =
+            |mut source: DamagedStream| async { Some((source.take_chunk().await?, source)) };
+        stream::unfold(source, take_chunk).fuse().boxed()
     }
 
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
@@ -60,6 +80,29 @@ impl Behavior for TruncateRead {
             }
             _ => false,
         });
+    }
+}
+
+impl DamagedStream {
+    async fn take_chunk(&mut self) -> Option<ReadChunk> {
+        let mut chunk = self.chunks.next().await?;
+        match &mut chunk {
+            ReadChunk::Index(index) => self.intact_count = usize::from(index.roots.len() > 1),
+            ReadChunk::Records(_) if self.intact_count > 0 => self.intact_count -= 1,
+            ReadChunk::Records(records) => {
+                self.server.record_lie();
+                match self.damage {
+                    Damage::Omit(omission) => _ = omit_record(records, omission),
+                    Damage::Cut => return None,
+                    Damage::Delay(count) => {
+                        tokio::time::sleep(count * self.server.replica.get_round_trip()).await
+                    }
+                    Damage::Reorder => return self.chunks.next().await,
+                }
+            }
+            _ => {}
+        }
+        Some(chunk)
     }
 }
 

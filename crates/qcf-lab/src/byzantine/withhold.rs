@@ -3,14 +3,19 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey};
-use qcf_protocol::{Request, Response};
+use qcf_protocol::{ReadRequest, Request, Response};
 
-use super::behavior::{Behavior, Server};
+use super::behavior::{Behavior, Chunks, Server};
 
 pub struct Withhold;
 
 #[async_trait]
 impl Behavior for Withhold {
+    fn answer_read(&self, server: &Server, _request: ReadRequest) -> Chunks {
+        server.record_lie();
+        Box::pin(futures::stream::pending())
+    }
+
     async fn answer_request(&self, server: &Server, _request: Request) -> Response {
         server.withhold_response().await
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
     Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Record,
-    Request, Response, ServerIndex, Submission, VerifiedCheckpoint, VerifiedHead,
+    Request, Response, ServerIndex, Submission, VerifiedCheckpoint, VerifiedHead, VerifyError,
     mailbox::verify_heads,
 };
 use rand::RngExt;
@@ -42,6 +42,12 @@ impl MailboxHeads {
     /// Returns the agreed time in Unix milliseconds.
     pub fn get_time_ms(&self) -> u64 {
         self.checkpoint.get_header().time_ms
+    }
+
+    /// Marks the checkpoint as fresh if `proof` shows `nonce` in it.
+    pub(super) fn verify_nonce(self, nonce: Nonce, proof: NonceProof) -> Result<Self, VerifyError> {
+        proof.verify(&nonce, &self.checkpoint)?;
+        Ok(Self { nonce: Some((nonce, proof)), ..self })
     }
 }
 
@@ -144,8 +150,7 @@ impl Operation {
             if let Some(mailbox_heads) =
                 self.verify_mailbox_heads(server, selector, &query, heads).await?
             {
-                proof.verify(&nonce, &mailbox_heads.checkpoint)?;
-                return Ok(MailboxHeads { nonce: Some((nonce, proof)), ..mailbox_heads });
+                return Ok(mailbox_heads.verify_nonce(nonce, proof)?);
             }
         }
     }
@@ -170,7 +175,7 @@ impl Operation {
     }
 
     /// Returns `None` if a new configuration has outdated `query`, which must then be repeated.
-    async fn verify_mailbox_heads(
+    pub(super) async fn verify_mailbox_heads(
         &self,
         server: ServerIndex,
         selector: Option<&MailboxSelector>,
@@ -190,7 +195,7 @@ impl Operation {
         Ok(Some(MailboxHeads { checkpoint, heads, nonce: None }))
     }
 
-    fn create_query(&self, selector: Option<&MailboxSelector>) -> MailboxQuery {
+    pub(super) fn create_query(&self, selector: Option<&MailboxSelector>) -> MailboxQuery {
         match selector {
             Some(selector) => {
                 MailboxQuery::new(&self.get_network().get_config().parameters, selector)

@@ -2,19 +2,12 @@
 //!
 //! Overload has the opposite effect: one server is asked at a time, after a jittered backoff.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    time::Duration,
-};
+use std::collections::{BTreeMap, btree_map::Entry};
 
-use futures::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, OptionFuture},
-    stream::FuturesUnordered,
-};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use qcf_protocol::{Rejection, ServerIndex};
 use rand::{RngExt, rngs::StdRng};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::{Fault, Operation, RoundTrips, Stopwatch, TimeoutError, picker::ServerPicker};
 use crate::retry::Backoff;
@@ -56,25 +49,19 @@ pub(super) struct HedgedRequest<'a, T> {
     schedule: Schedule,
     rejection_count: usize,
     overload_backoff: Backoff,
-    is_follower: bool,
     rng: StdRng,
 }
 
 /// When further servers are asked.
 #[derive(Clone, Copy)]
 enum Schedule {
-    /// A hedge round follows `delay` times `jitter` after `start`. The estimate of a round trip may
-    /// change meanwhile.
-    Hedge {
-        start: Instant,
-        delay: RoundTrips,
-        jitter: f64,
-    },
+    /// A hedge round follows `delay` times `jitter` after `start`, link time aside. The estimate of a
+    /// round trip may change meanwhile.
+    Hedge { start: Stopwatch, delay: RoundTrips, jitter: f64 },
     /// A hedge round follows at this time, of servers that have been asked before.
     Retry(Instant),
     /// One server is asked at this time.
     Backoff(Instant),
-    Suspended,
 }
 
 impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
@@ -96,9 +83,8 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
             delay,
             hedge_round_count: 0,
             second_round_extra_width: 0,
-            schedule: Schedule::Suspended,
+            schedule: Schedule::Retry(Instant::now()),
             rejection_count: 0,
-            is_follower: false,
             overload_backoff: operation.create_backoff(OVERLOAD_BACKOFF),
             rng: operation.core.create_schedule_rng(),
         };
@@ -106,15 +92,16 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
         request
     }
 
-    /// Leaves the retries at an overloaded relay to another request, until [`Self::add_server`].
-    pub fn into_follower(self) -> Self {
-        Self { is_follower: true, ..self }
+    /// With 13 of 40 servers silent, a third round is then needed once in 510 requests that start at
+    /// two servers, and not once in 130, which is too close to the 99th percentile.
+    pub fn with_wide_second_round(self) -> Self {
+        Self { second_round_extra_width: self.operation.get_timing().hedge_width / 2, ..self }
     }
 
     /// Returns the next verified response, however long that takes. Cancelling it loses nothing.
     pub async fn wait_for_response(&mut self) -> (ServerIndex, T) {
         loop {
-            let timer = OptionFuture::from(self.get_wake_time().map(measure_timer_lag));
+            let timer = self.operation.wait_for_timer(self.get_wake_time());
             tokio::select! {
                 biased;
                 Some((server, result)) = self.in_flight.next() => {
@@ -124,24 +111,9 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
                         Err(fault) => self.replace_attempt(server, fault),
                     }
                 }
-                Some(lag) = timer => self.handle_timer(lag),
-                else => std::future::pending().await,
+                () = timer => self.handle_timer(),
             }
         }
-    }
-
-    /// Asks `server`, which has just answered this operation, unless it is being asked.
-    pub fn add_server(&mut self, server: ServerIndex) {
-        self.start_attempt(server);
-        self.is_follower = false;
-        if matches!(self.schedule, Schedule::Backoff(_) | Schedule::Suspended) {
-            self.schedule_hedge();
-        }
-    }
-
-    /// Asks no further server until [`Self::start_hedge_round`]. Attempts in flight continue.
-    pub fn suspend(&mut self) {
-        self.schedule = Schedule::Suspended;
     }
 
     fn is_backing_off(&self) -> bool {
@@ -149,7 +121,7 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
     }
 
     /// Asks `width` more servers, and schedules the next hedge round.
-    pub fn start_hedge_round(&mut self, width: usize) {
+    fn start_hedge_round(&mut self, width: usize) {
         self.start_attempts(width.max(1));
         self.hedge_round_count += 1;
         if self.hedge_round_count > 2 {
@@ -163,14 +135,10 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
         }
     }
 
-    fn handle_timer(&mut self, lag: Duration) {
-        if self.get_wake_time().is_none_or(|time| time > Instant::now()) {
-            // The measurement of the link has moved the timer.
+    fn handle_timer(&mut self) {
+        if self.get_wake_time() > Instant::now() {
+            // Congestion or the measurement of the link has moved the timer.
             return;
-        }
-        if lag > self.operation.get_timing().round_trip && !self.operation.is_congested() {
-            // This process is overloaded, and the response may be waiting in its own queues.
-            return self.operation.record_congestion();
         }
         if self.is_relay_saturated() {
             self.operation.get_context().exclude_relay();
@@ -187,24 +155,27 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
 
     fn schedule_hedge(&mut self) {
         let jitter = self.rng.random_range(0.9..1.1);
-        self.schedule = Schedule::Hedge { start: Instant::now(), delay: self.delay, jitter };
+        self.schedule =
+            Schedule::Hedge { start: self.operation.start_stopwatch(), delay: self.delay, jitter };
     }
 
-    fn get_wake_time(&self) -> Option<Instant> {
+    fn get_wake_time(&self) -> Instant {
         let operation = self.operation;
         let time = match self.schedule {
             Schedule::Hedge { start, delay, jitter } => {
                 let max_delay = operation.get_delay(RoundTrips(2 * MAX_DELAY.0));
-                start + operation.get_hedge_delay(delay).mul_f64(jitter).min(max_delay)
+                operation.get_expiry(
+                    start,
+                    operation.get_hedge_delay(delay).mul_f64(jitter).min(max_delay),
+                )
             }
             Schedule::Retry(time) | Schedule::Backoff(time) => time,
-            Schedule::Suspended => return None,
         };
         let silence_timeout = operation.get_hedge_delay(SILENCE_TIMEOUT);
-        Some(match self.is_relay_saturated() {
+        match self.is_relay_saturated() {
             true => time.max(operation.get_expiry(self.last_attempt, silence_timeout)),
             false => time,
-        })
+        }
     }
 
     /// Returns whether more than f attempts wait at the current relay while another relay exists.
@@ -241,13 +212,9 @@ impl<'a, T: Send + 'a> HedgedRequest<'a, T> {
         self.rejection_count += usize::from(matches!(fault, Fault::Rejected(_)));
         let is_credible = self.rejection_count > IMMEDIATE_REJECTION_COUNT;
         match fault {
-            _ if matches!(self.schedule, Schedule::Suspended) => {}
             _ if fault.is_relay_overload() => {
                 self.picker.undo_draw(server);
                 self.back_off();
-                if self.is_follower {
-                    self.suspend();
-                }
             }
             Fault::Rejected(Rejection::Overloaded) if is_credible => self.back_off(),
             Fault::Rejected(_) if is_credible => {}
@@ -287,18 +254,10 @@ impl Operation {
         let (picker, width) = (ServerPicker::new(self), self.get_timing().hedge_width);
         let mut request = HedgedRequest::new(self, picker, width, delay, attempt);
         if delay == COMMIT_DELAY {
-            // With 13 of 40 servers silent, a third round is needed once in 510 requests instead of
-            // once in 130, which is too close to the 99th percentile.
-            request.second_round_extra_width = width / 2;
+            request = request.with_wide_second_round();
         }
         self.run_with_timeout(stopwatch, || self.get_timeout(), request.wait_for_response())
             .await
             .ok_or_else(|| self.describe_timeout(subject))
     }
-}
-
-/// Sleeps until `time`, and returns how much later than that the task runs.
-async fn measure_timer_lag(time: Instant) -> Duration {
-    sleep_until(time).await;
-    time.elapsed()
 }

@@ -6,10 +6,7 @@
 
 mod certificates;
 mod change;
-mod download;
 mod epochs;
-mod fetch;
-mod head_requests;
 mod heads;
 mod health;
 mod hedge;
@@ -17,8 +14,7 @@ mod mix;
 mod mix_health;
 mod operation;
 mod picker;
-mod search;
-mod sources;
+mod read;
 mod submit;
 mod timing;
 mod work;
@@ -32,13 +28,12 @@ use tokio::sync::watch;
 
 use self::certificates::CertificateCache;
 pub use self::{
-    fetch::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
     mix::{Collection, MixError, OfferError, UploadError},
     mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
-    search::PositionSearch,
+    read::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange, PositionSearch},
     submit::{Outcome, Refusal},
     timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
     work::{WorkSpeed, WorkState, resume_work, solve_work},

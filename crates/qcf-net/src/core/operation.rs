@@ -2,11 +2,17 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use qcf_protocol::{Network, Rejection, Request, Response, ServerIndex, VerifyError};
+use qcf_protocol::{
+    Descriptor, Network, ReadChunk, ReadRequest, Rejection, Request, Response, ServerIndex,
+    VerifyError,
+};
 
 use super::{Core, Timing, epochs::EpochWitnesses, timing::Stopwatch};
-use crate::transport::{ErrorKind, OperationContext, TransportError, TransportResponse};
+use crate::transport::{
+    ErrorKind, OperationContext, TransportError, TransportResponse, TransportStream,
+};
 
 /// [`Traffic::faults`] keeps this many.
 const MAX_FAULT_COUNT: usize = 256;
@@ -38,7 +44,7 @@ pub(super) struct State {
 pub struct Traffic {
     /// Includes calls that failed or were cancelled.
     pub call_count: u64,
-    /// The bytes of completed calls, as the transport counts them.
+    /// The bytes of completed calls and of received chunks, as the transport counts them.
     pub bytes_sent: u64,
     pub bytes_received: u64,
     /// Whether there was a sign of overload that the faulty servers cannot give by themselves.
@@ -147,26 +153,56 @@ impl Operation {
     /// Calls one server of the latest known roster, without a timeout. The response is not
     /// verified, and is never [`Response::Rejected`].
     pub async fn call(&self, server: ServerIndex, request: &Request) -> Result<Response, Fault> {
-        // After a failure, the call goes through another relay.
-        let _ = self.follow_relay_epoch().await;
-        let network = self.get_network();
-        let member = network
-            .get_config()
-            .roster
-            .members
-            .get(usize::from(server))
-            .ok_or(Rejection::Unavailable)?;
-        let call = self.core.0.transport.call(&member.descriptor, request, self.get_context());
+        let descriptor = self.find_descriptor(server).await?;
+        let call = self.core.0.transport.call(&descriptor, request, self.get_context());
         match self.count_call(call).await? {
             Response::Rejected(rejection) => Err(rejection.into()),
             response => Ok(response),
         }
     }
 
+    /// Like [`Self::call`], for a read. The chunks are not verified, and dropping them cancels it.
+    pub async fn open_stream(
+        &self,
+        server: ServerIndex,
+        request: &ReadRequest,
+    ) -> Result<BoxStream<'_, Result<ReadChunk, Fault>>, Fault> {
+        let descriptor = self.find_descriptor(server).await?;
+        let call = self.core.0.transport.open_stream(&descriptor, request, self.get_context());
+        let TransportStream { chunks, bytes_sent, bytes_received, is_congested } =
+            self.track_call(call).await?;
+        self.add_traffic(bytes_sent, bytes_received, is_congested);
+        let count_chunk = |result: Result<_, TransportError>| {
+            let (chunk, size) = result?;
+            self.add_traffic(0, size, false);
+            Ok(chunk)
+        };
+        Ok(chunks.map(count_chunk).boxed())
+    }
+
     pub(super) async fn count_call(
         &self,
         call: impl Future<Output = Result<TransportResponse, TransportError>>,
     ) -> Result<Response, TransportError> {
+        let TransportResponse { response, bytes_sent, bytes_received, is_congested } =
+            self.track_call(call).await?;
+        self.add_traffic(bytes_sent, bytes_received, is_congested);
+        Ok(response)
+    }
+
+    async fn find_descriptor(&self, server: ServerIndex) -> Result<Descriptor, Rejection> {
+        // After a failure, the call goes through another relay.
+        let _ = self.follow_relay_epoch().await;
+        let network = self.get_network();
+        let member = network.get_config().roster.members.get(usize::from(server));
+        Ok(member.ok_or(Rejection::Unavailable)?.descriptor.clone())
+    }
+
+    /// Counts `call`, and records whether the link has failed.
+    async fn track_call<T>(
+        &self,
+        call: impl Future<Output = Result<T, TransportError>>,
+    ) -> Result<T, TransportError> {
         self.state.traffic.lock().call_count += 1;
         let result = call.await;
         match &result {
@@ -177,12 +213,14 @@ impl Operation {
                 self.state.last_fault.lock().take_if(|last| matches!(last, LastFault::Link(_))),
             ),
         }
-        let TransportResponse { response, bytes_sent, bytes_received, is_congested } = result?;
+        result
+    }
+
+    fn add_traffic(&self, bytes_sent: u64, bytes_received: u64, is_congested: bool) {
         let mut traffic = self.state.traffic.lock();
         traffic.bytes_sent += bytes_sent;
         traffic.bytes_received += bytes_received;
         traffic.is_congested |= is_congested;
-        Ok(response)
     }
 
     pub(super) fn get_context(&self) -> &OperationContext {

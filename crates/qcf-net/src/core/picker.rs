@@ -1,6 +1,6 @@
 //! The random choice of servers.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use qcf_protocol::ServerIndex;
 use rand::{rngs::StdRng, seq::SliceRandom};
@@ -26,11 +26,6 @@ impl ServerPicker {
         Self { remaining: shuffle_roster(operation, &mut rng), round_count: 1, backoff, rng }
     }
 
-    /// Returns a picker that finishes this round in the same order, with independent delays.
-    pub fn copy_order(&self, operation: &Operation) -> Self {
-        Self { remaining: self.remaining.clone(), ..Self::new(operation) }
-    }
-
     /// Returns a server that `is_eligible` and has not been drawn before.
     pub fn draw_untried(
         &mut self,
@@ -52,9 +47,9 @@ impl ServerPicker {
         })
     }
 
-    /// Counts `server` as drawn in this round.
-    pub fn skip_server(&mut self, server: ServerIndex) {
-        self.remaining.retain(|&other| other != server);
+    /// Makes this round draw the servers of lower rank first, and those of one rank at random.
+    pub fn sort_servers<R: Ord>(&mut self, get_rank: impl Fn(ServerIndex) -> R) {
+        self.remaining.sort_by_key(|server| Reverse(get_rank(*server)));
     }
 
     /// Makes `server` the next to be drawn, because its request never reached it.
@@ -64,12 +59,7 @@ impl ServerPicker {
 
     /// Returns the delay before a server is asked again, or `None` while some have not been asked.
     pub fn draw_retry_delay(&mut self) -> Option<Duration> {
-        (self.round_count > 1).then(|| self.draw_backoff_delay())
-    }
-
-    /// Returns a jittered delay that grows with each call.
-    pub fn draw_backoff_delay(&mut self) -> Duration {
-        self.backoff.draw_delay(&mut self.rng)
+        (self.round_count > 1).then(|| self.backoff.draw_delay(&mut self.rng))
     }
 
     fn draw_from_round(

@@ -113,7 +113,20 @@ impl Operation {
 
     /// Returns when `duration` will have passed on `stopwatch`, if no more link time accrues.
     pub(super) fn get_expiry(&self, stopwatch: Stopwatch, duration: Duration) -> Instant {
-        stopwatch.start + duration + MAX_LINK_TIME.min(self.get_link_time() - stopwatch.link_time)
+        stopwatch.start + duration + MAX_LINK_TIME.min(self.get_link_time_since(stopwatch))
+    }
+
+    pub(super) fn get_link_time_since(&self, stopwatch: Stopwatch) -> Duration {
+        self.get_link_time() - stopwatch.link_time
+    }
+
+    /// Sleeps until `time`. A timer that fires a round trip late counts as congestion: this process is
+    /// overloaded, and a response may be waiting in its own queues.
+    pub(super) async fn wait_for_timer(&self, time: Instant) {
+        sleep_until(time).await;
+        if time.elapsed() > self.get_timing().round_trip {
+            self.record_congestion();
+        }
     }
 
     pub fn has_expired(&self, stopwatch: Stopwatch, duration: Duration) -> bool {

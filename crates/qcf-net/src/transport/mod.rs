@@ -15,6 +15,7 @@ use async_trait::async_trait;
 pub use context::{OperationContext, OperationId};
 use futures::stream::BoxStream;
 pub use pool::Pooling;
+pub use qcf_channel::LinkMeter;
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     Descriptor, EpochRange, ReadChunk, ReadRequest, Request, Response, oblivious::SealError,

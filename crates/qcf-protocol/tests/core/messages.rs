@@ -9,9 +9,10 @@ use qcf_protocol::{
         MAX_LAYOUT_COUNT, MAX_MAILBOX_BITS, MAX_MESSAGE_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
     },
     merkle::LeafProof,
+    read::{MailboxRequest, Origin, RangeRequest, ReadRequest},
 };
 
-use crate::{create_filled_network, create_receipt};
+use crate::create_receipt;
 
 fn create_path(length: usize) -> Vec<Digest> {
     vec![Digest([1; 32]); length]
@@ -19,15 +20,20 @@ fn create_path(length: usize) -> Vec<Digest> {
 
 #[test]
 fn every_send_and_fetch_request_has_one_size() {
-    let (_, head) = create_filled_network(1);
     let (log, record) = (LogId { period: u32::MAX, mailbox: u32::MAX }, create_receipt().1.record);
     let query = MailboxQuery(vec![log; MAX_LAYOUT_COUNT]);
+    let origin = Origin { first_period: 0, cursors: (0..8).zip(0..).collect(), time_ms: Some(1) };
     for request in [
         Request::Head(query.clone()),
-        Request::Fresh(Nonce([1; 32]), query),
+        Request::Fresh(Nonce([1; 32]), query.clone()),
         Request::Submit(Box::new(Submission { log, record, work: None })),
         Request::Submit(Box::new(Submission { log, record, work: Some(Work([1; 4])) })),
-        Request::Page(head.create_page_request(0..1)),
+        Request::Read(ReadRequest::Range(RangeRequest { log, length: 1, start: 0, end: 1 })),
+        Request::Read(ReadRequest::Mailbox(MailboxRequest {
+            nonce: Nonce([1; 32]),
+            query,
+            origin,
+        })),
         Request::Transitions(1),
     ] {
         assert_eq!(request.encode().len(), REQUEST_SIZE);
@@ -53,14 +59,6 @@ fn the_largest_receipt_and_fresh_checkpoint_have_the_size_of_a_rejection() {
         assert_eq!(response.encode().len(), RESPONSE_SIZE);
         assert_eq!(Response::decode(&response.encode()), Ok(response));
     }
-}
-
-#[test]
-fn pages_have_nine_sizes() {
-    let (test, head) = create_filled_network(256);
-    let get_size =
-        |end| Response::Page(test.create_page(head.get_log(), 256, 0..end)).encode().len();
-    assert_eq!((1..=256).map(get_size).collect::<BTreeSet<_>>().len(), 9);
 }
 
 #[test]

@@ -66,6 +66,15 @@ impl Tip {
         self.ledger.get_penalties()
     }
 
+    /// Returns the log of `query` in each retained period, oldest first, with its length.
+    pub fn list_lengths(&self, query: &MailboxQuery) -> Vec<(LogId, u64)> {
+        let logs = self
+            .ledger
+            .list_periods()
+            .filter_map(|period| Some(LogId { period, mailbox: query.get_mailbox(period)? }));
+        logs.map(|log| (log, self.ledger.get_length(log))).collect()
+    }
+
     pub fn prove_heads(&self, query: &MailboxQuery) -> Heads {
         let prove_period =
             |period| self.ledger.prove_head(LogId { period, mailbox: query.get_mailbox(period)? });
@@ -94,11 +103,16 @@ impl ReplicaHandle {
         self.round_trip
     }
 
-    /// Returns the first checkpoint that holds `nonce`.
-    pub async fn commit_nonce(&self, nonce: Nonce) -> Result<(Arc<Tip>, NonceProof), Rejection> {
+    /// Returns the first checkpoint that holds `nonce`. The nonce is queued before the future is
+    /// polled.
+    pub fn commit_nonce(
+        &self,
+        nonce: Nonce,
+    ) -> impl Future<Output = Result<(Arc<Tip>, NonceProof), Rejection>> + use<> {
         let (reply, receiver) = oneshot::channel();
-        self.send_command(Command::CommitNonce(nonce, reply))?;
-        receiver.await.map_err(|_| Rejection::Overloaded)
+        // A full queue drops `reply`.
+        let _ = self.send_command(Command::CommitNonce(nonce, reply));
+        async { receiver.await.map_err(|_| Rejection::Overloaded) }
     }
 
     /// Waits until the log has the requested length, since the client's checkpoint may be a block
@@ -145,15 +159,29 @@ impl ReplicaHandle {
     }
 
     pub(super) fn read_stored_page(&self, request: &PageRequest) -> Result<Page, Rejection> {
-        let page = read_page(&self.store, request).unwrap_or_else(|error| {
-            let _ = self.storage_errors.try_send(error);
+        self.read_store(|store| read_page(store, request))
+    }
+
+    /// Damage makes the read unavailable, and starts a repair. Any other error ends the process.
+    pub(crate) fn read_store<T>(
+        &self,
+        read: impl FnOnce(&Store) -> qcf_store::Result<Option<T>>,
+    ) -> Result<T, Rejection> {
+        let value = read(&self.store).unwrap_or_else(|error| {
+            if !error.is_corrupt() {
+                let _ = self.storage_errors.try_send(error);
+            }
             None
         });
-        page.ok_or(Rejection::Unavailable)
+        value.ok_or(Rejection::Unavailable)
     }
 
     /// Also returns once the period of `log` is deleted.
-    async fn wait_for_length(&self, log: LogId, length: u64) -> Result<Arc<Tip>, Rejection> {
+    pub(crate) async fn wait_for_length(
+        &self,
+        log: LogId,
+        length: u64,
+    ) -> Result<Arc<Tip>, Rejection> {
         self.wait_for_tip(|tip| {
             tip.ledger.get_length(log) >= length
                 || tip.ledger.list_periods().next() > Some(log.period)

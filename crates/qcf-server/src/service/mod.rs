@@ -1,7 +1,12 @@
 //! Answers each kind of client request from the replica and the registrar.
 
+mod read;
+
+use std::sync::Arc;
+
 use async_trait::async_trait;
-use qcf_protocol::{EpochRange, Rejection, Request, Response};
+use futures::stream::BoxStream;
+use qcf_protocol::{EpochRange, ReadChunk, ReadRequest, Rejection, Request, Response};
 
 use crate::{
     Handler, ReplicaHandle,
@@ -11,8 +16,6 @@ use crate::{
 /// How long a request waits for a block, in round trips. It outlasts several failed leaders in a
 /// row.
 const COMMIT_TIMEOUT: u32 = 50;
-/// How long a page waits for this server to reach the client's checkpoint, in round trips.
-const PAGE_TIMEOUT: u32 = 4;
 
 pub struct Service {
     pub replica: ReplicaHandle,
@@ -24,6 +27,10 @@ impl Handler for Service {
     async fn handle(&self, request: Request) -> Response {
         self.answer_request(request).await.unwrap_or_else(Response::Rejected)
     }
+
+    fn read(self: Arc<Self>, request: ReadRequest) -> BoxStream<'static, ReadChunk> {
+        read::answer_read(self, request)
+    }
 }
 
 impl Service {
@@ -33,14 +40,6 @@ impl Service {
             Request::Head(query) => Response::Heads(tip.prove_heads(&query)),
             Request::Transitions(first_epoch) => Response::Transitions(
                 EpochRange::starting_at(first_epoch).collect_links(&tip.network),
-            ),
-            Request::Page(request) => Response::Page(
-                self.limit_wait(
-                    PAGE_TIMEOUT,
-                    Rejection::Unavailable,
-                    self.replica.read_page(&request),
-                )
-                .await?,
             ),
             Request::Fresh(nonce, query) => {
                 let (tip, proof) = self.wait_for_commit(self.replica.commit_nonce(nonce)).await?;

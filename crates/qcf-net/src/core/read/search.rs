@@ -1,0 +1,93 @@
+//! Finding a record in a mailbox log.
+//!
+//! A block holds a record no later than its expiry, and no earlier than one maximum lifetime before
+//! it. The expiries in verified pages therefore bound the time of each position.
+
+use std::ops::ControlFlow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::Digest;
+use qcf_protocol::{LogId, MailboxSelector, Network, Submission};
+
+use super::{FetchEvent, FetchPlan, Freshness, run_session};
+use crate::core::{Operation, Outcome, Refusal, TimeoutError};
+
+/// How far a search for a record has come. It stays valid as the log grows, so a later call can
+/// resume from it. Profiles store it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PositionSearch {
+    /// No earlier position holds the record.
+    position: u64,
+    /// `Some(0)` once `position` is near the record's time. With any other value the search starts
+    /// from that time.
+    step: Option<u64>,
+}
+
+impl Operation {
+    /// Reads the part of the log that can hold the record. Returns `None` if it has not expired.
+    ///
+    /// It continues `search`, and passes each new state to `on_step`.
+    pub(in crate::core) async fn search_log(
+        &self,
+        submission: &Submission,
+        search: PositionSearch,
+        mut on_step: impl FnMut(PositionSearch),
+    ) -> Result<Option<Outcome>, TimeoutError> {
+        let (log, record) = (submission.log, &submission.record);
+        let selector = select_log(&self.get_network(), log);
+        let (_, mailbox_heads) = self.get_fresh_heads(Some(&selector)).await?;
+        if !record.is_expired(mailbox_heads.get_time_ms()) {
+            return Ok(None);
+        }
+        if mailbox_heads.heads.iter().all(|head| head.get_log() != log) {
+            return Ok(Some(Outcome::Unresolvable));
+        }
+
+        let lifetime_ms = self.get_network().get_schedule().get_max_lifetime_ms();
+        let expiry_ms = u64::from(record.get_expiry_s()) * 1000;
+        let cursor = (search.step == Some(0)).then_some((log.period, search.position));
+        let plan = FetchPlan {
+            periods: log.period..=log.period,
+            cursors: cursor.into_iter().collect(),
+            start_time_ms: Some(expiry_ms.saturating_sub(lifetime_ms)),
+            ..FetchPlan::new(selector)
+        };
+        let (mut receipt, mut has_passed_expiry) = (None, false);
+        let search_page = |event| {
+            let FetchEvent::Page(page) = event else { return ControlFlow::Continue(()) };
+            receipt = page.find_receipt(record);
+            // Such a record was agreed after the expiry, and so was every record behind it.
+            has_passed_expiry = page
+                .get_records()
+                .iter()
+                .any(|other| !other.is_expired(expiry_ms + lifetime_ms + 1));
+            if receipt.is_some() || has_passed_expiry {
+                return ControlFlow::Break(());
+            }
+            on_step(PositionSearch { position: page.get_positions().end, step: Some(0) });
+            ControlFlow::Continue(())
+        };
+        let fetched = run_session(self, &plan, search_page).await?;
+        let has_read_log = fetched.freshness == Freshness::Fresh
+            && fetched.logs.iter().any(|range| range.log == log);
+        match receipt.map(|proof| proof.verify(&self.get_network())) {
+            Some(Ok(receipt)) => Ok(Some(Outcome::Saved(Box::new(receipt)))),
+            None if has_passed_expiry || has_read_log => {
+                Ok(Some(Outcome::Refused(Refusal::Expired(Box::new(mailbox_heads)))))
+            }
+            _ => Err(self.describe_timeout("the mailbox's records")),
+        }
+    }
+}
+
+/// Returns a selector that maps to `log`, and that says nothing more about the recipient.
+fn select_log(network: &Network, log: LogId) -> MailboxSelector {
+    let layout = network.get_config().parameters.get_layout(log.period);
+    let mut hash = Digest([0; 32]);
+    hash.0[..4].copy_from_slice(
+        &log.mailbox.unbounded_shl(32 - u32::from(layout.mailbox_bits)).to_be_bytes(),
+    );
+    let address =
+        layout.desks.first().filter(|_| log.mailbox == layout.get_desk_mailbox()).cloned();
+    MailboxSelector { hash, address }
+}

@@ -1,0 +1,61 @@
+//! Checks the position that a server chose for a time.
+//!
+//! A block holds a record no later than its expiry. So a start whose record had expired by that
+//! time skips nothing later, and a next chunk whose first record had not shows that the server does
+//! not make the client read the whole log.
+
+use qcf_protocol::{
+    VerifyError,
+    error::require,
+    read::{Origin, align_position},
+};
+
+use super::verifier::Verified;
+
+pub struct StartCheck {
+    period: u32,
+    time_ms: u64,
+    start: u64,
+    /// The end of the records that have arrived.
+    end: u64,
+    /// The log's length under a checkpoint that is fresh, or not before `time_ms`.
+    recent_length: Option<u64>,
+}
+
+impl StartCheck {
+    /// Returns `None` if `origin` names no time.
+    pub fn new(origin: &Origin, start: u64) -> Option<Self> {
+        let (period, time_ms) = (origin.first_period, origin.time_ms?);
+        Some(Self { period, time_ms, start, end: start, recent_length: None })
+    }
+
+    /// Takes the stream's outputs in order, and returns whether they now prove the start.
+    pub fn check_output(&mut self, output: &Verified) -> Result<bool, VerifyError> {
+        match output {
+            Verified::Heads(heads) => {
+                let head = heads.heads.iter().find(|head| head.get_log().period == self.period);
+                let length = head.map_or(0, |head| head.get_length());
+                let has_record = self.start < length.max(self.end);
+                require(
+                    self.start == 0 || (has_record && self.start == align_position(self.start)),
+                    "the stream starts at no chunk of the log",
+                )?;
+                let is_recent = heads.nonce.is_some() || heads.get_time_ms() >= self.time_ms;
+                self.recent_length = is_recent.then_some(length);
+            }
+            Verified::Page(page) if page.get_head().get_log().period == self.period => {
+                let is_expired = page.get_records()[0].is_expired(self.time_ms);
+                match page.get_positions().start == self.start {
+                    true => require(is_expired || self.start == 0, "the stream starts too late")?,
+                    false => require(!is_expired, "the stream starts too early")?,
+                }
+                if !is_expired {
+                    return Ok(true);
+                }
+                self.end = page.get_positions().end;
+            }
+            Verified::Page(_) => {}
+        }
+        Ok(self.recent_length.is_some_and(|length| length <= self.end))
+    }
+}
