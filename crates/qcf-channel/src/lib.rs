@@ -16,6 +16,7 @@ mod monitor;
 mod segments;
 mod socket;
 mod tls;
+mod tls_provider;
 mod tls_records;
 
 use std::{io, time::Duration};

@@ -1,6 +1,6 @@
 //! TCP sockets and their options.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, os::fd::AsFd};
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -28,4 +28,16 @@ pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     #[cfg(any(target_os = "linux", target_os = "android"))]
     socket2::SockRef::from(stream).set_tcp_notsent_lowat(128 << 10)?;
     stream.set_nodelay(true)
+}
+
+/// Selects BBR for what `socket` sends. CUBIC, the usual default, takes a lost packet on a radio
+/// link for congestion, and starts slowly again after every pause on a pooled connection.
+#[cfg(target_os = "linux")]
+pub fn select_bbr(socket: &impl AsFd) -> io::Result<()> {
+    socket2::SockRef::from(socket).set_tcp_congestion(b"bbr")
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn select_bbr(_socket: &impl AsFd) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }

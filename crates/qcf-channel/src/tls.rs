@@ -4,7 +4,7 @@
 //! the dialer's clock plays no part. Session resumption is disabled: a ticket would link two
 //! connections of one client.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
 use qcf_protocol::version::VersionMismatch;
@@ -17,7 +17,7 @@ use tokio_rustls::{
             Resumption,
             danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         },
-        crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key},
+        crypto::{aws_lc_rs, verify_tls13_signature_with_raw_key},
         pki_types::{
             CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
         },
@@ -27,6 +27,8 @@ use tokio_rustls::{
     },
 };
 use zeroize::Zeroizing;
+
+use crate::tls_provider::PROVIDER;
 
 /// The ALPN value of every wire protocol version from 3 on. The greeting holds the version.
 pub const APPLICATION_PROTOCOL: &[u8] = b"qcf";
@@ -38,14 +40,6 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 /// The DER bytes before an Ed25519 seed in a PKCS #8 document (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    Arc::new(CryptoProvider {
-        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
-    })
-});
 
 pub fn create_listener_config(
     key: &SigningKey,

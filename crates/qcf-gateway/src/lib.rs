@@ -5,7 +5,10 @@ mod backlog;
 mod keys;
 mod slow_lane;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use backlog::WaitingSends;
@@ -20,7 +23,10 @@ use qcf_crypto::ed25519;
 use qcf_protocol::{
     ReadChunk, ReadRequest, Rejection, Request, Response, codec,
     constants::REGISTRATION_REQUEST_SIZE,
-    oblivious::{GatewaySecret, KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, STREAM_PATH},
+    oblivious::{
+        GatewaySecret, KEY_PATH, MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH,
+        STREAM_PATH,
+    },
 };
 use slow_lane::SlowLane;
 use tokio::net::TcpListener;
@@ -32,6 +38,8 @@ pub const KEY_LIFETIME: Duration = Duration::from_secs(3600);
 pub const MAX_CONNECTION_COUNT: usize = 4096;
 /// Only emails and changes are longer. Decoding this much takes under a millisecond.
 const MAX_FAST_REQUEST_SIZE: usize = 2 * REGISTRATION_REQUEST_SIZE;
+/// After this much, the congestion window lets a read of 800 records leave in one round trip.
+static PADDING: LazyLock<Bytes> = LazyLock::new(|| vec![0; MAX_SEALED_SIZE].into());
 
 const LIMITS: Limits = Limits {
     max_connections: MAX_CONNECTION_COUNT,
@@ -191,6 +199,7 @@ impl Service for Gateway {
             STREAM_PATH => self.answer_sealed_read(body, reservation, responder).await,
             REQUEST_PATH => self.answer_sealed_request(body, reservation).await,
             KEY_PATH => Ok(HttpResponse::from_body(self.get_greeting())),
+            PADDING_PATH => Ok(HttpResponse::from_body(PADDING.clone())),
             PROBE_PATH => {
                 Ok(HttpResponse::from_body(codec::encode(&self.dispatcher.sends.get_backlog())))
             }

@@ -12,8 +12,8 @@ use qcf_crypto::ed25519;
 use qcf_protocol::{
     EpochRange, Network, codec,
     oblivious::{
-        KEY_PATH, KEY_WAIT_PATH, KeyList, RelayGreeting, RequestClass, RequestKind, Route,
-        TRANSITIONS_PATH,
+        KEY_PATH, KEY_WAIT_PATH, KeyList, PADDING_PATH, RelayGreeting, RequestClass, RequestKind,
+        Route, TRANSITIONS_PATH,
     },
 };
 use rand::{Rng, RngExt};
@@ -32,6 +32,8 @@ use crate::{
 const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Further reads fail at once. These take an eighth of the default memory budget.
 const MAX_WAITING_READ_COUNT: usize = 8192;
+/// A phone receives this while its read is on the way to the server and back.
+static PADDING: [u8; 24 << 10] = [0; _];
 
 pub struct Forwarder {
     upstreams: Upstreams,
@@ -119,6 +121,11 @@ impl Forwarder {
         )))
     }
 
+    fn get_padding(&self) -> &'static [u8] {
+        let class = RequestClass { is_first: true, kind: RequestKind::Stream };
+        if self.congestion.is_congested(class) { &[] } else { &PADDING }
+    }
+
     fn look_up_links(
         &self,
         body: &[u8],
@@ -202,6 +209,7 @@ impl Service for Forwarder {
             Some(class) => self.forward_request(class, body, reservation, responder).await,
             None if path == KEY_PATH => self.look_up_key(&body, false).await,
             None if path == KEY_WAIT_PATH => self.look_up_key(&body, true).await,
+            None if path == PADDING_PATH => Ok(HttpResponse::from_body(self.get_padding())),
             None if path == TRANSITIONS_PATH => self.look_up_links(&body, reservation),
             None => Err(StatusCode::BAD_REQUEST),
         }

@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    io,
     mem::discriminant,
     sync::{
         Arc,
@@ -23,10 +24,11 @@ use qcf_channel::{
     connect_tcp,
 };
 use qcf_protocol::oblivious::{
-    KEY_PATH, MAX_SEALED_SIZE, PROBE_PATH, REQUEST_PATH, STREAM_PATH, SendBacklog,
+    KEY_PATH, MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH, STREAM_PATH, SendBacklog,
     SignedGatewayKey, VerifiedGatewayKey,
 };
 use tokio::{
+    net::TcpStream,
     sync::{Notify, Semaphore, SemaphorePermit, watch},
     time::{sleep, timeout},
 };
@@ -36,6 +38,10 @@ use crate::{delay::DelayEstimate, destinations::Destination};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The mean pause between connection attempts. It bounds how long a restarted server stays unused.
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A host that is down may drop packets, and the kernel repeats a SYN only after a second or more.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(400);
+/// The reads that waited for a server go before the padding that warms its connections.
+const WARM_UP_DELAY: Duration = Duration::from_secs(1);
 /// Picks up a rotated key.
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// While no client uses the relay, probes measure the lowest round trip and detect a silent server.
@@ -202,7 +208,7 @@ impl Session {
 
     async fn open(server: &Destination, connection_count: usize) -> anyhow::Result<Arc<Self>> {
         let dials = (0..connection_count).map(|_| async {
-            let stream = connect_tcp(&server.address).await?;
+            let stream = connect_with_redials(&server.address).await?;
             Connection::establish(stream, &server.identity_key, CONNECTION_OPTIONS).await
         });
         let connections = timeout(CONNECT_TIMEOUT, try_join_all(dials))
@@ -228,7 +234,17 @@ impl Session {
             _ = select_all(closes) => Err(anyhow!("the connection closed")),
             result = self.poll_key(server) => result,
             result = self.send_probes() => result,
+            Err(error) = self.warm_connections() => Err(error.into()),
         }
+    }
+
+    /// Takes each connection through TCP's slow start, so that no client's read has to.
+    async fn warm_connections(&self) -> Result<(), ChannelError> {
+        sleep(WARM_UP_DELAY).await;
+        for connection in &self.connections {
+            connection.post(PADDING_PATH, Bytes::new()).await?;
+        }
+        Ok(())
     }
 
     async fn poll_key(&self, server: &Destination) -> anyhow::Result<Infallible> {
@@ -261,6 +277,22 @@ impl Session {
             }
             let _ = timeout(IDLE_PROBE_INTERVAL, self.probe_request.notified()).await;
         }
+    }
+}
+
+/// Beside one attempt without a timeout, makes a new one every [`REDIAL_INTERVAL`].
+async fn connect_with_redials(address: &str) -> io::Result<TcpStream> {
+    let redial = async {
+        sleep(REDIAL_INTERVAL).await;
+        loop {
+            if let Ok(result) = timeout(REDIAL_INTERVAL, connect_tcp(address)).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        result = connect_tcp(address) => result,
+        result = redial => result,
     }
 }
 

@@ -121,6 +121,13 @@ pub async fn serve(
     limits: Limits,
     service: Arc<dyn Service>,
 ) -> Result<Infallible, ChannelError> {
+    if let Err(error) = socket::select_bbr(&listener) {
+        tracing::warn!(
+            %error,
+            "the kernel refuses the congestion control BBR, so fetches are slower; on Linux, run \
+             `modprobe tcp_bbr` and list bbr in net.ipv4.tcp_allowed_congestion_control"
+        );
+    }
     let budget = Budget::new(limits.memory_budget_bytes);
     let tls_config = tls::create_listener_config(key, service.has_client_dialers())?;
     let idle = IdleConnections::default();
@@ -245,6 +252,8 @@ impl Endpoint {
         read_bytes: Arc<AtomicUsize>,
     ) -> Result<(Http2Connection, bool), ChannelError> {
         socket::configure_stream(&stream)?;
+        // A route's algorithm overrides the listener's. `serve` has logged any refusal.
+        let _ = socket::select_bbr(&stream);
         let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let is_outdated = !start
             .client_hello()

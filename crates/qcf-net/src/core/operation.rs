@@ -142,6 +142,11 @@ impl Operation {
         self.core.get_network()
     }
 
+    /// See [`OperationContext::set_interactive`].
+    pub fn set_interactive(&self) {
+        self.get_context().set_interactive();
+    }
+
     pub fn get_timing(&self) -> &Timing {
         &self.timing
     }

@@ -1,6 +1,9 @@
 //! What the calls of one operation share.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use qcf_channel::LinkMeter;
@@ -26,6 +29,7 @@ pub struct OperationContext {
     id: OperationId,
     network: watch::Receiver<Arc<Network>>,
     meter: Arc<LinkMeter>,
+    needs_padding: AtomicBool,
     pub(super) selection: Mutex<RelaySelection>,
     pub(super) connections: Connections,
     pub(super) proxy: OnceLock<Socks5Dialer>,
@@ -38,6 +42,7 @@ impl OperationContext {
             id: OperationId(rand::random()),
             network,
             meter: Arc::default(),
+            needs_padding: AtomicBool::new(false),
             selection: Mutex::default(),
             connections: Connections::default(),
             proxy: OnceLock::new(),
@@ -55,6 +60,17 @@ impl OperationContext {
     /// Returns the measurement from which the operation's timeouts derive. The transport feeds it.
     pub fn get_meter(&self) -> &Arc<LinkMeter> {
         &self.meter
+    }
+
+    /// Says that a person waits for this operation's read. The relay then sends padding while the
+    /// first request is under way, which takes the connection through most of TCP's slow start.
+    pub fn set_interactive(&self) {
+        self.needs_padding.store(true, Relaxed);
+    }
+
+    /// Returns true once after [`Self::set_interactive`].
+    pub(super) fn take_padding_request(&self) -> bool {
+        self.needs_padding.swap(false, Relaxed)
     }
 
     /// Records the unverified claim that `epoch` has started, for a transport with a single relay.

@@ -1,6 +1,7 @@
 //! One attempt of a call, on one connection to a relay: keys, sealing and statuses.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -20,8 +21,8 @@ use qcf_protocol::{
     EpochRange, ReadChunk, Request, Response, codec,
     constants::MAX_MESSAGE_SIZE,
     oblivious::{
-        KEY_PATH, KEY_WAIT_PATH, RequestClass, RequestKind, ResponseOpener, Route, SealError,
-        TRANSITIONS_PATH, VerifiedGatewayKey,
+        KEY_PATH, KEY_WAIT_PATH, PADDING_PATH, RequestClass, RequestKind, ResponseOpener, Route,
+        SealError, TRANSITIONS_PATH, VerifiedGatewayKey,
     },
 };
 
@@ -90,7 +91,7 @@ impl Exchange<'_> {
 
     /// Returns once the first chunk has arrived. `request` is a [`Request::Read`].
     pub async fn open_stream(
-        self,
+        &self,
         server: &PublicKey,
         request: &Request,
     ) -> Result<Chunks, ErrorKind> {
@@ -122,6 +123,12 @@ impl Exchange<'_> {
             }
         }
         Err(ErrorKind::ServerUnreachable)
+    }
+
+    /// Runs beside a request, which reports any failure.
+    pub async fn fetch_padding(&self) -> Infallible {
+        let _ = self.post(PADDING_PATH, Vec::new()).await;
+        std::future::pending().await
     }
 
     /// The relay answers this itself.

@@ -76,7 +76,18 @@ impl Transport for RelayTransport {
     ) -> Result<TransportStream, TransportError> {
         let (server, request) = (&server.identity_key, &Request::Read(request.clone()));
         let call = self.create_call(Target::Read(server), context);
-        let chunks = call.run_call(|exchange| exchange.open_stream(server, request)).await?;
+        // A shared connection is warm, and behind a proxy the relay's window is not the limit.
+        let is_cold =
+            self.pool.pooling == Pooling::PerOperation && self.pool.proxy_address.is_none();
+        let chunks = call
+            .run_call(|exchange| async move {
+                tokio::select! {
+                    biased;
+                    result = exchange.open_stream(server, request) => result,
+                    never = exchange.fetch_padding(), if is_cold && context.take_padding_request() => match never {},
+                }
+            })
+            .await?;
         Ok(TransportStream {
             chunks: chunks.map_err(|kind| TransportError { kind, was_sent: true }).boxed(),
             bytes_sent: call.traffic.bytes_sent.load(Relaxed),

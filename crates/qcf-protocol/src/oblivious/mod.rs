@@ -32,6 +32,8 @@ pub const KEY_PATH: &str = "/key";
 pub const KEY_WAIT_PATH: &str = "/key?wait";
 /// At a relay: takes an [`EpochRange`](crate::EpochRange), and returns its links.
 pub const TRANSITIONS_PATH: &str = "/transitions";
+/// Returns zeros, whose acknowledgements grow the listener's congestion window before a read needs it.
+pub const PADDING_PATH: &str = "/padding";
 /// Returns a gateway's [`SendBacklog`].
 pub const PROBE_PATH: &str = "/probe";
 /// The size limit of a sealed message, with its route.

@@ -99,3 +99,18 @@ async fn read_during_an_outage_is_served_when_its_server_returns() {
     cluster.start_gateway(0);
     read.await.unwrap();
 }
+
+#[tokio::test]
+async fn only_the_first_read_of_an_interactive_operation_gets_padding() {
+    let cluster = Cluster::start(1);
+    cluster.wait_for_complete_greeting().await;
+    let (transport, server) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
+    let contexts = [(); 2].map(|()| cluster.create_context());
+    contexts[0].set_interactive();
+    let mut sizes = Vec::new();
+    for context in contexts.iter().cycle().take(4) {
+        sizes.push(read_records(&transport, &server, context, 1).await.unwrap().bytes_received);
+    }
+    assert_eq!([sizes[0] - sizes[1], sizes[2] - sizes[3]], [24 << 10, 0]);
+}
