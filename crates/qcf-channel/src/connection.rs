@@ -94,7 +94,10 @@ impl Connection {
         // The name is neither sent nor verified.
         let mut stream = tls::create_connector(pinned_key)?
             .connect(Ipv4Addr::UNSPECIFIED.into(), stream)
-            .await?;
+            .await
+            .map_err(|error| {
+                error.downcast().map_or_else(ChannelError::Io, ChannelError::WrongListener)
+            })?;
         tls::check_application_protocol(stream.get_ref().1.alpn_protocol())?;
         let greeting = read_greeting(&mut stream).await?;
         meter.record_round_trip(start.elapsed());

@@ -70,6 +70,11 @@ pub enum ChannelError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Tls(#[from] tokio_rustls::rustls::Error),
+    #[error(
+        "the answer is not from the holder of its key: a captive portal or a firewall may be \
+         intercepting connections, or the network file is outdated (TLS: {0})"
+    )]
+    WrongListener(tokio_rustls::rustls::Error),
     #[error(transparent)]
     Http2(#[from] h2::Error),
     #[error(transparent)]

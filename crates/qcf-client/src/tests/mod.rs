@@ -19,4 +19,5 @@ mod schedule;
 mod simulated_stream;
 mod simulation;
 mod submit;
+mod suspension;
 mod user;

@@ -121,6 +121,7 @@ impl Operation {
     }
 
     pub(super) async fn try_connect(&self) -> Result<(), ErrorKind> {
+        self.state.suspension.start_heartbeat();
         let start = Instant::now();
         self.core.0.transport.connect(self.get_context()).await.map_err(|error| error.kind)?;
         self.add_link_time(start.elapsed());

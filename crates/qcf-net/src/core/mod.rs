@@ -16,6 +16,7 @@ mod operation;
 mod picker;
 mod read;
 mod submit;
+mod suspension;
 mod timing;
 mod work;
 

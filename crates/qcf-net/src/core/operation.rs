@@ -9,7 +9,7 @@ use qcf_protocol::{
     VerifyError,
 };
 
-use super::{Core, Timing, epochs::EpochWitnesses, timing::Stopwatch};
+use super::{Core, Timing, epochs::EpochWitnesses, suspension::SuspensionMeter, timing::Stopwatch};
 use crate::transport::{
     ErrorKind, OperationContext, TransportError, TransportResponse, TransportStream,
 };
@@ -31,6 +31,7 @@ pub struct Operation {
 pub(super) struct State {
     context: OperationContext,
     pub stopwatch: Stopwatch,
+    pub suspension: SuspensionMeter,
     traffic: Mutex<Traffic>,
     last_fault: Mutex<Option<LastFault>>,
     /// The time that connecting and downloading links have taken.
@@ -120,6 +121,7 @@ impl Operation {
         let state = State {
             context: OperationContext::new(core.subscribe_to_network()),
             stopwatch: Stopwatch::start_with_operation(),
+            suspension: SuspensionMeter::default(),
             traffic: Mutex::default(),
             last_fault: Mutex::default(),
             setup_time: Mutex::default(),
@@ -237,7 +239,9 @@ impl Operation {
     }
 
     pub(super) fn get_link_time(&self) -> Duration {
-        *self.state.setup_time.lock() + self.get_context().get_meter().get_transfer_time()
+        *self.state.setup_time.lock()
+            + self.get_context().get_meter().get_transfer_time()
+            + self.state.suspension.get_suspended_time()
     }
 
     pub(super) fn add_link_time(&self, duration: Duration) {

@@ -3,7 +3,8 @@
 //! [`Timing`] describes a fast link. The *excess* is what the measured round trip to the relay adds
 //! to [`Timing::round_trip`]. A wait crosses the client's link once, however many round trips the
 //! servers need, so the excess is added to a delay and does not multiply it. A timeout also does
-//! not count the *link time*: connecting, downloading epoch links, and receiving responses.
+//! not count the *link time*: connecting, downloading epoch links, receiving responses, and any time
+//! during which the process was suspended.
 
 use std::time::Duration;
 
@@ -113,7 +114,8 @@ impl Operation {
 
     /// Returns when `duration` will have passed on `stopwatch`, if no more link time accrues.
     pub(super) fn get_expiry(&self, stopwatch: Stopwatch, duration: Duration) -> Instant {
-        stopwatch.start + duration + MAX_LINK_TIME.min(self.get_link_time_since(stopwatch))
+        let max_link_time = MAX_LINK_TIME + self.state.suspension.get_suspended_time();
+        stopwatch.start + duration + max_link_time.min(self.get_link_time_since(stopwatch))
     }
 
     pub(super) fn get_link_time_since(&self, stopwatch: Stopwatch) -> Duration {

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tokio::time::timeout;
+use qcf_channel::MAX_ROUND_TRIP;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     ErrorKind, OperationContext,
@@ -14,6 +15,10 @@ use super::{
 /// A direct connection takes two round trips. After this long, plus two round trips if they are
 /// measured, the next relay is dialed as well. The delay doubles each time, because the link may be the cause.
 const DIAL_STAGGER: Duration = Duration::from_millis(400);
+/// The same for a proxy, which takes one round trip to connect once it has a circuit.
+const PROXY_CONNECT_STAGGER: Duration = MAX_ROUND_TRIP.saturating_add(PROXY_HANDSHAKE_STAGGER);
+/// The TLS handshake behind a proxy may take this much longer than the proxy took to connect.
+const PROXY_HANDSHAKE_STAGGER: Duration = Duration::from_secs(2);
 /// For all relays together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// An operation that has left a relay returns to it if no other connects within this time plus
@@ -100,31 +105,46 @@ impl<'a> Connector<'a> {
         excluded: &mut Vec<usize>,
     ) -> Result<Arc<RelayConnection>, ErrorKind> {
         let candidates = self.context.selection.lock().list_candidates(excluded);
-        // Through a proxy, a slow handshake is usual, and an operation has one connection.
-        let mut stagger = match self.pool.proxy_address {
-            Some(_) => Duration::MAX,
-            None => DIAL_STAGGER + 2 * self.context.get_meter().get_round_trip(),
-        };
+        let mut stagger_factor = 1u32;
         let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
         let mut errors = Vec::new();
         loop {
             dials.extend(undialed.next().map(|index| {
                 self.pool.connect_relay(index, self.context).map(move |result| (index, result))
             }));
-            match timeout(stagger, dials.next()).await {
-                Ok(Some((index, Ok(connection)))) => {
+            let result = tokio::select! {
+                biased;
+                result = dials.next() => result,
+                () = self.wait_until_dial_is_late(stagger_factor) => {
+                    stagger_factor = stagger_factor.saturating_mul(2);
+                    continue;
+                }
+            };
+            match result {
+                Some((index, Ok(connection))) => {
                     let overtaken = candidates.iter().take_while(|&&other| other != index);
                     overtaken.for_each(|&other| self.record_failure(other));
                     return Ok(connection);
                 }
-                Ok(Some((_, Err(error @ ErrorKind::ProxyUnavailable(_))))) => return Err(error),
-                Ok(Some((index, Err(error)))) => {
+                Some((_, Err(error @ ErrorKind::ProxyUnavailable(_)))) => return Err(error),
+                Some((index, Err(error))) => {
                     excluded.push(index);
                     errors.push(error);
                 }
-                Ok(None) => return Err(select_error(errors, self.pool.get_relay_count())),
-                Err(_) => stagger = stagger.saturating_mul(2),
+                None => return Err(select_error(errors, self.pool.get_relay_count())),
             }
+        }
+    }
+
+    /// Returns when the dial that has just started has taken `factor` times as long as expected.
+    async fn wait_until_dial_is_late(self, factor: u32) {
+        if self.pool.proxy_address.is_none() {
+            return sleep(factor * (DIAL_STAGGER + 2 * self.context.get_meter().get_round_trip()))
+                .await;
+        }
+        let start = Instant::now();
+        if timeout(PROXY_CONNECT_STAGGER, self.context.proxy_connected.notified()).await.is_ok() {
+            sleep(factor * (PROXY_HANDSHAKE_STAGGER + start.elapsed())).await;
         }
     }
 }

@@ -1,17 +1,16 @@
 //! What the calls of one operation share.
 
 use std::sync::{
-    Arc, OnceLock,
+    Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
 use qcf_channel::LinkMeter;
 use qcf_protocol::Network;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::{
-    Socks5Dialer,
     pool::Connections,
     selection::{EpochClaim, RelaySelection},
 };
@@ -32,7 +31,8 @@ pub struct OperationContext {
     needs_padding: AtomicBool,
     pub(super) selection: Mutex<RelaySelection>,
     pub(super) connections: Connections,
-    pub(super) proxy: OnceLock<Socks5Dialer>,
+    /// Notified whenever the proxy has connected to a relay, before the TLS handshake.
+    pub(super) proxy_connected: Arc<Notify>,
 }
 
 impl OperationContext {
@@ -45,7 +45,7 @@ impl OperationContext {
             needs_padding: AtomicBool::new(false),
             selection: Mutex::default(),
             connections: Connections::default(),
-            proxy: OnceLock::new(),
+            proxy_connected: Arc::default(),
         }
     }
 

@@ -22,7 +22,10 @@ use qcf_protocol::{
     oblivious::{MAX_SEALED_SIZE, RelayGreeting, VerifiedGatewayKey},
 };
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 use super::{ErrorKind, OperationContext, Socks5Dialer, Socks5Error};
 
@@ -89,6 +92,11 @@ struct Relay {
     failure_time: Mutex<Option<Instant>>,
 }
 
+struct Proxy {
+    dialer: Socks5Dialer,
+    connected: Arc<Notify>,
+}
+
 impl Pool {
     pub fn new(entries: &[RelayEntry], pooling: Pooling, proxy_address: Option<String>) -> Self {
         let create_relay = |(index, entry): (usize, &RelayEntry)| {
@@ -141,8 +149,10 @@ impl Pool {
                 _ => None,
             };
             running_dial.unwrap_or_else(|| {
-                let proxy = self.proxy_address.as_ref().map(|address| {
-                    context.proxy.get_or_init(|| Socks5Dialer::new(address.clone())).clone()
+                // New credentials give a new circuit, and the last one may be what failed.
+                let proxy = self.proxy_address.clone().map(|address| Proxy {
+                    dialer: Socks5Dialer::new(address),
+                    connected: context.proxy_connected.clone(),
                 });
                 let relay = self.relays[relay_index].clone();
                 let dial = relay.dial(proxy, context.get_meter().clone()).boxed().shared();
@@ -205,11 +215,7 @@ impl Relay {
         self.failure_time.lock().get_or_insert_with(Instant::now);
     }
 
-    async fn dial(
-        self: Arc<Self>,
-        proxy: Option<Socks5Dialer>,
-        meter: Arc<LinkMeter>,
-    ) -> DialResult {
+    async fn dial(self: Arc<Self>, proxy: Option<Proxy>, meter: Arc<LinkMeter>) -> DialResult {
         let result = self.establish_connection(proxy, meter).await;
         match result {
             Ok(_) => *self.failure_time.lock() = None,
@@ -221,17 +227,18 @@ impl Relay {
 
     async fn establish_connection(
         &self,
-        proxy: Option<Socks5Dialer>,
+        proxy: Option<Proxy>,
         meter: Arc<LinkMeter>,
     ) -> Result<RelayConnection, ErrorKind> {
         let RelayEntry { address, key } = &self.entry;
         let (stream, silence_timeout) = match proxy {
             None => (self.run_handshake("TCP", connect_tcp(address)).await?, SILENCE_TIMEOUT),
             Some(proxy) => {
-                let stream = proxy.connect(address).await.map_err(|error| match error {
+                let stream = proxy.dialer.connect(address).await.map_err(|error| match error {
                     Socks5Error::Proxy(cause) => ErrorKind::ProxyUnavailable(cause),
                     error @ Socks5Error::Target(_) => self.describe_failure(error),
                 })?;
+                proxy.connected.notify_waiters();
                 (stream, PROXY_SILENCE_TIMEOUT)
             }
         };

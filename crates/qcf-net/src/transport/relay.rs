@@ -37,7 +37,7 @@ impl RelayTransport {
     }
 
     /// Makes every connection through the SOCKS5 proxy at `proxy_address`, which has the form
-    /// `host:port`. Each operation has its own connection and its own proxy credentials.
+    /// `host:port`. Each operation has its own connections, and each of those its own credentials.
     pub fn with_proxy(relays: &[RelayEntry], proxy_address: String) -> Self {
         Self { pool: Pool::new(relays, Pooling::PerOperation, Some(proxy_address)) }
     }

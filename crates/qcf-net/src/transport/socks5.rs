@@ -1,16 +1,27 @@
 //! TCP connections through a SOCKS5 proxy.
 
-use std::time::Duration;
+use std::{
+    fmt::Display,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use qcf_channel::connect_tcp;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 use tokio_socks::{Error as SocksError, tcp::Socks5Stream};
+use tokio_util::io::InspectReader;
 
 /// An anonymity network builds a circuit and opens a stream on it, in about four round trips.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The proxy answers the first message by itself.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+const WRONG_PROTOCOL: &str = "it does not answer as a SOCKS5 proxy; qcf cannot use an HTTP proxy";
 
 /// Connects through a proxy under one random user name and password. Tor puts streams with
-/// different credentials on different circuits, so each operation needs its own dialer.
+/// different credentials on different circuits, so each connection needs its own dialer.
 #[derive(Clone)]
 pub struct Socks5Dialer {
     proxy_address: String,
@@ -39,31 +50,48 @@ impl Socks5Dialer {
     /// host name, so the device sends no DNS query for it.
     pub async fn connect(&self, target: &str) -> Result<TcpStream, Socks5Error> {
         let Self { proxy_address, user_name, password } = self;
-        let connect = async {
-            let socket = connect_tcp(proxy_address).await?;
-            let result =
-                Socks5Stream::connect_with_password_and_socket(socket, target, user_name, password)
-                    .await;
-            // Some proxies close the connection, without a reply, if they cannot reach the target.
-            result.map_err(|error| match error {
-                SocksError::Io(_) => SocksError::HostUnreachable,
-                error => error,
-            })
+        let blame_proxy =
+            |cause: &dyn Display| Socks5Error::Proxy(format!("{proxy_address}: {cause}"));
+        let mut socket = timeout(GREETING_TIMEOUT, connect_tcp(proxy_address))
+            .await
+            .map_err(|_| blame_proxy(&format_args!("no connection within {GREETING_TIMEOUT:?}")))?
+            .map_err(|error| blame_proxy(&error))?;
+        let has_answered = AtomicBool::new(false);
+        let stream = InspectReader::new(&mut socket, |bytes| {
+            has_answered.fetch_or(!bytes.is_empty(), Relaxed);
+        });
+        let handshake =
+            Socks5Stream::connect_with_password_and_socket(stream, target, user_name, password);
+        let wait_for_timeout = async {
+            sleep(GREETING_TIMEOUT).await;
+            if has_answered.load(Relaxed) {
+                sleep(CONNECT_TIMEOUT - GREETING_TIMEOUT).await;
+            }
         };
-        match timeout(CONNECT_TIMEOUT, connect).await {
-            Ok(Ok(stream)) => Ok(stream.into_inner()),
-            Ok(Err(
-                error @ (SocksError::ConnectionRefused
-                | SocksError::ConnectionNotAllowedByRuleset
-                | SocksError::HostUnreachable
-                | SocksError::NetworkUnreachable
-                | SocksError::TtlExpired
-                | SocksError::GeneralSocksServerFailure
-                | SocksError::InvalidTargetAddress(_)),
-            )) => Err(Socks5Error::Target(error.to_string())),
-            Ok(Err(error)) => Err(Socks5Error::Proxy(format!("{proxy_address}: {error}"))),
-            Err(_) => Err(Socks5Error::Target(format!("no connection within {CONNECT_TIMEOUT:?}"))),
-        }
+        let result = tokio::select! {
+            biased;
+            result = handshake => result.map(drop).map_err(Some),
+            () = wait_for_timeout => Err(None),
+        };
+        result.map(|()| socket).map_err(|error| match error {
+            Some(error @ SocksError::InvalidTargetAddress(_)) => {
+                Socks5Error::Target(error.to_string())
+            }
+            _ if !has_answered.load(Relaxed) => blame_proxy(&WRONG_PROTOCOL),
+            Some(SocksError::InvalidResponseVersion) => blame_proxy(&WRONG_PROTOCOL),
+            Some(
+                error @ (SocksError::NoAcceptableAuthMethods | SocksError::PasswordAuthFailure(_)),
+            ) => blame_proxy(&error),
+            // The library reports every reply code that RFC 1928 lacks in this way.
+            Some(SocksError::UnknownAuthMethod) => Socks5Error::Target(
+                "it gave an extended error code, as Tor does for an unreachable onion service"
+                    .into(),
+            ),
+            // Some proxies close the connection, without a reply, if they cannot reach the target.
+            Some(SocksError::Io(_)) => Socks5Error::Target("it closed the connection".into()),
+            Some(error) => Socks5Error::Target(error.to_string()),
+            None => Socks5Error::Target(format!("no connection within {CONNECT_TIMEOUT:?}")),
+        })
     }
 }
 
@@ -76,21 +104,34 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn proxy_that_closes_after_the_request_has_failed_to_reach_the_target() {
+    /// Connects through a proxy that gives each of `replies` to one message, and then closes.
+    async fn get_error(replies: &[&[u8]]) -> Socks5Error {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let dialer = Socks5Dialer::new(listener.local_addr().unwrap().to_string());
-        let close_after_request = async move {
+        let send_replies = async move {
             let (mut socket, _) = listener.accept().await.unwrap();
-            let mut message = [0; 512];
-            assert!(socket.read(&mut message).await.unwrap() > 0);
-            // Selects no authentication.
-            socket.write_all(&[5, 0]).await.unwrap();
-            assert!(socket.read(&mut message).await.unwrap() > 0);
+            for reply in replies {
+                assert!(socket.read(&mut [0; 512]).await.unwrap() > 0);
+                socket.write_all(reply).await.unwrap();
+            }
         };
-        let (result, ()) = tokio::join!(dialer.connect("relay.example:443"), close_after_request);
-        assert!(matches!(result, Err(Socks5Error::Target(_))), "{result:?}");
-        let result = dialer.connect("relay.example:443").await;
-        assert!(matches!(result, Err(Socks5Error::Proxy(_))), "{result:?}");
+        tokio::join!(dialer.connect("relay.example:443"), send_replies).0.unwrap_err()
+    }
+
+    #[tokio::test]
+    async fn every_failure_after_the_request_is_that_of_the_target() {
+        let failures = (1..=u8::MAX).map(|code| vec![5, code, 0, 1, 0, 0, 0, 0, 0, 0]);
+        for reply in failures.chain([Vec::new()]) {
+            let error = get_error(&[&[5, 0], &reply]).await;
+            assert!(matches!(error, Socks5Error::Target(_)), "{reply:?}: {error}");
+        }
+    }
+
+    #[tokio::test]
+    async fn http_proxy_is_named_as_the_cause() {
+        for reply in [&b"HTTP/1.1 400 Bad Request\r\n\r\n"[..], b""] {
+            let error = get_error(&[reply]).await;
+            assert!(error.to_string().ends_with("cannot use an HTTP proxy"), "{error}");
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::try_join_all;
 use qcf_net::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     harness::{Cluster, WITHHELD_REQUEST, read_records, wait_until},
@@ -122,4 +123,17 @@ async fn dead_or_paused_server_is_reported_and_used_again_when_it_returns() {
     cluster.start_gateway(0);
     wait_until("the restarted server answers under its new key", async || fetch().await.is_ok())
         .await;
+}
+
+#[tokio::test]
+async fn captive_portal_is_named_as_the_cause() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.relays[0].start(async |listener| {
+        let (mut socket, _) = listener.accept().await?;
+        socket.write_all(b"HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n").await?;
+        socket.read_to_end(&mut Vec::new()).await
+    });
+    let transport = cluster.create_transport(Pooling::PerOperation);
+    let error = transport.connect(&cluster.create_context()).await.unwrap_err();
+    assert!(error.to_string().contains("captive portal"), "{error}");
 }

@@ -1,12 +1,13 @@
 //! The SOCKS5 transport, against two servers of other authors: `fast-socks5` and `microsocks`.
 
-use std::{collections::HashSet, net::SocketAddr};
+use std::{collections::HashSet, net::SocketAddr, time::Duration};
 
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
 use qcf_net::transport::RelayTransport;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
+    time::timeout,
 };
 
 use crate::{
@@ -14,13 +15,13 @@ use crate::{
     node::Node,
 };
 
-/// Reports the credentials and target of each connection, and connects it to `relay`.
+/// Reports the credentials and target of each connection, and connects it to the next of `relays`.
 async fn serve_socks5(
     listener: TcpListener,
-    relay: SocketAddr,
+    relays: Vec<SocketAddr>,
     reports: mpsc::UnboundedSender<((String, String), TargetAddr)>,
 ) -> anyhow::Result<()> {
-    loop {
+    for &relay in relays.iter().cycle() {
         let (socket, _) = listener.accept().await?;
         let (session, credentials) =
             Socks5ServerProtocol::accept_password_auth(socket, |user_name, password| {
@@ -34,13 +35,14 @@ async fn serve_socks5(
             TcpStream::connect(relay).await?,
         ));
     }
+    Ok(())
 }
 
 #[tokio::test]
 async fn proxy_leads_to_a_relay_by_name_with_one_connection_and_credential_for_each_operation() {
     let mut cluster = Cluster::start(1);
     let (mut proxy, (sender, mut reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
-    proxy.start(|listener| serve_socks5(listener, cluster.relays[0].get_address(), sender));
+    proxy.start(|listener| serve_socks5(listener, vec![cluster.relays[0].get_address()], sender));
     cluster.relay_entries[0].address = "relay.invalid:443".into();
 
     let transport =
@@ -57,6 +59,25 @@ async fn proxy_leads_to_a_relay_by_name_with_one_connection_and_credential_for_e
         credentials.extend([user_name, password]);
     }
     assert_eq!(credentials.len(), 6);
+}
+
+#[tokio::test]
+async fn relay_that_hangs_behind_the_proxy_is_replaced_in_time_on_another_circuit() {
+    let mut cluster = Cluster::start(1);
+    let (mut proxy, (sender, mut reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
+    // The kernel accepts connections for it.
+    let hanging_relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let targets = [hanging_relay.local_addr().unwrap(), cluster.relays[0].get_address()];
+    proxy.start(|listener| serve_socks5(listener, targets.into(), sender));
+    cluster.relay_entries.push(cluster.relay_entries[0].clone());
+
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let (server, context) = (cluster.get_server(0), cluster.create_context());
+    // The first handshake would fail after 12 s.
+    let read = timeout(Duration::from_secs(11), read_records(&transport, &server, &context, 1));
+    read.await.expect("no other relay was dialed").unwrap();
+    assert_ne!(reports.recv().await.unwrap().0, reports.recv().await.unwrap().0);
 }
 
 #[cfg(feature = "interop-tests")]

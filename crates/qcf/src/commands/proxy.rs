@@ -3,6 +3,11 @@
 use clap::Args;
 use qcf_protocol::endpoint::is_endpoint;
 
+use crate::outcome::print_warning;
+
+/// Other programs send their connections through the proxy in one of these.
+const PROXY_VARIABLES: [&str; 4] = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"];
+
 #[derive(Args)]
 pub struct ProxyArguments {
     /// Make every connection through this SOCKS5 proxy, such as Tor. A profile keeps it until
@@ -22,6 +27,16 @@ pub fn parse_proxy(input: &str) -> Result<String, &'static str> {
     is_endpoint(address)
         .then(|| address.to_owned())
         .ok_or("expected HOST:PORT, such as 127.0.0.1:9050")
+}
+
+/// Call it before connecting without a proxy.
+pub fn warn_of_ignored_proxy() {
+    let is_set = |name: &&str| std::env::var_os(name).is_some_and(|value| !value.is_empty());
+    if let Some(name) = PROXY_VARIABLES.into_iter().find(is_set) {
+        print_warning(format!(
+            "qcf ignores {name} and connects directly; for a SOCKS5 proxy, pass --socks5 HOST:PORT"
+        ));
+    }
 }
 
 #[cfg(test)]

@@ -78,3 +78,12 @@ fn init_prints_a_stable_entry_and_bad_files_are_named() {
     assert_eq!(repeated["key"], entries.relays[0].key.to_string());
     build_command(&["relay"]).run_json().expect_error(2, "cannot read the network file");
 }
+
+#[test]
+fn proxy_variable_of_other_programs_is_not_ignored_in_silence() {
+    let cluster = TestCluster::create(4, |_| {});
+    let command = cluster.create_client("source").build_command(&["status"]);
+    let proxy_url = format!("http://{}", cluster.get_topology().relays[0].listen);
+    let output = command.with_variable("HTTPS_PROXY", proxy_url).run_text();
+    assert!(output.stderr.contains("ignores HTTPS_PROXY"), "{output:?}");
+}

@@ -14,7 +14,7 @@ use super::{
     proxy::describe_proxy,
 };
 use crate::{
-    commands::proxy::ProxyArguments,
+    commands::proxy::{ProxyArguments, warn_of_ignored_proxy},
     outcome::{CommandError, Exit, OrBadInput, print_diagnostic, print_warning},
 };
 
@@ -115,12 +115,18 @@ impl ClientArguments {
             proxy_address =
                 self.profile.open_profile()?.get_proxy_address().map_err(convert_error)?;
         }
+        if proxy_address.is_none() {
+            warn_of_ignored_proxy();
+        }
         Ok(Core::with_standard_transport(network, proxy_address, self.get_round_trip()))
     }
 
     pub fn open_client(&self) -> Result<Client, CommandError> {
         let (network, profile) = (self.profile.load_network()?, self.profile.open_profile()?);
         let stored_address = profile.get_proxy_address().map_err(convert_error)?;
+        if stored_address.is_none() && self.proxy.socks5.is_none() {
+            warn_of_ignored_proxy();
+        }
         let new_address =
             self.proxy.socks5.clone().filter(|it| Some(it) != stored_address.as_ref());
         let client = Client::open_with_transport(

@@ -125,8 +125,16 @@ impl Printer {
                 self.print_problem(report.mailbox, problem);
                 self.print_completeness(&report.completeness);
             }
-            WatchEvent::Unreachable(mailbox, _) => {
-                self.print_problem(mailbox, Some("No server answers. Fetching continues."));
+            WatchEvent::Unreachable(mailbox, error) => {
+                let problem = match error.is_link_failure() {
+                    true => "This device reaches no relay. Fetching continues.",
+                    false => "No server answers. Fetching continues.",
+                };
+                let is_new = self.problems.get(&mailbox) != Some(&problem);
+                self.print_problem(mailbox, Some(problem));
+                if is_new {
+                    print_diagnostic(&format!("Cause: {error}"));
+                }
             }
             _ => {}
         }
