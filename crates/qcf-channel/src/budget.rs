@@ -30,6 +30,10 @@ impl Budget {
         Arc::new(Self { limit_bytes, used_bytes: AtomicUsize::new(0) })
     }
 
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
     pub fn is_contended(&self) -> bool {
         self.used_bytes.load(Relaxed) > self.limit_bytes / 2
     }
@@ -98,6 +102,11 @@ impl Reservation {
         used_bytes.fetch_add(byte_count, Relaxed);
         self.byte_count += byte_count;
         Ok(())
+    }
+
+    /// Returns whether over three quarters of the listener's budget are in use.
+    pub fn is_budget_low(&self) -> bool {
+        self.account.budget.get_used_bytes() > self.account.budget.limit_bytes / 4 * 3
     }
 
     /// Returns an empty reservation of the same connection.

@@ -26,7 +26,7 @@ use bytes::Bytes;
 pub use connection::{Connection, ConnectionOptions, StreamResponse};
 pub use descriptors::{DescriptorLimitError, get_spare_descriptor_count};
 pub use http::StatusCode;
-pub use listener::{Limits, Responder, Segment, Service, serve};
+pub use listener::{Limits, Listener, ListenerStatus, Responder, Segment, Service, serve};
 pub use meter::{LinkMeter, MAX_ROUND_TRIP};
 use qcf_protocol::version::VersionMismatch;
 pub use segments::SegmentReceiver;

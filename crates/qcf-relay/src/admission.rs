@@ -24,7 +24,7 @@ const EMPTY_GAIN: f64 = 0.12;
 /// A delay beyond this multiple of the target lowers the limit no faster.
 const MAX_DELAY_RATIO: f64 = 3.0;
 /// An admitted operation counts as this many requests that it has yet to make. Otherwise a gap
-/// below the limit would admit many operations before the first of them returns for its pages.
+/// below the limit would admit many operations before the first of them makes its next request.
 const RESERVED_REQUEST_COUNT: f64 = 3.0;
 /// The part of those reservations that outlasts an update, which gives them a life of half a
 /// second.

@@ -20,6 +20,9 @@ pub struct RelayConfig {
     /// Holds the roster changes that the relay has verified. See [`Self::get_state_file`].
     #[serde(default)]
     pub state_file: Option<PathBuf>,
+    /// Serves `/status` and `/metrics`, on a loopback address.
+    #[serde(default)]
+    pub admin_listen: Option<SocketAddr>,
     /// The mean of the exponential delay in each direction. 0 disables it.
     #[serde(default = "get_default_delay_ms")]
     pub delay_ms: u64,
@@ -40,6 +43,7 @@ impl RelayConfig {
             network_file,
             key_file,
             state_file: None,
+            admin_listen: None,
             delay_ms: get_default_delay_ms(),
             connections_per_server: get_default_connections_per_server(),
             max_connections: get_default_max_connections(),
@@ -61,7 +65,10 @@ impl RelayConfig {
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
-        // A fetch holds five delays in sequence, and must end within a client's timeout.
+        if let Some(address) = self.admin_listen {
+            ensure!(address.ip().is_loopback(), "admin_listen {address} is not a loopback address");
+        }
+        // A call holds several delays in sequence, and must end within a client's timeout.
         check_range("delay_ms", self.delay_ms, 0..=2000)?;
         check_range("connections_per_server", self.connections_per_server, 1..=64)?;
         check_range("max_connections", self.max_connections, 1..=1 << 20)?;
@@ -127,7 +134,7 @@ mod tests {
             "/etc/qcf/network.toml".into(),
             example.key_file.clone(),
         );
-        assert_eq!(example, defaults);
+        assert_eq!(example, RelayConfig { admin_listen: example.admin_listen, ..defaults });
     }
 
     #[test]
@@ -140,6 +147,7 @@ mod tests {
     fn error_names_the_setting() {
         for (from, to, expected) in [
             ("delay_ms = 50", "delay_ms = 50000", "delay_ms 50000"),
+            ("127.0.0.1:8444", "0.0.0.0:8444", "not a loopback address"),
             ("delay_ms = 50", "delay = 50", "unknown field `delay`"),
             (
                 "connections_per_server = 2",

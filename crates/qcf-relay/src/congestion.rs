@@ -42,8 +42,11 @@ impl CongestionControl {
         class: RequestClass,
         reservation: &Reservation,
     ) -> Option<(Permit<'_>, Option<Permit<'_>>)> {
-        // The probes miss the backlog of a connection that many operations share.
-        if class.is_first && reservation.get_write_delay() > TARGET_PATH_DELAY {
+        // The probes miss the backlog of a connection that many operations share. The last of the
+        // memory is left to the streams that have been admitted.
+        if class.is_first
+            && (reservation.get_write_delay() > TARGET_PATH_DELAY || reservation.is_budget_low())
+        {
             return None;
         }
         let send_permit = if class.kind == RequestKind::Send {
@@ -54,9 +57,13 @@ impl CongestionControl {
         Some((self.path.admit_request(class.is_first)?, send_permit))
     }
 
-    /// Returns whether new operations of `class` are being limited.
-    pub fn is_congested(&self, class: RequestClass) -> bool {
-        self.path.is_limiting() || (class.kind == RequestKind::Send && self.sends.is_limiting())
+    /// Returns whether new operations of `kind` are being limited.
+    pub fn is_congested(&self, kind: RequestKind) -> bool {
+        self.path.is_limiting() || (kind == RequestKind::Send && self.sends.is_limiting())
+    }
+
+    pub fn get_request_count(&self) -> usize {
+        self.path.get_request_count()
     }
 
     /// Probes the servers while the relay is in use, and adjusts the limits.

@@ -6,7 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use qcf_channel::{
-    CONGESTED_STATUS, HttpResponse, Reservation, Responder, Segment, Service, StatusCode,
+    CONGESTED_STATUS, HttpResponse, ListenerStatus, Reservation, Responder, Segment, Service,
+    StatusCode,
 };
 use qcf_crypto::ed25519;
 use qcf_protocol::{
@@ -15,6 +16,7 @@ use qcf_protocol::{
         KEY_PATH, KEY_WAIT_PATH, KeyList, PADDING_PATH, RelayGreeting, RequestClass, RequestKind,
         Route, TRANSITIONS_PATH,
     },
+    version::{RELEASE, WIRE_VERSION},
 };
 use rand::{Rng, RngExt};
 use tokio::{
@@ -23,7 +25,10 @@ use tokio::{
 };
 
 use crate::{
-    congestion::CongestionControl, roster::Upstreams, stream_delay::forward_with_delay,
+    congestion::CongestionControl,
+    roster::Upstreams,
+    status::{DestinationStatus, RelayStatus, RequestCounters},
+    stream_delay::forward_with_delay,
     upstream::Session,
 };
 
@@ -42,6 +47,7 @@ pub struct Forwarder {
     network: watch::Receiver<Arc<Network>>,
     mean_delay: Duration,
     congestion: CongestionControl,
+    requests: RequestCounters,
 }
 
 impl Forwarder {
@@ -58,6 +64,22 @@ impl Forwarder {
             network,
             mean_delay,
             congestion: CongestionControl::new(),
+            requests: RequestCounters::default(),
+        }
+    }
+
+    pub fn get_status(&self, listener: ListenerStatus) -> RelayStatus<'_> {
+        let network = self.network.borrow().clone();
+        RelayStatus {
+            version: RELEASE,
+            wire_version: WIRE_VERSION,
+            destinations: DestinationStatus::new(&network, &self.upstreams.borrow()),
+            listener,
+            requests: &self.requests,
+            requests_in_progress: self.congestion.get_request_count(),
+            waiting_reads: MAX_WAITING_READ_COUNT - self.waiting_reads.available_permits(),
+            is_limiting_operations: self.congestion.is_congested(RequestKind::Other),
+            is_limiting_sends: self.congestion.is_congested(RequestKind::Send),
         }
     }
 
@@ -92,7 +114,7 @@ impl Forwarder {
                 body: codec::encode(&key).into(),
             });
         }
-        let get_status = || match class.is_first && self.congestion.is_congested(class) {
+        let get_status = || match class.is_first && self.congestion.is_congested(class.kind) {
             true => CONGESTED_STATUS,
             false => StatusCode::OK,
         };
@@ -122,8 +144,7 @@ impl Forwarder {
     }
 
     fn get_padding(&self) -> &'static [u8] {
-        let class = RequestClass { is_first: true, kind: RequestKind::Stream };
-        if self.congestion.is_congested(class) { &[] } else { &PADDING }
+        if self.congestion.is_congested(RequestKind::Stream) { &[] } else { &PADDING }
     }
 
     fn look_up_links(
@@ -205,14 +226,16 @@ impl Service for Forwarder {
         reservation: &mut Reservation,
         responder: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
-        match RequestClass::from_path(path) {
+        self.requests.count_request();
+        let result = match RequestClass::from_path(path) {
             Some(class) => self.forward_request(class, body, reservation, responder).await,
             None if path == KEY_PATH => self.look_up_key(&body, false).await,
             None if path == KEY_WAIT_PATH => self.look_up_key(&body, true).await,
             None if path == PADDING_PATH => Ok(HttpResponse::from_body(self.get_padding())),
             None if path == TRANSITIONS_PATH => self.look_up_links(&body, reservation),
             None => Err(StatusCode::BAD_REQUEST),
-        }
+        };
+        result.inspect_err(|status| self.requests.count_error(*status))
     }
 
     /// A client cancels all its hedged requests at one instant, which would link them.

@@ -12,17 +12,18 @@ mod forward;
 mod key_file;
 mod link_source;
 mod roster;
+mod status;
 mod stream_delay;
 mod upstream;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 pub use config::RelayConfig;
 use forward::Forwarder;
 pub use forward::sample_delay;
 pub use key_file::{create_key_file, load_key_file};
-use qcf_channel::{Limits, get_spare_descriptor_count};
+use qcf_channel::{Limits, Listener, get_spare_descriptor_count};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     constants::MAX_SERVER_COUNT,
@@ -35,7 +36,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-/// For files, name lookups and the runtime.
+/// For files, name lookups, the admin endpoint and the runtime.
 const RESERVED_DESCRIPTOR_COUNT: usize = 64;
 
 /// Runs a relay until SIGINT or SIGTERM.
@@ -104,12 +105,29 @@ impl Relay {
             self.follower.subscribe_to_network(),
             Duration::from_millis(self.config.delay_ms),
         ));
+        let channel = Listener::new(&self.key, limits, forwarder.clone())?;
         tokio::select! {
             // The follower goes first, so that the roster is set before the first request.
             biased;
             never = self.follower.follow_changes(self.key.get_public_key()) => Ok(never),
             never = forwarder.monitor_delays() => Ok(never),
-            result = qcf_channel::serve(listener, &self.key, limits, forwarder.clone()) => Ok(result?),
+            result = serve_admin(self.config.admin_listen, forwarder.clone(), channel.clone()) => result,
+            never = channel.accept_connections(listener) => Ok(never),
         }
     }
+}
+
+async fn serve_admin(
+    address: Option<SocketAddr>,
+    forwarder: Arc<Forwarder>,
+    channel: Arc<Listener>,
+) -> anyhow::Result<Infallible> {
+    let Some(address) = address else { return std::future::pending().await };
+    let listener = qcf_channel::bind_listener(address)
+        .with_context(|| format!("cannot listen on admin_listen {address}"))?;
+    let get_status = move || {
+        serde_json::to_value(forwarder.get_status(channel.get_status()))
+            .expect("every field has a JSON form")
+    };
+    Ok(qcf_admin::serve(listener, "qcf_relay", get_status).await)
 }

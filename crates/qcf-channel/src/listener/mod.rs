@@ -1,14 +1,15 @@
 //! The listening end of a channel.
 
+mod accept;
+mod accept_pacer;
 mod batched_stream;
 mod responder;
 mod send_queue;
 
 use std::{
-    collections::HashMap,
     convert::Infallible,
     future::poll_fn,
-    io::Write,
+    io::{ErrorKind, Write},
     pin::pin,
     sync::{
         Arc,
@@ -22,9 +23,10 @@ use bytes::Bytes;
 use h2::RecvStream;
 use http::{Method, Request, StatusCode};
 use qcf_crypto::ed25519::SigningKey;
+use serde::Serialize;
 use tokio::{
+    io::Interest,
     net::{TcpListener, TcpStream},
-    task::{AbortHandle, Id, JoinError, JoinSet},
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{
@@ -64,7 +66,6 @@ const HANDSHAKES_PER_STALL_TIMEOUT: u32 = 5;
 const FIRST_REQUEST_DIVISOR: u32 = 5;
 /// A relay's greeting in wire protocol 2: its length, epoch 0 and no keys.
 const VERSION_2_GREETING: [u8; 16] = [0, 0, 0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The application behind a listener.
 #[async_trait]
@@ -114,84 +115,67 @@ impl Limits {
     pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 }
 
-/// Serves `service` under `key` until the future is dropped, which closes every connection.
-pub async fn serve(
-    listener: TcpListener,
-    key: &SigningKey,
-    limits: Limits,
-    service: Arc<dyn Service>,
-) -> Result<Infallible, ChannelError> {
-    if let Err(error) = socket::select_bbr(&listener) {
-        tracing::warn!(
-            %error,
-            "the kernel refuses the congestion control BBR, so fetches are slower; on Linux, run \
-             `modprobe tcp_bbr` and list bbr in net.ipv4.tcp_allowed_congestion_control"
-        );
-    }
-    let budget = Budget::new(limits.memory_budget_bytes);
-    let tls_config = tls::create_listener_config(key, service.has_client_dialers())?;
-    let idle = IdleConnections::default();
-    let endpoint = Arc::new(Endpoint { tls_config, limits, budget, idle, service });
-    let mut connections = Connections::default();
-    loop {
-        // The remote address is discarded here, so no later code can log or forward it.
-        let accepted = listener.accept().await.map(|(stream, _)| stream);
-        match accepted {
-            Ok(stream) if connections.make_room(&endpoint).await => {
-                let task = connections.tasks.spawn(endpoint.clone().serve_connection(stream));
-                connections.handles.insert(task.id(), task);
-            }
-            Ok(_) => {
-                tracing::debug!(limits.max_connections, "closed a connection beyond the limit")
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-    }
+/// The load of a [`Listener`].
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ListenerStatus {
+    pub connection_count: usize,
+    /// The part of the memory budget that is in use.
+    pub memory_used_bytes: usize,
+    /// How often new connections had to wait for CPU time.
+    pub accept_pauses_total: usize,
 }
 
-#[derive(Default)]
-struct Connections {
-    tasks: JoinSet<Result<(), ChannelError>>,
-    handles: HashMap<Id, AbortHandle>,
-}
-
-impl Connections {
-    /// Returns whether another connection fits, after closing an idle one if that is needed.
-    async fn make_room(&mut self, endpoint: &Endpoint) -> bool {
-        while let Some(result) = self.tasks.try_join_next_with_id() {
-            self.remove_handle(result);
-        }
-        if self.tasks.len() < endpoint.limits.max_connections {
-            return true;
-        }
-        let Some(task) = endpoint.idle.pop_oldest().and_then(|id| self.handles.get(&id)) else {
-            return false;
-        };
-        task.abort();
-        let result = self.tasks.join_next_with_id().await;
-        result.map(|result| self.remove_handle(result)).is_some()
-    }
-
-    fn remove_handle<T>(&mut self, result: Result<(Id, T), JoinError>) {
-        self.handles.remove(&result.map_or_else(|error| error.id(), |(id, _)| id));
-    }
-}
-
-type Http2Connection = h2::server::Connection<BatchedStream<TcpStream>, QueuedBody>;
-
-struct Endpoint {
+/// What the connections of one listening socket share.
+pub struct Listener {
     tls_config: Arc<ServerConfig>,
     limits: Limits,
     budget: Arc<Budget>,
     idle: IdleConnections,
     service: Arc<dyn Service>,
+    /// Each connection holds a clone.
+    connection_token: Arc<()>,
+    accept_pause_count: AtomicUsize,
 }
 
-impl Endpoint {
+type Http2Connection = h2::server::Connection<BatchedStream<TcpStream>, QueuedBody>;
+
+/// Serves `service` under `key` until the future is dropped, which closes every connection.
+pub async fn serve(
+    socket: TcpListener,
+    key: &SigningKey,
+    limits: Limits,
+    service: Arc<dyn Service>,
+) -> Result<Infallible, ChannelError> {
+    Ok(Listener::new(key, limits, service)?.accept_connections(socket).await)
+}
+
+impl Listener {
+    pub fn new(
+        key: &SigningKey,
+        limits: Limits,
+        service: Arc<dyn Service>,
+    ) -> Result<Arc<Self>, ChannelError> {
+        Ok(Arc::new(Self {
+            tls_config: tls::create_listener_config(key, service.has_client_dialers())?,
+            limits,
+            budget: Budget::new(limits.memory_budget_bytes),
+            idle: IdleConnections::default(),
+            service,
+            connection_token: Arc::default(),
+            accept_pause_count: AtomicUsize::new(0),
+        }))
+    }
+
+    pub fn get_status(&self) -> ListenerStatus {
+        ListenerStatus {
+            connection_count: Arc::strong_count(&self.connection_token) - 1,
+            memory_used_bytes: self.budget.get_used_bytes(),
+            accept_pauses_total: self.accept_pause_count.load(Ordering::Relaxed),
+        }
+    }
+
     async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<(), ChannelError> {
+        let _token = self.connection_token.clone();
         let read_bytes = Arc::new(AtomicUsize::new(0));
         let handshake = self.accept_handshake(stream, read_bytes.clone());
         let handshake_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_HANDSHAKE_TIMEOUT;
@@ -251,6 +235,10 @@ impl Endpoint {
         stream: TcpStream,
         read_bytes: Arc<AtomicUsize>,
     ) -> Result<(Http2Connection, bool), ChannelError> {
+        // A client that has waited in the backlog may have turned to another relay.
+        if stream.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(ChannelError::Io(ErrorKind::ConnectionAborted.into()));
+        }
         socket::configure_stream(&stream)?;
         // A route's algorithm overrides the listener's. `serve` has logged any refusal.
         let _ = socket::select_bbr(&stream);

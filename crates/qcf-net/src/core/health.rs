@@ -11,6 +11,7 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
 use super::{Core, Fault, LastFault, MixHealth, Operation, timing::MAX_LINK_TIME};
+use crate::transport::RelayHealth;
 
 /// The result of [`Core::check_health`].
 #[derive(Clone, Debug, Serialize)]
@@ -60,6 +61,11 @@ pub enum HealthState {
 }
 
 impl Core {
+    /// Connects to every relay. Each then sees this device's address, unless it uses a proxy.
+    pub async fn check_relays(&self) -> Vec<RelayHealth> {
+        self.0.transport.check_relays(self.start_operation().get_context()).await
+    }
+
     /// Asks every server of the latest roster for a fresh checkpoint and every mix for its state, and
     /// waits for each at most `probe_timeout` plus what the measured link adds. The requests name no
     /// mailbox.

@@ -6,6 +6,7 @@
 mod connector;
 mod context;
 mod exchange;
+mod health;
 mod pool;
 mod relay;
 mod selection;
@@ -14,6 +15,7 @@ mod socks5;
 use async_trait::async_trait;
 pub use context::{OperationContext, OperationId};
 use futures::stream::BoxStream;
+pub use health::{RelayHealth, RelayState};
 pub use pool::Pooling;
 pub use qcf_channel::LinkMeter;
 use qcf_crypto::ed25519;
@@ -68,6 +70,11 @@ pub trait Transport: Send + Sync {
         _context: &OperationContext,
     ) -> Result<TransportStream, TransportError> {
         Err(ErrorKind::ServerUnreachable.into_unsent_error())
+    }
+
+    /// Connects to every relay, if the transport has any.
+    async fn check_relays(&self, _context: &OperationContext) -> Vec<RelayHealth> {
+        Vec::new()
     }
 
     /// Returns [`Response::Transitions`] with the first links of `epochs`. No server may learn of

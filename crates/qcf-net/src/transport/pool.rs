@@ -122,6 +122,10 @@ impl Pool {
         order
     }
 
+    pub fn get_relay_address(&self, relay_index: usize) -> &str {
+        &self.relays[relay_index].entry.address
+    }
+
     pub fn get_relay_count(&self) -> usize {
         self.relays.len()
     }

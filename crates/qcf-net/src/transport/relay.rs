@@ -14,6 +14,7 @@ use super::{
     ErrorKind, OperationContext, Transport, TransportError, TransportResponse, TransportStream,
     connector::Connector,
     exchange::{Exchange, Traffic},
+    health::{self, RelayHealth},
     pool::{Pool, Pooling, RelayConnection},
     selection::Admission,
 };
@@ -110,6 +111,10 @@ impl Transport for RelayTransport {
             }
             _ => error,
         })
+    }
+
+    async fn check_relays(&self, context: &OperationContext) -> Vec<RelayHealth> {
+        health::check_relays(&self.pool, context).await
     }
 
     async fn fetch_transitions(

@@ -4,6 +4,7 @@ mod failover;
 mod forwarding;
 mod harness;
 mod keys;
+mod metrics;
 mod mixes;
 mod narrowing;
 mod node;

@@ -8,6 +8,7 @@ use qcf_client::core::{
     Core, MixHealth, MixState, NetworkHealth, ProbeOutcome, RouteReport, ServerHealth,
     list_probe_slots,
 };
+use qcf_client::transport::{RelayHealth, RelayState};
 use serde::Serialize;
 
 use super::client::context::ClientArguments;
@@ -36,6 +37,7 @@ pub struct Arguments {
 struct Status {
     #[serde(flatten)]
     health: NetworkHealth,
+    relays: Vec<RelayHealth>,
     #[serde(flatten)]
     routes: Option<RouteReport>,
 }
@@ -45,6 +47,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let progress = Progress::start("Asking every server for a fresh checkpoint");
     let probe_timeout = Duration::from_secs(arguments.probe_timeout_s);
     let health = block_on(async { Ok(core.check_health(probe_timeout).await) })?;
+    let relays = block_on(async { Ok(core.check_relays().await) })?;
 
     let heading = ["SERVER", "NAME", "STATE", "HEIGHT", "LATENCY", ""].map(String::from).into();
     let rows: Vec<_> = [heading].into_iter().chain(health.servers.iter().map(format_row)).collect();
@@ -56,6 +59,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         describe_health(&health)
     );
     text += &format!("\n\n{}", describe_mixes(&health.mixes));
+    text += &format!("\n\n{}", describe_relays(&relays));
     let has_quorum = health.tolerated_failures.is_some();
     let routes = (arguments.probe_mixes && has_quorum)
         .then(|| block_on(async { Ok(probe_routes(&core, &progress).await?) }))
@@ -64,7 +68,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let mut probes = routes.iter().flat_map(|routes| &routes.probes);
     let is_healthy = has_quorum && probes.all(|probe| probe.outcome == ProbeOutcome::Saved);
     let exit = if is_healthy { Exit::Done } else { Exit::Failed };
-    Ok(Report::new(Status { health, routes }, text).with_exit(exit))
+    Ok(Report::new(Status { health, relays, routes }, text).with_exit(exit))
 }
 
 async fn probe_routes(core: &Core, progress: &Progress) -> Result<RouteReport> {
@@ -101,6 +105,28 @@ fn describe_mixes(mixes: &[MixHealth]) -> String {
         }
     };
     if mixes.is_empty() { summary } else { format!("{}\n\n{summary}", format_table(&rows)) }
+}
+
+fn describe_relays(relays: &[RelayHealth]) -> String {
+    let mut rows =
+        vec![["RELAY", "ADDRESS", "STATE", "SERVERS", "LATENCY", ""].map(String::from).into()];
+    rows.extend(relays.iter().map(|relay| {
+        vec![
+            relay.index.to_string(),
+            relay.address.clone(),
+            format!("{:?}", relay.state).to_lowercase(),
+            format_optional(relay.server_count),
+            format_latency(relay.latency_ms),
+            relay.cause.clone().unwrap_or_default(),
+        ]
+    }));
+    let count_relays = |state| relays.iter().filter(|relay| relay.state == state).count();
+    let summary = if count_relays(RelayState::Unreachable) == relays.len() {
+        "This device reaches no relay, so the servers and mixes may well be running.".to_owned()
+    } else {
+        format!("{} of {} relays are active.", count_relays(RelayState::Active), relays.len())
+    };
+    format!("{}\n\n{summary}", format_table(&rows))
 }
 
 fn describe_routes(routes: &RouteReport) -> String {

@@ -28,6 +28,8 @@ fn one_paused_or_dead_relay_stops_nobody() {
     relays[0].resume().unwrap();
     relays[1].kill().unwrap();
     exchange_notes("killed");
+    let status = source.run(&["status"]).expect_json(0);
+    assert_eq!([0, 1].map(|index| &status["relays"][index]["state"]), ["active", "unreachable"]);
 
     relays[0].kill().unwrap();
     let refusal = source.run(&["send", REPORTER, "--note", "no relay"]).expect_json(3);

@@ -1,0 +1,83 @@
+//! Accepting connections, within the listener's limits of connections and CPU time.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use tokio::{
+    net::TcpListener,
+    task::{AbortHandle, Id, JoinError, JoinSet},
+    time::sleep,
+};
+
+use super::{Listener, accept_pacer::AcceptPacer};
+use crate::{ChannelError, socket::select_bbr};
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl Listener {
+    /// Serves `socket` until the future is dropped, which closes every connection.
+    pub async fn accept_connections(self: Arc<Self>, socket: TcpListener) -> Infallible {
+        if let Err(error) = select_bbr(&socket) {
+            tracing::warn!(
+                %error,
+                "the kernel refuses the congestion control BBR, so fetches are slower; on Linux, run \
+                     `modprobe tcp_bbr` and list bbr in net.ipv4.tcp_allowed_congestion_control"
+            );
+        }
+        let (mut connections, mut pacer) = (Connections::default(), AcceptPacer::default());
+        loop {
+            self.accept_pause_count
+                .fetch_add(pacer.wait_for_capacity().await.into(), Ordering::Relaxed);
+            // The remote address is discarded here, so no later code can log or forward it.
+            let accepted = socket.accept().await.map(|(stream, _)| stream);
+            match accepted {
+                Ok(stream) if connections.evict_idle_connection_if_full(&self).await => {
+                    let task = connections.tasks.spawn(self.clone().serve_connection(stream));
+                    connections.handles.insert(task.id(), task);
+                }
+                Ok(_) => {
+                    tracing::debug!(
+                        self.limits.max_connections,
+                        "closed a connection beyond the limit"
+                    )
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Connections {
+    tasks: JoinSet<Result<(), ChannelError>>,
+    handles: HashMap<Id, AbortHandle>,
+}
+
+impl Connections {
+    /// Returns whether another connection fits, after closing an idle one if that is needed.
+    async fn evict_idle_connection_if_full(&mut self, listener: &Listener) -> bool {
+        while let Some(result) = self.tasks.try_join_next_with_id() {
+            self.remove_handle(result);
+        }
+        if self.tasks.len() < listener.limits.max_connections {
+            return true;
+        }
+        let Some(task) = listener.idle.pop_oldest().and_then(|id| self.handles.get(&id)) else {
+            return false;
+        };
+        task.abort();
+        let result = self.tasks.join_next_with_id().await;
+        result.map(|result| self.remove_handle(result)).is_some()
+    }
+
+    fn remove_handle<T>(&mut self, result: Result<(Id, T), JoinError>) {
+        self.handles.remove(&result.map_or_else(|error| error.id(), |(id, _)| id));
+    }
+}

@@ -1,0 +1,54 @@
+//! The relay's admin endpoint.
+
+use std::net::SocketAddr;
+
+use qcf_net::transport::Pooling;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::{
+    harness::{Cluster, read_records, wait_until},
+    node::Node,
+};
+
+const ALERT_RULES: &str = include_str!("../../../../packaging/relay-alerts.example.yml");
+
+async fn fetch_metrics(address: SocketAddr) -> String {
+    let (mut socket, mut text) = (TcpStream::connect(address).await.unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    socket.read_to_string(&mut text).await.unwrap();
+    text
+}
+
+#[tokio::test]
+async fn metrics_follow_requests_and_servers_and_cover_the_example_alerts() {
+    let (mut cluster, admin_port) = (Cluster::prepare(1), Node::reserve_port());
+    let address = admin_port.get_address();
+    cluster.relay_configs[0].admin_listen = Some(address);
+    cluster.start_all();
+    cluster.wait_for_complete_greeting().await;
+    let (transport, context) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.create_context());
+    read_records(&transport, &cluster.get_server(0), &context, 100).await.unwrap();
+    cluster.gateways[0].kill();
+    read_records(&transport, &cluster.get_server(0), &context, 100).await.unwrap_err();
+
+    for expected in [
+        "servers_reachable 3",
+        "requests_total 2",
+        "failed_requests_total 1",
+        "connection_count 1",
+        "memory_used_bytes 0",
+    ] {
+        let line = format!("\nqcf_relay_{expected}\n");
+        wait_until(expected, async || fetch_metrics(address).await.contains(&line)).await;
+    }
+    let metrics = fetch_metrics(address).await;
+    let words =
+        ALERT_RULES.split(|character: char| !character.is_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("qcf_")) {
+        assert!(metrics.contains(&format!("\n{name} ")), "no metric {name} in\n{metrics}");
+    }
+}

@@ -1,0 +1,24 @@
+# Prometheus alert rules for one qcf relay. They expect `admin_listen` and this scrape job:
+#
+#   - job_name: qcf-relay
+#     static_configs: [{ targets: ["127.0.0.1:8444"] }]
+groups:
+  - name: qcf-relay
+    rules:
+      - alert: QcfRelayDown
+        expr: up{job="qcf-relay"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The relay does not answer on its admin port." }
+
+      - alert: QcfRelayIsolated
+        expr: qcf_relay_servers_reachable < qcf_relay_quorum
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The relay reaches only {{ $value }} servers, so clients avoid it." }
+
+      - alert: QcfRelayOverloaded
+        expr: increase(qcf_relay_refused_requests_total[5m]) + increase(qcf_relay_accept_pauses_total[5m]) > 100
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The relay keeps refusing or delaying clients. Add cores, bandwidth or relays." }
