@@ -83,7 +83,7 @@ fn init_prints_a_stable_entry_and_bad_files_are_named() {
 
 #[test]
 fn proxy_variable_of_other_programs_is_not_ignored_in_silence() {
-    let cluster = TestCluster::create(4, |_| {});
+    let cluster = TestCluster::launch(4);
     let command = cluster.create_client("source").build_command(&["status"]);
     let proxy_url = format!("http://{}", cluster.get_topology().relays[0].listen);
     let output = command.with_variable("HTTPS_PROXY", proxy_url).run_text();
