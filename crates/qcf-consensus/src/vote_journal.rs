@@ -26,7 +26,7 @@ use commonware_cryptography::{Crc32, sha256};
 use crate::scheme::Scheme;
 
 /// The size of the header and of each page.
-const PAGE_SIZE: usize = 4096;
+pub(crate) const PAGE_SIZE: usize = 4096;
 /// What a disk writes atomically.
 const SECTOR_SIZE: usize = 512;
 const SLOT_SIZE: usize = 6;
@@ -40,6 +40,7 @@ const LOCK_NAME: &str = ".hold";
 
 /// Excludes every other process from a journal until it is dropped.
 pub struct JournalLock {
+    directory: PathBuf,
     _file: File,
 }
 
@@ -61,13 +62,17 @@ pub enum JournalError {
 }
 
 impl JournalLock {
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
     /// Creates `directory` if needed. Returns `None` while another process holds its lock.
     pub fn try_acquire(directory: &Path) -> Result<Option<Self>, JournalError> {
         let path = directory.join(LOCK_NAME);
         let file = fs::create_dir_all(directory).and_then(|()| File::create(&path));
         let file = file.map_err(to_io_error(&path))?;
         match file.try_lock() {
-            Ok(()) => Ok(Some(Self { _file: file })),
+            Ok(()) => Ok(Some(Self { directory: directory.to_owned(), _file: file })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(source)) => Err(JournalError::Io { path, source }),
         }
@@ -107,6 +112,13 @@ pub(crate) fn get_lost_views_partition(partition: &str) -> String {
     format!("{partition}{LOST_VIEWS_SUFFIX}")
 }
 
+/// Returns the first page of every file.
+pub(crate) fn create_header() -> Vec<u8> {
+    let mut header = [&HEADER_PREFIX[..], &Crc32::checksum(HEADER_PREFIX).to_be_bytes()].concat();
+    header.resize(PAGE_SIZE, 0);
+    header
+}
+
 /// Returns each damaged file with its corrected content.
 fn inspect_files(directory: &Path) -> Result<Vec<(Damage, Vec<u8>)>, JournalError> {
     let mut damaged = Vec::new();
@@ -132,13 +144,11 @@ fn inspect_files(directory: &Path) -> Result<Vec<(Damage, Vec<u8>)>, JournalErro
 
 /// Returns whether no page has lost a synced write, after the corrections.
 fn correct_file(content: &mut Vec<u8>) -> bool {
-    // The engine completes a header whose creation was interrupted, and then holds no vote either.
+    // Opening completes a file whose creation was interrupted, which holds no vote.
     if content.is_empty() {
         return true;
     }
-    let mut header = [&HEADER_PREFIX[..], &Crc32::checksum(HEADER_PREFIX).to_be_bytes()].concat();
-    header.resize(PAGE_SIZE, 0);
-    content.splice(..PAGE_SIZE.min(content.len()), header);
+    content.splice(..PAGE_SIZE.min(content.len()), create_header());
     let (pages, partial_page) = content[PAGE_SIZE..].as_chunks_mut();
     let lost_count = pages
         .iter_mut()

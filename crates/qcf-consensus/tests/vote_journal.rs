@@ -8,12 +8,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_runtime::{Clock, Runner as _, Supervisor, tokio::Runner};
+use commonware_runtime::{
+    Blob, Clock, Runner as _, Storage, Supervisor,
+    tokio::{Config, Runner},
+};
 use qcf_consensus::{
     Channel, Engine, EngineConfig, EngineEvent, PeerKey, PeerSender, ProcessContext, Timeouts,
     VoteRouting,
     leaders::{LeaderSchedule, Penalties},
-    vote_journal::{Damage, find_damage, repair_damage},
+    vote_journal::{Damage, JournalLock, find_damage, repair_damage},
     votes::{decode_vote, encode_vote},
 };
 use qcf_protocol::{Digest, Roster, VoteSubject, testing::TestNetwork};
@@ -118,6 +121,44 @@ fn storage_failure_is_reported_and_no_vote_is_sent() {
 }
 
 #[test]
+fn storage_has_the_results_and_the_files_of_the_library() {
+    async fn run_operations(storage: impl Storage) -> Vec<String> {
+        let mut results = Vec::new();
+        let mut record = |result: &dyn std::fmt::Debug| results.push(format!("{result:?}"));
+        record(&storage.scan("a").await);
+        record(&storage.remove("a", None).await);
+        for name in [[1], [2], [1]] {
+            let (blob, size) = storage.open("a", &name).await.unwrap();
+            record(&(size, storage.open("a", &name).await.err()));
+            blob.write_at(size, b"synced".to_vec(), Default::default()).await.unwrap();
+            drop(blob.start_sync().await);
+            blob.resize(size + 4).await.unwrap();
+            for offset in [0, size / 2] {
+                let result = blob.read_at(offset, 4, Default::default()).await;
+                record(&result.map(|buffers| buffers.coalesce().as_ref().to_vec()));
+                let result = blob.read_at_buf(offset, 4, vec![7; 9], Default::default()).await;
+                record(&result.map(|buffers| buffers.coalesce().as_ref().to_vec()));
+            }
+        }
+        let _removed_blob = storage.open("a", &[2]).await.unwrap();
+        record(&storage.remove("a", Some(&[2])).await);
+        record(&storage.remove("a", Some(&[2])).await);
+        record(&storage.scan("a").await);
+        record(&storage.open("a", &[2]).await.map(|(_, size)| size));
+        results
+    }
+    let [own, library] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let lock = JournalLock::try_acquire(own.path()).unwrap().unwrap();
+    let expected =
+        Runner::new(Config::new().with_storage_directory(library.path())).start(run_operations);
+    assert_eq!(ProcessContext::run(&lock, run_operations).unwrap(), expected);
+    assert!(
+        fs::read(own.path().join("a/01")).unwrap()
+            == fs::read(library.path().join("a/01")).unwrap()
+    );
+}
+
+#[test]
 fn foreign_file_is_named() {
     let directory = tempfile::tempdir().unwrap();
     fs::create_dir(directory.path().join("v1-epoch-0")).unwrap();
@@ -175,9 +216,8 @@ fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
         peer_sender: Arc::new(VoteRecorder(sender)),
     };
     let proposal = encode_vote(network, leader, &get_key(leader), 1, notarize(block));
-    let runtime_config = commonware_runtime::tokio::Config::new().with_storage_directory(directory);
-    Runner::new(runtime_config).start(|context| async move {
-        let (context, mut failures) = ProcessContext::new(context);
+    let lock = JournalLock::try_acquire(directory).unwrap().unwrap();
+    ProcessContext::run(&lock, async move |context| {
         let mut engine = Engine::start(context.child("engine"), config, None);
         engine.deliver(Channel::Votes, leader, &proposal, context.current());
         let mut votes = Vec::new();
@@ -185,7 +225,6 @@ fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
             while votes.last() != Some(&VoteSubject::Nullify) {
                 tokio::select! {
                     vote = sent_votes.recv() => votes.extend(vote),
-                    failure = failures.recv() => return Err(failure.unwrap().to_string()),
                     event = engine.receive_event() => {
                         if let EngineEvent::Verify { reply, .. } = event.unwrap() {
                             let _ = reply.send(true);
@@ -193,8 +232,9 @@ fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
                     }
                 }
             }
-            Ok(())
         };
-        timeout(16 * ROUND_TRIP, collect_votes).await.unwrap_or(Ok(())).map(|()| votes)
+        let _ = timeout(16 * ROUND_TRIP, collect_votes).await;
+        votes
     })
+    .map_err(|error| error.to_string())
 }

@@ -4,15 +4,19 @@
 use std::{
     net::SocketAddr,
     path::Path,
-    sync::Arc,
-    thread::available_parallelism,
+    sync::{Arc, Once},
+    thread::{available_parallelism, sleep},
     time::{Duration, SystemTime},
 };
 
 use anyhow::Context;
-use commonware_runtime::{Runner as _, Supervisor, tokio::Runner};
+use commonware_runtime::Supervisor;
 use qcf_ceremony::{KeyDirectory, load_network};
-use qcf_consensus::{PeerSender, ProcessContext, Timeouts, p2p::start_network, vote_journal};
+use qcf_consensus::{
+    PeerSender, ProcessContext, Timeouts,
+    p2p::start_network,
+    vote_journal::{self, JournalLock},
+};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::version::{RELEASE, WIRE_VERSION};
 use tokio::{
@@ -33,8 +37,7 @@ use crate::{
 
 /// Eight threads serve far more than a server's share of the reference load.
 const MAX_CLIENT_THREAD_COUNT: usize = 8;
-/// Bounds the threads that peers' page queries can start.
-const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at
 /// all times, so stopping needs no further step.
@@ -64,54 +67,63 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         .thread_name("qcf-clients")
         .enable_all()
         .build()?;
-    let runtime_config = commonware_runtime::tokio::Config::new()
-        .with_storage_directory(&vote_directory)
-        .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .with_tcp_nodelay(Some(true));
-    let result = Runner::new(runtime_config).start(|context| {
-        let (context, mut journal_failures) = ProcessContext::new(context);
-        let client_runtime = client_runtime.handle().clone();
-        async move {
-            // The runner has locked the directory against another process.
-            repair_vote_journal(&vote_directory)?;
-            let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
-            let (peer_sender, inbound) =
-                start_network(&context, network.get_id(), &identity, peer_listener);
-            let replica_config = ReplicaConfig {
-                network,
-                identity_key: identity.get_public_key(),
-                keys: Arc::new(keys),
-                data_directory: config.data_directory.clone(),
-                timeouts: Timeouts { round_trip: config.get_round_trip() },
-                tuning: config.consensus,
-                wall_clock: Arc::new(SystemTime::now),
-                peer_sender: peer_sender.clone(),
-            };
-            let replica =
-                Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
-            client_runtime.spawn(link_fetcher::run(known_network, replica.get_handle()));
-            let clients =
-                client_runtime.spawn(serve_clients(config, identity, replica.get_handle(), peer_sender, limits, hooks));
-            // On a worker thread, the replica exchanges messages with the engine without waking
-            // another thread.
-            let replica = tokio::spawn(replica.run(inbound));
-            let (mut terminate, mut interrupt) =
-                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-            tokio::select! {
-                result = replica => result?,
-                result = clients => result?,
-                Some(error) = journal_failures.recv() => {
-                    let cause = check_key_disk(&key_directory).err().unwrap_or(error.into());
-                    Err(cause.context(format!("I/O error on the vote journal {}", vote_directory.display())))
-                }
-                _ = terminate.recv() => Ok(()),
-                _ = interrupt.recv() => Ok(()),
-            }
+    let journal_lock = lock_vote_journal(&vote_directory)?;
+    repair_vote_journal(&vote_directory)?;
+    let result = ProcessContext::run(&journal_lock, async |context| {
+        let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
+        let (peer_sender, inbound) =
+            start_network(&context, network.get_id(), &identity, peer_listener);
+        let replica_config = ReplicaConfig {
+            network,
+            identity_key: identity.get_public_key(),
+            keys: Arc::new(keys),
+            data_directory: config.data_directory.clone(),
+            timeouts: Timeouts { round_trip: config.get_round_trip() },
+            tuning: config.consensus,
+            wall_clock: Arc::new(SystemTime::now),
+            peer_sender: peer_sender.clone(),
+        };
+        let replica =
+            Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
+        client_runtime.spawn(link_fetcher::run(known_network, replica.get_handle()));
+        let clients = client_runtime.spawn(serve_clients(
+            config,
+            identity,
+            replica.get_handle(),
+            peer_sender,
+            limits,
+            hooks,
+        ));
+        // On a worker thread, the replica exchanges messages with the engine without waking
+        // another thread.
+        let replica = tokio::spawn(replica.run(inbound));
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            result = replica => result?,
+            result = clients => result?,
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
         }
     });
     client_runtime.shutdown_timeout(Duration::from_secs(1));
     tracing::info!("stopped");
-    result
+    result.map_err(|error| {
+        let cause = check_key_disk(&key_directory).err().unwrap_or(error.into());
+        cause.context(format!("I/O error on the vote journal {}", vote_directory.display()))
+    })?
+}
+
+/// A killed process holds the lock until its last write has ended.
+fn lock_vote_journal(directory: &Path) -> anyhow::Result<JournalLock> {
+    let warning = Once::new();
+    loop {
+        if let Some(lock) = JournalLock::try_acquire(directory)? {
+            return Ok(lock);
+        }
+        warning.call_once(|| tracing::warn!(directory = %directory.display(), "another process has the vote journal open; waiting for it to end"));
+        sleep(LOCK_RETRY_INTERVAL);
+    }
 }
 
 fn repair_vote_journal(directory: &Path) -> anyhow::Result<()> {

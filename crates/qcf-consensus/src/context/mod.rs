@@ -1,5 +1,7 @@
 //! The tokio runtime of a server, on a clock that never steps.
 
+mod journal_files;
+mod runner;
 mod storage;
 
 use std::{
@@ -15,9 +17,8 @@ use commonware_runtime::{
     tokio::Context,
 };
 use rand::{TryCryptoRng, TryRng};
-use tokio::sync::mpsc;
 
-use self::storage::FailureReporter;
+use self::storage::JournalQueue;
 
 /// Its time is the system time at its creation plus the time that has elapsed since. The engine
 /// keeps its deadlines as `SystemTime`, so on the system clock it would freeze for as long as that is
@@ -25,16 +26,7 @@ use self::storage::FailureReporter;
 pub struct ProcessContext {
     inner: Context,
     origin: (SystemTime, Instant),
-    failures: FailureReporter,
-}
-
-impl ProcessContext {
-    /// The receiver gets the first failure of the vote journal's storage, which stops the engine.
-    pub fn new(inner: Context) -> (Self, mpsc::Receiver<Error>) {
-        let (sender, failures) = mpsc::channel(1);
-        let origin = (SystemTime::now(), Instant::now());
-        (Self { inner, origin, failures: FailureReporter(sender) }, failures)
-    }
+    journal: JournalQueue,
 }
 
 impl Clock for ProcessContext {
@@ -70,11 +62,7 @@ impl Supervisor for ProcessContext {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self {
-            inner: self.inner.child(label),
-            origin: self.origin,
-            failures: self.failures.clone(),
-        }
+        Self { inner: self.inner.child(label), origin: self.origin, journal: self.journal.clone() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -97,8 +85,8 @@ impl Spawner for ProcessContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, origin, failures } = self;
-        inner.spawn(move |inner| create_task(Self { inner, origin, failures }))
+        let Self { inner, origin, journal } = self;
+        inner.spawn(move |inner| create_task(Self { inner, origin, journal }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -1,48 +1,90 @@
-//! Turns a failure of the vote journal's storage into an error of the process. The engine would
-//! panic on it.
+//! The engine's storage: one thread that runs the operations on the vote journal in order. No read
+//! or name lookup shares that thread.
 //!
-//! The failed operation never completes, so the engine sends no vote that it could not sync.
+//! The engine would panic on a failure. So the thread reports it to the process and ends, and
+//! neither that operation nor a later one completes: no vote is sent that could not be synced.
 
-use std::ops::RangeInclusive;
-
-use commonware_runtime::{
-    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
-    tokio::Context,
+use std::{
+    ops::{ControlFlow, RangeInclusive},
+    sync::Arc,
 };
-use tokio::sync::mpsc;
 
-use super::ProcessContext;
+use bytes::BufMut;
+use commonware_runtime::{
+    Blob, BlobVersion, DEFAULT_BLOB_VERSION, Error, Handle, IoBufs, IoBufsMut, ReadOptions,
+    Storage, WriteOptions,
+};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    ProcessContext,
+    journal_files::{JournalFile, JournalFiles, OpenedFile},
+};
+
+/// An engine has one operation in flight for each file at most.
+const QUEUE_CAPACITY: usize = 64;
+
+/// It ends the thread by breaking.
+type Job = Box<dyn FnOnce(&mut JournalFiles) -> ControlFlow<Result<(), Error>> + Send>;
 
 #[derive(Clone)]
-pub(super) struct FailureReporter(pub(super) mpsc::Sender<Error>);
+pub(super) struct JournalQueue(mpsc::Sender<Job>);
 
-pub struct ReportingBlob {
-    inner: <Context as Storage>::Blob,
-    failures: FailureReporter,
+pub struct JournalBlob {
+    file: Arc<JournalFile>,
+    queue: JournalQueue,
+    _lease: Arc<()>,
 }
 
-impl FailureReporter {
-    /// Returns the result of `operation` unless it is an error that the engine does not handle.
-    async fn run<T>(&self, operation: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        match operation.await {
-            Err(
-                error @ (Error::BlobAlreadyOpen(..)
-                | Error::BlobMissing(..)
-                | Error::PartitionMissing(_)
-                | Error::BlobInsufficientLength),
-            ) => Err(error),
-            Err(error) => {
-                // The first failure suffices.
-                let _ = self.0.try_send(error);
-                std::future::pending().await
+impl JournalQueue {
+    /// Also returns the body of the thread, which runs until [`Self::stop_thread`] or a failure.
+    pub fn new(mut files: JournalFiles) -> (Self, impl FnOnce() -> Result<(), Error> + Send) {
+        let (sender, mut jobs) = mpsc::channel::<Job>(QUEUE_CAPACITY);
+        let run_jobs = move || {
+            let result =
+                std::iter::from_fn(|| jobs.blocking_recv()).try_for_each(|job| job(&mut files));
+            result.break_value().unwrap_or(Ok(()))
+        };
+        (Self(sender), run_jobs)
+    }
+
+    /// It may block, so it is called outside the runtime.
+    pub fn stop_thread(&self) {
+        let _ = self.0.blocking_send(Box::new(|_| ControlFlow::Break(Ok(()))));
+    }
+
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut JournalFiles) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.start_operation(operation).await.await
+    }
+
+    /// Returns once `operation` is queued. It runs even if the handle is dropped.
+    async fn start_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut JournalFiles) -> Result<T, Error> + Send + 'static,
+    ) -> Handle<T> {
+        let (sender, receiver) = oneshot::channel();
+        let job = |files: &mut JournalFiles| match operation(files) {
+            Err(error) if !is_handled_by_engine(&error) => ControlFlow::Break(Err(error)),
+            result => {
+                let _ = sender.send(result);
+                ControlFlow::Continue(())
             }
-            Ok(value) => Ok(value),
-        }
+        };
+        let _ = self.0.send(Box::new(job)).await;
+        Handle::from_future(async {
+            match receiver.await {
+                Ok(result) => result,
+                Err(_) => std::future::pending().await,
+            }
+        })
     }
 }
 
 impl Storage for ProcessContext {
-    type Blob = ReportingBlob;
+    type Blob = JournalBlob;
 
     async fn open_versioned(
         &self,
@@ -50,21 +92,27 @@ impl Storage for ProcessContext {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let (inner, size, version) =
-            self.failures.run(self.inner.open_versioned(partition, name, versions)).await?;
-        Ok((ReportingBlob { inner, failures: self.failures.clone() }, size, version))
+        assert!(versions.contains(&DEFAULT_BLOB_VERSION), "no file has a version in {versions:?}");
+        let (partition, name, queue) = (partition.to_owned(), name.to_vec(), self.journal.clone());
+        let OpenedFile { file, size, lease } =
+            queue.run_operation(move |files| files.open_file(&partition, &name)).await?;
+        Ok((JournalBlob { file, queue, _lease: lease }, size, DEFAULT_BLOB_VERSION))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.failures.run(self.inner.remove(partition, name)).await
+        let (partition, name) = (partition.to_owned(), name.map(<[u8]>::to_vec));
+        self.journal
+            .run_operation(move |files| files.remove_files(&partition, name.as_deref()))
+            .await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.failures.run(self.inner.scan(partition)).await
+        let partition = partition.to_owned();
+        self.journal.run_operation(move |files| files.list_names(&partition)).await
     }
 }
 
-impl Blob for ReportingBlob {
+impl Blob for JournalBlob {
     async fn read_at_buf(
         &self,
         offset: u64,
@@ -72,16 +120,15 @@ impl Blob for ReportingBlob {
         buffers: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.failures.run(self.inner.read_at_buf(offset, size, buffers, options)).await
+        let mut buffer = buffers.into().coalesce();
+        buffer.clear();
+        buffer.put(self.read_at(offset, size, options).await?);
+        Ok(buffer.into())
     }
 
-    async fn read_at(
-        &self,
-        offset: u64,
-        size: usize,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.failures.run(self.inner.read_at(offset, size, options)).await
+    async fn read_at(&self, offset: u64, size: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        let file = self.file.clone();
+        self.queue.run_operation(move |_| file.read_bytes(offset, size)).await.map(Into::into)
     }
 
     async fn write_at(
@@ -90,19 +137,35 @@ impl Blob for ReportingBlob {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        self.failures.run(self.inner.write_at(offset, buffers, options)).await
+        let (file, bytes) = (self.file.clone(), buffers.into().coalesce());
+        let write = move |files: &mut JournalFiles| {
+            files.write_file(&file, offset, bytes.as_ref())?;
+            if options.contains(WriteOptions::SYNC) {
+                files.sync_file(&file)?;
+            }
+            Ok(())
+        };
+        self.queue.run_operation(write).await
     }
 
     async fn resize(&self, size: u64) -> Result<(), Error> {
-        self.failures.run(self.inner.resize(size)).await
+        let file = self.file.clone();
+        self.queue.run_operation(move |files| Ok(files.resize_file(&file, size)?)).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.failures.run(self.inner.sync()).await
+        self.start_sync().await.await
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let (sync, failures) = (self.inner.start_sync().await, self.failures.clone());
-        Handle::from_future(async move { failures.run(sync).await })
+        let file = self.file.clone();
+        self.queue.start_operation(move |files| Ok(files.sync_file(&file)?)).await
     }
+}
+
+fn is_handled_by_engine(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::BlobAlreadyOpen(..) | Error::BlobMissing(..) | Error::PartitionMissing(_)
+    )
 }

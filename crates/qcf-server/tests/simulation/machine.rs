@@ -17,7 +17,7 @@ const CORE_COUNT: usize = 2;
 const TIME_SLICE: Duration = Duration::from_millis(2);
 /// The requests that the disk serves at once.
 const DISK_QUEUE_DEPTH: usize = 4;
-/// As in the server's runtime, where the vote journal's syncs use this pool too.
+/// As in the server's runtime.
 const BLOCKING_THREAD_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug)]

@@ -51,7 +51,6 @@ impl VoteStorage {
 
 impl VoteBlob {
     async fn wait_for_disk(&self) {
-        let _thread = self.machine.blocking_threads.acquire().await;
         self.machine.use_disk(self.machine.disk_latency.sync, 1).await;
     }
 }
