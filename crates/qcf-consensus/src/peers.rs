@@ -51,6 +51,10 @@ pub trait PeerSender: Send + Sync + 'static {
     /// replaces the last.
     fn track_pending_members(&self, _descriptors: &[Descriptor]) {}
 
+    /// Exempts `size` bytes that `peer` has sent from the rate at which it is read. The caller had
+    /// asked for them, and has verified them.
+    fn refund_received_bytes(&self, _peer: &PeerKey, _size: usize) {}
+
     /// Disconnects, for [`BLOCK_DURATION`], a peer that provably broke the protocol.
     fn block_peer(&self, peer: &PeerKey);
 

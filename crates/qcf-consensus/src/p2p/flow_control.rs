@@ -135,6 +135,12 @@ impl PeerBudget {
         Bytes::from_owner(ChargedBytes { bytes: frame, _permits: permits })
     }
 
+    /// Takes back the charge for `size` bytes. It never adds to the burst.
+    pub(super) fn refund_receive(&self, size: usize) {
+        let (mut paid_time, now) = (self.paid_time.lock(), Instant::now());
+        *paid_time = now + (*paid_time - now).saturating_sub(self.get_duration(size));
+    }
+
     /// Returns once a received message on `channel` is within its rate.
     pub(super) async fn wait_for_message_token(&self, channel: Channel) {
         let take_token =
@@ -171,6 +177,19 @@ impl AsRef<[u8]> for ChargedBytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn refunded_bytes_are_read_at_once_and_earn_no_credit() {
+        let (budget, start) = (PeerBudget::new(48), Instant::now());
+        for (refunded_size, expected_s) in [(4 << 20, 0), (0, 2)] {
+            for _ in 0..5 {
+                budget.charge_receive(vec![0; 2 << 20].into()).await;
+                budget.wait_for_balance().await;
+                budget.refund_receive(refunded_size);
+            }
+            assert_eq!(start.elapsed().as_secs(), expected_s);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn peer_is_read_at_its_byte_rate_whatever_its_frame_size() {

@@ -155,6 +155,12 @@ impl PeerSender for NetworkSender {
         self.update_rosters(|rosters| rosters.pending = descriptors);
     }
 
+    fn refund_received_bytes(&self, key: &PeerKey, size: usize) {
+        if let Some(peer) = self.network.get_peer(key) {
+            peer.budget.refund_receive(size);
+        }
+    }
+
     fn block_peer(&self, key: &PeerKey) {
         if let Some(peer) = self.network.get_peer(key) {
             peer.start_block();

@@ -74,6 +74,10 @@ impl PeerSender for SimulatedLinks {
         self.inner.track_pending_members(descriptors);
     }
 
+    fn refund_received_bytes(&self, peer: &PeerKey, size: usize) {
+        self.inner.refund_received_bytes(peer, size);
+    }
+
     fn block_peer(&self, peer: &PeerKey) {
         self.inner.block_peer(peer);
     }

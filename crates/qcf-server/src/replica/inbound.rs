@@ -123,7 +123,7 @@ impl<E: Runtime> Replica<E> {
         earlier_cost: Duration,
     ) -> anyhow::Result<()> {
         let (result, cost) = meter::measure(|| self.apply_checked(peer, checked));
-        self.admission.get_lane(lane).finish_item(peer, earlier_cost + cost, self.time.now_ms);
+        self.admission.finish_item(lane, peer, earlier_cost + cost, &self.time);
         result
     }
 
@@ -253,8 +253,9 @@ impl<E: Runtime> Replica<E> {
 
     fn answer_query(&mut self, peer: PeerKey, bytes: Bytes) -> Result<Dispatch, Violation> {
         let (id, query) = decode_query(&bytes)?;
+        let kind = query.get_kind();
         let response = match query {
-            _ if !self.admission.has_response_capacity(&peer, &self.time) => None,
+            _ if !self.admission.has_response_capacity(&peer, kind, &self.time) => None,
             Query::Status { epoch } => {
                 Some(QueryResponse::Status(self.create_status(&peer, epoch)))
             }
@@ -267,7 +268,7 @@ impl<E: Runtime> Replica<E> {
                 return Ok(Dispatch::Run(Job::Read { id, query, peer, peers, replica }));
             }
         };
-        Ok(Dispatch::Done(Checked::Responded(self.peers.send_response(peer, id, response))))
+        Ok(Dispatch::Done(Checked::Responded(kind, self.peers.send_response(peer, id, response))))
     }
 
     fn create_status(&self, peer: &PeerKey, peer_epoch: u64) -> Box<PeerStatus> {
@@ -305,7 +306,9 @@ impl<E: Runtime> Replica<E> {
             Checked::Change(change) => self.pending.accept_peer_change(change, view),
             Checked::EpochEnd(checkpoint) => self.adopt_checkpoint(peer, *checkpoint),
             Checked::Status(status) => self.receive_status(peer, *status)?,
-            Checked::Responded(size) => self.admission.charge_response(&peer, size, &self.time),
+            Checked::Responded(kind, size) => {
+                self.admission.charge_response(&peer, kind, size, &self.time)
+            }
         }
         Ok(())
     }

@@ -14,7 +14,8 @@ use super::{
     admission::Violation,
     candidate::Candidate,
     messages::{
-        PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage, decode_message,
+        PendingMessage, ProposalMessage, Query, QueryKind, QueryResponse, RecoveryMessage,
+        decode_message,
     },
     peers::{Peers, PendingQuery},
     responder::{create_summary, read_extent, read_pages},
@@ -62,7 +63,7 @@ pub enum Checked {
     EpochEnd(Box<Checkpoint>),
     Status(Box<VerifiedStatus>),
     /// The job has sent a response of this many bytes.
-    Responded(usize),
+    Responded(QueryKind, usize),
 }
 
 pub struct VerifiedStatus {
@@ -94,6 +95,7 @@ impl Job {
                 verify_status(&bytes, sent_ms, known_height, network)
             }
             Self::Read { id, query, peer, peers, replica } => {
+                let kind = query.get_kind();
                 let response = match query {
                     Query::Pages(requests) => read_pages(&replica.store, &requests)?,
                     Query::Extent { extent, length } => {
@@ -101,7 +103,7 @@ impl Job {
                     }
                     _ => replica.get_tip().map(|tip| create_summary(&tip)),
                 };
-                Ok(Checked::Responded(peers.send_response(peer, id, response)))
+                Ok(Checked::Responded(kind, peers.send_response(peer, id, response)))
             }
         };
         Ok(result.unwrap_or_else(Checked::Violation))

@@ -176,6 +176,10 @@ impl PeerSender for Peers {
         self.peer_sender.track_pending_members(descriptors);
     }
 
+    fn refund_received_bytes(&self, peer: &PeerKey, size: usize) {
+        self.peer_sender.refund_received_bytes(peer, size);
+    }
+
     fn block_peer(&self, peer: &PeerKey) {
         self.blocked_peers.lock().push(*peer);
         self.peer_sender.block_peer(peer);

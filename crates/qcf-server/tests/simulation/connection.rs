@@ -118,6 +118,11 @@ impl Connection {
         })
     }
 
+    pub fn refund_bytes(&mut self, size: usize, server_count: usize) {
+        self.paid_time -=
+            Duration::from_secs_f64(size as f64 / get_peer_byte_rate(server_count) as f64);
+    }
+
     fn transmit_messages(&mut self, now: SystemTime) {
         while self.in_flight_size < WINDOW_SIZE
             && self.wire_idle_time <= now + STEP

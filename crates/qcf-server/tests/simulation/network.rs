@@ -328,6 +328,16 @@ impl PeerSender for Endpoint {
         });
     }
 
+    fn refund_received_bytes(&self, &peer: &PeerKey, size: usize) {
+        self.change_network(move |network, server| {
+            let server_count = network.hosts[&server].rosters[1].len();
+            let sender = network.keys.iter().position(|key| *key == peer).unwrap();
+            if let Some(connection) = network.connections.get_mut(&(sender, server)) {
+                connection.refund_bytes(size, server_count);
+            }
+        });
+    }
+
     fn block_peer(&self, &peer: &PeerKey) {
         self.change_network(move |network, server| network.block_peer(server, &peer));
     }

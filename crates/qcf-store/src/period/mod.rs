@@ -117,7 +117,9 @@ impl Period {
             self.allocate_extent(mailbox, positions.start)?;
             self.write_span(mailbox, &Span::Records(positions.clone()), &frames)?;
             if positions.end.is_multiple_of(EXTENT_RECORD_COUNT) {
-                self.write_nodes(mailbox, positions.end)?;
+                let indexes =
+                    (positions.start - position) as usize..(positions.end - position) as usize;
+                self.write_nodes(mailbox, positions.end, &records[indexes])?;
             }
             self.index.write().set_length(mailbox, positions.end);
         }
@@ -172,13 +174,19 @@ impl Period {
 
     /// Writes the root of every complete subtree that ends at `end`, the end of a full extent.
     /// Roots that depend on damaged frames are erased instead, and the extent's repair writes them.
-    fn write_nodes(&self, mailbox: u32, end: u64) -> Result<()> {
+    /// The extent is read back unless its `last_records` are all of it.
+    fn write_nodes(&self, mailbox: u32, end: u64, last_records: &[Record]) -> Result<()> {
         let read_root = |span| match self.read_span_roots(mailbox, &[span]) {
             Err(error) if error.is_corrupt() => Ok(None),
             roots => roots.map(|roots| Some(roots[0])),
         };
         let records = Span::Records(end - EXTENT_RECORD_COUNT..end);
-        let (mut start, mut root) = (records.get_positions().start, read_root(records.clone())?);
+        let mut start = records.get_positions().start;
+        let mut root = if last_records.len() as u64 == EXTENT_RECORD_COUNT {
+            Some(compute_root(&last_records.iter().map(Record::hash_leaf).collect::<Vec<_>>()))
+        } else {
+            read_root(records.clone())?
+        };
         loop {
             self.write_node(mailbox, start..end, root)?;
             let size = end - start;

@@ -122,6 +122,12 @@ impl<T> FairQueue<T> {
         self.rate.amount_per_s = to_ns(self.limits.cpu_time_per_s) / part_count as u64;
     }
 
+    /// Credits the time until `now_ms` at the current rate, and returns how many peers have a debt.
+    pub fn settle_debts(&mut self, now_ms: u64) -> usize {
+        let debts = self.budgets.values_mut().map(|budget| budget.settle_debt(self.rate, now_ms));
+        debts.filter(|&debt| debt > 0).count()
+    }
+
     pub fn retain_peers(&mut self, is_known: impl Fn(&PeerKey) -> bool) {
         self.budgets.retain(|peer, _| is_known(peer));
         self.queues.retain(|peer, _| is_known(peer));

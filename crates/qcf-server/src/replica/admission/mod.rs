@@ -8,7 +8,7 @@ mod budget;
 mod kind;
 mod lane;
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound, PeerKey, p2p::get_peer_byte_rate};
@@ -36,13 +36,18 @@ const IGNORE_DURATION: RoundTrips = RoundTrips(100.0);
 /// A peer that sent a message this recently counts as connected.
 const CONNECTED_DURATION: RoundTrips = RoundTrips(20.0);
 
-/// The bytes of responses that this server sends, divided among the peers that are asking now: a
-/// tenth of a link of 1 Gbit/s. A state transfer draws on every server, so it needs little of each.
-const RESPONSE_SIZE_PER_S: u64 = 12 << 20;
-/// Limits one peer's part in a small roster.
-const MAX_PEER_RESPONSE_SIZE_PER_S: u64 = 8 << 20;
-/// A peer's burst is 1 s of its rate, and at least this.
+/// The bytes of responses that the whole roster sends. A state transfer draws on every server, so
+/// this is about its highest rate. Each server divides its part among the peers that are asking now.
+const ROSTER_RESPONSE_SIZE_PER_S: u64 = 480 << 20;
+/// The limits of one server's part: a tenth and four tenths of a link of 1 Gbit/s.
+const MIN_RESPONSE_SIZE_PER_S: u64 = 12 << 20;
+const MAX_RESPONSE_SIZE_PER_S: u64 = 48 << 20;
+/// While few peers use [`Lane::Reads`], they share this fraction of it, which is what f peers get
+/// from their equal parts.
+const SHARED_READS_DIVISOR: usize = 3;
+/// A peer's burst is 1 s of its rate, within these limits.
 const MIN_RESPONSE_BURST: u64 = 1 << 20;
+const MAX_RESPONSE_BURST: u64 = 8 << 20;
 /// A peer with less debt, such as a voter that has fetched some records, does not count as asking.
 const MIN_ASKING_DEBT: u64 = MIN_RESPONSE_BURST / 4;
 /// The bytes of one peer that may be dropped, each of which was received and decrypted first. The
@@ -116,6 +121,8 @@ pub struct Admission {
     /// In the order of [`Lane::ALL`].
     lanes: [FairQueue<Item>; Lane::ALL.len()],
     server_count: usize,
+    /// The peers with a debt in [`Lane::Reads`].
+    reading_count: usize,
     response_rate: Rate,
     /// The argument of the last [`Self::adjust_rates`].
     failed_view_count: u64,
@@ -138,6 +145,8 @@ struct Account {
     /// Messages on `Channel::Pending` are dropped until then.
     ignored_until_ms: u64,
     response_budget: Budget,
+    /// The responses that count against the rate at which the peer reads.
+    unread_budget: Budget,
     dropped_budget: Budget,
 }
 
@@ -148,6 +157,7 @@ impl Default for Admission {
             lanes: Lane::ALL.map(|lane| FairQueue::new(lane.get_limits())),
             response_rate: Rate { amount_per_s: 0, burst: MIN_RESPONSE_BURST },
             server_count: 0,
+            reading_count: 0,
             failed_view_count: 0,
             shedding_until_ms: None,
             dropped_message_count: 0,
@@ -197,7 +207,7 @@ impl Admission {
             self.shedding_until_ms = Some(time.add(SHEDDING_DURATION));
         }
         self.shedding_until_ms.take_if(|until_ms| *until_ms <= time.now_ms);
-        self.update_lane_rates();
+        self.count_reading_peers(time);
         self.divide_response_rate(time);
     }
 
@@ -249,20 +259,34 @@ impl Admission {
         self.get_lane(Lane::GossipChecks).clear_queue(peer);
     }
 
-    /// Returns whether `peer` may be sent a response with content.
-    pub fn has_response_capacity(&self, peer: &PeerKey, time: &Time) -> bool {
+    /// Returns whether `peer` may be sent a response of `kind` with content.
+    pub fn has_response_capacity(&self, peer: &PeerKey, kind: QueryKind, time: &Time) -> bool {
         let account = self.accounts.get(peer);
         account.is_some_and(|account| {
             account.response_budget.has_capacity(self.response_rate, time.now_ms)
+                && (kind == QueryKind::Pages
+                    || account.unread_budget.has_capacity(self.get_read_rate(), time.now_ms))
         })
     }
 
-    pub fn charge_response(&mut self, peer: &PeerKey, size: usize, time: &Time) {
+    pub fn charge_response(&mut self, peer: &PeerKey, kind: QueryKind, size: usize, time: &Time) {
+        let read_rate = self.get_read_rate();
         if let Some(account) = self.accounts.get_mut(peer) {
             account.response_budget.charge(self.response_rate, size as u64, time.now_ms);
+            if kind != QueryKind::Pages {
+                account.unread_budget.charge(read_rate, size as u64, time.now_ms);
+            }
         }
         if size as u64 >= MIN_ASKING_DEBT {
             self.divide_response_rate(time);
+        }
+    }
+
+    /// Ends an item from [`FairQueue::start_item`], and charges its `cost` to `peer`.
+    pub fn finish_item(&mut self, lane: Lane, peer: PeerKey, cost: Duration, time: &Time) {
+        self.get_lane(lane).finish_item(peer, cost, time.now_ms);
+        if lane == Lane::Reads {
+            self.count_reading_peers(time);
         }
     }
 
@@ -353,10 +377,28 @@ impl Admission {
     fn update_lane_rates(&mut self) {
         let divisor = self.get_divisor();
         for (lane, queue) in Lane::ALL.into_iter().zip(&mut self.lanes) {
-            // A voter that lacks gossip must fetch it, which would make its views longer still.
-            queue
-                .set_part_count(self.server_count * if lane == Lane::Gossip { 1 } else { divisor });
+            queue.set_part_count(match lane {
+                // A voter that lacks gossip must fetch it, which would make its views longer still.
+                Lane::Gossip => self.server_count,
+                Lane::Reads => {
+                    divisor
+                        * self.server_count.min(SHARED_READS_DIVISOR * self.reading_count.max(1))
+                }
+                _ => divisor * self.server_count,
+            });
         }
+    }
+
+    fn count_reading_peers(&mut self, time: &Time) {
+        self.reading_count = self.get_lane(Lane::Reads).settle_debts(time.now_ms);
+        self.update_lane_rates();
+    }
+
+    /// Returns the rate at which a peer reads anything but the pages that it verifies. Responses
+    /// beyond it would wait ahead of this server's votes.
+    fn get_read_rate(&self) -> Rate {
+        let amount_per_s = get_peer_byte_rate(self.server_count) as u64;
+        Rate { amount_per_s, burst: amount_per_s.max(MIN_RESPONSE_BURST) }
     }
 
     fn divide_response_rate(&mut self, time: &Time) {
@@ -366,13 +408,12 @@ impl Admission {
             let debt = account.response_budget.settle_debt(self.response_rate, time.now_ms);
             asking_count += u64::from(debt >= MIN_ASKING_DEBT);
         }
-        // Responses beyond what the peer reads would wait ahead of this server's votes.
-        let size_per_s = (RESPONSE_SIZE_PER_S / asking_count.max(1))
-            .min(get_peer_byte_rate(self.server_count) as u64)
-            .min(MAX_PEER_RESPONSE_SIZE_PER_S);
+        let own_part = ROSTER_RESPONSE_SIZE_PER_S / self.server_count as u64;
+        let size_per_s =
+            own_part.clamp(MIN_RESPONSE_SIZE_PER_S, MAX_RESPONSE_SIZE_PER_S) / asking_count.max(1);
         self.response_rate = Rate {
             amount_per_s: size_per_s / self.get_divisor() as u64,
-            burst: size_per_s.max(MIN_RESPONSE_BURST),
+            burst: size_per_s.clamp(MIN_RESPONSE_BURST, MAX_RESPONSE_BURST),
         };
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound};
 use qcf_crypto::{ed25519::PublicKey, work::Work};
 use qcf_protocol::{
-    Address, Block, Body, EpochTransition, Parameters, RecordGroup, Submission,
+    Address, Block, Body, EpochTransition, Parameters, RecordGroup, ServerIndex, Submission,
     constants::MAX_GROUP_RECORD_COUNT, pass::get_block_quota,
 };
 
@@ -350,36 +350,54 @@ fn a_peer_is_blocked_when_it_sends_useless_bytes_faster_than_an_honest_one_can()
     });
 }
 
-#[test]
-fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
-    let mut fixture = Fixture::new(40);
-    let (mut admission, peer) = (Admission::default(), fixture.get_key(1));
+/// Returns the milliseconds of `Reads` that `peer_count` peers get together, in 4 s for each of
+/// `failed_view_counts`.
+fn measure_reads<const N: usize>(
+    peer_count: ServerIndex,
+    failed_view_counts: [u64; N],
+) -> [u64; N] {
+    let (mut fixture, mut admission) = (Fixture::new(40), Admission::default());
     admission.set_peers(&fixture.epoch, &[], &[]);
-    // Returns the milliseconds of `Reads` that the peer gets in 4 s.
-    let mut measure_reads = |failed_view_count| {
+    failed_view_counts.map(|failed_view_count| {
         let mut served_ms = 0;
         for _ in 0..400 {
             fixture.advance_time(10);
             admission.adjust_rates(failed_view_count, &fixture.time);
-            let lane = admission.get_lane(Lane::Reads);
-            lane.push_item(peer, Item::Records(Vec::new()), 0);
-            if lane.start_item(fixture.time.now_ms).is_some() {
-                lane.finish_item(peer, Duration::from_millis(1), fixture.time.now_ms);
+            for peer in (1..=peer_count).flat_map(|index| [fixture.get_key(index); 8]) {
+                admission.get_lane(Lane::Reads).push_item(peer, Item::Records(Vec::new()), 0);
+            }
+            while let Some((peer, _)) =
+                admission.get_lane(Lane::Reads).start_item(fixture.time.now_ms)
+            {
+                admission.finish_item(Lane::Reads, peer, Duration::from_millis(1), &fixture.time);
                 served_ms += 1;
             }
         }
         served_ms
-    };
-    let [_with_burst, usual_ms, shedding_ms, _, recovered_ms] =
-        [0, 2, 3, 3, 3].map(&mut measure_reads);
-    assert_eq!((usual_ms, recovered_ms), (40, 40));
-    assert!((9..=11).contains(&shedding_ms), "{shedding_ms}");
+    })
+}
+
+#[test]
+fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
+    let [_with_burst, usual_ms, shedding_ms, _, recovered_ms] = measure_reads(20, [0, 2, 3, 3, 3]);
+    assert_eq!((usual_ms / 20, recovered_ms / 20), (40, 40));
+    assert!((9..=11).contains(&(shedding_ms / 20)), "{shedding_ms}");
+}
+
+#[test]
+fn one_peer_gets_as_much_time_for_reads_as_thirteen_together() {
+    for peer_count in [1, 2, 13] {
+        let [_with_burst, served_ms] = measure_reads(peer_count, [0, 0]);
+        assert!((520..=540).contains(&served_ms), "{served_ms} ms for {peer_count} peers");
+    }
 }
 
 #[test]
 fn one_peer_gets_responses_at_the_rate_of_a_transfer_and_thirteen_share_a_tenth_of_the_link() {
     const RESPONSE_SIZE: usize = 336_000;
-    for (peer_count, expected_mib_per_s) in [(1, 2..3), (13, 12..15)] {
+    let (pages, blocks) = (QueryKind::Pages, QueryKind::Blocks);
+    let cases = [(1, pages, 12..13), (1, blocks, 2..3), (13, pages, 12..15), (13, blocks, 12..15)];
+    for (peer_count, kind, expected_mib_per_s) in cases {
         let (mut fixture, mut admission) = (Fixture::new(40), Admission::default());
         admission.set_peers(&fixture.epoch, &[], &[]);
         let mut sent_size = 0;
@@ -387,14 +405,14 @@ fn one_peer_gets_responses_at_the_rate_of_a_transfer_and_thirteen_share_a_tenth_
             fixture.advance_time(50);
             admission.adjust_rates(0, &fixture.time);
             for peer in (1..=peer_count).map(|index| fixture.get_key(index)) {
-                while admission.has_response_capacity(&peer, &fixture.time) {
-                    admission.charge_response(&peer, RESPONSE_SIZE, &fixture.time);
+                while admission.has_response_capacity(&peer, kind, &fixture.time) {
+                    admission.charge_response(&peer, kind, RESPONSE_SIZE, &fixture.time);
                     sent_size += RESPONSE_SIZE;
                 }
             }
         }
         let mib_per_s = (sent_size / 20) >> 20;
         assert!(expected_mib_per_s.contains(&mib_per_s), "{mib_per_s} MiB/s to {peer_count} peers");
-        assert!(admission.has_response_capacity(&fixture.get_key(39), &fixture.time));
+        assert!(admission.has_response_capacity(&fixture.get_key(39), kind, &fixture.time));
     }
 }

@@ -16,7 +16,7 @@ use futures::{
     FutureExt, StreamExt,
     stream::{self, FuturesUnordered},
 };
-use qcf_consensus::{PeerKey, Runtime, Timeouts};
+use qcf_consensus::{PeerKey, PeerSender, Runtime, Timeouts};
 use qcf_protocol::{Checkpoint, Network, Page, PageRequest};
 use rand::seq::SliceRandom;
 
@@ -139,7 +139,9 @@ impl Download {
         let mut window = Window::new(logs, sources, self.timeouts.get_retry_interval());
         let (mut queries, mut syncs) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut progress_time, mut unsynced_count) = (context.current(), 0);
-        while !window.is_finished() {
+        // One append and one sync run at a time, beside the queries.
+        let mut appends = FuturesUnordered::new();
+        while !window.is_finished() || !appends.is_empty() {
             let assignments = window.assign_batches(context.current());
             queries.extend(
                 assignments.into_iter().map(|(peer, batch)| self.fetch_batch(context, peer, batch)),
@@ -150,6 +152,13 @@ impl Download {
                     result?;
                     None
                 }
+                Some(result) = appends.next() => {
+                    let stored_count: usize = result?;
+                    copied_record_count.fetch_add(stored_count as u64, Relaxed);
+                    unsynced_count += stored_count;
+                    progress_time = context.current();
+                    None
+                }
                 Some(result) = queries.next() => Some(result),
                 () = context.sleep(self.timeouts.round_trip) => None,
             };
@@ -158,18 +167,24 @@ impl Download {
             {
                 let (peer, batch, outcome) = result?;
                 match outcome {
-                    Outcome::Verified(_) => progress_time = context.current(),
+                    Outcome::Verified(ref pages) => {
+                        progress_time = context.current();
+                        self.peers.refund_received_bytes(&peer, borsh::object_length(pages)?);
+                    }
                     Outcome::Invalid => tracing::warn!(%peer, "a peer sent invalid pages"),
                     Outcome::Unavailable => {}
                 }
                 window.record_outcome(&peer, &batch, outcome, context.current());
             }
-            if context.current() > progress_time + self.timeouts.scale(PROGRESS_TIMEOUT.0) {
+            if appends.is_empty()
+                && context.current() > progress_time + self.timeouts.scale(PROGRESS_TIMEOUT.0)
+            {
                 return Ok(false);
             }
-            let stored_count = self.store_pages(context, window.take_pages()).await?;
-            copied_record_count.fetch_add(stored_count as u64, Relaxed);
-            unsynced_count += stored_count;
+            let pages = if appends.is_empty() { window.take_pages() } else { Vec::new() };
+            if !pages.is_empty() {
+                appends.push(self.store_pages(context, pages));
+            }
             if unsynced_count >= SYNC_RECORD_COUNT && syncs.is_empty() {
                 let store = self.disk.store.clone();
                 syncs.push(run_blocking(context, move || Ok(store.sync()?)));

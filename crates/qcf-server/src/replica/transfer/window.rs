@@ -2,7 +2,7 @@
 //! clock.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -16,8 +16,13 @@ use qcf_protocol::{
 /// 336 kB, which delays the votes behind it by 27 ms on a link of 100 Mbit/s.
 pub const MAX_BATCH_RECORD_COUNT: u64 = 4 * PAGE_RECORD_COUNT;
 pub const MAX_BATCH_PAGE_COUNT: usize = 128;
-/// Divided among the peers. It allows 160 MB/s at a round trip of 100 ms.
-const IN_FLIGHT_BATCH_COUNT: usize = 48;
+/// Both are divided among the peers. At a round trip of 100 ms they allow 160 and 480 MB/s.
+const INITIAL_IN_FLIGHT_COUNT: usize = 48;
+const MAX_IN_FLIGHT_COUNT: usize = 144;
+/// 4 MB, which fits the responses that a peer keeps unsent, and the burst that is read from it.
+const MAX_PEER_IN_FLIGHT_COUNT: usize = 12;
+/// The batches that are stored at once: 11 MB.
+const MAX_TAKEN_COUNT: usize = 32;
 /// Bounds the answers that wait for an earlier one to 86 MB.
 const WINDOW_BATCH_COUNT: usize = 256;
 
@@ -44,7 +49,7 @@ pub struct Window {
     next_number: u64,
     slots: BTreeMap<u64, Slot>,
     sources: Vec<Source>,
-    /// How long a query is outstanding before it may be repeated, and how long a peer that
+    /// How long a query is outstanding before it is late and may be repeated, and how long a peer that
     /// declined is not asked.
     retry_interval: Duration,
 }
@@ -58,7 +63,11 @@ struct Slot {
 
 struct Source {
     key: PeerKey,
-    outstanding: BTreeSet<u64>,
+    /// The time of each query, by batch number.
+    outstanding: BTreeMap<u64, SystemTime>,
+    /// It grows with each timely answer and shrinks with each late one, so that the queries fill
+    /// the link and do not queue on it.
+    in_flight_limit: usize,
     paused_until: Option<SystemTime>,
 }
 
@@ -87,6 +96,7 @@ impl Window {
         sources: &[PeerKey],
         retry_interval: Duration,
     ) -> Self {
+        let in_flight_limit = divide_in_flight_count(INITIAL_IN_FLIGHT_COUNT, sources.len());
         Self {
             remaining: logs
                 .filter(|(_, head, stored_length)| *stored_length < head.length)
@@ -95,7 +105,12 @@ impl Window {
             slots: BTreeMap::new(),
             sources: sources
                 .iter()
-                .map(|&key| Source { key, outstanding: BTreeSet::new(), paused_until: None })
+                .map(|&key| Source {
+                    key,
+                    outstanding: BTreeMap::new(),
+                    in_flight_limit,
+                    paused_until: None,
+                })
                 .collect(),
             retry_interval,
         }
@@ -116,19 +131,21 @@ impl Window {
         }
         let mut queries = Vec::new();
         // The peers with the fewest outstanding queries choose first.
-        for load in 0..IN_FLIGHT_BATCH_COUNT.div_ceil(self.sources.len().max(1)) {
+        for load in 0..MAX_PEER_IN_FLIGHT_COUNT {
             let is_ready = |source: &&mut Source| {
-                source.outstanding.len() == load && source.paused_until <= Some(now)
+                source.outstanding.len() == load
+                    && load < source.in_flight_limit
+                    && source.paused_until <= Some(now)
             };
             for source in self.sources.iter_mut().filter(is_ready) {
                 let candidates = self.slots.values_mut().filter(|slot| {
                     slot.pages.is_none()
                         && slot.requested_at.is_none_or(|time| time + self.retry_interval <= now)
-                        && !source.outstanding.contains(&slot.batch.number)
+                        && !source.outstanding.contains_key(&slot.batch.number)
                 });
                 if let Some(slot) = candidates.min_by_key(|slot| slot.requested_at) {
                     slot.requested_at = Some(now);
-                    source.outstanding.insert(slot.batch.number);
+                    source.outstanding.insert(slot.batch.number, now);
                     queries.push((source.key, slot.batch.clone()));
                 }
             }
@@ -147,8 +164,15 @@ impl Window {
         if matches!(outcome, Outcome::Invalid) {
             self.sources.retain(|source| source.key != *peer);
         }
+        let max_limit = divide_in_flight_count(MAX_IN_FLIGHT_COUNT, self.sources.len());
         if let Some(source) = self.sources.iter_mut().find(|source| source.key == *peer) {
-            source.outstanding.remove(&batch.number);
+            let query_time = source.outstanding.remove(&batch.number);
+            let is_late = query_time.is_some_and(|time| time + self.retry_interval < now);
+            source.in_flight_limit = match outcome {
+                _ if is_late => (source.in_flight_limit - 1).max(1),
+                Outcome::Verified(_) => (source.in_flight_limit + 1).min(max_limit),
+                _ => source.in_flight_limit,
+            };
             source.paused_until =
                 matches!(outcome, Outcome::Unavailable).then_some(now + self.retry_interval);
         }
@@ -159,12 +183,12 @@ impl Window {
         }
     }
 
-    /// Removes and returns the verified pages that follow those taken before.
+    /// Removes and returns some verified pages that follow those taken before.
     pub fn take_pages(&mut self) -> Vec<(PageRequest, Page)> {
         let mut pages = Vec::new();
-        while let Some(entry) = self.slots.first_entry().filter(|entry| entry.get().pages.is_some())
-        {
-            let slot = entry.remove();
+        let take_slot =
+            || Some(self.slots.first_entry().filter(|it| it.get().pages.is_some())?.remove());
+        for slot in std::iter::from_fn(take_slot).take(MAX_TAKEN_COUNT) {
             pages.extend(slot.batch.requests.iter().copied().zip(slot.pages.into_iter().flatten()));
         }
         pages
@@ -191,5 +215,65 @@ impl Window {
             self.remaining.pop_front_if(|(_, head, start)| *start == head.length);
         }
         batch
+    }
+}
+
+fn divide_in_flight_count(batch_count: usize, source_count: usize) -> usize {
+    batch_count.div_ceil(source_count.max(1)).min(MAX_PEER_IN_FLIGHT_COUNT)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use qcf_crypto::ed25519::PublicKey;
+    use qcf_protocol::constants::RECORD_SIZE;
+
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+    const BATCH_COUNT: u64 = 1500;
+
+    /// Copies one log from 39 peers, of which `silent_count` never answer, over one link. Returns the
+    /// share of the link's rate that it reaches, and the last wait for an answer before the end.
+    fn simulate_copy(link_bytes_per_s: f64, silent_count: u8) -> (f64, Duration) {
+        let length = BATCH_COUNT * MAX_BATCH_RECORD_COUNT;
+        let head = Head { length, root: Digest([0; 32]), allowance_full_us: 0 };
+        let logs = [(LogId { period: 0, mailbox: 0 }, head, 0)].into_iter();
+        let sources: Vec<_> = (0..39).map(|index| PublicKey([index; 32])).collect();
+        let mut window = Window::new(logs, &sources, 3 * ROUND_TRIP);
+        let batch_size = MAX_BATCH_RECORD_COUNT as f64 * RECORD_SIZE as f64;
+        let batch_duration = Duration::from_secs_f64(batch_size / link_bytes_per_s);
+        let (mut now, mut link_idle_time, mut wait) = (UNIX_EPOCH, UNIX_EPOCH, Duration::ZERO);
+        let mut answers = VecDeque::new();
+        while !window.is_finished() {
+            for (peer, batch) in window.assign_batches(now) {
+                if peer.0[0] >= silent_count {
+                    link_idle_time = link_idle_time.max(now + ROUND_TRIP) + batch_duration;
+                    answers.push_back((now, link_idle_time, peer, batch));
+                }
+            }
+            let Some((query_time, answer_time, peer, batch)) = answers.pop_front() else {
+                now += ROUND_TRIP;
+                continue;
+            };
+            now = answer_time;
+            if batch.number < BATCH_COUNT / 2 {
+                wait = now.duration_since(query_time).unwrap();
+            }
+            window.record_outcome(&peer, &batch, Outcome::Verified(Vec::new()), now);
+            window.take_pages();
+        }
+        let duration = now.duration_since(UNIX_EPOCH).unwrap();
+        ((batch_duration * BATCH_COUNT as u32).div_duration_f64(duration), wait)
+    }
+
+    #[test]
+    fn queries_fill_a_fast_link_and_do_not_pile_up_on_a_slow_one() {
+        for (link_bytes_per_s, silent_count) in [(400e6, 0), (125e6, 13), (5e6, 0)] {
+            let (link_share, wait) = simulate_copy(link_bytes_per_s, silent_count);
+            assert!(link_share > 0.8, "{link_share} of {link_bytes_per_s} bytes a second");
+            assert!(wait < Duration::from_secs(3), "{wait:?} at {link_bytes_per_s} bytes a second");
+        }
     }
 }
