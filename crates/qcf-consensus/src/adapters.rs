@@ -8,7 +8,7 @@ use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
         Plan, elector,
-        types::{Activity, Context, Vote},
+        types::{Activity, Certificate, Context, Vote},
     },
     types::Round,
 };
@@ -132,10 +132,13 @@ impl Reporter for Application {
                 let (signers, _) = unpack_certificate(&notarization.certificate);
                 let (view, block) =
                     (notarization.view().get(), Digest(notarization.proposal.payload.0));
+                self.router.lock().record_certificate(Certificate::Notarization(notarization));
                 return self.emit(EngineEvent::Notarized { view, block, signers });
             }
             Activity::Nullification(nullification) => {
-                return self.emit(EngineEvent::Nullified { view: nullification.view().get() });
+                let view = nullification.view().get();
+                self.router.lock().record_certificate(Certificate::Nullification(nullification));
+                return self.emit(EngineEvent::Nullified { view });
             }
             Activity::Notarize(vote) => Vote::Notarize(vote),
             Activity::Nullify(vote) => Vote::Nullify(vote),

@@ -66,6 +66,8 @@ pub struct EngineConfig {
     /// The last committed block, with its certificate if it belongs to this epoch.
     pub floor: (Digest, Option<Certificate>),
     pub penalties: Penalties,
+    /// Their views are skipped from the start. Every other peer counts as heard just now.
+    pub disconnected_peers: Vec<ServerIndex>,
     pub routing: VoteRouting,
     pub timeouts: Timeouts,
     /// Multiplies every timeout but the heartbeat's interval, which peers with a lower factor rely on.
@@ -147,6 +149,7 @@ impl Engine {
             first_signable_view,
             floor,
             penalties,
+            disconnected_peers,
             routing,
             timeouts,
             timeout_factor,
@@ -167,6 +170,12 @@ impl Engine {
             context.current(),
         );
         router.penalties = penalties;
+        disconnected_peers.into_iter().for_each(|peer| router.record_disconnection(peer));
+        let earlier_engine =
+            predecessor.as_ref().filter(|engine| engine.scheme.get_epoch() == epoch);
+        if let Some(engine) = earlier_engine.filter(|engine| engine.scheme.is_fenced()) {
+            router.announce_view(&engine.router.lock(), context.current());
+        }
         let router = Arc::new(Mutex::new(router));
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let clock = context.child("clock");
@@ -234,9 +243,9 @@ impl Engine {
         {
             inboxes[Channel::Votes as usize].enqueue(peer, encode_activity_marker(&scheme, peer));
         }
-        let held_votes = match &predecessor {
-            Some(engine) if engine.scheme.get_epoch() == epoch => engine.held_votes.clone(),
-            _ => vec![HeldVotes::default(); scheme.participants().len()],
+        let held_votes = match earlier_engine {
+            Some(engine) => engine.held_votes.clone(),
+            None => vec![HeldVotes::default(); scheme.participants().len()],
         };
         let task = context.spawn(move |context| async move {
             if let Some(predecessor) = predecessor {

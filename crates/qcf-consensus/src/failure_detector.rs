@@ -36,6 +36,11 @@ impl FailureDetector {
         self.last_received_times[usize::from(sender)] = now;
     }
 
+    /// `peer` counts as silent until its next message.
+    pub(crate) fn record_disconnection(&mut self, peer: ServerIndex) {
+        self.record_message(peer, UNIX_EPOCH);
+    }
+
     pub(crate) fn record_broadcast(&mut self, now: SystemTime) {
         self.broadcast_time = now;
     }

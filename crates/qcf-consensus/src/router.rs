@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_codec::{Decode, DecodeExt};
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_cryptography::sha256;
 use qcf_protocol::{ServerIndex, VoteSubject};
@@ -42,6 +42,8 @@ pub(crate) struct Router {
     /// The (view, is a finalization) of the notarizations and finalizations that the engine has
     /// sent.
     certificates: BTreeSet<(u64, bool)>,
+    /// The notarization or nullification of the highest view, from the journal or since.
+    last_certificate: Option<Certificate<Scheme, sha256::Digest>>,
     /// In order of their deadline.
     deferred: VecDeque<Deferred>,
     /// `None` with collectors, where most servers never hear each other.
@@ -75,6 +77,7 @@ impl Router {
             own_votes: VecDeque::new(),
             entered_views: vec![0; keys.len()],
             certificates: BTreeSet::new(),
+            last_certificate: None,
             deferred: VecDeque::new(),
             failure_detector: (routing != VoteRouting::Collectors).then(|| {
                 FailureDetector::new(
@@ -129,6 +132,27 @@ impl Router {
     pub(crate) fn record_peer_message(&mut self, sender: ServerIndex, now: SystemTime) {
         if let Some(detector) = &mut self.failure_detector {
             detector.record_message(sender, now);
+        }
+    }
+
+    pub(crate) fn record_disconnection(&mut self, peer: ServerIndex) {
+        if let Some(detector) = &mut self.failure_detector {
+            detector.record_disconnection(peer);
+        }
+    }
+
+    pub(crate) fn record_certificate(&mut self, certificate: Certificate<Scheme, sha256::Digest>) {
+        if self.last_certificate.as_ref().is_none_or(|last| last.view() < certificate.view()) {
+            self.last_certificate = Some(certificate);
+        }
+    }
+
+    /// Sends the certificate with which the fenced `predecessor` entered its view. After a power
+    /// loss everywhere, the peers that lack it would wait for a timeout and a retry.
+    pub(crate) fn announce_view(&mut self, predecessor: &Self, now: SystemTime) {
+        if let Some(certificate) = &predecessor.last_certificate {
+            let bytes = prefix_epoch(self.scheme.get_epoch(), &certificate.encode());
+            self.send_to_all(Channel::Certificates, bytes, now);
         }
     }
 

@@ -252,6 +252,7 @@ fn create_config(keys: &TestNetwork, peers: &Arc<PeerRecorder>) -> EngineConfig 
         signer: Some((OWN_INDEX, keys.servers[usize::from(OWN_INDEX)].signing_key.clone())),
         first_signable_view: None,
         floor: (Digest([0; 32]), None),
+        disconnected_peers: Vec::new(),
         penalties: Penalties::default(),
         routing: VoteRouting::default(),
         timeouts: Timeouts { round_trip: ROUND_TRIP },

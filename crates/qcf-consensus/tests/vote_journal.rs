@@ -209,6 +209,7 @@ fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
         signer: Some((voter, get_key(voter))),
         first_signable_view: Some(0),
         floor: (Digest([0; 32]), None),
+        disconnected_peers: Vec::new(),
         penalties: Penalties::default(),
         routing: VoteRouting::default(),
         timeouts: Timeouts { round_trip: ROUND_TRIP },

@@ -445,8 +445,14 @@ impl<'a> MessageBuilder<'a> {
                 let link =
                     Some(EpochTransition { checkpoint: self.tip.checkpoint.clone(), config });
                 let (epoch, held_votes) = (self.epoch, Vec::new());
-                let status =
-                    PeerStatus { epoch, wall_clock_ms: 0, checkpoint: None, link, held_votes };
+                let status = PeerStatus {
+                    stalled_height: None,
+                    epoch,
+                    wall_clock_ms: 0,
+                    checkpoint: None,
+                    link,
+                    held_votes,
+                };
                 QueryResponse::Status(status.into())
             }
             Large::PagesResponse => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use qcf_consensus::{
-    BlockReply, Engine, EngineConfig, EngineEvent, PeerSender, Runtime, Slot, VoteRouting,
+    BlockReply, Engine, EngineConfig, EngineEvent, PeerKey, PeerSender, Runtime, Slot, VoteRouting,
 };
 use qcf_protocol::{Certificate, Digest, Signers};
 use tokio::sync::oneshot;
@@ -126,6 +126,7 @@ impl EngineSupervisor {
         epoch: &Epoch,
         floor: Floor,
         first_signable_view: Option<u64>,
+        list_connected_peers: impl FnOnce() -> Vec<PeerKey>,
         time: &Time,
     ) {
         if floor.ledger.config_digest != epoch.config_digest {
@@ -151,12 +152,16 @@ impl EngineSupervisor {
             );
         }
         self.view = self.view.max(floor.certificate.map_or(1, |certificate| certificate.view + 1));
+        let connected_peers = list_connected_peers();
+        let disconnected_peers =
+            epoch.list_peers().filter(|(_, key)| !connected_peers.contains(key));
         let config = EngineConfig {
             network: epoch.network.clone(),
             signer: epoch.get_membership().map(|(index, keys)| (index, keys.signing_key.clone())),
             first_signable_view: settings.first_signable_view,
             floor: (floor.ledger.digest, floor.certificate.cloned()),
             penalties: floor.ledger.get_penalties().clone(),
+            disconnected_peers: disconnected_peers.map(|(index, _)| index).collect(),
             routing: self.routing,
             timeouts: time.timeouts,
             timeout_factor: settings.timeout_factor,
@@ -290,6 +295,7 @@ mod tests {
                 epoch,
                 floor,
                 first_signable_view,
+                || epoch.list_peer_keys(),
                 time,
             );
             self.supervisor.start_count

@@ -282,6 +282,8 @@ impl<E: Runtime> Replica<E> {
             epoch: self.epoch.number,
             wall_clock_ms: self.time.wall_ms,
             checkpoint: self.finalizer.get_checkpoint().cloned(),
+            stalled_height: (!self.fence.is_lifted() || self.is_network_stalled())
+                .then(|| self.chain.get_committed().height),
             link,
             held_votes: held_votes
                 .map_or(Vec::new(), |(engine, index)| engine.list_held_votes(index)),

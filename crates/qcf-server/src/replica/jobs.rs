@@ -76,6 +76,7 @@ pub struct VerifiedStatus {
     pub checkpoint: Option<Checkpoint>,
     /// The network with the link that follows `checked_epoch`.
     pub next_epoch: Option<Network>,
+    pub stalled_height: Option<u64>,
     /// Not verified.
     pub held_votes: Vec<Vec<u8>>,
 }
@@ -217,6 +218,7 @@ fn verify_status(
         wall_clock_ms: status.wall_clock_ms,
         checkpoint,
         next_epoch,
+        stalled_height: status.stalled_height,
         held_votes: status.held_votes,
     })))
 }

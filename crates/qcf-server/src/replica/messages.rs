@@ -146,6 +146,8 @@ pub struct PeerStatus {
     /// Unix time by the peer's wall clock.
     pub wall_clock_ms: u64,
     pub checkpoint: Option<Checkpoint>,
+    /// The committed height, if the peer is fenced or takes the network for stalled.
+    pub stalled_height: Option<u64>,
     /// The link that follows the epoch in the query.
     pub link: Option<EpochTransition>,
     /// The latest votes that the asking server sent.

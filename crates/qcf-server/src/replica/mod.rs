@@ -38,6 +38,7 @@ mod pending_pool;
 mod recovery;
 mod repair;
 mod responder;
+mod stall_reports;
 mod status;
 mod status_poller;
 mod submit;
@@ -96,6 +97,7 @@ use self::{
     peers::Peers,
     pending_pool::{ChainView, PendingPool},
     repair::{Repairer, run_scrub},
+    stall_reports::StallReports,
     status_poller::StatusPoller,
     time::{RoundTrips, Time, to_unix_ms},
     transfer::{StateTransfer, Transferred},
@@ -166,6 +168,7 @@ pub struct Replica<E: Runtime> {
     transfer: StateTransfer,
     repairer: Repairer,
     fence: SigningFence,
+    stall_reports: StallReports,
     clock_monitor: ClockMonitor,
     handover: HandoverTracker,
 }
@@ -284,6 +287,7 @@ impl<E: Runtime> Replica<E> {
             transfer: StateTransfer::new(unrestored_summary),
             repairer: Repairer::default(),
             fence: SigningFence::new(keys.load_restore_mark()?),
+            stall_reports: StallReports::new(&time),
             clock_monitor: ClockMonitor::default(),
             handover: HandoverTracker::new(Nonce(context.random())),
             tip_sender: tip_sender.clone(),
@@ -493,6 +497,7 @@ impl<E: Runtime> Replica<E> {
             &self.epoch,
             floor,
             first_signable_view,
+            || self.admission.list_connected_peers(&self.epoch, &self.time),
             &self.time,
         );
     }
@@ -511,6 +516,7 @@ impl<E: Runtime> Replica<E> {
         self.assembler = ProposalAssembler::default();
         self.finalizer.enter_epoch(&epoch);
         self.fence.enter_epoch();
+        self.stall_reports.enter_epoch();
         self.clock_monitor.enter_epoch(&epoch);
         self.handover.enter_epoch();
         self.epoch = epoch;

@@ -24,11 +24,16 @@ impl<E: Runtime> Replica<E> {
         self.transfer.get_known_height().max(self.chain.get_committed().height)
     }
 
-    /// Returns whether nothing has been committed for a while, although this server knows of no
-    /// checkpoint that it lacks.
+    /// Returns whether nothing has been committed for a while or a quorum reports a stall, although
+    /// this server knows of no checkpoint that it lacks.
     pub(super) fn is_network_stalled(&self) -> bool {
-        self.finalizer.is_stalled(&self.time)
-            && self.get_known_height() == self.chain.get_committed().height
+        let (quorum, height) = (
+            self.epoch.network.get_config().roster.get_quorum(),
+            self.chain.get_committed().height,
+        );
+        (self.finalizer.is_stalled(&self.time)
+            || self.stall_reports.is_quorum_stalled(quorum, height, &self.time))
+            && self.get_known_height() == height
             && !self.finalizer.has_uncommitted_finalization()
             && self.get_mode().commits_blocks()
     }
@@ -44,11 +49,23 @@ impl<E: Runtime> Replica<E> {
             Urgency::Routine
         };
         let peer_count = self.status_poller.poll_round(urgency, &self.time);
-        if peer_count > 0 {
-            for &peer in self.epoch.list_peer_keys().sample(&mut self.context, peer_count) {
-                let query = Query::Status { epoch: self.epoch.number };
-                self.peers.send_loop_query(peer, query, &self.time);
-            }
+        let peers: Vec<_> = if peer_count == 0 && self.get_mode() == Mode::Fenced {
+            // A query is lost until the connection is up, and costs nothing until then.
+            let height = self.chain.get_committed().height;
+            let peers = self
+                .epoch
+                .list_peers()
+                .filter(|&(index, _)| self.stall_reports.lacks_report(index, height));
+            peers.map(|(_, key)| key).collect()
+        } else {
+            self.epoch.list_peer_keys().sample(&mut self.context, peer_count).copied().collect()
+        };
+        for peer in peers {
+            self.peers.send_loop_query(
+                peer,
+                Query::Status { epoch: self.epoch.number },
+                &self.time,
+            );
         }
     }
 
@@ -75,6 +92,7 @@ impl<E: Runtime> Replica<E> {
             let committed_view = self.finalizer.get_committed_view(&self.epoch);
             let forgotten_votes =
                 engine.find_forgotten_votes(index, &status.held_votes, committed_view);
+            self.stall_reports.record_report(index, status.stalled_height);
             self.fence.record_response(index, forgotten_votes, committed_view);
         }
         Ok(())

@@ -30,6 +30,8 @@ use crate::{
     task::{defer_effect, get_poll_cost},
 };
 
+/// The one-way trips of the TCP handshake and of the key exchange.
+const HANDSHAKE_HOP_COUNT: u32 = 5;
 /// The clock stands still within a poll, so a task that has worked this long gets no further
 /// message until it has been charged.
 const MAX_POLL_COST: Duration = Duration::from_micros(500);
@@ -76,6 +78,8 @@ pub struct PeerNetwork {
 struct Host {
     machine: Arc<Machine>,
     inbox: mpsc::Sender<Inbound>,
+    /// When its handshakes with the running peers are complete.
+    connection_time: SystemTime,
     /// When the process last ran, and so could send keepalives.
     last_run_time: SystemTime,
     /// The members of the last two rosters that the server tracked, and of the pending one.
@@ -130,7 +134,16 @@ impl PeerNetwork {
         });
         let (rosters, blocked_until) = Default::default();
         let last_run_time = network.lock().now;
-        let host = Host { machine: machine.clone(), inbox, last_run_time, rosters, blocked_until };
+        let delay = Duration::from_millis(*network.lock().conditions.delay_ms.end());
+        let connection_time = last_run_time + HANDSHAKE_HOP_COUNT * delay;
+        let host = Host {
+            machine: machine.clone(),
+            inbox,
+            connection_time,
+            last_run_time,
+            rosters,
+            blocked_until,
+        };
         network.lock().hosts.insert(server, host);
         (Arc::new(Endpoint { network: network.clone(), server, machine }), inbound.boxed())
     }
@@ -274,7 +287,8 @@ impl PeerNetwork {
 
     fn accepts_peer(&self, server: usize, peer: usize) -> bool {
         self.hosts.get(&server).is_some_and(|host| {
-            host.rosters.iter().any(|keys| keys.contains(&self.keys[peer]))
+            host.connection_time <= self.now
+                && host.rosters.iter().any(|keys| keys.contains(&self.keys[peer]))
                 && host.blocked_until.get(&peer).is_none_or(|&end| end <= self.now)
         })
     }

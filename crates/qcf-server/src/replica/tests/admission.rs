@@ -43,8 +43,14 @@ fn encode_costly_status(fixture: &Fixture, id: u64) -> Bytes {
     config.parameters = create_costly_parameters(fixture);
     let checkpoint = fixture.test.certify(fixture.build_branch(1)[0].block.header.clone());
     let link = Some(EpochTransition { checkpoint, config });
-    let status =
-        PeerStatus { epoch: 0, wall_clock_ms: 0, checkpoint: None, link, held_votes: Vec::new() };
+    let status = PeerStatus {
+        stalled_height: None,
+        epoch: 0,
+        wall_clock_ms: 0,
+        checkpoint: None,
+        link,
+        held_votes: Vec::new(),
+    };
     encode_message(&RecoveryMessage::Response(id, Some(QueryResponse::Status(Box::new(status)))))
 }
 

@@ -368,6 +368,7 @@ impl Scenario<'_> {
                     config,
                 });
                 let status = PeerStatus {
+                    stalled_height: None,
                     epoch: 2,
                     wall_clock_ms: 0,
                     checkpoint: None,

@@ -188,6 +188,7 @@ pub fn create_costly_status(cluster: &Cluster, address_size: usize) -> Option<Bo
     let epoch = config.epoch;
     let link = Some(EpochTransition { checkpoint, config });
     Some(Box::new(PeerStatus {
+        stalled_height: None,
         epoch,
         wall_clock_ms: 0,
         checkpoint: None,
