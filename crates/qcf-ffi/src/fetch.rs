@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use qcf_client::{FetchOptions, Freshness, Mailbox};
 
 use crate::{
@@ -47,6 +48,14 @@ pub trait FetchListener: Send + Sync {
     fn on_progress(&self, progress: FetchProgress);
 }
 
+/// Is called on a thread of the library.
+#[uniffi::export(with_foreign)]
+pub trait MessageListener: Send + Sync {
+    /// Receives each message of a fetch's report as soon as it is decrypted. It reaches the inbox up
+    /// to a second later, so one that a cancelled or concurrent fetch has shown can come again.
+    fn on_messages(&self, messages: Vec<Message>);
+}
+
 /// Is called on a thread of the library, and must return at once.
 #[uniffi::export(with_foreign)]
 pub trait WatchListener: Send + Sync {
@@ -58,6 +67,10 @@ pub trait WatchListener: Send + Sync {
     fn on_unreachable(&self, request_id: Option<String>, reason: String);
 }
 
+/// On drop, waits for a running callback and releases the listener. A cancelled fetch leaves a
+/// decryption running, which must not enter the app's code after the call has ended.
+struct ListenerGuard(Arc<Mutex<Option<Arc<dyn MessageListener>>>>);
+
 #[uniffi::export]
 impl Client {
     /// Reads every mailbox, or only that of the replies to `request_id`. Call it when the user asks.
@@ -65,30 +78,40 @@ impl Client {
     ///
     /// After `time_budget_ms` and one more batch of decryptions, the fetch ends with a stale
     /// result, and the next one continues from there.
-    #[uniffi::method(default(request_id = None, time_budget_ms = None, listener = None))]
+    #[uniffi::method(default(request_id = None, time_budget_ms = None, listener = None, message_listener = None))]
     pub async fn fetch(
         &self,
         request_id: Option<String>,
         time_budget_ms: Option<u32>,
         listener: Option<Arc<dyn FetchListener>>,
+        message_listener: Option<Arc<dyn MessageListener>>,
     ) -> Result<FetchReport> {
         let mut options = create_options(time_budget_ms, listener);
         if let Some(id) = request_id {
             options = options.with_mailbox(Mailbox::Reply(parse_id(&id)?));
         }
-        self.run(|client| async move { Ok(client.fetch(&options).await?.into()) }).await
+        self.run(|client| async move {
+            let (options, _guard) = attach_message_listener(options, message_listener);
+            Ok(client.fetch(&options).await?.into())
+        })
+        .await
     }
 
     /// Like `fetch` for the own mailbox and the reply mailboxes that are due. Call it at each
     /// wake-up, and ask for the next one at `completeness.next_sync_ms`.
-    #[uniffi::method(default(time_budget_ms = None, listener = None))]
+    #[uniffi::method(default(time_budget_ms = None, listener = None, message_listener = None))]
     pub async fn sync(
         &self,
         time_budget_ms: Option<u32>,
         listener: Option<Arc<dyn FetchListener>>,
+        message_listener: Option<Arc<dyn MessageListener>>,
     ) -> Result<FetchReport> {
         let options = create_options(time_budget_ms, listener);
-        self.run(|client| async move { Ok(client.sync(&options).await?.into()) }).await
+        self.run(|client| async move {
+            let (options, _guard) = attach_message_listener(options, message_listener);
+            Ok(client.sync(&options).await?.into())
+        })
+        .await
     }
 
     /// Fetches every mailbox, each on its own random schedule, until it is cancelled or the profile
@@ -130,6 +153,27 @@ impl From<qcf_client::FetchReport> for FetchReport {
             bytes_received: report.traffic.bytes_received,
         }
     }
+}
+
+impl Drop for ListenerGuard {
+    fn drop(&mut self) {
+        self.0.lock().take();
+    }
+}
+
+fn attach_message_listener(
+    options: FetchOptions,
+    listener: Option<Arc<dyn MessageListener>>,
+) -> (FetchOptions, Option<ListenerGuard>) {
+    let Some(listener) = listener else { return (options, None) };
+    let listener = Arc::new(Mutex::new(Some(listener)));
+    let guard = ListenerGuard(listener.clone());
+    let on_messages = move |messages| {
+        if let Some(listener) = &*listener.lock() {
+            listener.on_messages(convert_messages(messages));
+        }
+    };
+    (options.with_message_listener(on_messages), Some(guard))
 }
 
 fn create_options(

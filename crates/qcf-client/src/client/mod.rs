@@ -14,7 +14,7 @@ use crate::{Core, Decryptor, Error, Profile};
 /// Sends, fetches and replies for one user. Clones share their state.
 ///
 /// Dropping a method's future cancels it, at any moment and without loss: a record that may have
-/// been sent is in the outbox, and a downloaded page is in the profile. No result depends on the
+/// been sent is in the outbox, and the next fetch continues at the last stored page. No result depends on the
 /// clock.
 #[derive(Clone)]
 pub struct Client {
@@ -88,12 +88,19 @@ impl Client {
         &self.profile
     }
 
+    pub(crate) fn get_thread_count(&self) -> usize {
+        match self.thread_count {
+            0 => std::thread::available_parallelism().map_or(1, usize::from),
+            thread_count => thread_count,
+        }
+    }
+
     /// Starts the threads at the first fetch, so that a send starts none.
     pub(crate) fn get_decryptor(&self) -> Result<&Decryptor, Error> {
         if let Some(decryptor) = self.decryptor.get() {
             return Ok(decryptor);
         }
-        let decryptor = Decryptor::new(self.thread_count)?;
+        let decryptor = Decryptor::new(self.get_thread_count())?;
         Ok(self.decryptor.get_or_init(|| decryptor))
     }
 }

@@ -62,6 +62,10 @@ impl Identity {
         ed25519::SigningKey::from_bytes(&self.device_key.0)
     }
 
+    pub fn list_key_periods(&self) -> Vec<u32> {
+        self.keys.keys().copied().collect()
+    }
+
     pub fn get_identity_key(&self, period: u32) -> StorageResult<Option<IdentityKey>> {
         let key = self.keys.get(&period).map(|key| IdentityKey::from_bytes(&key.0)).transpose();
         key.map_err(|error| {

@@ -123,6 +123,18 @@ impl Database {
         Ok(result)
     }
 
+    /// Like a write of [`Self::run_transaction`], without the last of its five syncs, which makes
+    /// the deletion of the rollback journal durable.
+    pub fn run_repeatable_write<T>(
+        &mut self,
+        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+    ) -> StorageResult<T> {
+        self.connection.pragma_update(None, "synchronous", "FULL")?;
+        let result = self.run_transaction(TransactionBehavior::Immediate, body);
+        self.connection.pragma_update(None, "synchronous", "EXTRA")?;
+        result
+    }
+
     /// Encrypts every row under a new key in one transaction.
     pub fn set_passphrase(&mut self, passphrase: Option<&str>) -> StorageResult<()> {
         let cipher = Cipher::generate(passphrase)?;
@@ -135,11 +147,10 @@ impl Database {
 
     /// Shrinks the file if it has many free pages.
     pub fn release_free_pages(&mut self) -> StorageResult<()> {
-        let read = |name| read_pragma(&self.connection, name);
-        if read("freelist_count")? * read("page_size")? < MIN_RELEASED_SIZE {
+        if !has_many_free_pages(&self.connection)? {
             return Ok(());
         }
-        if read("auto_vacuum")? == INCREMENTAL_VACUUM {
+        if read_pragma(&self.connection, "auto_vacuum")? == INCREMENTAL_VACUUM {
             self.connection.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
         } else {
             // A file that was created as version 1 needs one rewrite.
@@ -166,12 +177,23 @@ impl Transaction<'_> {
 
     /// Returns every entry of the table in the order of first insertion.
     pub fn list<E: Entry>(&self) -> StorageResult<Vec<E>> {
-        self.list_first(u32::MAX)
+        self.list_while(0, |_| true)
     }
 
-    pub fn list_first<E: Entry>(&self, max_count: u32) -> StorageResult<Vec<E>> {
-        let rows = self.select_rows::<E>("ASC", 0, max_count)?;
-        rows.iter().map(|sealed| decode_entry(self.cipher, sealed)).collect()
+    /// Like [`Self::list`] for the entries after the oldest `offset`, up to the first that fails
+    /// `predicate`.
+    pub fn list_while<E: Entry>(
+        &self,
+        offset: u32,
+        mut predicate: impl FnMut(&E) -> bool,
+    ) -> StorageResult<Vec<E>> {
+        let mut statement = self.inner.prepare_cached(
+            "SELECT value FROM entry WHERE kind = ? ORDER BY id LIMIT -1 OFFSET ?",
+        )?;
+        let rows =
+            statement.query_map(params![E::TABLE, offset], |row| row.get::<_, Vec<u8>>(0))?;
+        let entries = rows.map(|sealed| decode_entry(self.cipher, &sealed?));
+        entries.take_while(|entry| entry.as_ref().map_or(true, &mut predicate)).collect()
     }
 
     /// Returns at most `max_count` entries, newest first, after the newest `offset`. Decrypts no
@@ -255,6 +277,10 @@ impl Transaction<'_> {
         // Some file systems report nothing. A write that does not fit then fails by itself.
         let disk_size = self.inner.path().and_then(|path| fs4::available_space(path).ok());
         Ok(read("freelist_count")? * page_size + growth_limit.min(disk_size.unwrap_or(u64::MAX)))
+    }
+
+    pub fn has_many_free_pages(&self) -> StorageResult<bool> {
+        has_many_free_pages(&self.inner)
     }
 
     fn upgrade_format(&self) -> StorageResult<()> {
@@ -369,6 +395,11 @@ fn read_format_version(connection: &Connection) -> StorageResult<u32> {
         version @ 1..=FORMAT_VERSION => Ok(version),
         found => Err(ProfileErrorKind::UnsupportedVersion { found, supported: FORMAT_VERSION }),
     }
+}
+
+fn has_many_free_pages(connection: &Connection) -> StorageResult<bool> {
+    let read = |name| read_pragma(connection, name);
+    Ok(read("freelist_count")? * read("page_size")? >= MIN_RELEASED_SIZE)
 }
 
 /// Reads a pragma whose value is a 32-bit number.

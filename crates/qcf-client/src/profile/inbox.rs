@@ -149,14 +149,14 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    /// Stores the `content` of `record`, and returns its id unless the inbox already holds it.
-    pub(crate) fn add_message(
+    /// Returns the entry for the `content` of `record`, unless the inbox holds it. Changes nothing.
+    pub(crate) fn create_inbox_entry(
         &self,
         log: LogId,
         position: u64,
         record: &Record,
         content: Content,
-    ) -> StorageResult<Option<Digest>> {
+    ) -> StorageResult<Option<InboxEntry>> {
         let id = compute_record_id(log, &record.hash_leaf());
         if self.get::<InboxEntry>(&id)?.is_some() {
             return Ok(None);
@@ -169,7 +169,6 @@ impl Transaction<'_> {
                 (note, MessageKind::Reply { request_id, session_key }, None)
             }
             Content::Notice(ownership) => {
-                self.put(&NoticeId(id))?;
                 let claim = ownership.get_claim();
                 let (first_period, last_period) = ownership.get_periods().into_inner();
                 let is_own_device = self.is_own_device(&claim.device_key)?;
@@ -185,8 +184,14 @@ impl Transaction<'_> {
                 )
             }
         };
-        self.put(&InboxEntry { message: Message { id, log, position, note, kind }, ticket })?;
-        Ok(Some(id))
+        Ok(Some(InboxEntry { message: Message { id, log, position, note, kind }, ticket }))
+    }
+
+    pub(crate) fn add_message(&self, entry: &InboxEntry) -> StorageResult<()> {
+        if let MessageKind::Notice { .. } = entry.message.kind {
+            self.put(&NoticeId(entry.message.id))?;
+        }
+        self.put(entry)
     }
 
     pub(crate) fn add_unreported_messages(&self, ids: Vec<Digest>) -> StorageResult<()> {

@@ -103,6 +103,15 @@ impl Profile {
         result.map_err(|kind| self.describe_error(kind))
     }
 
+    /// Like [`Self::write`], for changes that the next fetch would make again. A power loss just
+    /// afterwards may undo all of them, unless another write has followed.
+    pub(crate) fn write_repeatable<T>(
+        &self,
+        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+    ) -> Result<T, ProfileError> {
+        self.database.lock().run_repeatable_write(body).map_err(|kind| self.describe_error(kind))
+    }
+
     /// Returns the space of deleted rows to the file system. If the disk is too full or busy for
     /// that, a later call does it.
     pub(crate) fn release_free_pages(&self) -> Result<(), ProfileError> {

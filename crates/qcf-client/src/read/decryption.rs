@@ -1,169 +1,211 @@
-//! The offline half of a fetch: from verified pages in the profile to messages in the inbox.
+//! The trial decryption of pages in the background, with a profile's keys.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
+    time::Duration,
+};
 
-use qcf_protocol::{LogId, constants::PAGE_RECORD_COUNT};
+use qcf_protocol::{Digest, Network};
 
 use super::QueuedPage;
 use crate::{
-    Client, Completeness, Content, Error, Keyring, Mailbox, Message, ProfileError, WarningCause,
-    profile::{Identity, OpenRequest, StorageResult, Transaction},
+    Client, Content, Decryptor, Keyring, Mailbox,
+    profile::{Identity, InboxEntry, OpenRequest, StorageResult, Transaction},
 };
 
-/// A batch takes about 0.35 s on a server core and 1 s on a phone, and ends in one transaction.
-const BATCH_PAGES_PER_THREAD: usize = 2;
+/// The records that are handed to the threads at once, for each thread. They take about 0.35 s on a
+/// server core, which outlasts a commit, and 1 s on a phone.
+pub(super) const BATCH_RECORDS_PER_THREAD: usize = 512;
 /// The time that a phone's core is assumed to need for the costliest record: a notice or a named
 /// request, which adds a signature check to the decryption.
 const MAX_RECORD_TIME: Duration = Duration::from_millis(15);
 
-/// The state of a profile after a run of batches.
-pub(super) struct Summary {
-    /// The messages that no fetch or watch has reported yet.
-    pub messages: Vec<Message>,
-    pub completeness: Completeness,
+/// A profile's keys as of one transaction.
+#[derive(Clone, Default)]
+pub(super) struct ProfileKeys(BTreeMap<Mailbox, Arc<MailboxKeys>>);
+
+struct MailboxKeys {
+    ids: KeyIds,
+    keyring: Keyring,
+}
+
+#[derive(Default, PartialEq, Eq)]
+struct KeyIds {
+    periods: Vec<u32>,
+    request_ids: Vec<Digest>,
+}
+
+/// The decryption of one page. Dropping it cancels the work that has not started.
+pub(super) struct Trial {
+    task: Arc<TrialTask>,
+    update_index: Option<u64>,
+    contents: mpsc::Receiver<(usize, Content)>,
+}
+
+/// What the threads that work on one page share.
+struct TrialTask {
+    page: Arc<QueuedPage>,
+    keys: Option<Arc<MailboxKeys>>,
+    network: Arc<Network>,
+    next_index: AtomicUsize,
+    tried_count: AtomicUsize,
 }
 
 /// A page after its trial decryption.
-struct TriedPage {
-    page: QueuedPage,
-    contents: Vec<(usize, Content)>,
-    is_key_missing: bool,
+pub(super) struct TriedPage {
+    pub page: Arc<QueuedPage>,
+    /// Present if the page came from a download's update, and not from the page queue.
+    pub update_index: Option<u64>,
+    keys: Option<Arc<MailboxKeys>>,
+    /// By index in `page`.
+    contents: BTreeMap<usize, Content>,
 }
 
 impl Client {
     /// Returns the number of records that are decrypted within `duration`, whatever they hold.
-    pub(super) fn count_assured_decryptions(&self, duration: Duration) -> Result<u64, Error> {
-        let thread_count = self.get_decryptor()?.get_thread_count() as f64;
-        Ok((duration.div_duration_f64(MAX_RECORD_TIME) * thread_count) as u64)
+    pub(super) fn count_assured_decryptions(&self, duration: Duration) -> u64 {
+        (duration.div_duration_f64(MAX_RECORD_TIME) * self.get_thread_count() as f64) as u64
     }
 
     /// Like [`Self::count_assured_decryptions`] for a fetch, which runs one batch at least.
-    pub(super) fn count_fetch_decryptions(&self, time_budget: Duration) -> Result<u64, Error> {
-        let min_count = BATCH_PAGES_PER_THREAD as u64 * PAGE_RECORD_COUNT;
-        Ok(self.count_assured_decryptions(time_budget)?.max(min_count))
+    pub(super) fn count_fetch_decryptions(&self, time_budget: Duration) -> u64 {
+        self.count_assured_decryptions(time_budget).max(BATCH_RECORDS_PER_THREAD as u64)
     }
+}
 
-    /// Trial-decrypts the oldest queued pages, and returns their number of records, or `None` if
-    /// there are none.
-    pub(super) async fn decrypt_batch(&self) -> Result<Option<u64>, Error> {
-        let client = self.clone();
-        self.profile.run_blocking(move |_| client.run_batch()).await
-    }
-
-    /// Takes the unreported messages. If the page queue is empty, also erases unneeded keys and
-    /// shrinks the file. If it is not and `needs_empty_queue`, does nothing.
-    pub(super) async fn summarize_profile(
-        &self,
-        needs_empty_queue: bool,
-    ) -> Result<Option<Summary>, Error> {
-        let reports_messages = self.reports_messages;
-        let summary = self.profile.run_blocking(move |profile| {
-            if !profile.has_undecrypted_records()? {
-                profile.release_free_pages()?;
-            }
-            profile.write(|transaction| {
-                if transaction.count_untried_records()? == 0 {
-                    transaction.erase_unneeded_keys()?;
-                } else if needs_empty_queue {
-                    return Ok(None);
-                }
-                let messages = match reports_messages {
-                    true => transaction.take_unreported_messages()?,
-                    false => Vec::new(),
-                };
-                Ok(Some(Summary { messages, completeness: transaction.get_completeness()? }))
-            })
-        });
-        Ok(summary.await?)
-    }
-
-    /// The blocking form of [`Self::decrypt_batch`].
-    pub(super) fn run_batch(&self) -> Result<Option<u64>, Error> {
-        let decryptor = self.get_decryptor()?;
-        let page_count = (BATCH_PAGES_PER_THREAD * decryptor.get_thread_count()) as u32;
-        let (pages, keyrings) = self.profile.read(|transaction| {
-            let pages = transaction.list_first::<QueuedPage>(page_count)?;
-            let keyrings = self.load_keyrings(transaction, &pages)?;
-            Ok((pages, keyrings))
-        })?;
-        if pages.is_empty() {
-            return Ok(None);
+impl ProfileKeys {
+    /// Returns the keys of `transaction`. Those of a mailbox are prepared again only if they differ.
+    pub fn reload(&self, transaction: &Transaction, network: &Network) -> StorageResult<Self> {
+        let identity = transaction.get::<Identity>(&())?;
+        let mut requests = BTreeMap::from_iter(identity.iter().map(|_| (Mailbox::Own, Vec::new())));
+        for request in transaction.list::<OpenRequest>()? {
+            requests.entry(request.mailbox).or_default().push(request);
         }
-        let record_count = pages.iter().map(|page| page.records.len() as u64).sum();
-        let tried_pages = decryptor.map_in_parallel(pages, |page| {
-            let keyring = &keyrings[&(page.mailbox, page.log)];
-            TriedPage {
-                contents: decryptor.decrypt_records(keyring, page.log, &page.records),
-                is_key_missing: page.mailbox == Mailbox::Own
-                    && !keyring.has_identity_key(page.log.period),
-                page,
+        let load_keys = |(mailbox, requests): (Mailbox, Vec<OpenRequest>)| {
+            let identity = identity.as_ref().filter(|_| mailbox == Mailbox::Own);
+            let ids = KeyIds {
+                periods: identity.map(Identity::list_key_periods).unwrap_or_default(),
+                request_ids: requests.iter().map(|request| request.id).collect(),
+            };
+            if let Some(keys) = self.0.get(&mailbox).filter(|keys| keys.ids == ids) {
+                return Ok((mailbox, keys.clone()));
             }
+            let mut keyring = Keyring::new(network);
+            for (identity, &period) in identity.iter().cycle().zip(&ids.periods) {
+                if let Some(key) = identity.get_identity_key(period)? {
+                    keyring.add_identity_key(&identity.address, period, &key);
+                }
+            }
+            requests.into_iter().for_each(|request| keyring.add_reply_key(request.id, request.key));
+            Ok((mailbox, Arc::new(MailboxKeys { ids, keyring })))
+        };
+        requests.into_iter().map(load_keys).collect::<StorageResult<_>>().map(Self)
+    }
+}
+
+impl Trial {
+    /// Every thread takes single records of the oldest page, so that pages finish in order and the
+    /// last one uses all cores. Names and notices verify against `network`.
+    pub fn start(
+        decryptor: &Decryptor,
+        keys: &ProfileKeys,
+        network: Arc<Network>,
+        page: Arc<QueuedPage>,
+        update_index: Option<u64>,
+    ) -> Self {
+        let job_count = decryptor.get_thread_count().min(page.records.len());
+        let task = Arc::new(TrialTask {
+            keys: keys.0.get(&page.mailbox).cloned(),
+            page,
+            network,
+            next_index: AtomicUsize::new(0),
+            tried_count: AtomicUsize::new(0),
         });
-        match self.store_results(&tried_pages) {
-            // The rollback journal takes as much disk as the pages that a transaction deletes.
-            Err(error) if error.is_io_error() => {
-                tried_pages.chunks(1).try_for_each(|page| self.store_results(page))?
-            }
-            result => result?,
+        let (sender, contents) = mpsc::channel();
+        for sender in std::iter::repeat_n(sender, job_count) {
+            let task = Arc::downgrade(&task);
+            decryptor.spawn_job(move || try_records(&task, &sender));
         }
-        Ok(Some(record_count))
+        Self { task, update_index, contents }
     }
 
-    fn store_results(&self, tried_pages: &[TriedPage]) -> Result<(), ProfileError> {
-        let schedule = *self.core.get_network().get_schedule();
-        self.profile.write(|transaction| {
-            let mut message_ids = Vec::new();
-            for TriedPage { page, contents, is_key_missing } in tried_pages {
-                // A concurrent fetch may have finished this page, and the user may have deleted its
-                // messages.
-                if !transaction.dequeue_page(page)? {
-                    continue;
-                }
-                if *is_key_missing {
-                    let (cause, period) = (WarningCause::MissingKey, page.log.period);
-                    transaction.add_warning(page.mailbox, cause, period..period + 1, &schedule)?;
-                }
-                for (index, content) in contents {
-                    message_ids.extend(transaction.add_message(
-                        page.log,
-                        page.start + *index as u64,
-                        &page.records[*index],
-                        content.clone(),
-                    )?);
-                }
-            }
-            transaction.add_unreported_messages(message_ids)
-        })
+    pub fn is_finished(&self) -> bool {
+        self.task.tried_count.load(Relaxed) == self.task.page.records.len()
     }
 
-    /// Reads the keys for each batch, because a concurrent command may have added some.
-    fn load_keyrings(
+    /// Blocks until every record has been tried.
+    pub fn wait_for_result(self) -> TriedPage {
+        let contents = self.contents.iter().collect();
+        assert!(self.is_finished(), "a decryption thread has panicked");
+        let TrialTask { page, keys, .. } = &*self.task;
+        TriedPage {
+            page: page.clone(),
+            update_index: self.update_index,
+            keys: keys.clone(),
+            contents,
+        }
+    }
+}
+
+impl TriedPage {
+    /// Returns whether the result stands under the current `keys`.
+    ///
+    /// A page from a download can be newer than the keys that were tried on it, and then hold the
+    /// reply to a request that a concurrent command has sent. A queued page is older than its keys.
+    pub fn is_valid(&self, keys: &ProfileKeys) -> bool {
+        let current_ids = keys.0.get(&self.page.mailbox).map(|keys| &keys.ids);
+        self.update_index.is_none() || self.keys.as_ref().map(|keys| &keys.ids) == current_ids
+    }
+
+    pub fn is_key_missing(&self) -> bool {
+        let has_key = |keys: &Arc<MailboxKeys>| keys.keyring.has_identity_key(self.page.log.period);
+        self.page.mailbox == Mailbox::Own && !self.keys.as_ref().is_some_and(has_key)
+    }
+
+    pub fn has_messages(&self) -> bool {
+        !self.contents.is_empty()
+    }
+
+    /// Returns the entries for the records from `start` on that the inbox does not hold.
+    pub fn list_new_entries(
         &self,
         transaction: &Transaction,
-        pages: &[QueuedPage],
-    ) -> StorageResult<BTreeMap<(Mailbox, LogId), Keyring>> {
-        transaction.load_network(&self.core)?;
-        let mut keyrings = BTreeMap::new();
-        for &QueuedPage { mailbox, log, .. } in pages {
-            if keyrings.contains_key(&(mailbox, log)) {
-                continue;
+        start: u64,
+    ) -> StorageResult<Vec<InboxEntry>> {
+        let mut entries = Vec::new();
+        for (&index, content) in &self.contents {
+            let (position, record) = (self.page.start + index as u64, &self.page.records[index]);
+            if position >= start {
+                let log = self.page.log;
+                entries.extend(transaction.create_inbox_entry(
+                    log,
+                    position,
+                    record,
+                    content.clone(),
+                )?);
             }
-            let mut keyring = Keyring::new(&self.core.get_network());
-            if mailbox == Mailbox::Own
-                && let Some(identity) = transaction.get::<Identity>(&())?
-                && let Some(key) = identity.get_identity_key(log.period)?
-            {
-                keyring.add_identity_key(&identity.address, log.period, &key);
-            }
-            for request in transaction
-                .list::<OpenRequest>()?
-                .into_iter()
-                .filter(|request| request.mailbox == mailbox)
-            {
-                keyring.add_reply_key(request.id, request.key);
-            }
-            keyrings.insert((mailbox, log), keyring);
         }
-        Ok(keyrings)
+        Ok(entries)
+    }
+}
+
+fn try_records(task: &Weak<TrialTask>, contents: &mpsc::Sender<(usize, Content)>) {
+    let Some(task) = task.upgrade() else { return };
+    let TrialTask { page, keys, network, next_index, tried_count } = &*task;
+    loop {
+        let index = next_index.fetch_add(1, Relaxed);
+        let Some(record) = page.records.get(index) else { return };
+        if let Some(keys) = keys
+            && let Some(content) = keys.keyring.decrypt_with_network(network, page.log, record)
+        {
+            // Only a cancelled trial has no receiver.
+            let _ = contents.send((index, content));
+        }
+        tried_count.fetch_add(1, Relaxed);
     }
 }

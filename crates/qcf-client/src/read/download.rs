@@ -1,38 +1,31 @@
-//! The network half of a fetch: from a mailbox's cursors to verified pages in the profile.
+//! The download of one mailbox: from its cursors to updates for the profile.
 //!
-//! From its first call to its last, a download never waits for the profile, whose lock decryption
-//! holds for longer when records match.
+//! It never waits for the profile, whose lock is held for longer when records match.
 
-use qcf_protocol::VerifiedPage;
-use tokio::{
-    sync::{Notify, mpsc},
-    time::Instant,
+use std::sync::Arc;
+
+use tokio::time::Instant;
+
+use super::{
+    QueuedPage, commit::Update, page_queue::QueueAllowance, plan::Target, subscription::DownloadEnd,
 };
-
-use super::{page_queue::QueueAllowance, plan::Target, subscription::DownloadEnd};
 use crate::{
-    Client, Error, Mailbox,
-    core::{FetchEvent, Freshness, Operation, TimeoutError, Traffic},
+    Core, Mailbox,
+    core::{FetchEvent, Freshness, TimeoutError, Traffic},
 };
 
-/// The updates that may wait in memory for the disk: 86 MB of pages. Later ones are dropped, which
-/// makes the fetch stale.
-const MAX_QUEUED_UPDATE_COUNT: usize = 8192;
-/// The updates that one transaction stores.
-const UPDATE_BATCH_SIZE: usize = 512;
-
-/// The result of [`Client::download_mailbox`].
+/// The result of [`download_mailbox`].
 pub(super) struct Downloaded {
     pub mailbox: Mailbox,
-    /// Fresh only if every record up to a fresh head is stored.
     pub end: Result<DownloadEnd, TimeoutError>,
     pub traffic: Traffic,
 }
 
-/// The progress of a download, on its way to the profile.
-enum Update {
-    Start { period: u32, position: u64 },
-    Page(VerifiedPage),
+/// What one event adds to the counts of [`FetchProgress`](crate::FetchProgress).
+#[derive(Clone, Copy)]
+pub(super) enum DownloadStep {
+    Announced(u64),
+    Downloaded(u64),
 }
 
 impl Downloaded {
@@ -46,113 +39,49 @@ impl Downloaded {
     }
 }
 
-impl Client {
-    /// Downloads `target` until `deadline`, and notifies `page_queued` after each stored batch of
-    /// pages. Calls `on_disconnect` when the connection closes, before it waits for the profile.
-    pub(super) async fn download_mailbox(
-        &self,
-        target: Target,
-        allowance: QueueAllowance,
-        deadline: Instant,
-        page_queued: &Notify,
-        on_event: impl FnMut(&FetchEvent),
-        on_disconnect: impl FnOnce(&Downloaded),
-    ) -> Result<Downloaded, Error> {
-        let (scope, mailbox) = (target.scope, target.scope.mailbox);
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_UPDATE_COUNT);
-        let download = async {
-            let operation = self.core.start_operation();
-            let end = run_download(&operation, target, deadline, sender, on_event).await;
-            let downloaded = Downloaded { mailbox, end, traffic: operation.get_traffic() };
-            drop(operation);
-            on_disconnect(&downloaded);
-            Ok(downloaded)
-        };
-        let store = self.store_updates(mailbox, allowance, receiver, page_queued);
-        let (mut downloaded, ()) = tokio::try_join!(self.store_links_during(download), store)?;
-
-        let (network, stored_end) = (self.core.get_network(), downloaded.end.clone().ok());
-        let finished = self.profile.run_blocking(move |profile| {
-            profile.write(|transaction| {
-                transaction.store_network(&network)?;
-                transaction.finish_download(&scope, network.get_schedule(), stored_end.as_ref())
-            })
-        });
-        if let (false, Ok(end)) = (finished.await?, &mut downloaded.end) {
-            end.freshness = Freshness::Stale;
-        }
-        Ok(downloaded)
-    }
-
-    async fn store_updates(
-        &self,
-        mailbox: Mailbox,
-        allowance: QueueAllowance,
-        mut receiver: mpsc::Receiver<Update>,
-        page_queued: &Notify,
-    ) -> Result<(), Error> {
-        loop {
-            let mut updates = Vec::new();
-            if receiver.recv_many(&mut updates, UPDATE_BATCH_SIZE).await == 0 {
-                return Ok(());
-            }
-            let client = self.clone();
-            let store = move |_: &_| client.store_batch(mailbox, allowance, &updates);
-            self.profile.run_blocking(store).await?;
-            page_queued.notify_one();
-        }
-    }
-
-    fn store_batch(
-        &self,
-        mailbox: Mailbox,
-        allowance: QueueAllowance,
-        updates: &[Update],
-    ) -> Result<(), Error> {
-        let write_updates = |updates: &[Update]| {
-            self.profile.write(|transaction| {
-                // Names and notices in these pages may be signed by the latest roster.
-                transaction.store_network(&self.core.get_network())?;
-                updates.iter().try_for_each(|update| match update {
-                    Update::Start { period, position } => {
-                        transaction.store_start(mailbox, *period, *position)
-                    }
-                    Update::Page(page) => transaction.enqueue_page(mailbox, page, allowance),
-                })
-            })
-        };
-        match write_updates(updates) {
-            // The disk may hold less than it reported, as under a quota. The download goes on into
-            // memory, while the pages pass through the page queue one at a time.
-            Err(error) if error.is_io_error() => updates.chunks(1).try_for_each(|update| {
-                while self.run_batch()?.is_some() {}
-                Ok(write_updates(update)?)
-            }),
-            result => Ok(result?),
-        }
-    }
-}
-
-/// Fails only if no server shows a checkpoint.
-async fn run_download(
-    operation: &Operation,
-    Target { fetch_plan: mut plan, .. }: Target,
+/// Downloads `target` until `deadline`, on a connection of its own that is closed when this returns.
+pub(super) async fn download_mailbox(
+    core: &Core,
+    Target { scope, mut fetch_plan, is_interactive, .. }: Target,
+    allowance: QueueAllowance,
     deadline: Instant,
-    sender: mpsc::Sender<Update>,
-    mut on_event: impl FnMut(&FetchEvent),
-) -> Result<DownloadEnd, TimeoutError> {
-    plan.time_budget = Some(deadline.saturating_duration_since(Instant::now()));
-    let on_event = |event| {
-        on_event(&event);
-        let _ = match event {
-            FetchEvent::Start { log, position } => {
-                sender.try_send(Update::Start { period: log.period, position })
+    on_update: impl Fn(Update),
+    on_step: impl Fn(DownloadStep),
+) -> Downloaded {
+    fetch_plan.time_budget = Some(deadline.saturating_duration_since(Instant::now()));
+    let (mailbox, mut cursors, mut total_count) = (scope.mailbox, fetch_plan.cursors.clone(), 0);
+    let on_event = |event| match event {
+        FetchEvent::Total(count) => {
+            on_step(DownloadStep::Announced(count.saturating_sub(total_count)));
+            total_count = count;
+        }
+        FetchEvent::Start { log, position } => {
+            cursors.insert(log.period, position);
+            on_update(Update::Start { mailbox, period: log.period, position });
+        }
+        FetchEvent::Page(page) => {
+            let (log, positions) = (page.get_head().get_log(), page.get_positions());
+            on_step(DownloadStep::Downloaded(positions.end - positions.start));
+            let start = cursors.get(&log.period).map_or(0, |cursor| *cursor).max(positions.start);
+            if start < positions.end {
+                let records = page.get_records()[(start - positions.start) as usize..].to_vec();
+                let page = QueuedPage { mailbox, log, start, records };
+                on_update(Update::Page(Arc::new(page), allowance));
             }
-            FetchEvent::Page(page) => sender.try_send(Update::Page(page)),
-            FetchEvent::Total(_) => Ok(()),
-        };
+        }
     };
-    let fetched = operation.fetch(&plan, on_event).await?;
-    let time_ms = fetched.mailbox_heads.get_time_ms();
-    Ok(DownloadEnd { freshness: fetched.freshness, time_ms, logs: fetched.logs })
+    let operation = core.start_operation();
+    if is_interactive {
+        operation.set_interactive();
+    }
+    let fetched = operation.fetch(&fetch_plan, on_event).await;
+    let traffic = operation.get_traffic();
+    drop(operation);
+    let end = fetched.map(|fetched| DownloadEnd {
+        freshness: fetched.freshness,
+        time_ms: fetched.mailbox_heads.get_time_ms(),
+        logs: fetched.logs,
+    });
+    on_update(Update::End(scope, end.clone().ok()));
+    Downloaded { mailbox, end, traffic }
 }

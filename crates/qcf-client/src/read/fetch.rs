@@ -3,15 +3,16 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, oneshot},
-    time::Instant,
-};
+use tokio::{sync::mpsc, time::Instant};
 
-use super::plan::{ReadPlan, Selection};
+use super::{
+    download::DownloadStep,
+    pipeline::{Consumer, Pipeline, PipelineEvent},
+    plan::Selection,
+    preview::{MessageListener, Preview},
+};
 use crate::{
-    Client, Error, FetchReport, Mailbox,
-    core::{FetchEvent, MAX_CALL_DURATION},
+    Client, Error, FetchReport, Mailbox, Message, blocking::run_blocking, core::MAX_CALL_DURATION,
 };
 
 /// How to fetch or sync. The default downloads for 15 minutes at most, and decrypts all that it has
@@ -21,6 +22,7 @@ pub struct FetchOptions {
     mailbox: Option<Mailbox>,
     time_budget: Option<Duration>,
     on_progress: Option<Arc<dyn Fn(FetchProgress) + Send + Sync>>,
+    on_messages: Option<MessageListener>,
 }
 
 /// Counts of records, which never decrease during a fetch.
@@ -53,6 +55,16 @@ impl FetchOptions {
         on_progress: impl Fn(FetchProgress) + Send + Sync + 'static,
     ) -> Self {
         Self { on_progress: Some(Arc::new(on_progress)), ..self }
+    }
+
+    /// Calls `on_messages` with each message of the report as soon as it is decrypted, on a thread
+    /// where it may block. A message reaches the inbox up to a second later, so one that a cancelled
+    /// or concurrent fetch has shown can be shown again.
+    pub fn with_message_listener(
+        self,
+        on_messages: impl Fn(Vec<Message>) + Send + Sync + 'static,
+    ) -> Self {
+        Self { on_messages: Some(Arc::new(on_messages)), ..self }
     }
 }
 
@@ -92,7 +104,6 @@ impl Client {
     ) -> Result<FetchReport, Error> {
         let start = Instant::now();
         let deadline = options.time_budget.and_then(|budget| start.checked_add(budget));
-        let has_time_left = || deadline.is_none_or(|deadline| Instant::now() < deadline);
         let progress = Mutex::new(FetchProgress::default());
         let update_progress = |update: &dyn Fn(&mut FetchProgress)| {
             let mut progress = progress.lock();
@@ -101,58 +112,53 @@ impl Client {
         };
         // Without a time budget, a fetch decrypts the whole page queue.
         let credit_count = match options.time_budget {
-            Some(time_budget) => self.count_fetch_decryptions(time_budget)?,
+            Some(time_budget) => self.count_fetch_decryptions(time_budget),
             None => u64::MAX,
         };
+        let is_interactive = selection == Selection::All;
         let selection = options.mailbox.map_or(selection, Selection::One);
-        let ReadPlan { selection, first_mailbox, targets, allowance } =
-            self.plan_read(selection, credit_count).await?;
-        let page_queued = Notify::new();
-        let (end_sender, mut end_receiver) = oneshot::channel::<()>();
+        let mut plan = self.plan_read(selection, credit_count).await?;
+        if let Some(first_target) = plan.targets.first_mut() {
+            first_target.is_interactive = is_interactive;
+        }
+        let create_preview = |listener| Arc::new(Preview::new(self.profile.clone(), listener));
+        let preview = options.on_messages.clone().map(create_preview);
 
-        let download = async {
-            let _end_sender = end_sender;
-            let deadline = deadline.unwrap_or(start + MAX_CALL_DURATION);
-            self.run_session(targets, allowance, deadline, &page_queued, |event| {
-                update_progress(&|progress| match event {
-                    FetchEvent::Total(count) => progress.total_count = *count,
-                    FetchEvent::Start { .. } => {}
-                    FetchEvent::Page(page) => {
-                        progress.downloaded_count += page.get_records().len() as u64
-                    }
-                })
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let download_deadline = deadline.unwrap_or(start + MAX_CALL_DURATION);
+        let download = self.run_session(plan, download_deadline, &sender, |step| {
+            update_progress(&|progress| match step {
+                DownloadStep::Announced(count) => progress.total_count += count,
+                DownloadStep::Downloaded(count) => progress.downloaded_count += count,
             })
-            .await
-        };
-        let decryption = async {
-            let mut has_download_ended = false;
+        });
+        let process = async {
+            let consumer = Consumer::Fetch { deadline, preview: preview.clone() };
+            let mut pipeline = Pipeline::start(self, consumer, receiver).await?;
             loop {
-                match self.decrypt_batch().await? {
-                    Some(count) => update_progress(&|progress| progress.decrypted_count += count),
-                    None if has_download_ended => break,
-                    None => tokio::select! {
-                        () = page_queued.notified() => {}
-                        _ = &mut end_receiver => has_download_ended = true,
-                    },
-                }
-                if !has_time_left() {
-                    break;
+                match pipeline.wait_for_event().await? {
+                    PipelineEvent::Decrypted(count) => {
+                        update_progress(&|progress| progress.decrypted_count += count)
+                    }
+                    PipelineEvent::Summarized(summary) => {
+                        let session = pipeline.take_stored_sessions().pop();
+                        let session = session.expect("the summary of a fetch follows its session");
+                        return Ok::<_, Error>((session, summary));
+                    }
                 }
             }
-            Ok::<_, Error>(())
         };
-        // A failure to store a message must not end the download, which the servers would see.
-        let (downloaded, decrypted) = tokio::join!(download, decryption);
-        let ((), downloaded) = (decrypted?, downloaded?);
-
-        let summary = loop {
-            let may_wait = has_time_left() && start.elapsed() < MAX_CALL_DURATION;
-            match self.summarize_profile(may_wait).await? {
-                Some(summary) => break summary,
-                // A concurrent command has queued more pages since the last batch.
-                None => drop(self.decrypt_batch().await?),
-            }
+        let (session, summary) = tokio::join!(biased; download, process).1?;
+        if let Some(failure) = session.find_failure() {
+            return Err(failure.clone().into());
+        }
+        let report = FetchReport::new(session, summary);
+        let Some(preview) = preview else { return Ok(report) };
+        // An earlier call may have decrypted some of the report's messages.
+        let show_rest = move || {
+            preview.show_messages(&report.messages);
+            report
         };
-        Ok(FetchReport::new(selection, first_mailbox, downloaded, summary))
+        Ok(run_blocking(show_rest).await)
     }
 }

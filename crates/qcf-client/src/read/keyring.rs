@@ -62,7 +62,17 @@ impl Keyring {
     /// Returns `None` for a record that is invalid, is meant for someone else, or holds a forged
     /// name or notice.
     pub fn decrypt_record(&self, log: LogId, record: &Record) -> Option<Content> {
-        self.open_as_recipient(log, record).or_else(|| {
+        self.decrypt_with_network(&self.network, log, record)
+    }
+
+    /// Like [`Self::decrypt_record`], with a `network` that may know later rosters.
+    pub(super) fn decrypt_with_network(
+        &self,
+        network: &Network,
+        log: LogId,
+        record: &Record,
+    ) -> Option<Content> {
+        self.open_as_recipient(network, log, record).or_else(|| {
             self.reply_keys.iter().find_map(|(request_id, key)| {
                 let (plaintext, session_key) = key.open_reply(record, log)?;
                 Some(Content::Reply {
@@ -74,7 +84,7 @@ impl Keyring {
         })
     }
 
-    fn open_as_recipient(&self, log: LogId, record: &Record) -> Option<Content> {
+    fn open_as_recipient(&self, network: &Network, log: LogId, record: &Record) -> Option<Content> {
         let (address, key) = self.identity_keys.get(&log.period)?;
         let (plaintext, secret) = record.decrypt(key, log)?;
         let body = plaintext.get_body();
@@ -82,12 +92,11 @@ impl Keyring {
             RecordKind::Request => (body, None),
             RecordKind::NamedRequest => {
                 let request =
-                    NamedRequest::verify(&self.network, address, log, &record.get_point(), body)
-                        .ok()?;
+                    NamedRequest::verify(network, address, log, &record.get_point(), body).ok()?;
                 (request.get_note(), Some(request.get_sender().clone()))
             }
             RecordKind::Notice => {
-                return verify_notice(&self.network, address, body).ok().map(Content::Notice);
+                return verify_notice(network, address, body).ok().map(Content::Notice);
             }
             // Anyone can encrypt to an address, but a real reply is sealed under its request's
             // secret.
@@ -106,7 +115,8 @@ impl Decryptor {
     pub fn new(thread_count: usize) -> Result<Self, rayon::ThreadPoolBuildError> {
         let builder =
             rayon::ThreadPoolBuilder::new().thread_name(|index| format!("qcf-decrypt-{index}"));
-        builder.num_threads(thread_count).build().map(Self)
+        // Without a handler, a panic in a spawned job would abort the app.
+        builder.num_threads(thread_count).panic_handler(drop).build().map(Self)
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -128,13 +138,9 @@ impl Decryptor {
         })
     }
 
-    /// Applies `task` to `items` on the same threads, so that no thread waits at the end of a page.
-    pub(crate) fn map_in_parallel<I: Send, O: Send>(
-        &self,
-        items: Vec<I>,
-        task: impl Fn(I) -> O + Sync,
-    ) -> Vec<O> {
-        self.0.install(|| items.into_par_iter().map(&task).collect())
+    /// Jobs start in the order of these calls.
+    pub(crate) fn spawn_job(&self, job: impl FnOnce() + Send + 'static) {
+        self.0.spawn_fifo(job);
     }
 }
 

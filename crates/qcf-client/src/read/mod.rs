@@ -1,17 +1,22 @@
 //! Reading a profile's mailboxes.
 //!
-//! A read runs one way: `plan` fixes its targets in one transaction, a `session` starts each
-//! `download` at a time from `schedule`, verified pages wait in the `page_queue`, `decryption` turns
-//! them into messages, and `coverage` labels the result. No step waits for a later one, so nothing on
-//! the wire depends on what decrypts.
+//! A read runs one way. `plan` fixes its targets in one transaction. A `session` starts each
+//! `download` at a time from `schedule`, and sends their updates to the `pipeline`, which runs the
+//! `decryption` of each page and each `commit`. A page that is committed before it is decrypted waits
+//! in the `page_queue`. `coverage` labels the result. No step waits for a later one, so nothing on the
+//! wire depends on what decrypts.
 
+mod commit;
+mod commit_planner;
 mod coverage;
 mod decryption;
 mod download;
 mod fetch;
 mod keyring;
 mod page_queue;
+mod pipeline;
 mod plan;
+mod preview;
 mod report;
 mod schedule;
 mod session;

@@ -10,7 +10,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    LogId, Record, VerifiedPage,
+    LogId, Record,
     constants::{PAGE_RECORD_COUNT, RECORD_SIZE},
 };
 
@@ -42,6 +42,7 @@ pub(crate) struct QueueAllowance {
     pub record_count: u64,
     /// The limit of the backlog, in records.
     window: u64,
+    credit_count: u64,
 }
 
 /// Divides an allowance among the downloads of one call, so that a flooded mailbox starves no other.
@@ -118,53 +119,80 @@ impl QueueCounts {
 }
 
 impl Transaction<'_> {
-    /// Takes `credit_count` off the backlog: the records that the caller will decrypt, or has had
-    /// the time to, whatever they hold.
+    /// Assumes that `credit_count` is taken off the backlog: the records that the caller will decrypt,
+    /// or has had the time to, whatever they hold. [`Self::apply_credit`] stores that.
     pub(crate) fn get_queue_allowance(&self, credit_count: u64) -> StorageResult<QueueAllowance> {
         let mut counts = self.get_queue_counts()?;
-        if counts.backlog_count > 0 {
-            counts.backlog_count = counts.backlog_count.saturating_sub(credit_count);
-            self.put(&counts)?;
-        }
+        counts.backlog_count = counts.backlog_count.saturating_sub(credit_count);
         let queue_size = counts.untried_count * RECORD_SIZE as u64;
         let disk_size = self.get_available_size()?.saturating_add(queue_size);
         let window_size = (disk_size / DISK_SIZE_PER_WINDOW_SIZE).clamp(1, MAX_WINDOW_SIZE);
         // A power of two hides small changes of the free disk, such as new messages.
         let window = ((1 << window_size.ilog2()) / RECORD_SIZE as u64).max(MIN_WINDOW);
-        Ok(QueueAllowance { record_count: counts.count_free_records(window), window })
+        Ok(QueueAllowance { record_count: counts.count_free_records(window), window, credit_count })
     }
 
-    /// Stores the records of `page` that continue a cursor, and advances it. Others are repeats.
-    /// Drops the page if concurrent downloads have used up `allowance`.
-    pub(crate) fn enqueue_page(
+    pub(super) fn apply_credit(&self, allowance: QueueAllowance) -> StorageResult<()> {
+        let mut counts = self.get_queue_counts()?;
+        counts.backlog_count = counts.backlog_count.saturating_sub(allowance.credit_count);
+        self.put(&counts)
+    }
+
+    /// Moves a cursor that lies in `page` to its end, and returns where it was. The caller stores the
+    /// records from there on, or their result. Returns `None` for a repeat, and if concurrent
+    /// downloads have used up `allowance`.
+    pub(super) fn advance_cursor(
         &self,
-        mailbox: Mailbox,
-        page: &VerifiedPage,
+        page: &QueuedPage,
         allowance: QueueAllowance,
-    ) -> StorageResult<()> {
-        let Some(mut subscription) = self.get::<Subscription>(&mailbox)? else { return Ok(()) };
-        let (log, positions) = (page.get_head().get_log(), page.get_positions());
-        let (start, mut counts) = (subscription.get_cursor(log.period), self.get_queue_counts()?);
-        if log.period < subscription.first_open_period
-            || !positions.contains(&start)
-            || positions.end - start > counts.count_free_records(allowance.window)
+    ) -> StorageResult<Option<u64>> {
+        let Some(mut subscription) = self.get::<Subscription>(&page.mailbox)? else {
+            return Ok(None);
+        };
+        let (period, end) = (page.log.period, page.start + page.records.len() as u64);
+        let (start, mut counts) = (subscription.get_cursor(period), self.get_queue_counts()?);
+        if period < subscription.first_open_period
+            || !(page.start..end).contains(&start)
+            || end - start > counts.count_free_records(allowance.window)
         {
-            return Ok(());
+            return Ok(None);
         }
-        let records = page.get_records()[(start - positions.start) as usize..].to_vec();
-        counts.untried_count += records.len() as u64;
-        counts.backlog_count += records.len() as u64;
-        subscription.cursors.insert(log.period, positions.end);
-        self.put(&QueuedPage { mailbox, log, start, records })?;
+        counts.backlog_count += end - start;
+        subscription.cursors.insert(period, end);
         self.put(&counts)?;
-        self.put(&subscription)
+        self.put(&subscription).map(|()| Some(start))
+    }
+
+    /// Stores the records of `page` from position `start` on.
+    pub(super) fn enqueue_page(&self, page: &QueuedPage, start: u64) -> StorageResult<()> {
+        let records = page.records[(start - page.start) as usize..].to_vec();
+        let mut counts = self.get_queue_counts()?;
+        counts.untried_count += records.len() as u64;
+        self.put(&QueuedPage { start, records, ..*page })?;
+        self.put(&counts)
+    }
+
+    /// Returns the oldest pages after `skipped_page_count`, until they have `record_count` records.
+    pub(super) fn load_pages(
+        &self,
+        skipped_page_count: u32,
+        mut record_count: usize,
+    ) -> StorageResult<Vec<QueuedPage>> {
+        self.list_while(skipped_page_count, |page: &QueuedPage| {
+            let is_needed = record_count > 0;
+            record_count = record_count.saturating_sub(page.records.len());
+            is_needed
+        })
     }
 
     /// Removes a page that has been tried, and returns whether it was still in the page queue.
     pub(crate) fn dequeue_page(&self, page: &QueuedPage) -> StorageResult<bool> {
-        if !self.delete::<QueuedPage>(&page.get_key())? {
+        // A concurrent download under a later head may have queued more records at this position.
+        let stored = self.get::<QueuedPage>(&page.get_key())?;
+        if stored.is_none_or(|stored| stored.records.len() != page.records.len()) {
             return Ok(false);
         }
+        self.delete::<QueuedPage>(&page.get_key())?;
         let mut counts = self.get_queue_counts()?;
         counts.untried_count = counts.untried_count.saturating_sub(page.records.len() as u64);
         self.put(&counts).map(|()| true)

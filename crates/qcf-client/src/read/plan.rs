@@ -36,6 +36,8 @@ pub(super) struct Target {
     pub fetch_plan: FetchPlan,
     /// If present, the mailbox is read only if the call finds that this agreed time has passed.
     pub due_time_ms: Option<u64>,
+    /// Whether a person waits for it, which is worth the relay's padding.
+    pub is_interactive: bool,
 }
 
 impl Selection {
@@ -61,7 +63,7 @@ impl Client {
     ) -> Result<ReadPlan, Error> {
         let client = self.clone();
         let plan = self.profile.run_blocking(move |profile| {
-            profile.write(|transaction| client.create_plan(transaction, selection, credit_count))
+            profile.read(|transaction| client.create_plan(transaction, selection, credit_count))
         });
         Ok(plan.await??)
     }
@@ -138,7 +140,7 @@ fn create_target(
         start_time_ms: start_time_ms.filter(|time_ms| *time_ms > period_start_ms),
         ..FetchPlan::new(selector)
     };
-    Ok(Some(Target { scope, fetch_plan, due_time_ms: None }))
+    Ok(Some(Target { scope, fetch_plan, due_time_ms: None, is_interactive: false }))
 }
 
 /// Returns a mailbox whose polling has ended, and whose records or messages no call has reported.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{decryption::Summary, download::Downloaded, plan::Selection, session::SessionResult};
+use super::{commit::Summary, download::Downloaded, session::SessionResult};
 use crate::{
     Completeness, KeyStatus, Mailbox, Message,
     core::{Freshness, LogRange, TimeoutError, Traffic},
@@ -48,13 +48,8 @@ pub struct MailboxRead {
 }
 
 impl FetchReport {
-    pub(super) fn new(
-        selection: Selection,
-        mailbox: Mailbox,
-        session: SessionResult,
-        Summary { messages, completeness }: Summary,
-    ) -> Self {
-        let freshness = completeness.decide_freshness(selection, session.is_fresh());
+    pub(super) fn new(session: SessionResult, Summary { messages, completeness }: Summary) -> Self {
+        let freshness = completeness.decide_freshness(session.selection, session.is_fresh());
         let ends = session.downloads.iter().flat_map(|downloaded| &downloaded.end);
         let time_ms = ends.map(|end| end.time_ms).min().or(completeness.latest_time_ms);
         let (mut reads, mut total) = (Vec::new(), session.checkpoint_traffic);
@@ -74,7 +69,7 @@ impl FetchReport {
         let missed_periods =
             periods.reduce(|hull, next| hull.start.min(next.start)..hull.end.max(next.end));
         Self {
-            mailbox,
+            mailbox: session.first_mailbox,
             freshness,
             time_ms: time_ms.unwrap_or_default(),
             logs: reads.iter().flat_map(|read| read.logs.clone()).collect(),

@@ -2,36 +2,39 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Semaphore, mpsc, oneshot, watch},
     time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
     AgreedTime,
-    download::Downloaded,
+    commit::Update,
+    download::{DownloadStep, Downloaded, download_mailbox},
     page_queue::{AllowanceShares, QueueAllowance},
-    plan::Target,
+    plan::{ReadPlan, Selection, Target},
     schedule::draw_start_delays,
 };
 use crate::{
-    Client, Error, Freshness,
-    core::{FetchEvent, Traffic},
+    Client, Freshness, Mailbox,
+    core::{TimeoutError, Traffic},
 };
 
 /// Further downloads of a call wait for one of these to end.
 const MAX_CONNECTION_COUNT: usize = 16;
 
 /// What the network half of a call has done.
-#[derive(Default)]
 pub(super) struct SessionResult {
+    pub selection: Selection,
+    pub first_mailbox: Mailbox,
     pub downloads: Vec<Downloaded>,
     /// The downloads that did not start, because the time budget had ended or no server answered.
     pub skipped_count: usize,
     /// That of a sync which had to ask for the agreed time.
     pub checkpoint_traffic: Traffic,
+    checkpoint_failure: Option<TimeoutError>,
 }
 
 /// What the downloads of one call share.
@@ -43,8 +46,8 @@ struct Session<'a, F> {
     connections: Semaphore,
     /// The agreed time of the first download to end.
     time_ms: watch::Sender<Option<u64>>,
-    page_queued: &'a Notify,
-    on_event: F,
+    updates: &'a mpsc::UnboundedSender<Update>,
+    on_step: F,
 }
 
 impl SessionResult {
@@ -53,19 +56,33 @@ impl SessionResult {
         let is_fresh = |it: &Downloaded| it.get_freshness() == Freshness::Fresh;
         self.skipped_count == 0 && self.downloads.iter().all(is_fresh)
     }
+
+    /// Returns why no server showed a checkpoint, if none did.
+    pub fn find_failure(&self) -> Option<&TimeoutError> {
+        let failures = self.downloads.iter().map(|downloaded| downloaded.end.as_ref().err());
+        self.checkpoint_failure.as_ref().or(failures.rev().reduce(Option::and).flatten())
+    }
+
+    /// Makes each download stale whose mailbox the profile has not stored up to its head.
+    pub fn keep_checks(&mut self, mut is_stored: impl FnMut(Mailbox) -> bool) {
+        for downloaded in &mut self.downloads {
+            if let (false, Ok(end)) = (is_stored(downloaded.mailbox), &mut downloaded.end) {
+                end.freshness = Freshness::Stale;
+            }
+        }
+    }
 }
 
 impl Client {
-    /// Downloads `targets` until `deadline`, and notifies `page_queued` after each stored batch of
-    /// pages. Fails with [`Error::Unanswered`] if no server shows any checkpoint.
+    /// Downloads the targets of `plan` until `deadline`, and sends the result to `updates` last.
+    /// Returns a receiver that closes once that is committed.
     pub(super) async fn run_session(
         &self,
-        targets: Vec<Target>,
-        allowance: QueueAllowance,
+        ReadPlan { selection, first_mailbox, targets, allowance }: ReadPlan,
         deadline: Instant,
-        page_queued: &Notify,
-        on_event: impl Fn(&FetchEvent),
-    ) -> Result<SessionResult, Error> {
+        updates: &mpsc::UnboundedSender<Update>,
+        on_step: impl Fn(DownloadStep),
+    ) -> oneshot::Receiver<()> {
         let shares = AllowanceShares::new(allowance, targets.len(), MAX_CONNECTION_COUNT);
         let session = Session {
             client: self,
@@ -74,14 +91,22 @@ impl Client {
             shares: Mutex::new(shares),
             connections: Semaphore::new(MAX_CONNECTION_COUNT),
             time_ms: watch::Sender::new(None),
-            page_queued,
-            on_event,
+            updates,
+            on_step,
         };
+        session.send_update(Update::Credit(allowance));
         let (immediate, mut deferred): (Vec<_>, Vec<_>) =
             targets.into_iter().partition(|target| target.due_time_ms.is_none());
-        let mut result = SessionResult::default();
+        let mut result = SessionResult {
+            selection,
+            first_mailbox,
+            downloads: Vec::new(),
+            skipped_count: 0,
+            checkpoint_traffic: Traffic::default(),
+            checkpoint_failure: None,
+        };
         if immediate.is_empty() && !deferred.is_empty() {
-            session.fetch_time(&mut result).await?;
+            self.store_links_during(session.fetch_time(&mut result)).await;
         }
         let immediate_delays = session.draw_start_delays(immediate.len());
         let run_immediate = async {
@@ -98,42 +123,41 @@ impl Client {
             let delays = session.draw_start_delays(deferred.len() + 1).split_off(1);
             session.run_downloads(deferred, delays).await
         };
-        let (immediate_results, deferred_results) = tokio::join!(run_immediate, run_deferred);
+        let (immediate_results, deferred_results) =
+            self.store_links_during(join(run_immediate, run_deferred)).await;
         for downloaded in immediate_results.into_iter().chain(deferred_results) {
-            match downloaded? {
+            match downloaded {
                 Some(downloaded) => result.downloads.push(downloaded),
                 None => result.skipped_count += 1,
             }
         }
-        match result.downloads.first().map(|downloaded| &downloaded.end) {
-            Some(Err(unanswered)) if result.downloads.iter().all(|it| it.end.is_err()) => {
-                Err(unanswered.clone().into())
-            }
-            _ => Ok(result),
-        }
+        let (stored_sender, stored_receiver) = oneshot::channel();
+        session.send_update(Update::Finish(Box::new(result), stored_sender));
+        stored_receiver
     }
 }
 
-impl<F: Fn(&FetchEvent)> Session<'_, F> {
+impl<F: Fn(DownloadStep)> Session<'_, F> {
     /// Gets the agreed time without naming a mailbox, since no result depends on the device's clock.
-    async fn fetch_time(&self, result: &mut SessionResult) -> Result<(), Error> {
-        let Client { core, profile, .. } = self.client;
-        let fetch_checkpoint = async {
-            let operation = core.start_operation();
-            let checkpoint = timeout_at(self.deadline, operation.get_fresh_checkpoint()).await;
-            result.checkpoint_traffic = operation.get_traffic();
-            checkpoint
-        };
-        let Ok(checkpoint) = self.client.store_links_during(fetch_checkpoint).await else {
-            result.skipped_count += 1;
-            return Ok(());
-        };
-        let (schedule, time_ms) = (*core.get_network().get_schedule(), checkpoint?.get_time_ms());
-        self.publish_time(time_ms);
-        let stored = profile.run_blocking(move |profile| {
-            profile.write(|transaction| transaction.advance_time(AgreedTime { schedule, time_ms }))
-        });
-        Ok(stored.await?)
+    async fn fetch_time(&self, result: &mut SessionResult) {
+        let operation = self.client.core.start_operation();
+        match timeout_at(self.deadline, operation.get_fresh_checkpoint()).await {
+            Ok(Ok(checkpoint)) => {
+                let (schedule, time_ms) =
+                    (*operation.get_network().get_schedule(), checkpoint.get_time_ms());
+                self.publish_time(time_ms);
+                self.send_update(Update::Time(AgreedTime { schedule, time_ms }));
+            }
+            Ok(Err(failure)) => result.checkpoint_failure = Some(failure),
+            Err(_) => result.skipped_count += 1,
+        }
+        result.checkpoint_traffic = operation.get_traffic();
+    }
+
+    /// A failure of the profile closes the channel. The downloads go on, since the servers would see
+    /// them end where a message could not be stored.
+    fn send_update(&self, update: Update) {
+        let _ = self.updates.send(update);
     }
 
     fn publish_time(&self, time_ms: u64) {
@@ -145,12 +169,11 @@ impl<F: Fn(&FetchEvent)> Session<'_, F> {
         draw_start_delays(mailbox_count, time_budget, &mut self.client.core.create_schedule_rng())
     }
 
-    /// A failure of one download does not end the others, which the servers would see.
     async fn run_downloads(
         &self,
         targets: Vec<Target>,
         delays: Vec<Duration>,
-    ) -> Vec<Result<Option<Downloaded>, Error>> {
+    ) -> Vec<Option<Downloaded>> {
         let start = Instant::now();
         let run_download = |(target, delay): (Target, Duration)| async move {
             if !delay.is_zero() {
@@ -162,28 +185,25 @@ impl<F: Fn(&FetchEvent)> Session<'_, F> {
     }
 
     /// Returns `None` if the download is skipped.
-    async fn run_download(&self, mut target: Target) -> Result<Option<Downloaded>, Error> {
+    async fn run_download(&self, mut target: Target) -> Option<Downloaded> {
         let is_queued = self.connections.available_permits() == 0;
-        let connection = self.connections.acquire().await;
+        let _connection = self.connections.acquire().await;
         // A queued download has seen another one end. If that got no checkpoint, this one would
         // only wait for the same timeout.
         let is_unreachable = is_queued && self.time_ms.borrow().is_none();
         if is_unreachable || Instant::now() >= self.deadline {
-            return Ok(None);
+            return None;
         }
         let reserved_count = self.shares.lock().reserve_records(target.scope.mailbox);
         target.fetch_plan.max_record_count = reserved_count;
-        let on_disconnect = |downloaded: &Downloaded| {
-            if let Ok(end) = &downloaded.end {
-                self.publish_time(end.time_ms);
-            }
-            self.shares.lock().release_records(reserved_count, downloaded.count_records());
-            drop(connection);
-        };
-        let Self { client, allowance, deadline, page_queued, on_event, .. } = self;
-        client
-            .download_mailbox(target, *allowance, *deadline, page_queued, on_event, on_disconnect)
-            .await
-            .map(Some)
+        let Self { client, allowance, deadline, on_step, .. } = self;
+        let on_update = |update| self.send_update(update);
+        let downloaded =
+            download_mailbox(&client.core, target, *allowance, *deadline, on_update, on_step).await;
+        if let Ok(end) = &downloaded.end {
+            self.publish_time(end.time_ms);
+        }
+        self.shares.lock().release_records(reserved_count, downloaded.count_records());
+        Some(downloaded)
     }
 }

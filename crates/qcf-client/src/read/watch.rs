@@ -1,18 +1,22 @@
 //! Polling every mailbox of a profile on schedules that do not link them.
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::mpsc,
     time::{Instant, sleep_until},
 };
 
 use super::{
-    decryption::Summary,
+    commit::{Summary, Update},
+    pipeline::{Consumer, Pipeline, PipelineEvent},
     plan::{ReadPlan, Selection},
-    session::SessionResult,
 };
 use crate::{
     Client, Error, FetchReport, Mailbox, Message,
@@ -39,9 +43,7 @@ pub enum WatchEvent {
 /// What the schedule and the decryption of one watch share.
 struct Watch<F> {
     on_event: F,
-    page_queued: Notify,
-    /// The downloads that await decryption.
-    downloads: Mutex<Vec<(Mailbox, SessionResult)>>,
+    updates: mpsc::UnboundedSender<Update>,
     /// The decryption time until this instant has been taken off the page queue's backlog.
     credited_until: Mutex<Instant>,
 }
@@ -60,15 +62,11 @@ impl Client {
         self.profile
             .run_blocking(|profile| profile.write(|transaction| transaction.mark_all_due()))
             .await?;
-        let watch = Watch {
-            on_event,
-            page_queued: Notify::new(),
-            downloads: Mutex::default(),
-            credited_until: Mutex::new(Instant::now()),
-        };
+        let (updates, receiver) = mpsc::unbounded_channel();
+        let watch = Watch { on_event, updates, credited_until: Mutex::new(Instant::now()) };
         tokio::select! {
             result = self.run_schedules(&watch, mean_interval) => result,
-            result = self.run_decryption(&watch) => result,
+            result = self.report_events(&watch, receiver) => result,
         }
     }
 
@@ -121,22 +119,15 @@ impl Client {
                 }
                 sleep_until(poll_time).await;
             }
-            let ReadPlan { targets, allowance, .. } = match self.plan_poll(watch, mailbox).await {
+            let plan = match self.plan_poll(watch, mailbox).await {
                 Ok(plan) if !plan.targets.is_empty() => plan,
                 Ok(_) | Err(Error::Input(_)) => return Ok(mailbox),
                 Err(error) => return Err(error),
             };
             let deadline = Instant::now() + MAX_CALL_DURATION;
-            match self.run_session(targets, allowance, deadline, &watch.page_queued, |_| {}).await {
-                Ok(downloaded) => {
-                    watch.downloads.lock().push((mailbox, downloaded));
-                    watch.page_queued.notify_one();
-                }
-                Err(Error::Unanswered(unanswered)) => {
-                    (watch.on_event)(WatchEvent::Unreachable(mailbox, unanswered))
-                }
-                Err(error) => return Err(error),
-            }
+            let stored = self.run_session(plan, deadline, &watch.updates, drop).await;
+            // The next plan needs this download's cursors.
+            let _ = stored.await;
         }
     }
 
@@ -146,33 +137,42 @@ impl Client {
         mailbox: Mailbox,
     ) -> Result<ReadPlan, Error> {
         let credited_until = std::mem::replace(&mut *watch.credited_until.lock(), Instant::now());
-        let credit_count = self.count_assured_decryptions(credited_until.elapsed())?;
+        let credit_count = self.count_assured_decryptions(credited_until.elapsed());
         self.plan_read(Selection::One(mailbox), credit_count).await
     }
 
-    async fn run_decryption(
+    async fn report_events(
         &self,
         watch: &Watch<impl Fn(WatchEvent)>,
+        updates: mpsc::UnboundedReceiver<Update>,
     ) -> Result<Infallible, Error> {
-        let mut downloads = Vec::new();
+        let mut pipeline = Pipeline::start(self, Consumer::Watch, updates).await?;
+        // The latest download of each mailbox, until every record is decrypted.
+        let mut sessions = BTreeMap::new();
         loop {
-            downloads.append(&mut *watch.downloads.lock());
-            self.decrypt_batch().await?;
-            let summary = self.summarize_profile(false).await?;
-            let Some(Summary { messages, completeness }) = summary else { continue };
+            let PipelineEvent::Summarized(summary) = pipeline.wait_for_event().await? else {
+                continue;
+            };
+            let Summary { messages, completeness } = summary;
             if !messages.is_empty() {
                 (watch.on_event)(WatchEvent::Messages(messages));
+            }
+            for session in pipeline.take_stored_sessions() {
+                let mailbox = session.first_mailbox;
+                match session.find_failure() {
+                    Some(failure) => {
+                        (watch.on_event)(WatchEvent::Unreachable(mailbox, failure.clone()))
+                    }
+                    None => drop(sessions.insert(mailbox, session)),
+                }
             }
             if completeness.untried_record_count > 0 {
                 continue;
             }
-            for (mailbox, downloaded) in downloads.drain(..) {
+            for session in std::mem::take(&mut sessions).into_values() {
                 let summary = Summary { messages: Vec::new(), completeness: completeness.clone() };
-                let report =
-                    FetchReport::new(Selection::One(mailbox), mailbox, downloaded, summary);
-                (watch.on_event)(WatchEvent::Fetched(Box::new(report)));
+                (watch.on_event)(WatchEvent::Fetched(Box::new(FetchReport::new(session, summary))));
             }
-            watch.page_queued.notified().await;
         }
     }
 }

@@ -66,16 +66,11 @@ async fn fetch_resumes_after_its_time_budget_and_after_cancellation() {
         .unwrap();
     assert_eq!((report.freshness, report.logs[0].positions.clone()), (Freshness::Stale, 0..416));
 
-    simulation.lock().bytes_per_s = None;
-    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-    let options = FetchOptions::default()
-        .with_progress(move |progress| sender.send(progress).unwrap_or_default());
-    tokio::select! {
-        _ = reporter.fetch(&options) => unreachable!(),
-        () = async { while receiver.recv().await.unwrap().decrypted_count == 0 {} } => {}
-    }
+    let budget_end = report.logs[0].positions.end;
+    simulation.lock().bytes_per_s = Some(50_000);
+    tokio::time::timeout(Duration::from_secs(3), reporter.fetch_fresh()).await.unwrap_err();
     let report = reporter.fetch_fresh().await;
-    assert!(report.logs[0].positions.start > 416);
+    assert!(report.logs[0].positions.start > budget_end);
     let notes: Vec<_> = reporter
         .get_profile()
         .list_messages()

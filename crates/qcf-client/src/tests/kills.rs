@@ -62,6 +62,8 @@ struct Scenario {
 #[derive(Debug, Default)]
 struct Coverage {
     kill_count: usize,
+    /// The kills that left undecrypted pages in the profile.
+    queued_kill_count: usize,
     delivered_request_count: usize,
     delivered_reply_count: usize,
     warned_record_count: usize,
@@ -268,14 +270,21 @@ impl Scenario {
     async fn kill_fetch(&mut self, reader: &Reader, coverage: &mut Coverage) -> Reader {
         let (call, behavior) = self.prepare_fetch(reader);
         let mut killed_readers = Vec::new();
-        for write_count in 0.. {
-            let mut copy = reader.copy(&self.simulation);
-            self.simulation.set_all(behavior);
-            if copy.fetch(self, call, Some(write_count)).await.is_some() {
-                break;
+        // A congested server's fresh checkpoint follows its records at once, so the download ends
+        // before their decryption.
+        let congested = (behavior == Behavior::Honest).then_some(Behavior::Congested);
+        for behavior in [behavior].into_iter().chain(congested) {
+            for write_count in 0.. {
+                let mut copy = reader.copy(&self.simulation);
+                self.simulation.set_all(behavior);
+                if copy.fetch(self, call, Some(write_count)).await.is_some() {
+                    break;
+                }
+                let has_pages = copy.user.get_profile().has_undecrypted_records().unwrap();
+                coverage.queued_kill_count += usize::from(has_pages);
+                copy.copy(&self.simulation).catch_up(self).await;
+                killed_readers.push(copy);
             }
-            copy.copy(&self.simulation).catch_up(self).await;
-            killed_readers.push(copy);
         }
         coverage.kill_count += killed_readers.len();
         killed_readers.swap_remove(self.rng.random::<u32>() as usize % killed_readers.len())
@@ -338,12 +347,13 @@ async fn each_saved_record_is_delivered_once_or_covered_by_a_warning() {
     let Coverage { delivered_request_count, delivered_reply_count, warned_record_count, .. } =
         coverage;
     assert!(delivered_request_count.min(delivered_reply_count).min(warned_record_count) >= 5);
-    assert!(coverage.kill_count >= 100);
+    assert!(coverage.kill_count >= 100 && coverage.queued_kill_count >= 5);
 }
 
 /// The last fetch of a source ends her only subscription before it decrypts.
 #[tokio::test(start_paused = true)]
 async fn reply_survives_a_kill_of_the_last_fetch_of_its_mailbox() {
+    let mut has_left_pages = false;
     for write_count in 0.. {
         let simulation = Simulation::new(4);
         let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
@@ -351,11 +361,13 @@ async fn reply_survives_a_kill_of_the_last_fetch_of_its_mailbox() {
         reporter.fetch_fresh().await;
         let _ = reporter.reply(&id, &create_note("answer")).await.unwrap();
         simulation.advance_time(32 * DAY_MS);
+        simulation.set_all(Behavior::Congested);
         let killed = source.reopen();
         killed.get_profile().kill_after_writes(write_count);
         if killed.fetch(&FetchOptions::default()).await.is_ok() {
-            return assert!(write_count >= 4);
+            return assert!(has_left_pages);
         }
+        has_left_pages |= source.get_profile().has_undecrypted_records().unwrap();
         assert_eq!(source.fetch_fresh().await.messages[0].note, "answer");
         let result = source.fetch(&FetchOptions::default()).await;
         assert!(matches!(result, Err(Error::Input(InputError::NoMailbox))));

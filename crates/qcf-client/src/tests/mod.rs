@@ -13,6 +13,7 @@ mod outbox;
 mod overload;
 mod page_queue;
 mod pair;
+mod pipeline;
 mod privacy;
 mod replies;
 mod schedule;

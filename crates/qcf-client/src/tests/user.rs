@@ -48,11 +48,9 @@ pub fn list_notes(report: &FetchReport) -> Vec<&str> {
 pub fn block_decryption(client: &Client) -> mpsc::Sender<()> {
     let (release_sender, release_receiver) = mpsc::channel::<()>();
     let (blocked_sender, blocked_receiver) = mpsc::channel();
-    let client = client.clone();
-    std::thread::spawn(move || {
-        let block =
-            |receiver: mpsc::Receiver<()>| blocked_sender.send(()).map(|()| receiver.recv());
-        client.get_decryptor().unwrap().map_in_parallel(vec![release_receiver], block)
+    client.get_decryptor().unwrap().spawn_job(move || {
+        blocked_sender.send(()).unwrap();
+        let _ = release_receiver.recv();
     });
     blocked_receiver.recv().unwrap();
     release_sender

@@ -40,6 +40,14 @@ class FetchRecorder(qcf.FetchListener):
         self.events.append(progress)
 
 
+class MessageRecorder(qcf.MessageListener):
+    def __init__(self) -> None:
+        self.messages: list[qcf.Message] = []
+
+    def on_messages(self, messages: list[qcf.Message]) -> None:
+        self.messages += messages
+
+
 class WatchQueue(qcf.WatchListener):
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
@@ -87,8 +95,9 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         sent = await source.send(" Ada@News.Example ", NOTE)
         self.assertEqual(sent.outcome, qcf.Outcome.SAVED)
 
-        recorder = FetchRecorder()
-        report = await reporter.fetch(listener=recorder)
+        recorder, shown = FetchRecorder(), MessageRecorder()
+        report = await reporter.fetch(listener=recorder, message_listener=shown)
+        self.assertEqual(shown.messages, report.messages)
         self.assertTrue(report.is_fresh)
         self.assertGreaterEqual(recorder.events[-1].decrypted_count, 2)
         notice, request = report.messages

@@ -12,11 +12,11 @@ use serde_json::{Value, json};
 use super::{
     completeness::CompletenessJson,
     context::{ClientArguments, convert_error},
-    render::{MessageJson, format_message_count, render_messages},
+    render::{MessageJson, format_message, format_message_count},
 };
 use crate::{
     describe::{describe_completeness, describe_deadline, format_short_id, format_time},
-    outcome::{CommandResult, Exit, Format, Report, print_warning},
+    outcome::{CommandResult, Exit, Format, Report, print_line, print_warning},
     progress::Progress,
     runtime::block_on,
 };
@@ -56,13 +56,14 @@ pub fn run_fetch(arguments: FetchArguments, format: Format) -> CommandResult {
             client.get_profile().find_id(prefix).map_err(convert_error)?,
         ));
     }
-    let fetch = async { Ok(client.fetch(&add_options(options, &arguments.common)).await) };
+    let fetch = async { Ok(client.fetch(&add_options(options, &arguments.common, format)).await) };
     create_report(&client, block_on(fetch)?, format, encode_download)
 }
 
 pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
     let client = arguments.client.open_client()?;
-    let sync = async { Ok(client.sync(&add_options(FetchOptions::default(), &arguments)).await) };
+    let sync =
+        async { Ok(client.sync(&add_options(FetchOptions::default(), &arguments, format)).await) };
     create_report(&client, block_on(sync)?, format, |report| {
         let mut download = encode_download(report);
         download["next_sync_ms"] = report.completeness.get_next_sync_ms().into();
@@ -71,11 +72,22 @@ pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
 }
 
 /// The progress line stays until the result is dropped.
-fn add_options(mut options: FetchOptions, arguments: &SyncArguments) -> FetchOptions {
+fn add_options(
+    mut options: FetchOptions,
+    arguments: &SyncArguments,
+    format: Format,
+) -> FetchOptions {
     if let Some(time_budget_s) = arguments.time_budget_s {
         options = options.with_time_budget(Duration::from_secs(time_budget_s.into()));
     }
     let progress = Progress::start("waiting for a checkpoint");
+    if format == Format::Text {
+        let progress = progress.clone();
+        options = options.with_message_listener(move |messages| {
+            let texts: Vec<_> = messages.iter().map(|it| format_message(it) + "\n").collect();
+            progress.suspend(|| print_line(format, &texts.join("\n")));
+        });
+    }
     options.with_progress(move |counts| {
         let (downloaded, total, decrypted) =
             (counts.downloaded_count, counts.total_count, counts.decrypted_count);
@@ -101,10 +113,12 @@ fn create_report(
     let completeness = CompletenessJson::new(&completeness, &notices);
     completeness.warnings.iter().for_each(print_warning);
     let report = result.map_err(convert_error)?;
-    let (messages, text) = render_messages(&report.messages, format);
+    // The listener has printed them as text.
+    let messages =
+        report.messages.iter().filter(|_| format == Format::Json).map(MessageJson::new).collect();
     let json = FetchJson { download: encode_download(&report), completeness, messages };
     let exit = if report.freshness == Freshness::Fresh { Exit::Done } else { Exit::Stale };
-    Ok(Report::new(json, text + &summarize_fetch(&report)).with_exit(exit))
+    Ok(Report::new(json, summarize_fetch(&report)).with_exit(exit))
 }
 
 fn encode_download(report: &FetchReport) -> Value {

@@ -1,0 +1,184 @@
+//! The one transaction through which downloads and decryptions change a profile.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use qcf_protocol::{Digest, Schedule};
+use tokio::sync::oneshot;
+
+use super::{
+    AgreedTime, QueuedPage,
+    commit_planner::Changes,
+    decryption::{ProfileKeys, TriedPage},
+    page_queue::QueueAllowance,
+    session::SessionResult,
+    subscription::{DownloadEnd, DownloadScope},
+};
+use crate::{
+    Client, Completeness, Mailbox, Message, ProfileError, WarningCause,
+    profile::{StorageResult, Transaction},
+};
+
+/// A step of a session, on its way to the profile.
+pub(super) enum Update {
+    /// Takes the allowance's credit off the backlog.
+    Credit(QueueAllowance),
+    Time(AgreedTime),
+    Start {
+        mailbox: Mailbox,
+        period: u32,
+        position: u64,
+    },
+    Page(Arc<QueuedPage>, QueueAllowance),
+    End(DownloadScope, Option<DownloadEnd>),
+    /// The last update of a session. The sender is dropped once it is committed.
+    Finish(Box<SessionResult>, oneshot::Sender<()>),
+}
+
+/// The input of one transaction.
+pub(super) struct Commit {
+    pub changes: Changes,
+    /// Those of the previous commit.
+    pub keys: ProfileKeys,
+    pub summary_mode: SummaryMode,
+    pub takes_messages: bool,
+}
+
+/// When a commit returns a [`Summary`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SummaryMode {
+    Never,
+    /// If it loads no page.
+    IfIdle,
+    Always,
+}
+
+pub(super) struct CommitResult {
+    pub keys: ProfileKeys,
+    /// For each [`Update::End`]: whether its mailbox is stored up to a fresh head.
+    pub checks: Vec<(Mailbox, bool)>,
+    pub loaded_pages: Vec<QueuedPage>,
+    /// Whether the page queue has pages that were neither skipped nor loaded.
+    pub has_more_pages: bool,
+    pub summary: Option<Summary>,
+}
+
+/// The state of a profile after a commit.
+pub(super) struct Summary {
+    /// The messages that no call has reported yet.
+    pub messages: Vec<Message>,
+    pub completeness: Completeness,
+}
+
+impl Commit {
+    /// Blocks on the disk. A commit that changes nothing costs no sync.
+    pub fn run(&self, client: &Client) -> Result<CommitResult, ProfileError> {
+        let profile = &client.profile;
+        let (mut result, needs_shrinking) = profile.write_repeatable(|transaction| {
+            let mut result = self.apply_changes(transaction, client)?;
+            let needs_summary = match self.summary_mode {
+                SummaryMode::Never => false,
+                SummaryMode::IfIdle => result.loaded_pages.is_empty(),
+                SummaryMode::Always => true,
+            };
+            let needs_shrinking = needs_summary
+                && transaction.count_untried_records()? == 0
+                && transaction.has_many_free_pages()?;
+            if needs_summary && !needs_shrinking {
+                result.summary = Some(self.create_summary(transaction)?);
+            }
+            Ok((result, needs_shrinking))
+        })?;
+        // The summary comes last, because a kill after it would hide its messages from the next fetch.
+        if needs_shrinking {
+            profile.release_free_pages()?;
+            result.summary = Some(profile.write_repeatable(|it| self.create_summary(it))?);
+        }
+        Ok(result)
+    }
+
+    fn apply_changes(
+        &self,
+        transaction: &Transaction,
+        client: &Client,
+    ) -> StorageResult<CommitResult> {
+        // Names and notices in the pages may be signed by the latest roster.
+        transaction.load_network(&client.core)?;
+        let network = client.core.get_network();
+        transaction.store_network(&network)?;
+        let (keys, schedule) = (self.keys.reload(transaction, &network)?, network.get_schedule());
+
+        let changes = &self.changes;
+        let (mut message_ids, mut checks) = (Vec::new(), Vec::new());
+        let mut results_by_update = BTreeMap::new();
+        for tried in changes.tried_pages.iter().filter(|tried| tried.is_valid(&keys)) {
+            if let Some(index) =
+                tried.update_index.filter(|index| *index >= changes.first_update_index)
+            {
+                results_by_update.insert(index, tried);
+            // A concurrent fetch may have finished the page, and the user may have deleted its messages.
+            } else if transaction.dequeue_page(&tried.page)? {
+                message_ids.extend(store_messages(transaction, tried, tried.page.start, schedule)?);
+            }
+        }
+        for (index, update) in (changes.first_update_index..).zip(&changes.updates) {
+            match update {
+                Update::Credit(allowance) => transaction.apply_credit(*allowance)?,
+                Update::Time(time) => transaction.advance_time(*time)?,
+                Update::Start { mailbox, period, position } => {
+                    transaction.store_start(*mailbox, *period, *position)?
+                }
+                Update::Page(page, allowance) => {
+                    let Some(start) = transaction.advance_cursor(page, *allowance)? else {
+                        continue;
+                    };
+                    match results_by_update.get(&index) {
+                        Some(tried) => {
+                            message_ids.extend(store_messages(transaction, tried, start, schedule)?)
+                        }
+                        None => transaction.enqueue_page(page, start)?,
+                    }
+                }
+                Update::End(scope, end) => checks.push((
+                    scope.mailbox,
+                    transaction.finish_download(scope, schedule, end.as_ref())?,
+                )),
+                Update::Finish(..) => {}
+            }
+        }
+        transaction.add_unreported_messages(message_ids)?;
+
+        let loaded_pages =
+            transaction.load_pages(changes.skipped_page_count, changes.load_record_count)?;
+        let unskipped_count =
+            transaction.count::<QueuedPage>()?.saturating_sub(changes.skipped_page_count);
+        let has_more_pages = unskipped_count as usize > loaded_pages.len();
+        Ok(CommitResult { keys, checks, loaded_pages, has_more_pages, summary: None })
+    }
+
+    /// If the page queue is empty, also erases unneeded keys.
+    fn create_summary(&self, transaction: &Transaction) -> StorageResult<Summary> {
+        if transaction.count_untried_records()? == 0 {
+            transaction.erase_unneeded_keys()?;
+        }
+        let messages = match self.takes_messages {
+            true => transaction.take_unreported_messages()?,
+            false => Vec::new(),
+        };
+        Ok(Summary { messages, completeness: transaction.get_completeness()? })
+    }
+}
+
+/// Stores the result of the records of `tried` from `start` on, and returns the new messages' ids.
+fn store_messages(
+    transaction: &Transaction,
+    tried: &TriedPage,
+    start: u64,
+    schedule: &Schedule,
+) -> StorageResult<Vec<Digest>> {
+    if tried.is_key_missing() {
+        let (mailbox, period) = (tried.page.mailbox, tried.page.log.period);
+        transaction.add_warning(mailbox, WarningCause::MissingKey, period..period + 1, schedule)?;
+    }
+    let entries = tried.list_new_entries(transaction, start)?;
+    entries.iter().map(|entry| transaction.add_message(entry).map(|()| entry.message.id)).collect()
+}
