@@ -4,6 +4,7 @@ mod audit;
 mod byzantine;
 mod check;
 pub mod commands;
+mod desk;
 mod flood;
 mod generate;
 pub mod history;

@@ -13,7 +13,11 @@ use qcf_mail::read::get_maildir_path;
 use qcf_protocol::{Address, Network, Parameters};
 use tempfile::TempDir;
 
-use crate::transport::create_relay_transport;
+use crate::{
+    desk::DeskBacklog,
+    serve::control::{ControlFiles, write_json},
+    transport::create_relay_transport,
+};
 
 pub const SERVER_COUNT: usize = 4;
 
@@ -32,6 +36,20 @@ impl TemporaryCluster {
     /// Starts the servers, one relay and the mail sink. The relay adds no delay, which would hide
     /// timing differences.
     pub fn start(parameters: Parameters, log_level: &str, base_port: Option<u16>) -> Result<Self> {
+        Self::launch(parameters, log_level, base_port, None)
+    }
+
+    /// Starts a cluster whose logs hold `backlog`.
+    pub fn start_with_backlog(parameters: Parameters, backlog: DeskBacklog) -> Result<Self> {
+        Self::launch(parameters, "info", None, Some(backlog))
+    }
+
+    fn launch(
+        parameters: Parameters,
+        log_level: &str,
+        base_port: Option<u16>,
+        backlog: Option<DeskBacklog>,
+    ) -> Result<Self> {
         let (base_port, ports) = match base_port {
             Some(port) => (port, None),
             None => {
@@ -48,6 +66,7 @@ impl TemporaryCluster {
             parameters,
             relay_delay_ms: 0,
             qcf_program: Some(program.clone()),
+            server_program: backlog.map(|_| Program::new(&executable, &["serve"])),
             ..ClusterSpec::default()
         };
         let cluster = Cluster::create(
@@ -55,6 +74,10 @@ impl TemporaryCluster {
             spec,
             Topology::on_loopback(base_port, SERVER_COUNT, 1)?,
         )?;
+        for (index, backlog) in (0..SERVER_COUNT).zip(backlog.iter().cycle()) {
+            let files = ControlFiles::new(cluster.get_layout().get_server(index).get_directory());
+            write_json(&files.desk_backlog, backlog)?;
+        }
         cluster.start(|_| Ok(()))?;
         let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file())?;
         Ok(Self { cluster, network, program, _guard: guard, _ports: ports, directory })

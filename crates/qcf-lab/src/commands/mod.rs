@@ -2,6 +2,7 @@
 
 mod audit;
 mod check;
+mod desk;
 mod flood;
 mod generate;
 mod host;
@@ -11,6 +12,7 @@ mod prepare;
 mod replay;
 mod report;
 mod serve;
+mod sync_day;
 
 use std::{ffi::OsString, process::ExitCode};
 
@@ -38,6 +40,10 @@ enum Command {
     Check(check::Arguments),
     /// Time one reference phone on an idle cluster, for each given `qcf` executable
     Phone(phone::Arguments),
+    /// Measure the traffic and CPU time of a reference phone's syncs in one day
+    SyncDay(sync_day::Arguments),
+    /// Time a tip desk's fetch after a peak hour, for each given `qcf` executable
+    Desk(desk::Arguments),
     /// Measure what servers, relays and sources learn; exit with 1 on a leak
     Audit(audit::Arguments),
     /// Measure what proof of work costs honest senders and a flooder
@@ -74,6 +80,8 @@ impl Command {
             Self::Replay(arguments) => replay::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Phone(arguments) => phone::run(arguments),
+            Self::SyncDay(arguments) => sync_day::run(arguments),
+            Self::Desk(arguments) => desk::run(arguments),
             Self::Audit(arguments) => audit::run(arguments),
             Self::Flood(arguments) => flood::run(arguments),
             Self::Prepare(arguments) => prepare::run(arguments),

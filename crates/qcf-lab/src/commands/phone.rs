@@ -7,7 +7,10 @@ use qcf::outcome::{CommandResult, OrBadInput, Report};
 
 use super::options::{parse_executable, parse_server_count};
 use crate::{
-    phone::{Impairments, idle::measure_idle_fetches},
+    phone::{
+        Impairments,
+        idle::{Series, measure_idle_fetches},
+    },
     statistics::get_percentile,
 };
 
@@ -32,13 +35,17 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let Arguments { executables, records, runs, servers, impairments } = arguments;
     impairments.validate().or_bad_input()?;
     let series = measure_idle_fetches(&executables, &records, (servers, runs), impairments)?;
+    Ok(create_wait_report(&series))
+}
+
+pub fn create_wait_report(series: &[Series]) -> Report {
     let mut text = "records   min ms   p50 ms   max ms  executable".to_owned();
-    for series in &series {
+    for series in series {
         let mut waits_ms = series.waits_ms.clone();
         waits_ms.sort_unstable();
         let [min, p50, max] = [0, 50, 100].map(|percent| get_percentile(&waits_ms, percent));
         let (count, executable) = (series.record_count, series.executable.display());
         text += &format!("\n{count:>7}{min:>9}{p50:>9}{max:>9}  {executable}");
     }
-    Ok(Report::new(serde_json::json!({ "series": series }), text))
+    Report::new(serde_json::json!({ "series": series }), text)
 }

@@ -15,7 +15,8 @@ use serde::Serialize;
 use tempfile::TempDir;
 
 use super::{
-    Backbone, Impairments, Phone, build_client_command, build_qcf_command, describe_failure,
+    Backbone, Execution, Impairments, Phone, build_client_command, build_qcf_command,
+    describe_failure,
 };
 use crate::{history::FetchOutcome, replay::files::copy_directory};
 
@@ -37,7 +38,7 @@ pub struct Series {
 }
 
 /// One executable's cluster. Dropping it stops the cluster and removes its files.
-struct Deployment {
+pub(super) struct Deployment {
     qcf: Program,
     backbone: Backbone,
     directory: TempDir,
@@ -56,9 +57,7 @@ pub fn measure_idle_fetches(
     for executable in executables {
         progress.set_message(&format!("Filling the mailboxes of {}", executable.display()));
         let deployment = Deployment::start(executable, server_count)?;
-        let profiles = deployment
-            .backbone
-            .run_inside(|| deployment.fill_mailboxes(record_counts, &interrupt))?;
+        let profiles = deployment.fill_mailboxes(record_counts, &interrupt)?;
         for (&record_count, profile) in record_counts.iter().zip(profiles) {
             let series =
                 Series { executable: executable.clone(), record_count, waits_ms: Vec::new() };
@@ -79,7 +78,7 @@ pub fn measure_idle_fetches(
 }
 
 impl Deployment {
-    fn start(executable: &Path, server_count: u16) -> Result<Self> {
+    pub fn start(executable: &Path, server_count: u16) -> Result<Self> {
         let (backbone, directory) = (Backbone::start(SERVER_PORTS)?, tempfile::tempdir()?);
         let deployment = Self { qcf: Program::new(executable, &[]), backbone, directory };
         deployment.run_cluster_command(&format!(
@@ -91,28 +90,43 @@ impl Deployment {
     /// Returns a profile for each count, whose mailbox has that many new records. The last is a
     /// request to its owner.
     fn fill_mailboxes(&self, record_counts: &[u64], interrupt: &Interrupt) -> Result<Vec<PathBuf>> {
-        let senders = rayon::ThreadPoolBuilder::new().num_threads(SENDER_COUNT).build()?;
-        let maildir_root = self.directory.path().join("cluster/mail");
-        let send_request = |address: &str| {
-            interrupt.check()?;
-            let profile = tempfile::tempdir_in(&self.directory)?;
-            self.run_client(&["send", address, "--note", "Hello"], profile.path()).map(drop)
-        };
         let mut profiles = Vec::new();
         for (count, [owner, neighbor]) in
             record_counts.iter().zip(self.find_pairs(record_counts.len())?)
         {
-            let profile = self.directory.path().join(&owner);
-            let arguments = ["register", &owner, "--maildir-root", &maildir_root.to_string_lossy()];
-            self.run_client(&arguments, &profile)?;
-            self.run_client(&["fetch"], &profile)?;
-            senders.install(|| {
-                (1..*count).into_par_iter().try_for_each(|_| send_request(&neighbor))
-            })?;
-            send_request(&owner)?;
+            let profile = self.register_owner(&owner)?;
+            self.send_requests(&neighbor, count - 1, interrupt)?;
+            self.send_requests(&owner, 1, interrupt)?;
             profiles.push(profile);
         }
         Ok(profiles)
+    }
+
+    /// Returns the profile of `owner`, which has read its mailbox.
+    pub fn register_owner(&self, owner: &str) -> Result<PathBuf> {
+        let profile = self.directory.path().join(owner);
+        let maildir_root = self.directory.path().join("cluster/mail");
+        let arguments = ["register", owner, "--maildir-root", &maildir_root.to_string_lossy()];
+        self.run_client(&arguments, &profile)?;
+        self.run_client(&["fetch"], &profile)?;
+        Ok(profile)
+    }
+
+    /// Sends each of `count` requests from a new profile.
+    pub fn send_requests(&self, address: &str, count: u64, interrupt: &Interrupt) -> Result<()> {
+        let senders = rayon::ThreadPoolBuilder::new().num_threads(SENDER_COUNT).build()?;
+        let send_request = |_| {
+            interrupt.check()?;
+            let profile = tempfile::tempdir_in(&self.directory)?;
+            self.run_client(&["send", address, "--note", "Hello"], profile.path()).map(drop)
+        };
+        senders.install(|| (0..count).into_par_iter().try_for_each(send_request))
+    }
+
+    pub fn run_on_phone(&self, phone: &Phone, command: &str, profile: &Path) -> Result<Execution> {
+        let command =
+            build_client_command(&self.qcf, &[command], &self.get_network_file(), profile);
+        self.backbone.run_inside(|| phone.run_command(command))
     }
 
     /// Returns two addresses of each of `mailbox_count` mailboxes.
@@ -135,11 +149,9 @@ impl Deployment {
         copy_directory(profile, copy.path())?;
         crate::replay::files::evict_from_page_cache(copy.path())?;
         std::thread::sleep(Duration::from_millis(rand::random_range(0..MAX_START_DELAY_MS)));
-        let command =
-            build_client_command(&self.qcf, &["fetch"], &self.get_network_file(), copy.path());
-        let execution = self.backbone.run_inside(|| phone.run_command(command))?;
+        let execution = self.run_on_phone(phone, "fetch", copy.path())?;
         let output = execution.parse_fetch_output().context("the fetch failed")?;
-        let read_count: u64 = output.mailboxes.iter().map(|range| range.end - range.start).sum();
+        let read_count = output.count_records();
         let request_count =
             output.messages.iter().filter(|message| message.kind == "request").count();
         ensure!(
@@ -159,16 +171,13 @@ impl Deployment {
         self.backbone.run_inside(|| run_command(&mut command).map(drop))
     }
 
-    fn run_client(&self, arguments: &[&str], profile: &Path) -> Result<serde_json::Value> {
-        run_command(&mut build_client_command(
-            &self.qcf,
-            arguments,
-            &self.get_network_file(),
-            profile,
-        ))
+    pub fn run_client(&self, arguments: &[&str], profile: &Path) -> Result<serde_json::Value> {
+        let mut command =
+            build_client_command(&self.qcf, arguments, &self.get_network_file(), profile);
+        self.backbone.run_inside(|| run_command(&mut command))
     }
 
-    fn get_network_file(&self) -> PathBuf {
+    pub fn get_network_file(&self) -> PathBuf {
         self.directory.path().join("cluster/network.toml")
     }
 }

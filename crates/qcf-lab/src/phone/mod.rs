@@ -1,5 +1,6 @@
 //! The reference phone: a cold `qcf fetch` with the link and the CPU of a phone.
 
+pub mod day;
 #[cfg_attr(target_os = "linux", path = "linux/mod.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "unsupported.rs")]
 mod emulation;
@@ -9,7 +10,7 @@ use std::{
     ffi::OsStr,
     path::Path,
     process::{Command, Output, Stdio},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -40,6 +41,10 @@ pub struct Execution {
     pub start: Instant,
     pub end: Instant,
     pub output: Output,
+    /// The sum over its threads, at a phone's speed.
+    pub cpu_time: Duration,
+    /// Of IP packets, in both directions.
+    pub link_bytes: u64,
 }
 
 /// The fields of `qcf fetch --json` that every release has.
@@ -80,6 +85,12 @@ impl Impairments {
             "proxy_rtt_ms {proxy_rtt_ms} exceeds {MAX_PROXY_ROUND_TRIP_MS}"
         );
         Ok(())
+    }
+}
+
+impl FetchOutput {
+    pub fn count_records(&self) -> u64 {
+        self.mailboxes.iter().map(|range| range.end - range.start).sum()
     }
 }
 

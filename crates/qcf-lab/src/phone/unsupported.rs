@@ -15,6 +15,10 @@ impl Phone {
         bail!("a reference phone needs Linux")
     }
 
+    pub fn without_throttling(self) -> Self {
+        self
+    }
+
     pub fn run_command(&self, _: Command) -> Result<Execution> {
         match *self {}
     }

@@ -53,6 +53,8 @@ pub struct ControlFiles {
     pub settings: PathBuf,
     /// The trace whose backlog the server writes at its first start, when it removes this file.
     pub backlog_trace: PathBuf,
+    /// The backlog of `qcf-lab desk`, which a server writes when it starts without a block.
+    pub desk_backlog: PathBuf,
     pub lie_counts: PathBuf,
     /// One `CommitEntry` a line.
     pub commits: PathBuf,
@@ -83,6 +85,7 @@ impl ControlFiles {
         Self {
             settings: get_path("settings.json"),
             backlog_trace: get_path("backlog-trace.jsonl"),
+            desk_backlog: get_path("desk-backlog.json"),
             lie_counts: get_path("lies.json"),
             commits: get_path("commits.jsonl"),
             votes: get_path("votes.jsonl"),

@@ -19,7 +19,9 @@ use self::{
     control::{Control, ControlFiles, DumpRequest, DumpResult, read_json, write_json},
     link::SimulatedLinks,
 };
-use crate::{byzantine::ByzantineHooks, replay::generate_initial_logs, trace::Trace};
+use crate::{
+    byzantine::ByzantineHooks, desk::DeskBacklog, replay::generate_initial_logs, trace::Trace,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// With short periods, a log can be deleted while it is being read.
@@ -41,6 +43,9 @@ impl LabHooks {
 
 impl Hooks for LabHooks {
     fn take_initial_logs(&self, network: &Network) -> Result<Option<InitialLogs>> {
+        if let Some(backlog) = read_json::<DeskBacklog>(&self.files.desk_backlog) {
+            return backlog.generate_initial_logs(network).map(Some);
+        }
         if !self.files.backlog_trace.exists() {
             return Ok(None);
         }

@@ -58,7 +58,7 @@ pub fn raise_priority() {
 }
 
 /// Changes the priority and the affinity of the calling thread.
-pub fn run_throttled(mut command: Command) -> Result<Execution> {
+pub fn run_process(mut command: Command, is_throttled: bool) -> Result<Execution> {
     let cores = CORE_SETS.iter().min_by_key(|cores| Arc::strong_count(cores));
     let cores = cores.context("cannot read this process's CPU affinity")?.clone();
     let (previous_affinity, mut affinity) = (sched_getaffinity(CALLING_THREAD)?, CpuSet::new());
@@ -69,28 +69,32 @@ pub fn run_throttled(mut command: Command) -> Result<Execution> {
     raise_priority();
     sched_setaffinity(CALLING_THREAD, &affinity)?;
 
+    let slowdown = if is_throttled { *SLOWDOWN.lock() } else { 1.0 };
     let start = Instant::now();
     let mut child = command
         .spawn()
         .with_context(|| format!("cannot run {}", command.get_program().display()))?;
     let result = sched_setaffinity(CALLING_THREAD, &previous_affinity)
         .map_err(Into::into)
-        .and_then(|()| throttle_process(&child, start));
+        .and_then(|()| throttle_process(&child, start, slowdown));
     let end = Instant::now();
     calibrate();
     child.kill()?;
+    // The clock of a process exists until it is reaped.
+    let pid = nix::unistd::Pid::from_raw(child.id().cast_signed());
+    let cpu_time = nix::time::clock_getcpuclockid(pid).and_then(|clock| clock.now());
     let status = child.wait()?;
     result?;
     let output = Output { status, stdout: read_file(stdout)?, stderr: read_file(stderr)? };
-    Ok(Execution { start, end, output })
+    let cpu_time = Duration::from(cpu_time?).mul_f64(*SLOWDOWN.lock());
+    Ok(Execution { start, end, output, cpu_time, link_bytes: 0 })
 }
 
 /// Returns when `child` has exited, or at the timeout. Each stop is in proportion to the time that
 /// the process has really run, so late timers do not change its speed.
-fn throttle_process(child: &Child, start: Instant) -> Result<()> {
+fn throttle_process(child: &Child, start: Instant, slowdown: f64) -> Result<()> {
     let descriptor = pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
     let (mut slice_start, mut run_duration) = (start, Duration::ZERO);
-    let slowdown = *SLOWDOWN.lock();
     while start.elapsed() < PROCESS_TIMEOUT {
         let mut descriptors = [PollFd::new(descriptor.as_fd(), PollFlags::POLLIN)];
         match ppoll(&mut descriptors, Some(RUN_SLICE.into()), None) {

@@ -46,18 +46,20 @@ struct Shaper {
 }
 
 /// Passes the packets of each of `endpoints` to the next, and those of the last to the first, until
-/// the sender of `stop` is dropped.
+/// the sender of `stop` is dropped. Returns the bytes that the endpoints have sent.
 pub fn forward_packets(
     endpoints: &mut [&mut dyn Endpoint],
     settings: LinkSettings,
     stop: mpsc::Receiver<()>,
-) -> io::Result<()> {
+) -> io::Result<u64> {
+    let mut byte_count = 0;
     super::cpu::raise_priority();
     let mut shapers =
         Vec::from_iter(endpoints.iter().map(|_| Shaper::new(settings, Instant::now())));
     while stop.try_recv() == Err(TryRecvError::Empty) {
         for (index, shaper) in shapers.iter_mut().enumerate() {
             for packet in endpoints[index].read_packets()? {
+                byte_count += packet.len() as u64;
                 shaper.push_packet(packet, Instant::now());
             }
             while let Some(packet) = shaper.pop_packet(Instant::now()) {
@@ -76,7 +78,7 @@ pub fn forward_packets(
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(())
+    Ok(byte_count)
 }
 
 /// Returns `None` if the read would block.

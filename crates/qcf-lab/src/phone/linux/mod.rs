@@ -33,6 +33,7 @@ pub struct Phone {
     namespace: Namespace,
     device: SyncDevice,
     impairments: Impairments,
+    is_throttled: bool,
 }
 
 /// A network namespace in which the loopback ports of servers are a round trip away.
@@ -51,7 +52,12 @@ impl Phone {
             address add {PHONE_IP}/32 dev tun0
             route add default dev tun0 congctl cubic"
         ))?;
-        Ok(Self { namespace, device, impairments })
+        Ok(Self { namespace, device, impairments, is_throttled: true })
+    }
+
+    /// Lets processes run at this machine's speed, since stopping them adds to their CPU time.
+    pub fn without_throttling(self) -> Self {
+        Self { is_throttled: false, ..self }
     }
 
     /// Runs the client `command`, and blocks until it has exited. The link ends in the network
@@ -74,12 +80,12 @@ impl Phone {
                 if let Some(proxy) = &proxy {
                     command.args(["--socks5", &proxy.address.to_string()]);
                 }
-                cpu::run_throttled(command)
+                cpu::run_process(command, self.is_throttled)
             });
             std::thread::sleep(CLOSE_DURATION);
             drop(stop_sender);
-            join_thread(link).context("the phone's link failed")?;
-            execution
+            let link_bytes = join_thread(link).context("the phone's link failed")?;
+            Ok(Execution { link_bytes, ..execution? })
         })
     }
 }

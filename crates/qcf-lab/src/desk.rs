@@ -1,0 +1,150 @@
+//! Times the fetch of a tip desk, whose mailbox holds the requests to every desk.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+use anyhow::{Context, Result, ensure};
+use qcf::{cluster::Program, progress::Progress};
+use qcf_client::{Core, Timing};
+use qcf_crypto::ibe::Ephemeral;
+use qcf_protocol::{Address, LogId, Network, Parameters, Plaintext, Record, RecordKind};
+use qcf_server::InitialLogs;
+use rand::{SeedableRng, rngs::StdRng};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    history::FetchOutcome,
+    phone::{FetchOutput, build_client_command, idle::Series},
+    reference::MAILBOX_BITS,
+    replay::files::copy_directory,
+    temporary_cluster::TemporaryCluster,
+};
+
+const DESK_ADDRESS: &str = "tips@news.example";
+const PROFILE_NAME: &str = "desk";
+const NOTE_SIZE: usize = 120;
+/// More would not fit in one fetch.
+const MAX_RECORD_COUNT: u64 = 800_000;
+
+/// The content of the desk's mailbox. The defaults are those of the busiest desk after a peak hour.
+#[derive(Clone, Copy, Serialize, Deserialize, clap::Args)]
+pub struct DeskBacklog {
+    /// The records in the desk's mailbox
+    #[arg(long = "records", value_name = "COUNT", default_value_t = 600_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_RECORD_COUNT))]
+    pub record_count: u64,
+    /// How many of them are requests to this desk
+    #[arg(long = "requests", value_name = "COUNT", default_value_t = 94_000)]
+    pub request_count: u64,
+}
+
+impl DeskBacklog {
+    pub fn validate(self) -> Result<()> {
+        let Self { record_count, request_count } = self;
+        ensure!(
+            request_count <= record_count,
+            "--requests {request_count} exceeds --records {record_count}"
+        );
+        Ok(())
+    }
+
+    /// Returns the same records on every server.
+    pub fn generate_initial_logs(self, network: &Network) -> Result<InitialLogs> {
+        let (address, schedule) = (Address::parse(DESK_ADDRESS)?, network.get_schedule());
+        let layout = network.get_config().parameters.get_layout(0);
+        let log =
+            LogId { period: 0, mailbox: layout.get_mailbox(&network.select_mailbox(&address)) };
+        let expiry_s = (schedule.start_ms / 1000) as u32;
+        // A client pairs each record's point, whether or not it repeats.
+        let cover_point = Ephemeral::from_seed(&[0; 32]).get_point();
+        let create_record = |position: u64| {
+            let mut rng = StdRng::seed_from_u64(position);
+            if !self.has_request(position) {
+                return Record::create_cover(&cover_point, expiry_s, &mut rng);
+            }
+            let plaintext = Plaintext::new(RecordKind::Request, format_note(position).as_bytes());
+            let plaintext = plaintext.expect("NOTE_SIZE fits in a record");
+            let ephemeral = Ephemeral::generate(&mut rng);
+            Record::encrypt(network, &address, log, expiry_s, &ephemeral, &plaintext).0
+        };
+        let records = (0..self.record_count).into_par_iter().map(create_record).collect();
+        Ok(Box::new(std::iter::once((log.mailbox, records))))
+    }
+
+    /// Spreads the requests evenly.
+    fn has_request(self, position: u64) -> bool {
+        position * self.request_count % self.record_count < self.request_count
+    }
+
+    fn check_output(self, output: &FetchOutput) -> Result<()> {
+        ensure!(output.freshness == FetchOutcome::Fresh, "the fetch is {:?}", output.freshness);
+        let requests = output.messages.iter().filter(|message| message.kind == "request");
+        let positions = (0..self.record_count).filter(|position| self.has_request(*position));
+        ensure!(
+            requests.clone().map(|request| request.note.clone()).eq(positions.map(format_note)),
+            "the fetch's {} requests are not the expected {} in their order",
+            requests.count(),
+            self.request_count
+        );
+        Ok(())
+    }
+}
+
+/// Fetches `backlog` on `core_count` cores with each of `executables` in turn, `run_count` times.
+pub fn measure_desk_fetches(
+    executables: &[PathBuf],
+    backlog: DeskBacklog,
+    core_count: u16,
+    run_count: u16,
+) -> Result<Vec<Series>> {
+    let progress = Progress::start("Filling the mailbox");
+    let (address, mut parameters) = (Address::parse(DESK_ADDRESS)?, Parameters::new(MAILBOX_BITS));
+    parameters.layouts[0].desks.insert(address.clone());
+    let cluster = TemporaryCluster::start_with_backlog(parameters, backlog)?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let core =
+            Core::new(cluster.network.clone(), cluster.create_transport(), Timing::default());
+        cluster.register(&cluster.create_client(&core, PROFILE_NAME)?, &address).await
+    })?;
+    let create_series = |executable: &PathBuf| Series {
+        executable: executable.clone(),
+        record_count: backlog.record_count,
+        waits_ms: Vec::new(),
+    };
+    let mut all_series: Vec<_> = executables.iter().map(create_series).collect();
+    for run in 1..=run_count {
+        progress.set_message(&format!("Run {run} of {run_count}"));
+        for series in &mut all_series {
+            series.waits_ms.push(time_fetch(&cluster, &series.executable, backlog, core_count)?);
+        }
+    }
+    Ok(all_series)
+}
+
+/// Returns the milliseconds from the start of the process to its exit.
+fn time_fetch(
+    cluster: &TemporaryCluster,
+    executable: &Path,
+    backlog: DeskBacklog,
+    core_count: u16,
+) -> Result<u64> {
+    let (profile, output_file) = (tempfile::tempdir()?, tempfile::NamedTempFile::new()?);
+    copy_directory(&cluster.get_profile_directory(PROFILE_NAME), profile.path())?;
+    let cores = format!("0-{}", core_count - 1);
+    let qcf = Program::new("taskset", &["--cpu-list", &cores, &executable.to_string_lossy()]);
+    let network_file = cluster.cluster.get_layout().get_network_file();
+    let mut command = build_client_command(&qcf, &["fetch"], &network_file, profile.path());
+    let start = Instant::now();
+    let status = command.stdout(output_file.reopen()?).status().context("cannot run taskset")?;
+    let wait_ms = start.elapsed().as_millis() as u64;
+    ensure!(status.success(), "{command:?} ended with {status}");
+    backlog.check_output(&serde_json::from_slice(&std::fs::read(output_file)?)?)?;
+    Ok(wait_ms)
+}
+
+fn format_note(position: u64) -> String {
+    format!("{position:0NOTE_SIZE$}")
+}
