@@ -4,6 +4,9 @@
 //! its cursor is committed enters the page queue. The downloads alone decide when cursors are
 //! committed, so the start of the next fetch after a kill does not show how far decryption had come.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tokio::time::Instant;

@@ -153,6 +153,11 @@ impl Trial {
 }
 
 impl TriedPage {
+    #[cfg(test)]
+    pub fn create_empty(page: Arc<QueuedPage>, update_index: Option<u64>) -> Self {
+        Self { page, update_index, keys: None, contents: BTreeMap::new() }
+    }
+
     /// Returns whether the result stands under the current `keys`.
     ///
     /// A page from a download can be newer than the keys that were tried on it, and then hold the

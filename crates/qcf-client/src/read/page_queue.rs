@@ -37,7 +37,7 @@ pub(crate) struct QueuedPage {
 }
 
 /// How many records the downloads of one call may add to the page queue.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct QueueAllowance {
     pub record_count: u64,
     /// The limit of the backlog, in records.

@@ -51,6 +51,17 @@ struct Session<'a, F> {
 }
 
 impl SessionResult {
+    pub fn new(selection: Selection, first_mailbox: Mailbox) -> Self {
+        Self {
+            selection,
+            first_mailbox,
+            downloads: Vec::new(),
+            skipped_count: 0,
+            checkpoint_traffic: Traffic::default(),
+            checkpoint_failure: None,
+        }
+    }
+
     /// Returns whether every mailbox that the call had to read is stored up to a fresh head.
     pub fn is_fresh(&self) -> bool {
         let is_fresh = |it: &Downloaded| it.get_freshness() == Freshness::Fresh;
@@ -97,14 +108,7 @@ impl Client {
         session.send_update(Update::Credit(allowance));
         let (immediate, mut deferred): (Vec<_>, Vec<_>) =
             targets.into_iter().partition(|target| target.due_time_ms.is_none());
-        let mut result = SessionResult {
-            selection,
-            first_mailbox,
-            downloads: Vec::new(),
-            skipped_count: 0,
-            checkpoint_traffic: Traffic::default(),
-            checkpoint_failure: None,
-        };
+        let mut result = SessionResult::new(selection, first_mailbox);
         if immediate.is_empty() && !deferred.is_empty() {
             self.store_links_during(session.fetch_time(&mut result)).await;
         }
