@@ -105,7 +105,8 @@ Seed 13 was aborted to replace the machine.
 - **Not traced: the first 15 s of a later trace.** With seeds 22 and 23, the longest gap lies in the stage of
   `invalid_block`, where honest views failed between those of faulty leaders, and the last server committed 400 ms after
   the first. A fourth trace, `leader-crash`, had the same lag and lost a view at 3.5 s, before any fault, and the first trace
-  did not. The previous trace's dump may be the cause. Seed 23 also had refusals from overloaded relays.
+  did not. We first blamed the previous trace's dump. At 7 servers, two that had run `exhaust` still blocked four honest
+  peers for 8 s after the dump, and reported `active`. A trace now waits until no server blocks a peer. Seed 23 also had refusals from overloaded relays.
 - **The p99 has a floor near the goal.** While 13 servers' records are left out, one submit in 130 goes to
   four of them in a row by the client's model, and takes two hedging delays, about 1.7 s. Many single seconds show that p99. A
   second round of three, which makes it one in 510, removed most of those seconds, but not the miss.

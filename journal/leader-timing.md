@@ -48,6 +48,33 @@ With all four, no honest view fails in the same simulation. They were not measur
 
 **Set aside.** Excusing a leader that shows f + 1 votes for its block: a liar gets those too, and could then waste every turn unpunished.
 
+## Withheld blocks in a row
+
+**Problem.** A faulty leader omits f honest servers, and lets its block be notarized only after they have timed out. Their engines then never ask for it. After several such leaders, the next honest one and its voters fetched one ancestor in each round trip, and it was penalized.
+
+| Simulated: 4 such leaders of 13; failed seeds of 3 | 2,000 records a block | 8,192 |
+|---|---|---|
+| Before | 1 | 3 |
+| Each query asks for all uncommitted ancestors | 1 | 3 |
+| And a notarized block is fetched at once | 0 | 0 |
+
+**Wrong guesses.** Asking for the ancestors was expected to suffice, but a response holds one full block. With both changes, 13 full blocks at 40 servers still cost an honest leader its turns. Executing each block on arrival, and not all 13 within that view, ended it.
+
+## What each faulty leader costs
+
+Simulated with 13 faulty servers of 40 that give honest leaders no vote, a round trip of 90 ms, and 25 submits a second at honest servers. One run each, from the start of the attack.
+
+| Faulty servers | Run | Mean view of a faulty leader | Longest gap | Submit p50 / p99 | Excluded: faulty, honest |
+|---|---|---|---|---|---|
+| Only withhold votes | 8 s | 68 ms | 0.25 s | 0.27 / 0.41 s | 11, 0 |
+| Forge votes and certificates | 8 s | 80 ms | 0.55 s | 0.28 / 0.68 s | 13, 0 |
+| Flood with votes, records, groups and queries | 8 s | 338 ms | 1.4 s | 0.47 / 2.0 s | 9, 0 |
+| Send heartbeats, and propose nothing | 16 s | 446 ms | 1.4 s | 0.32 / 1.6 s | 13, 0 |
+| Vote for blocks that they never supply | 16 s | 596 ms | 1.9 s | 0.42 / 2.1 s | 13, 0 |
+| Get their blocks notarized late | 60 s | 495 ms | 3.8 s | 0.63 / 3.4 s | 0, 0 |
+
+All but the last end with the first rotation, so their p99 is that of the onset. The last goes on, within one timeout for each leader. A penalty needs agreed evidence, and the only trace in the chain is the time of the next block, which a faulty next leader chooses.
+
 ## Pacing by another server's clock
 
 A leader proposed 1.5 round trips after the time in its parent, which is the previous leader's clock. `peak` for 40 s on 40 separate machines, whose clocks agree within tens of milliseconds, one run each:

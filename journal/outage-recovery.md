@@ -26,6 +26,8 @@ A timeline of each run showed four kinds of waste.
 
 P gains nothing without Q, whose second hides it. With exactly 27 servers, the last 2 s late, the range fell from 1.43–2.15 to 0.69–1.31 s. With starts 60 ms apart and the first leader killed, it fell from 2.00–2.33 to 0.89–1.37 s.
 
+With 13 unoptimized processes on a busy machine, of which 10 restarted, the first receipt came 1.6 and 1.5 s after their start.
+
 **Does Q weaken the fence?** The stall rule's guarantee comes from the journal and the restore mark, which are unchanged. The second of silence did two things for a server that was restored without a mark. It made a running network lift the fence by a nonce; a quorum's reports exclude a running network more surely than silence does. And it let peers beyond the fastest quorum show a forgotten vote. So reports count only after 4.5 round trips, when every peer within `round_trip_ms` has answered. A peer that needs between 4.5 and 10, as after a lost SYN, is now overtaken.
 
 **What failed.** A new engine drops the votes that arrived before it had replayed its journal. Delivering the held votes to it again changed nothing at first, since it drops those too. Delivering them half a round trip later gave means of 925, 1089 and 1201 ms in the three settings, against 903, 1099 and 1182. It was removed.

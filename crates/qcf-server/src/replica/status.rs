@@ -1,6 +1,6 @@
 //! What the replica reports about itself.
 
-use qcf_consensus::Runtime;
+use qcf_consensus::{Runtime, VoteRouting};
 use qcf_protocol::ServerIndex;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,8 @@ use super::{Mode, Replica, StorageStatus, clock_monitor::ClockReport};
 pub enum State {
     /// Votes and answers.
     Active,
-    /// Catches up, waits until it is safe to sign, has no keys in the roster, or has a wrong clock.
+    /// Catches up, waits until it is safe to sign, has no keys in the roster, has a wrong clock, or
+    /// follows the chain without a connection to a quorum.
     #[default]
     Recovering,
 }
@@ -36,6 +37,9 @@ pub struct Status {
     pub is_clock_wrong: bool,
     /// The peers that sent a message in the last 20 round trips.
     pub peers_heard: u64,
+    /// The peers that this server is blocking now.
+    #[serde(default)]
+    pub peers_blocked: u64,
     /// Whether this server reports its readiness for a reshare that its operator has joined.
     pub is_handover_pending: bool,
     /// Whether the key directory's reshares are unreadable. The log names the cause.
@@ -77,8 +81,15 @@ impl<E: Runtime> Replica<E> {
         let (committed, view) = (self.chain.get_committed(), self.supervisor.get_view());
         let engine = self.supervisor.get_engine(&self.epoch);
         let (transfer_copied_records, transfer_target_records) = self.transfer.get_record_counts();
+        let peers_heard = self.admission.list_connected_peers(&self.epoch, &self.time).len();
+        // One peer can supply every block, while the others get no vote of this server. With
+        // collectors, most servers never hear each other.
+        let is_cut_off = peers_heard + 1 < self.epoch.network.get_config().roster.get_quorum()
+            && !self.is_network_stalled()
+            && self.tuning.vote_routing != VoteRouting::Collectors;
+        let is_active = is_voting && !clock.is_wrong && !is_cut_off;
         self.status = Status {
-            state: if is_voting && !clock.is_wrong { State::Active } else { State::Recovering },
+            state: if is_active { State::Active } else { State::Recovering },
             // Without a quorum the fence may stand for long, and stale reads are better than none.
             is_serving: is_voting || self.is_network_stalled(),
             index: self.epoch.index,
@@ -89,7 +100,8 @@ impl<E: Runtime> Replica<E> {
             agreed_time_ms: committed.time_ms,
             clock_offset_ms: clock.offset_ms,
             is_clock_wrong: clock.is_wrong,
-            peers_heard: self.admission.list_connected_peers(&self.epoch, &self.time).len() as u64,
+            peers_heard: peers_heard as u64,
+            peers_blocked: self.admission.count_blocked_peers(&self.time) as u64,
             transfer_copied_records,
             transfer_target_records,
             pending_records: self.pending.mempool.count_records() as u64,

@@ -14,13 +14,13 @@ use qcf_consensus::{
     votes::decode_vote,
 };
 use qcf_protocol::{Rejection, VoteSubject, testing::START_MS};
-use qcf_server::replica::messages::{ProposalMessage, decode_message};
+use qcf_server::replica::messages::{ProposalMessage, decode_message, encode_message};
 
 use crate::{
     byzantine::decode_proposal_header,
     cluster::{Cluster, Setup},
     limits::MAX_STALL_MS,
-    network::Filter,
+    network::{Filter, Message},
 };
 
 const ONE_WAY_DELAY_MS: u64 = 50;
@@ -122,6 +122,30 @@ fn servers_that_have_missed_a_penalty_block_no_honest_leader() {
 
         cluster.peers.lock().conditions.filter = None;
         cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn a_server_that_follows_through_one_peer_while_the_others_block_it_is_not_active() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        for recipient in [1, 2] {
+            let (channel, bytes) = (Channel::Recovery, encode_message(&u8::MAX));
+            cluster.peers.lock().send_message(Message { sender: 0, recipient, channel, bytes });
+        }
+        let list_states = |cluster: &Cluster| {
+            [0, 1, 2, 3]
+                .map(|server| (cluster.is_active(server), cluster.get_status(server).peers_blocked))
+        };
+        cluster.run_for(2500).await;
+        let height = cluster.get_status(0).height;
+        for _ in 0..20 {
+            assert_eq!(list_states(cluster), [(false, 0), (true, 1), (true, 1), (true, 0)]);
+            cluster.run_for(200).await;
+        }
+        assert!(cluster.get_status(0).height > height && cluster.get_status(0).is_serving);
+        let is_restored = |cluster: &Cluster| list_states(cluster) == [(true, 0); 4];
+        cluster.wait_until("the end of the blocks", 25_000, is_restored).await;
     });
 }
 

@@ -8,7 +8,7 @@ use std::{collections::HashSet, fs::File, sync::Arc, time::Duration};
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use qcf::cluster::Process;
-use qcf_server::{State, config::ServerConfig};
+use qcf_server::{State, Status, config::ServerConfig};
 
 use self::schedule::Schedule;
 use super::{
@@ -146,8 +146,10 @@ impl Supervisor {
         Ok(Clock::new(self.watch_process(exchange.wait_for(Topic::Start)).await?))
     }
 
+    /// A peer that is still blocked for an earlier trace would add a fault to the next one.
     async fn wait_until_active(&self) -> Result<()> {
-        self.watch_process(self.wait_for_height(1).map(Ok)).await
+        let is_ready = |status: &Status| status.height > 0 && status.peers_blocked == 0;
+        self.watch_process(self.wait_for_active_status(is_ready).map(Ok)).await
     }
 
     /// Restarts the server, and returns when it is active with none of its data in the page cache.
@@ -182,7 +184,7 @@ impl Supervisor {
     /// Has the server dump its logs once it is active at `min_height`. Returns the dump's height.
     async fn dump_logs(&self, min_height: u64, has_leaves: bool, timeout: Duration) -> Result<u64> {
         let dump = async {
-            self.wait_for_height(min_height).await;
+            self.wait_for_active_status(|status| status.height >= min_height).await;
             write_json(
                 &self.files.dump_request,
                 &DumpRequest { server: self.index, min_height, has_leaves },
@@ -197,10 +199,10 @@ impl Supervisor {
         result.map_err(|_| anyhow!("no dump at height {min_height} within {timeout:?}"))?
     }
 
-    async fn wait_for_height(&self, height: u64) {
+    async fn wait_for_active_status(&self, is_ready: impl Fn(&Status) -> bool) {
         loop {
             match self.status_client.fetch_status().await {
-                Some(status) if status.state == State::Active && status.height >= height => return,
+                Some(status) if status.state == State::Active && is_ready(&status) => return,
                 _ => tokio::time::sleep(POLL_INTERVAL * 2).await,
             }
         }

@@ -300,6 +300,10 @@ impl Admission {
         epoch.list_peers().map(|(_, key)| key).filter(is_connected).collect()
     }
 
+    pub fn count_blocked_peers(&self, time: &Time) -> usize {
+        self.accounts.values().filter(|account| account.blocked_until_ms > time.now_ms).count()
+    }
+
     pub fn get_dropped_message_count(&self) -> u64 {
         self.dropped_message_count
     }
