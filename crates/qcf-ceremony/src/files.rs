@@ -10,7 +10,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ed25519;
 use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, read_text_file};
-use qcf_protocol::{Network, constants::MAX_FILE_SIZE};
+use qcf_protocol::{EpochTransition, Network, NetworkFile, constants::MAX_FILE_SIZE};
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -64,7 +64,21 @@ pub trait Document: Serialize + DeserializeOwned {
 }
 
 pub fn load_network(path: &Path) -> Result<Network, Error> {
-    Network::parse(&read_text(path)?)
+    verify_network_file(path, read_network_file(path)?, Vec::new())
+}
+
+pub fn read_network_file(path: &Path) -> Result<NetworkFile, Error> {
+    NetworkFile::parse(&read_text(path)?)
+        .map_err(|error| Error::InvalidFile { path: path.into(), reason: error.to_string() })
+}
+
+/// Calls [`NetworkFile::verify`], and names `path` in its error.
+pub fn verify_network_file(
+    path: &Path,
+    file: NetworkFile,
+    trusted_links: Vec<EpochTransition>,
+) -> Result<Network, Error> {
+    file.verify(trusted_links)
         .map_err(|error| Error::InvalidFile { path: path.into(), reason: error.to_string() })
 }
 

@@ -38,7 +38,7 @@ mod tests;
 
 use qcf_net::blocking;
 pub use qcf_net::{core, retry, transport};
-pub use qcf_protocol::{Address, Digest, Network, Receipt, reply::SessionKey};
+pub use qcf_protocol::{Address, Digest, Network, NetworkFile, Receipt, reply::SessionKey};
 
 pub use self::{
     client::Client,

@@ -2,12 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_client::{Network, Profile};
+use qcf_client::{Network, NetworkFile, Profile};
 use qcf_protocol::endpoint::is_endpoint;
 use zeroize::Zeroizing;
 
 use crate::{
-    convert::parse_network,
     error::{QcfError, Result},
     tasks::Tasks,
 };
@@ -113,8 +112,11 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     }
     let round_trip =
         config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));
-    let network = parse_network(&config.network_toml)?;
+    let describe_error = |error| QcfError::from_argument("network_toml", error);
+    let file = NetworkFile::parse(&config.network_toml).map_err(describe_error)?;
     let profile = Profile::open(config.profile_directory, passphrase.as_deref())?;
+    let links = profile.list_verified_links(file.get_claimed_id())?;
+    let network = file.verify(links).map_err(describe_error)?;
     let client =
         qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
     Ok(client.with_thread_count(config.thread_count.into()))

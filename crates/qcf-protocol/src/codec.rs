@@ -5,6 +5,10 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::meter::{self, Operation};
 use serde::{Deserialize, de::DeserializeOwned};
+use toml::{
+    Spanned,
+    de::{DeTable, Deserializer},
+};
 
 use crate::{FormatError, constants::MAX_FILE_SIZE};
 
@@ -70,9 +74,17 @@ pub fn parse_toml_of_versions<T: DeserializeOwned>(
         version: u32,
     }
     check_size(text.len(), MAX_FILE_SIZE)?;
-    match toml::from_str(text).map_err(to_malformed)? {
+    let describe_error = |mut error: toml::de::Error| {
+        error.set_input(Some(text));
+        to_malformed(error)
+    };
+    let table = DeTable::parse(text).map_err(describe_error)?;
+    let version_entry = table.get_ref().get_key_value("version");
+    let version_table = version_entry.map(|(key, value)| (key.clone(), value.clone()));
+    let version_table = Spanned::new(table.span(), DeTable::from_iter(version_table));
+    match Versioned::deserialize(Deserializer::from(version_table)).map_err(describe_error)? {
         Versioned { version } if expected_versions.contains(&version) => {
-            toml::from_str(text).map_err(to_malformed)
+            T::deserialize(Deserializer::from(table)).map_err(describe_error)
         }
         Versioned { version } => Err(FormatError::UnsupportedVersion(version)),
     }

@@ -40,7 +40,7 @@ pub use mailbox::{
 };
 pub use merkle::Frontier;
 pub use message::{Heads, Rejection, Request, Response};
-pub use network::{Config, EpochTransition, Genesis, Network, RelayEntry};
+pub use network::{Config, EpochTransition, Genesis, Network, NetworkFile, RelayEntry};
 pub use parameters::{Layout, MailboxSelector, Parameters};
 pub use pass::{GroupReceipts, GroupSubmission, InclusionProof, RecordGroup};
 pub use qcf_crypto::Digest;

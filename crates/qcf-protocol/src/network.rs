@@ -93,9 +93,10 @@ struct Epoch {
     valid_next_rosters: Mutex<HashSet<Digest>>,
 }
 
+/// A network file that is parsed and not yet verified.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct NetworkFile {
+pub struct NetworkFile {
     version: u32,
     network_id: Digest,
     #[serde(default)]
@@ -132,6 +133,39 @@ impl BorshDeserialize for Config {
     }
 }
 
+impl NetworkFile {
+    pub fn parse(text: &str) -> Result<Self, FormatError> {
+        parse_toml_of_versions(text, &[LEGACY_FILE_VERSION, NETWORK_FILE_VERSION])
+    }
+
+    pub fn get_claimed_id(&self) -> &Digest {
+        &self.network_id
+    }
+
+    /// `trusted_links` must be [`Network::list_links`] of a network with the claimed id, as the caller
+    /// has stored them. They are added without a check of their signatures, which takes a phone about
+    /// 20 ms for each link.
+    pub fn verify(self, trusted_links: Vec<EpochTransition>) -> Result<Network, FormatError> {
+        let mut network = Network::new(self.genesis, self.relays).map_err(to_malformed)?;
+        if network.id != self.network_id {
+            return Err(to_malformed("the genesis does not hash to network_id"));
+        }
+        for link in trusted_links {
+            network.push_epoch(link.config, Some(link.checkpoint)).map_err(to_malformed)?;
+        }
+        for link in self.links {
+            let epoch = link.config.epoch;
+            if network.get_config_at(epoch).is_ok_and(|known| *known != link.config) {
+                return Err(to_malformed(format!(
+                    "epoch {epoch} differs from its verified configuration"
+                )));
+            }
+            network.add_link(link).map_err(to_malformed)?;
+        }
+        Ok(network)
+    }
+}
+
 impl Network {
     /// Trusts `genesis`, and checks only what later code relies on. Its founders ran
     /// [`Roster::validate`].
@@ -157,14 +191,7 @@ impl Network {
 
     /// Reads a network file.
     pub fn parse(text: &str) -> Result<Self, FormatError> {
-        let file: NetworkFile =
-            parse_toml_of_versions(text, &[LEGACY_FILE_VERSION, NETWORK_FILE_VERSION])?;
-        let mut network = Self::new(file.genesis, file.relays).map_err(to_malformed)?;
-        if network.id != file.network_id {
-            return Err(to_malformed("the genesis does not hash to network_id"));
-        }
-        file.links.into_iter().try_for_each(|link| network.add_link(link)).map_err(to_malformed)?;
-        Ok(network)
+        NetworkFile::parse(text)?.verify(Vec::new())
     }
 
     /// Returns the text of the network file.

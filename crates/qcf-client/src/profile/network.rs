@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, EpochTransition, Network};
 
-use super::{Entry, ProfileErrorKind, StorageResult, Transaction};
+use super::{Entry, Profile, ProfileError, ProfileErrorKind, StorageResult, Transaction};
 use crate::Core;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,19 @@ impl Entry for StoredNetwork {
     type Key = ();
 
     fn get_key(&self) {}
+}
+
+impl Profile {
+    /// Returns the links that the profile has verified, or none if it is not of `network_id`. Pass
+    /// them to [`NetworkFile::verify`](qcf_protocol::NetworkFile::verify), so that a start verifies no
+    /// signature.
+    pub fn list_verified_links(
+        &self,
+        network_id: &Digest,
+    ) -> Result<Vec<EpochTransition>, ProfileError> {
+        let stored = self.read(|transaction| transaction.get::<StoredNetwork>(&()))?;
+        Ok(stored.filter(|stored| stored.id == *network_id).map_or_else(Vec::new, |it| it.links))
+    }
 }
 
 impl Transaction<'_> {

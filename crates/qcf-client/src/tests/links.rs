@@ -222,3 +222,31 @@ async fn error_blames_the_servers_only_if_the_relay_is_reached() {
         assert_eq!(error.unwrap_err().to_string(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn start_verifies_only_the_links_that_are_new_to_the_profile() {
+    let simulation = Simulation::new(4);
+    let reporter = User::register(&simulation, &get_ada());
+    let founding_text = simulation.initial_network.to_toml();
+    add_epochs(&simulation, 2);
+    reporter.fetch_fresh().await;
+    let known_text = simulation.lock().ledger.network.to_toml();
+    add_epochs(&simulation, 1);
+    let latest_text = simulation.lock().ledger.network.to_toml();
+    // Returns the latest epoch, and the cost of the public-key operations.
+    let open_network = |text: &str| {
+        let file = crate::NetworkFile::parse(text).unwrap();
+        let links = reporter.get_profile().list_verified_links(file.get_claimed_id()).unwrap();
+        qcf_crypto::meter::measure(|| file.verify(links).ok().map(|it| it.get_config().epoch))
+    };
+    let genesis_cost = qcf_crypto::meter::measure(|| crate::Network::parse(&founding_text)).1;
+    for text in [&founding_text, &known_text] {
+        assert_eq!(open_network(text), (Some(2), genesis_cost));
+    }
+    assert!(matches!(open_network(&latest_text), (Some(3), cost) if cost > genesis_cost));
+    assert_eq!(open_network(&Simulation::new(7).initial_network.to_toml()).0, Some(0));
+    for mut text in [known_text, latest_text] {
+        text.insert(text.rfind("name = \"").unwrap() + "name = \"".len(), 'x');
+        assert_eq!(open_network(&text).0, None);
+    }
+}

@@ -18,6 +18,7 @@ use crate::{
     outcome::{CommandError, Exit, OrBadInput, print_diagnostic, print_warning},
 };
 
+const NETWORK_FILE_ERROR: &str = "cannot use the network file";
 const PASSPHRASE_VARIABLE: &str = "QCF_PASSPHRASE";
 
 /// The options of every client command. A command reads only those that it needs.
@@ -52,13 +53,25 @@ pub struct ClientArguments {
 
 impl ProfileArguments {
     pub fn load_network(&self) -> Result<Network, CommandError> {
-        let path = self
-            .network
-            .as_ref()
-            .context("no network file: pass --network FILE or set QCF_NETWORK");
-        qcf_ceremony::load_network(path.or_bad_input()?)
-            .context("cannot use the network file")
+        qcf_ceremony::load_network(self.get_network_file()?)
+            .context(NETWORK_FILE_ERROR)
             .or_bad_input()
+    }
+
+    /// Verifies only those links of the network file that are new to the profile.
+    fn open_network_and_profile(&self) -> Result<(Network, Profile), CommandError> {
+        let path = self.get_network_file()?;
+        let file =
+            qcf_ceremony::read_network_file(path).context(NETWORK_FILE_ERROR).or_bad_input()?;
+        let profile = self.open_profile()?;
+        let links = profile.list_verified_links(file.get_claimed_id()).map_err(convert_error)?;
+        let network = qcf_ceremony::verify_network_file(path, file, links);
+        Ok((network.context(NETWORK_FILE_ERROR).or_bad_input()?, profile))
+    }
+
+    fn get_network_file(&self) -> Result<&Path, CommandError> {
+        let path = self.network.as_deref();
+        path.context("no network file: pass --network FILE or set QCF_NETWORK").or_bad_input()
     }
 
     pub fn open_profile(&self) -> Result<Profile, CommandError> {
@@ -122,7 +135,7 @@ impl ClientArguments {
     }
 
     pub fn open_client(&self) -> Result<Client, CommandError> {
-        let (network, profile) = (self.profile.load_network()?, self.profile.open_profile()?);
+        let (network, profile) = self.profile.open_network_and_profile()?;
         let stored_address = profile.get_proxy_address().map_err(convert_error)?;
         if stored_address.is_none() && self.proxy.socks5.is_none() {
             warn_of_ignored_proxy();
