@@ -50,6 +50,7 @@ impl Shard {
         });
 
         let operation = self.fetch_core.start_operation();
+        operation.set_interactive();
         let mut deliveries = Deliveries::new();
         let has_decryption = decryption.is_some();
         let receive_page = |event| {
