@@ -87,7 +87,8 @@ struct Epoch {
     slot_table: SlotTable,
     /// The checkpoint of the link; epoch 0 has none.
     checkpoint: Option<Checkpoint>,
-    signing_keys: OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>,
+    /// Shared with the epoch before, if that has the same roster.
+    signing_keys: Arc<OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>>,
     /// The digests of the valid rosters that changes of this epoch have named. Each took a quorum of
     /// approvals and a whole ceremony, so no sender can grow the set.
     valid_next_rosters: Mutex<HashSet<Digest>>,
@@ -368,11 +369,13 @@ impl Network {
         checkpoint: Option<Checkpoint>,
     ) -> Result<(), VerifyError> {
         self.check_next_config(&config)?;
+        let unchanged = self.epochs.last().filter(|last| last.config.roster == config.roster);
+        let signing_keys = unchanged.map(|last| last.signing_keys.clone()).unwrap_or_default();
         self.epochs.push(Arc::new(Epoch {
             slot_table: SlotTable::new(self.get_schedule(), &config),
             config,
             checkpoint,
-            signing_keys: OnceLock::new(),
+            signing_keys,
             valid_next_rosters: Mutex::default(),
         }));
         Ok(())
