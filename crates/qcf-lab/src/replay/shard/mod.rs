@@ -139,6 +139,7 @@ async fn run_job(
         unknown_sends: Mutex::default(),
     });
     shard.warm_up().await;
+    phone::update_network_file(&reference_phones, &shard.core.get_network())?;
     let read_cpu_ms = || read_usage(std::process::id() as i32).map_or(0, |(cpu_ms, _)| cpu_ms);
     let start_cpu_ms = read_cpu_ms();
     shard.dispatch_tasks(workload.tasks, credentials, reference_phones).await?;

@@ -1,6 +1,6 @@
 //! The reference phones of a shard.
 
-use std::{collections::HashMap, process::Command, sync::Arc};
+use std::{collections::HashMap, path::PathBuf, process::Command, sync::Arc};
 
 use anyhow::Result;
 use qcf_client::{Credential, Profile};
@@ -17,6 +17,8 @@ use crate::{
 pub struct ReferencePhone {
     phone: Phone,
     fetch_command: Command,
+    /// The phones of a shard share it.
+    network_file: PathBuf,
 }
 
 /// Gives each of `credentials` a profile on disk and a link. Returns none, with a warning, on a
@@ -45,9 +47,23 @@ pub fn prepare_phones(
         let profile = directory.join(format!("profile-{}", phones.len()));
         Profile::open(&profile, None)?.store_credential(network, credential)?;
         let fetch_command = build_client_command(&qcf, &["fetch"], &network_file, &profile);
-        phones.insert(credential.address.clone(), ReferencePhone { phone, fetch_command });
+        let network_file = network_file.clone();
+        phones.insert(
+            credential.address.clone(),
+            ReferencePhone { phone, fetch_command, network_file },
+        );
     }
     Ok(phones)
+}
+
+/// Gives `phones` the epoch that the lab started for the trace. Otherwise each would spend a round
+/// trip on a change that the trace does not have.
+pub fn update_network_file(
+    phones: &HashMap<Address, ReferencePhone>,
+    network: &Network,
+) -> Result<()> {
+    let Some(phone) = phones.values().next() else { return Ok(()) };
+    Ok(std::fs::write(&phone.network_file, network.to_toml())?)
 }
 
 impl Shard {
