@@ -26,6 +26,16 @@ struct CeremonyProcess {
     log_file: PathBuf,
 }
 
+/// Unlocks on drop. Closing the file does not while a child that another thread has just forked
+/// still holds a copy of it.
+struct ChangeLock(File);
+
+impl Drop for ChangeLock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl Cluster {
     /// Applies `edit` to the current parameters, and returns when the new epoch has started.
     ///
@@ -103,10 +113,10 @@ impl Cluster {
         Ok(())
     }
 
-    fn lock_changes(&self) -> Result<File> {
+    fn lock_changes(&self) -> Result<ChangeLock> {
         let file = File::create(self.layout.get_root().join("change.lock"))?;
         file.try_lock().context("another change of this cluster is in progress")?;
-        Ok(file)
+        Ok(ChangeLock(file))
     }
 
     fn get_change_file(&self) -> PathBuf {
