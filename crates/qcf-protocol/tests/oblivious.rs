@@ -16,9 +16,10 @@ use proptest::prelude::*;
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{
     MailboxQuery, Rejection, Request, Response, codec,
+    constants::MAX_MESSAGE_SIZE,
     oblivious::{
-        GatewayKey, GatewaySecret, KeyList, ResponseSealer, Route, SealError, SignedGatewayKey,
-        VerifiedGatewayKey,
+        GatewayKey, GatewaySecret, KeyList, MAX_SEALED_SIZE, ResponseSealer, Route, SealError,
+        SignedGatewayKey, VerifiedGatewayKey,
     },
 };
 
@@ -47,6 +48,15 @@ fn sealing_adds_a_constant_size() {
         assert_eq!(sealed.len(), RESPONSE.encode().len() + 41);
         assert_eq!(opener.open_response(&sealed), Ok(RESPONSE));
     }
+}
+
+#[test]
+fn largest_message_fits_the_sealed_size_limit() {
+    let (secret, key) = generate_keys();
+    let (request, _) = key.seal_request(&REQUEST).unwrap();
+    let sealed = secret.open_request(&request).unwrap().1.seal_segment(&vec![0; MAX_MESSAGE_SIZE]);
+    let request_overhead = Route::SIZE + request.len() - REQUEST.encode().len();
+    assert!(sealed.unwrap().len() + request_overhead <= MAX_SEALED_SIZE);
 }
 
 #[test]

@@ -240,7 +240,7 @@ impl Listener {
             return Err(ChannelError::Io(ErrorKind::ConnectionAborted.into()));
         }
         socket::configure_stream(&stream)?;
-        // A route's algorithm overrides the listener's. `serve` has logged any refusal.
+        // A route's algorithm overrides the listener's. Any refusal was logged at the start.
         let _ = socket::select_bbr(&stream);
         let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let is_outdated = !start

@@ -16,6 +16,10 @@ pub struct OpenedChunks {
     pub is_final: bool,
 }
 
+pub const fn get_max_sealed_size(plaintext_size: usize) -> usize {
+    plaintext_size + plaintext_size.div_ceil(MAX_PLAINTEXT_SIZE) * (size_of::<u32>() + TAG_SIZE)
+}
+
 /// Appends `plaintext` to `output` as chunks, the last of which ends the message if `is_final`.
 /// `seal` takes the associated data and one chunk, encrypts that in place, and returns the tag.
 pub fn seal_chunks(
@@ -25,7 +29,7 @@ pub fn seal_chunks(
     mut seal: impl FnMut(&[u8], &mut [u8]) -> Option<[u8; TAG_SIZE]>,
 ) -> Result<(), SealError> {
     let mut chunks = plaintext.chunks(MAX_PLAINTEXT_SIZE);
-    output.reserve_exact(plaintext.len() + chunks.len() * (4 + TAG_SIZE));
+    output.reserve_exact(get_max_sealed_size(plaintext.len()));
     while let Some(chunk) = chunks.next() {
         let associated_data = if is_final && chunks.len() == 0 {
             output.push(0);

@@ -12,6 +12,7 @@ mod response;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ed25519;
 
+use self::chunks::get_max_sealed_size;
 pub use self::{
     request::GatewaySecret,
     response::{ResponseOpener, ResponseSealer},
@@ -37,11 +38,12 @@ pub const PADDING_PATH: &str = "/padding";
 /// Returns a gateway's [`SendBacklog`].
 pub const PROBE_PATH: &str = "/probe";
 /// The size limit of a sealed message, with its route.
-pub const MAX_SEALED_SIZE: usize = MAX_MESSAGE_SIZE + MAX_SEALING_OVERHEAD;
+pub const MAX_SEALED_SIZE: usize = get_max_sealed_size(MAX_MESSAGE_SIZE + MAX_SEALING_OVERHEAD);
 /// The size limit of all segments of a stream, the last of which holds no chunk.
 pub const MAX_SEALED_STREAM_SIZE: usize =
     MAX_STREAM_SIZE + (MAX_STREAM_CHUNK_COUNT + 1) * MAX_SEALING_OVERHEAD;
 
+/// The route, the header and the framing of a message that fits in one chunk.
 const MAX_SEALING_OVERHEAD: usize = 256;
 const KEY_LABEL: &str = "qcf-v1-gateway-key";
 
