@@ -38,7 +38,7 @@ const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Further reads fail at once. These take an eighth of the default memory budget.
 const MAX_WAITING_READ_COUNT: usize = 8192;
 /// A phone receives this while its read is on the way to the server and back.
-static PADDING: [u8; 24 << 10] = [0; _];
+static PADDING: [u8; 32 << 10] = [0; _];
 
 pub struct Forwarder {
     upstreams: Upstreams,

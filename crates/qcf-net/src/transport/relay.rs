@@ -84,8 +84,8 @@ impl Transport for RelayTransport {
             .run_call(|exchange| async move {
                 tokio::select! {
                     biased;
-                    result = exchange.open_stream(server, request) => result,
                     never = exchange.fetch_padding(), if is_cold && context.take_padding_request() => match never {},
+                    result = exchange.open_stream(server, request) => result,
                 }
             })
             .await?;

@@ -112,5 +112,5 @@ async fn only_the_first_read_of_an_interactive_operation_gets_padding() {
     for context in contexts.iter().cycle().take(4) {
         sizes.push(read_records(&transport, &server, context, 1).await.unwrap().bytes_received);
     }
-    assert_eq!([sizes[0] - sizes[1], sizes[2] - sizes[3]], [24 << 10, 0]);
+    assert_eq!([sizes[0] - sizes[1], sizes[2] - sizes[3]], [32 << 10, 0]);
 }
