@@ -186,6 +186,7 @@ impl Connection {
         body: Bytes,
     ) -> Result<(StatusCode, RecvStream, OpenRequest), ChannelError> {
         let _pending = PendingRequest::new(&self.activity);
+        self.activity.reset_ping_backoff();
         let uri =
             http::Uri::builder().scheme("https").authority("qcf").path_and_query(path).build()?;
         let request = Request::post(uri).body(())?;

@@ -13,7 +13,7 @@ const MIN_BYTES_PER_S: u32 = 4000;
 /// Silence counts as transfer time for this long plus two round trips, unless bytes follow it.
 const MAX_OPEN_GAP: Duration = Duration::from_secs(1);
 /// A smaller read holds only control frames, such as a ping acknowledgement.
-const MIN_DATA_READ_BYTES: usize = 128;
+pub const MIN_DATA_READ_BYTES: usize = 128;
 
 /// The round trip of a link, and the time that its bandwidth has cost. Several connections may
 /// share one.

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -14,9 +14,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{LinkMeter, tls_records::RecordTracker};
+use crate::{LinkMeter, meter::MIN_DATA_READ_BYTES, tls_records::RecordTracker};
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
+/// While a listener answers only pings, their interval doubles this often, to 6.4 s. Otherwise the
+/// clients in a relay's queue would use up its CPU time.
+const MAX_PING_BACKOFF_EXPONENT: u32 = 5;
 /// An unresponsive connection is closed after this further silence.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the listener's idle timeout, so that a new request never races with its close.
@@ -28,6 +31,8 @@ pub struct Activity {
     pending_count: AtomicUsize,
     /// Whether a byte has arrived in this monitor interval.
     has_read: AtomicBool,
+    /// The pings since the last request or data.
+    ping_count: AtomicU32,
     meter: Arc<LinkMeter>,
 }
 
@@ -36,11 +41,18 @@ impl Activity {
         Arc::new(Self { meter, ..Self::default() })
     }
 
+    pub fn reset_ping_backoff(&self) {
+        self.ping_count.store(0, Relaxed);
+    }
+
     /// Returns the function to call with the bytes of each read from the socket.
     pub fn create_read_observer(self: Arc<Self>) -> impl FnMut(&[u8]) {
         let mut records = RecordTracker::default();
         move |bytes| {
             self.has_read.fetch_or(!bytes.is_empty(), Relaxed);
+            if bytes.len() >= MIN_DATA_READ_BYTES {
+                self.reset_ping_backoff();
+            }
             self.meter.record_read(bytes.len());
             records.add_bytes(bytes);
             if !records.is_inside_record() {
@@ -86,13 +98,15 @@ impl Monitor {
     /// Returns when the connection has been idle or silent for too long. Durations are counted in
     /// intervals, so that time during which this process did not run is excluded.
     pub async fn wait_until_expired(&self) {
-        let (mut silence, mut idleness) = (Duration::ZERO, Duration::ZERO);
+        let [mut backoff, mut silence, mut idleness] = [Duration::ZERO; 3];
         while silence < self.get_silence_limit() + CLOSE_TIMEOUT && idleness < IDLE_TIMEOUT {
             sleep(MONITOR_INTERVAL).await;
             if self.activity.has_read.swap(false, Relaxed) {
-                (silence, idleness) = (Duration::ZERO, Duration::ZERO);
+                [backoff, silence, idleness] = [Duration::ZERO; 3];
             } else if self.activity.pending_count.load(Relaxed) == 0 {
                 idleness += MONITOR_INTERVAL;
+            } else if backoff < self.get_ping_backoff() {
+                backoff += MONITOR_INTERVAL;
             } else {
                 silence += MONITOR_INTERVAL;
                 self.ping_request.notify_waiters();
@@ -101,6 +115,11 @@ impl Monitor {
             self.is_responsive
                 .send_if_modified(|value| std::mem::replace(value, is_responsive) != is_responsive);
         }
+    }
+
+    fn get_ping_backoff(&self) -> Duration {
+        let exponent = self.activity.ping_count.load(Relaxed).min(MAX_PING_BACKOFF_EXPONENT);
+        MONITOR_INTERVAL * ((1 << exponent) - 1)
     }
 
     fn get_silence_limit(&self) -> Duration {
@@ -114,6 +133,7 @@ impl Monitor {
             let meter = &self.activity.meter;
             let (start, transfer_time_before) = (Instant::now(), meter.get_transfer_time());
             ping_pong.ping(Ping::opaque()).await?;
+            self.activity.ping_count.fetch_add(1, Relaxed);
             // The acknowledgement may have waited behind responses.
             let transfer_time = meter.get_transfer_time() - transfer_time_before;
             meter.record_round_trip(start.elapsed().saturating_sub(transfer_time));

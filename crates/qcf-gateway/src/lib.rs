@@ -54,6 +54,11 @@ const LIMITS: Limits = Limits {
 pub trait Handler: Send + Sync {
     async fn handle(&self, request: Request) -> Response;
 
+    /// Returns false while every request would be rejected. Relays hold reads until servers serve.
+    fn is_serving(&self) -> bool {
+        true
+    }
+
     /// Returns the chunks that answer a read. Each is sent as soon as it is ready.
     fn read(self: Arc<Self>, _request: ReadRequest) -> BoxStream<'static, ReadChunk> {
         reject_read()
@@ -200,6 +205,9 @@ impl Service for Gateway {
             REQUEST_PATH => self.answer_sealed_request(body, reservation).await,
             KEY_PATH => Ok(HttpResponse::from_body(self.get_greeting())),
             PADDING_PATH => Ok(HttpResponse::from_body(PADDING.clone())),
+            PROBE_PATH if !self.dispatcher.handler.is_serving() => {
+                Err(StatusCode::SERVICE_UNAVAILABLE)
+            }
             PROBE_PATH => {
                 Ok(HttpResponse::from_body(codec::encode(&self.dispatcher.sends.get_backlog())))
             }

@@ -38,7 +38,7 @@ struct Counters {
 #[tokio::main]
 async fn main() {
     println!("offered/s  served/s  retries  drained after");
-    for reads_per_s in [1000, 3000, 6000] {
+    for reads_per_s in [1000, 3000, 4500] {
         let mut cluster = Cluster::prepare(1);
         cluster.relay_configs[0].delay_ms = 50;
         cluster.start_all();

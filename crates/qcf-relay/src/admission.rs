@@ -1,12 +1,15 @@
-//! Admission control: under overload new operations are refused, so that admitted ones finish.
+//! Admission control: under overload new reads wait in a queue and other new operations are
+//! refused, so that admitted ones finish.
 //!
 //! While a delay stays above its target, the requests in progress are limited, and the limit
 //! follows the delay. A limit on concurrency, unlike one on rate, slows arrivals by itself as soon
 //! as a queue grows, so it is stable although the delay is measured late (`journal/overload.md`).
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use parking_lot::Mutex;
+use qcf_protocol::oblivious::{RequestClass, RequestKind};
+use tokio::sync::oneshot;
 
 /// The interval between calls of [`Admission::update_limit`].
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,13 +29,22 @@ const MAX_DELAY_RATIO: f64 = 3.0;
 /// An admitted operation counts as this many requests that it has yet to make. Otherwise a gap
 /// below the limit would admit many operations before the first of them makes its next request.
 const RESERVED_REQUEST_COUNT: f64 = 3.0;
+/// The same for a read, which usually makes one request.
+const RESERVED_READ_REQUEST_COUNT: f64 = 1.0;
 /// The part of those reservations that outlasts an update, which gives them a life of half a
 /// second.
 const RESERVATION_DECAY: f64 = 0.8;
+/// Further reads are refused. These take a quarter of the default memory budget.
+const MAX_QUEUE_LENGTH: usize = 16_384;
+/// While the queue keeps the load at the limit, other operations may exceed it by this factor.
+const QUEUE_BYPASS_FACTOR: f64 = 1.25;
+/// The first limit for the reads that have queued up during an outage: 100 MB of median mailboxes.
+const RECOVERY_LIMIT: usize = 512;
+/// Fewer reads than this are all admitted at the end of an outage.
+const MIN_RECOVERY_QUEUE_LENGTH: usize = 64;
 
 /// Counts the requests in progress, and decides whether another operation may start.
 pub struct Admission {
-    min_operations_per_update: usize,
     state: Mutex<State>,
 }
 
@@ -41,6 +53,7 @@ pub struct Permit<'a>(&'a Admission);
 
 #[derive(Default)]
 struct State {
+    min_operations_per_update: usize,
     request_count: usize,
     reserved_count: f64,
     /// The operations that were admitted since the last update, and the highest load.
@@ -50,29 +63,59 @@ struct State {
     limit: Option<f64>,
     late_update_count: u32,
     slack_update_count: u32,
+    /// The reads that wait for admission, oldest first.
+    queue: VecDeque<oneshot::Sender<()>>,
+    is_outage: bool,
 }
 
 impl Admission {
     /// `min_operations_per_update` are admitted between two updates whatever the limit is.
     pub fn new(min_operations_per_update: usize) -> Self {
-        Self { min_operations_per_update, state: Mutex::default() }
+        Self { state: Mutex::new(State { min_operations_per_update, ..State::default() }) }
     }
 
-    /// Refuses only the first request of an operation, and only at the limit.
-    pub fn admit_request(&self, is_first: bool) -> Option<Permit<'_>> {
+    /// Refuses only the first request of an operation: at the limit, or if it is a read that would
+    /// overtake the queue.
+    pub fn admit_request(&self, class: RequestClass) -> Option<Permit<'_>> {
         let mut state = self.state.lock();
-        if is_first {
-            if state.operation_count >= self.min_operations_per_update
-                && state.limit.is_some_and(|limit| state.get_load() >= limit)
-            {
-                return None;
-            }
-            state.operation_count += 1;
-            state.reserved_count += RESERVED_REQUEST_COUNT;
+        if class.is_first {
+            let (has_room, reserved_count) = match (class.kind, state.queue.is_empty()) {
+                (RequestKind::Stream, is_empty) => {
+                    (is_empty && state.has_room(1.0), RESERVED_READ_REQUEST_COUNT)
+                }
+                (_, true) => (state.has_room(1.0), RESERVED_REQUEST_COUNT),
+                (_, false) => (state.has_room(QUEUE_BYPASS_FACTOR), RESERVED_REQUEST_COUNT),
+            };
+            has_room.then(|| state.add_operation(reserved_count))?;
         }
         state.request_count += 1;
         state.peak_load = state.peak_load.max(state.get_load());
         Some(Permit(self))
+    }
+
+    /// The result completes when the read is admitted, and fails if the queue is full.
+    pub fn enqueue_read(&self) -> oneshot::Receiver<()> {
+        let ((sender, receiver), mut state) = (oneshot::channel(), self.state.lock());
+        if state.queue.len() < MAX_QUEUE_LENGTH {
+            state.queue.push_back(sender);
+            state.admit_queued_reads();
+        }
+        receiver
+    }
+
+    pub fn get_queue_length(&self) -> usize {
+        self.state.lock().queue.len()
+    }
+
+    /// No read leaves the queue during an outage.
+    pub fn set_outage(&self, is_outage: bool) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.is_outage, is_outage)
+            && state.queue.len() >= MIN_RECOVERY_QUEUE_LENGTH
+        {
+            (state.limit, state.slack_update_count) = (Some(RECOVERY_LIMIT as f64), 0);
+        }
+        state.admit_queued_reads();
     }
 
     pub fn is_limiting(&self) -> bool {
@@ -106,15 +149,40 @@ impl Admission {
             Some(limit) => Some(limit * factor),
         };
         // A lower limit would refuse no more operations, and would take longer to grow again.
-        let min_limit = self.min_operations_per_update as f64 * RESERVED_REQUEST_COUNT
+        let min_limit = state.min_operations_per_update as f64 * RESERVED_REQUEST_COUNT
             / (1.0 - RESERVATION_DECAY);
         state.limit = limit.map(|limit| limit.max(min_limit));
         state.reserved_count *= RESERVATION_DECAY;
         (state.operation_count, state.peak_load) = (0, state.get_load());
+        state.queue.retain(|read| !read.is_closed());
+        state.admit_queued_reads();
     }
 }
 
 impl State {
+    /// Returns whether another operation may start while the load is below `factor` times the limit.
+    fn has_room(&self, factor: f64) -> bool {
+        self.operation_count < self.min_operations_per_update
+            || self.limit.is_none_or(|limit| self.get_load() < factor * limit)
+    }
+
+    fn add_operation(&mut self, reserved_count: f64) {
+        self.operation_count += 1;
+        self.reserved_count += reserved_count;
+        self.peak_load = self.peak_load.max(self.get_load());
+    }
+
+    fn admit_queued_reads(&mut self) {
+        while !self.is_outage
+            && self.has_room(1.0)
+            && let Some(read) = self.queue.pop_front()
+        {
+            if read.send(()).is_ok() {
+                self.add_operation(RESERVED_READ_REQUEST_COUNT);
+            }
+        }
+    }
+
     fn get_load(&self) -> f64 {
         self.request_count as f64 + self.reserved_count
     }
@@ -122,7 +190,9 @@ impl State {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().request_count -= 1;
+        let mut state = self.0.state.lock();
+        state.request_count -= 1;
+        state.admit_queued_reads();
     }
 }
 
@@ -132,6 +202,8 @@ mod tests {
 
     use super::*;
 
+    const FIRST: RequestClass = RequestClass { is_first: true, kind: RequestKind::Send };
+    const LATER: RequestClass = RequestClass { is_first: false, ..FIRST };
     const MIN_OPERATIONS_PER_UPDATE: usize = 2;
     /// Time advances in steps of one update interval. The queue serves this many requests in each.
     const CAPACITY: usize = 200;
@@ -164,7 +236,7 @@ mod tests {
             let mut totals = Totals::default();
             for _ in 0..step_count {
                 for _ in 0..requests_per_step {
-                    match self.admission.admit_request(true) {
+                    match self.admission.admit_request(FIRST) {
                         Some(permit) => self.waiting.push_back(permit),
                         None => totals.refused_count += 1,
                     }
@@ -210,8 +282,45 @@ mod tests {
     fn later_requests_are_never_refused_and_cannot_starve_first_requests() {
         let admission = Admission::new(MIN_OPERATIONS_PER_UPDATE);
         (0..100).for_each(|_| admission.update_limit(f64::MAX));
-        let _later: Vec<_> = (0..1000).map(|_| admission.admit_request(false).unwrap()).collect();
-        let first: Vec<_> = iter::from_fn(|| admission.admit_request(true)).take(100).collect();
+        let _later: Vec<_> = (0..1000).map(|_| admission.admit_request(LATER).unwrap()).collect();
+        let first: Vec<_> = iter::from_fn(|| admission.admit_request(FIRST)).take(100).collect();
         assert_eq!(first.len(), MIN_OPERATIONS_PER_UPDATE);
+    }
+
+    /// Removes the reads that have been admitted, checks that they are the oldest, and counts them.
+    fn take_admitted(reads: &mut VecDeque<oneshot::Receiver<()>>) -> usize {
+        let admitted_count =
+            iter::from_fn(|| reads.pop_front_if(|read| read.try_recv().is_ok())).count();
+        assert!(reads.iter().all(oneshot::Receiver::is_empty), "a read overtook an older one");
+        admitted_count
+    }
+
+    #[test]
+    fn reads_of_an_outage_are_admitted_in_order_at_a_growing_rate_and_block_no_send() {
+        let admission = Admission::new(MIN_OPERATIONS_PER_UPDATE);
+        admission.set_outage(true);
+        let mut reads =
+            VecDeque::from_iter((0..MAX_QUEUE_LENGTH).map(|_| admission.enqueue_read()));
+        assert!(admission.enqueue_read().blocking_recv().is_err(), "the queue is unbounded");
+        (0..100).for_each(|_| admission.update_limit(0.0));
+        assert_eq!(take_admitted(&mut reads), 0);
+
+        // Canceled reads use up no room.
+        reads.drain(..1000);
+        admission.set_outage(false);
+        assert_eq!(take_admitted(&mut reads), RECOVERY_LIMIT);
+        assert!(
+            admission.admit_request(RequestClass { kind: RequestKind::Stream, ..FIRST }).is_none()
+        );
+        assert!(admission.admit_request(FIRST).is_some());
+        let run_update = |_| {
+            admission.update_limit(0.0);
+            take_admitted(&mut reads)
+        };
+        let counts = Vec::from_iter((0..25).map(run_update));
+        assert!(
+            counts[0] < RECOVERY_LIMIT && counts[..20].is_sorted() && reads.is_empty(),
+            "{counts:?}"
+        );
     }
 }

@@ -8,7 +8,7 @@ use std::{convert::Infallible, time::Duration};
 
 use qcf_channel::Reservation;
 use qcf_protocol::oblivious::{RequestClass, RequestKind};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     admission::{Admission, Permit, UPDATE_INTERVAL},
@@ -22,6 +22,10 @@ const MIN_OPERATIONS_PER_UPDATE: usize = 1;
 const MIN_SENDS_PER_UPDATE: usize = 10;
 /// With fewer requests in progress this relay causes no delay, and an idle one saves the probes.
 const MIN_PROBED_REQUEST_COUNT: usize = 8;
+/// A read that has waited this long for admission is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A read that has waited this long for the servers goes on, and its client finds them unreachable.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(6);
 
 pub struct CongestionControl {
     path: Admission,
@@ -42,19 +46,36 @@ impl CongestionControl {
         class: RequestClass,
         reservation: &Reservation,
     ) -> Option<(Permit<'_>, Option<Permit<'_>>)> {
-        // The probes miss the backlog of a connection that many operations share. The last of the
-        // memory is left to the streams that have been admitted.
-        if class.is_first
-            && (reservation.get_write_delay() > TARGET_PATH_DELAY || reservation.is_budget_low())
-        {
+        if class.is_first && is_backlogged(reservation) {
             return None;
         }
         let send_permit = if class.kind == RequestKind::Send {
-            Some(self.sends.admit_request(class.is_first)?)
+            Some(self.sends.admit_request(class)?)
         } else {
             None
         };
-        Some((self.path.admit_request(class.is_first)?, send_permit))
+        Some((self.path.admit_request(class)?, send_permit))
+    }
+
+    /// Waits in the queue of reads, and returns whether the read may go on.
+    pub async fn wait_in_queue(&self, upstreams: &Upstreams, reservation: &Reservation) -> bool {
+        if is_backlogged(reservation) {
+            return false;
+        }
+        let is_outage = || upstreams.borrow().is_awaiting_servers();
+        self.path.set_outage(is_outage());
+        let is_lasting_outage = async {
+            sleep(OUTAGE_TIMEOUT).await;
+            is_outage()
+        };
+        tokio::select! {
+            result = timeout(QUEUE_TIMEOUT, self.path.enqueue_read()) => result == Ok(Ok(())),
+            true = is_lasting_outage => true,
+        }
+    }
+
+    pub fn get_queue_length(&self) -> usize {
+        self.path.get_queue_length()
     }
 
     /// Returns whether new operations of `kind` are being limited.
@@ -79,9 +100,16 @@ impl CongestionControl {
                 }
             }
             update_admission("operations", &self.path, path_ratios);
+            self.path.set_outage(upstreams.borrow().is_awaiting_servers());
             update_admission("sends", &self.sends, send_ratios);
         }
     }
+}
+
+/// The probes miss the backlog of a connection that many operations share. The last of the memory is
+/// left to the streams that have been admitted.
+fn is_backlogged(reservation: &Reservation) -> bool {
+    reservation.get_write_delay() > TARGET_PATH_DELAY || reservation.is_budget_low()
 }
 
 fn update_admission(subject: &str, admission: &Admission, delay_ratios: Vec<f64>) {

@@ -1,11 +1,14 @@
 //! The servers and mixes of the latest verified configuration: the relay's only destinations.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use qcf_crypto::ed25519;
 use qcf_protocol::{Network, roster::get_quorum};
 
 use crate::upstream::{Session, Upstream};
+
+/// While servers start to serve this often, they are returning from an outage.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Destination {
@@ -42,6 +45,19 @@ impl UpstreamMap {
 
     pub fn list_server_sessions(&self) -> impl Iterator<Item = Arc<Session>> {
         self.list_servers().filter_map(|upstream| upstream.get_session())
+    }
+
+    /// Returns whether reads should wait: no server serves, or a quorum is about to. With some
+    /// servers left, a read gets a stale result without a wait.
+    pub fn is_awaiting_servers(&self) -> bool {
+        let start_times = Vec::from_iter(
+            self.list_server_sessions().filter_map(|session| session.get_serving_since()),
+        );
+        let has_quorum = start_times.len() >= get_quorum(self.list_servers().count());
+        start_times
+            .iter()
+            .max()
+            .is_none_or(|time| !has_quorum && time.elapsed() < RECOVERY_INTERVAL)
     }
 
     /// Returns whether a quorum of the servers have a session.

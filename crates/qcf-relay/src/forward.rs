@@ -13,16 +13,13 @@ use qcf_crypto::ed25519;
 use qcf_protocol::{
     EpochRange, Network, codec,
     oblivious::{
-        KEY_PATH, KEY_WAIT_PATH, KeyList, PADDING_PATH, RelayGreeting, RequestClass, RequestKind,
+        KEY_PATH, KeyList, PADDING_PATH, QUEUE_PATH, RelayGreeting, RequestClass, RequestKind,
         Route, TRANSITIONS_PATH,
     },
     version::{RELEASE, WIRE_VERSION},
 };
 use rand::{Rng, RngExt};
-use tokio::{
-    sync::{Notify, Semaphore, watch},
-    time::{sleep, timeout},
-};
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
     congestion::CongestionControl,
@@ -32,18 +29,11 @@ use crate::{
     upstream::Session,
 };
 
-/// How long a read waits for the end of an outage. It exceeds a client's longest hedging delay, so a
-/// waiting client always has a request here.
-const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Further reads fail at once. These take an eighth of the default memory budget.
-const MAX_WAITING_READ_COUNT: usize = 8192;
 /// A phone receives this while its read is on the way to the server and back.
 static PADDING: [u8; 32 << 10] = [0; _];
 
 pub struct Forwarder {
     upstreams: Upstreams,
-    session_signal: Arc<Notify>,
-    waiting_reads: Semaphore,
     network: watch::Receiver<Arc<Network>>,
     mean_delay: Duration,
     congestion: CongestionControl,
@@ -53,14 +43,11 @@ pub struct Forwarder {
 impl Forwarder {
     pub fn new(
         upstreams: Upstreams,
-        session_signal: Arc<Notify>,
         network: watch::Receiver<Arc<Network>>,
         mean_delay: Duration,
     ) -> Self {
         Self {
             upstreams,
-            session_signal,
-            waiting_reads: Semaphore::new(MAX_WAITING_READ_COUNT),
             network,
             mean_delay,
             congestion: CongestionControl::new(),
@@ -77,7 +64,7 @@ impl Forwarder {
             listener,
             requests: &self.requests,
             requests_in_progress: self.congestion.get_request_count(),
-            waiting_reads: MAX_WAITING_READ_COUNT - self.waiting_reads.available_permits(),
+            waiting_reads: self.congestion.get_queue_length(),
             is_limiting_operations: self.congestion.is_congested(RequestKind::Other),
             is_limiting_sends: self.congestion.is_congested(RequestKind::Send),
         }
@@ -96,11 +83,8 @@ impl Forwarder {
         responder: &Responder,
     ) -> Result<HttpResponse, StatusCode> {
         let route = Route::decode_prefix(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
-        if class.kind == RequestKind::Stream {
-            self.wait_for_end_of_outage(&route.server).await;
-        }
         // A refusal needs no deliberate delay, because no server sees the request.
-        let _permits = self
+        let permits = self
             .congestion
             .admit_request(class, reservation)
             .ok_or(StatusCode::TOO_MANY_REQUESTS)?;
@@ -124,7 +108,12 @@ impl Forwarder {
             let segments = session.open_stream(sealed_request, reservation.create_sibling());
             let segments = segments.map(|bytes| Segment::new(bytes?, reservation));
             let delay = sample_delay(self.mean_delay, &mut rand::rng());
-            let send_segment = |segment| responder.send_segment(get_status(), segment);
+            // The records follow the first chunk at once, and the wait for a block is no load.
+            let mut permits = Some(permits);
+            let send_segment = |segment| {
+                drop(permits.take());
+                responder.send_segment(get_status(), segment);
+            };
             forward_with_delay(segments, delay, send_segment).await?;
             return Ok(HttpResponse::from_status(StatusCode::OK));
         }
@@ -133,11 +122,8 @@ impl Forwarder {
         Ok(HttpResponse { status: get_status(), body: response? })
     }
 
-    async fn look_up_key(&self, body: &[u8], may_wait: bool) -> Result<HttpResponse, StatusCode> {
+    async fn look_up_key(&self, body: &[u8]) -> Result<HttpResponse, StatusCode> {
         let server = ed25519::PublicKey(body.try_into().map_err(|_| StatusCode::BAD_REQUEST)?);
-        if may_wait {
-            self.wait_for_end_of_outage(&server).await;
-        }
         Ok(HttpResponse::from_body(codec::encode(
             self.find_session(&server).await?.get_key().get_signed_key(),
         )))
@@ -174,23 +160,16 @@ impl Forwarder {
         })
     }
 
-    /// Returns once `server` or a quorum is reachable, or after [`OUTAGE_WAIT_TIMEOUT`].
-    async fn wait_for_end_of_outage(&self, server: &ed25519::PublicKey) {
-        let is_outage = || {
-            let upstreams = self.upstreams.borrow();
-            upstreams.0.get(server).is_some_and(|upstream| upstream.get_session().is_none())
-                && !upstreams.reaches_quorum()
-        };
-        let wait = async {
-            loop {
-                let new_session = self.session_signal.notified();
-                let (true, Ok(_permit)) = (is_outage(), self.waiting_reads.try_acquire()) else {
-                    return;
-                };
-                new_session.await;
-            }
-        };
-        let _ = timeout(OUTAGE_WAIT_TIMEOUT, wait).await;
+    async fn wait_in_queue(
+        &self,
+        reservation: &mut Reservation,
+    ) -> Result<HttpResponse, StatusCode> {
+        if !self.congestion.wait_in_queue(&self.upstreams, reservation).await {
+            return Err(StatusCode::TOO_MANY_REQUESTS);
+        }
+        let greeting = self.get_greeting();
+        reservation.reserve_bytes(greeting.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+        Ok(HttpResponse::from_body(greeting))
     }
 
     async fn wait_for_delay(&self) {
@@ -212,7 +191,10 @@ impl Service for Forwarder {
             }
         }
         let epoch = self.network.borrow().get_config().epoch;
-        codec::encode(&RelayGreeting { epoch, keys }).into()
+        let is_congested = self.congestion.is_congested(RequestKind::Stream);
+        let has_queue =
+            self.congestion.get_queue_length() > 0 || self.upstreams.borrow().is_awaiting_servers();
+        codec::encode(&RelayGreeting { epoch, is_congested, has_queue, keys }).into()
     }
 
     fn has_client_dialers(&self) -> bool {
@@ -229,8 +211,8 @@ impl Service for Forwarder {
         self.requests.count_request();
         let result = match RequestClass::from_path(path) {
             Some(class) => self.forward_request(class, body, reservation, responder).await,
-            None if path == KEY_PATH => self.look_up_key(&body, false).await,
-            None if path == KEY_WAIT_PATH => self.look_up_key(&body, true).await,
+            None if path == KEY_PATH => self.look_up_key(&body).await,
+            None if path == QUEUE_PATH => self.wait_in_queue(reservation).await,
             None if path == PADDING_PATH => Ok(HttpResponse::from_body(self.get_padding())),
             None if path == TRANSITIONS_PATH => self.look_up_links(&body, reservation),
             None => Err(StatusCode::BAD_REQUEST),

@@ -101,7 +101,6 @@ impl Relay {
         };
         let forwarder = Arc::new(Forwarder::new(
             self.follower.get_upstreams(),
-            self.follower.get_session_signal(),
             self.follower.subscribe_to_network(),
             Duration::from_millis(self.config.delay_ms),
         ));

@@ -14,7 +14,7 @@ use qcf_crypto::ed25519;
 use qcf_protocol::{EpochTransition, Network};
 use rand::seq::IteratorRandom;
 use tokio::{
-    sync::{Notify, watch},
+    sync::watch,
     task::{AbortHandle, JoinSet},
     time::{Instant, MissedTickBehavior, interval, interval_at},
 };
@@ -40,7 +40,6 @@ pub struct RosterFollower {
     state_file: PathBuf,
     connections_per_server: usize,
     upstreams: watch::Sender<UpstreamMap>,
-    session_signal: Arc<Notify>,
     /// Aborts every upstream's task on drop.
     tasks: JoinSet<Infallible>,
     task_handles: BTreeMap<ed25519::PublicKey, AbortHandle>,
@@ -64,7 +63,6 @@ impl RosterFollower {
             state_file,
             connections_per_server: config.connections_per_server,
             upstreams: watch::Sender::default(),
-            session_signal: Arc::default(),
             tasks: JoinSet::new(),
             task_handles: BTreeMap::new(),
         })
@@ -72,11 +70,6 @@ impl RosterFollower {
 
     pub fn get_upstreams(&self) -> Upstreams {
         self.upstreams.subscribe()
-    }
-
-    /// Returns what is notified whenever a session opens.
-    pub fn get_session_signal(&self) -> Arc<Notify> {
-        self.session_signal.clone()
     }
 
     pub fn subscribe_to_network(&self) -> watch::Receiver<Arc<Network>> {
@@ -170,10 +163,9 @@ impl RosterFollower {
                 Some(running) => running,
                 None => {
                     let upstream = Arc::new(Upstream::new(destination));
-                    let handle = self.tasks.spawn(upstream.clone().maintain_session(
-                        self.connections_per_server,
-                        self.session_signal.clone(),
-                    ));
+                    let handle = self
+                        .tasks
+                        .spawn(upstream.clone().maintain_session(self.connections_per_server));
                     (upstream, handle)
                 }
             };

@@ -19,7 +19,7 @@ pub struct RelayStatus<'a> {
     #[serde(flatten)]
     pub requests: &'a RequestCounters,
     pub requests_in_progress: usize,
-    /// The reads that wait for the end of an outage.
+    /// The reads that wait in the queue.
     pub waiting_reads: usize,
     pub is_limiting_operations: bool,
     pub is_limiting_sends: bool,

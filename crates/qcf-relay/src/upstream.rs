@@ -30,7 +30,7 @@ use qcf_protocol::oblivious::{
 use tokio::{
     net::TcpStream,
     sync::{Notify, Semaphore, SemaphorePermit, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{delay::DelayEstimate, destinations::Destination};
@@ -46,6 +46,8 @@ const WARM_UP_DELAY: Duration = Duration::from_secs(1);
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// While no client uses the relay, probes measure the lowest round trip and detect a silent server.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Reads may be waiting for a server that does not serve yet.
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 pub const CONNECTION_OPTIONS: ConnectionOptions = ConnectionOptions {
     max_response_bytes: MAX_SEALED_SIZE,
     silence_timeout: Duration::from_secs(2),
@@ -68,6 +70,8 @@ enum State {
 
 /// A set of connections to one run of a server. If one closes, all are replaced.
 pub struct Session {
+    /// `None` until a probe shows that the server answers clients, and while it catches up.
+    serving_since: Mutex<Option<Instant>>,
     connections: Vec<Connection>,
     next_index: AtomicUsize,
     key: Mutex<VerifiedGatewayKey>,
@@ -106,12 +110,8 @@ impl Upstream {
             .await;
     }
 
-    /// Keeps a session of `connection_count` connections open. Notifies `signal` of each new one.
-    pub async fn maintain_session(
-        self: Arc<Self>,
-        connection_count: usize,
-        signal: Arc<Notify>,
-    ) -> Infallible {
+    /// Keeps a session of `connection_count` connections open.
+    pub async fn maintain_session(self: Arc<Self>, connection_count: usize) -> Infallible {
         let name = &self.destination.name;
         let kind = if self.destination.is_mix { "mix" } else { "server" };
         loop {
@@ -119,7 +119,6 @@ impl Upstream {
                 Ok(session) => {
                     tracing::info!(name, "connected to a {kind}");
                     self.state.send_replace(State::Connected(session.clone()));
-                    signal.notify_waiters();
                     let Err(error) = session.monitor_server(&self.destination).await;
                     error
                 }
@@ -140,6 +139,10 @@ impl Upstream {
 impl Session {
     pub fn get_key(&self) -> VerifiedGatewayKey {
         *self.key.lock()
+    }
+
+    pub fn get_serving_since(&self) -> Option<Instant> {
+        *self.serving_since.lock()
     }
 
     /// Returns the queueing delay on the path to the server.
@@ -217,6 +220,7 @@ impl Session {
         Ok(Arc::new(Self {
             key: VerifiedGatewayKey::decode(connections[0].get_greeting(), &server.identity_key)?
                 .into(),
+            serving_since: Mutex::default(),
             connections,
             next_index: AtomicUsize::new(0),
             pending_requests: Semaphore::new(MAX_PENDING_REQUEST_COUNT),
@@ -275,7 +279,12 @@ impl Session {
             {
                 *self.send_backlog.lock() = backlog;
             }
-            let _ = timeout(IDLE_PROBE_INTERVAL, self.probe_request.notified()).await;
+            let is_serving =
+                responses.iter().all(|response| response.status != StatusCode::SERVICE_UNAVAILABLE);
+            let serving_since = self.get_serving_since().unwrap_or_else(Instant::now);
+            *self.serving_since.lock() = is_serving.then_some(serving_since);
+            let interval = if is_serving { IDLE_PROBE_INTERVAL } else { RECOVERY_PROBE_INTERVAL };
+            let _ = timeout(interval, self.probe_request.notified()).await;
         }
     }
 }

@@ -5,15 +5,22 @@ use std::{pin::pin, time::Duration};
 use tokio::time::{advance, timeout};
 
 use super::{
-    simulation::{ROUND_TRIP, Simulation},
+    simulation::{Behavior, ROUND_TRIP, Simulation},
     user::{User, get_ada, list_notes},
 };
 
-/// The clock advances by `duration` in one step, during which no task runs.
-async fn suspend_during<T>(call: impl Future<Output = T>, duration: Duration) -> T {
+/// The clock advances by `duration` in one step, during which no task runs. The responses to the
+/// calls in progress are lost.
+async fn suspend_during<T>(
+    simulation: &Simulation,
+    call: impl Future<Output = T>,
+    duration: Duration,
+) -> T {
     let mut call = pin!(call);
-    assert!(timeout(ROUND_TRIP / 4, &mut call).await.is_err(), "the call ended too early");
+    simulation.set_all(Behavior::Silent);
+    assert!(timeout(2 * ROUND_TRIP, &mut call).await.is_err(), "the call ended too early");
     advance(duration).await;
+    simulation.set_all(Behavior::Honest);
     call.await
 }
 
@@ -23,10 +30,10 @@ async fn calls_continue_after_a_suspension_that_exceeds_their_timeout() {
     let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
     for duration in [35, 600].map(Duration::from_secs) {
         let operation = simulation.create_core().start_operation();
-        suspend_during(operation.get_fresh_checkpoint(), duration).await.unwrap();
+        suspend_during(&simulation, operation.get_fresh_checkpoint(), duration).await.unwrap();
         let _ = source.send_saved(&get_ada(), "request").await;
         assert_eq!(
-            list_notes(&suspend_during(reporter.fetch_fresh(), duration).await),
+            list_notes(&suspend_during(&simulation, reporter.fetch_fresh(), duration).await),
             ["request"]
         );
     }

@@ -172,6 +172,10 @@ impl Handler for Interceptor<Arc<dyn Handler>> {
         }
     }
 
+    fn is_serving(&self) -> bool {
+        self.inner.is_serving()
+    }
+
     fn read(self: Arc<Self>, request: ReadRequest) -> Chunks {
         match self.hooks.get_behavior() {
             Some((server, behavior)) => behavior.answer_read(server, request),

@@ -240,7 +240,7 @@ impl Operation {
 
     pub(super) fn get_link_time(&self) -> Duration {
         *self.state.setup_time.lock()
-            + self.get_context().get_meter().get_transfer_time()
+            + self.get_context().get_link_time()
             + self.state.suspension.get_suspended_time()
     }
 
@@ -249,7 +249,7 @@ impl Operation {
     }
 
     pub(super) fn is_congested(&self) -> bool {
-        self.state.traffic.lock().is_congested
+        self.state.traffic.lock().is_congested || self.get_context().is_congested()
     }
 
     pub fn record_congestion(&self) {

@@ -1,6 +1,9 @@
 //! Connecting an operation to the first of its relays that works and hides no servers.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use qcf_channel::MAX_ROUND_TRIP;
@@ -64,12 +67,15 @@ impl<'a> Connector<'a> {
                 Err(error) => return Err(error),
             };
             // A relay of a later epoch rightly lists other servers.
-            let (relay_index, epoch) = (connection.relay_index, connection.greeting.epoch);
+            let (relay_index, epoch) = (connection.relay_index, connection.get_greeting().epoch);
             if epoch > self.context.get_network().get_config().epoch
                 || selection.lock().is_outage()
                 || !self.exclude_if_over_unreachable_limit(&connection)
             {
                 selection.lock().record_epoch_claim(EpochClaim { relay_index, epoch });
+                let is_congested =
+                    connection.get_recent_greeting().is_some_and(|greeting| greeting.is_congested);
+                self.context.is_congested.fetch_or(is_congested, Relaxed);
                 return Ok(connection);
             }
         }
@@ -85,7 +91,7 @@ impl<'a> Connector<'a> {
         let exceeds_unreachable_limit = selection.exceeds_unreachable_limit(
             relay_index,
             &network.get_config().roster,
-            |server| is_shared || connection.greeting.keys.has_entry(server),
+            |server| is_shared || connection.get_greeting().keys.has_entry(server),
         );
         if exceeds_unreachable_limit {
             selection.exclude_relay(relay_index);

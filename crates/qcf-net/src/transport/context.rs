@@ -1,8 +1,11 @@
 //! What the calls of one operation share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -12,6 +15,7 @@ use tokio::sync::{Notify, watch};
 
 use super::{
     pool::Connections,
+    queue::QueueTimer,
     selection::{EpochClaim, RelaySelection},
 };
 
@@ -29,6 +33,9 @@ pub struct OperationContext {
     network: watch::Receiver<Arc<Network>>,
     meter: Arc<LinkMeter>,
     needs_padding: AtomicBool,
+    /// Whether a relay's greeting has reported congestion.
+    pub(super) is_congested: AtomicBool,
+    pub(super) queue_timer: QueueTimer,
     pub(super) selection: Mutex<RelaySelection>,
     pub(super) connections: Connections,
     /// Notified whenever the proxy has connected to a relay, before the TLS handshake.
@@ -43,6 +50,8 @@ impl OperationContext {
             network,
             meter: Arc::default(),
             needs_padding: AtomicBool::new(false),
+            is_congested: AtomicBool::new(false),
+            queue_timer: QueueTimer::default(),
             selection: Mutex::default(),
             connections: Connections::default(),
             proxy_connected: Arc::default(),
@@ -60,6 +69,15 @@ impl OperationContext {
     /// Returns the measurement from which the operation's timeouts derive. The transport feeds it.
     pub fn get_meter(&self) -> &Arc<LinkMeter> {
         &self.meter
+    }
+
+    /// Returns the time spent receiving responses and waiting in relays' queues.
+    pub(crate) fn get_link_time(&self) -> Duration {
+        self.meter.get_transfer_time() + self.queue_timer.get_total_time()
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.is_congested.load(Relaxed)
     }
 
     /// Says that a person waits for this operation's read. The relay then sends padding while the

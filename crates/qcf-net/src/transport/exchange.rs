@@ -6,7 +6,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use futures::{
@@ -14,14 +13,15 @@ use futures::{
     stream::{self, BoxStream},
 };
 use qcf_channel::{
-    CONGESTED_STATUS, ChannelError, HttpResponse, SegmentReceiver, StatusCode, StreamResponse,
+    CONGESTED_STATUS, ChannelError, HttpResponse, MAX_GREETING_BYTES, SegmentReceiver, StatusCode,
+    StreamResponse,
 };
 use qcf_crypto::ed25519::PublicKey;
 use qcf_protocol::{
     EpochRange, ReadChunk, Request, Response, codec,
     constants::MAX_MESSAGE_SIZE,
     oblivious::{
-        KEY_PATH, KEY_WAIT_PATH, PADDING_PATH, RequestClass, RequestKind, ResponseOpener, Route,
+        KEY_PATH, PADDING_PATH, QUEUE_PATH, RequestClass, RequestKind, ResponseOpener, Route,
         SealError, TRANSITIONS_PATH, VerifiedGatewayKey,
     },
 };
@@ -32,8 +32,6 @@ use super::{
     selection::{Admission, EpochClaim},
 };
 
-/// For this long, a read takes the servers that a greeting omits for unreachable.
-const KEY_LIST_LIFETIME: Duration = Duration::from_secs(1);
 /// The relay refuses an outdated key and returns the current one, so the second attempt has that.
 const KEY_ATTEMPT_COUNT: usize = 2;
 
@@ -125,6 +123,16 @@ impl Exchange<'_> {
         Err(ErrorKind::ServerUnreachable)
     }
 
+    /// Returns once the relay has admitted the operation.
+    pub async fn wait_in_queue(self) -> Result<(), ErrorKind> {
+        let response = self.post(QUEUE_PATH, Vec::new()).await?;
+        self.connection.replace_greeting(
+            codec::decode(&response.body, MAX_GREETING_BYTES).map_err(blame_relay)?,
+        );
+        self.context.selection.lock().record_admission(self.connection.relay_index);
+        Ok(())
+    }
+
     /// Runs beside a request, which reports any failure.
     pub async fn fetch_padding(&self) -> Infallible {
         let _ = self.post(PADDING_PATH, Vec::new()).await;
@@ -142,15 +150,15 @@ impl Exchange<'_> {
     /// Fails if asking the relay for `server` would only cost a round trip: its greeting has just
     /// listed other servers, and not this one. A second call does ask.
     pub fn check_key_list(&self, server: &PublicKey) -> Result<(), ErrorKind> {
-        let RelayConnection { greeting, greeting_time, relay_index, .. } = &*self.connection;
+        let Some(greeting) = self.connection.get_recent_greeting() else { return Ok(()) };
+        let relay_index = self.connection.relay_index;
         let (network, mut selection) = (self.context.get_network(), self.context.selection.lock());
         let mut members = network.get_config().roster.members.iter();
         if !greeting.keys.has_entry(server)
-            && greeting_time.elapsed() < KEY_LIST_LIFETIME
             && members.any(|member| greeting.keys.has_entry(&member.descriptor.identity_key))
-            && !selection.has_called(*relay_index, *server)
+            && !selection.has_called(relay_index, *server)
         {
-            selection.record_reachability(*relay_index, *server, false);
+            selection.record_reachability(relay_index, *server, false);
             return Err(ErrorKind::ServerUnreachable);
         }
         Ok(())
@@ -162,7 +170,7 @@ impl Exchange<'_> {
         request: &Request,
         kind: RequestKind,
     ) -> Result<SealedRequest, ErrorKind> {
-        let key = self.get_key(gateway, kind).await?;
+        let key = self.get_key(gateway).await?;
         let (sealed, opener) = key.seal_request(request)?;
         let body = Route { server: *gateway, key: key.get_signed_key().key }.prepend_to(&sealed);
         let is_first = self.context.selection.lock().admission != Admission::Admitted;
@@ -170,20 +178,15 @@ impl Exchange<'_> {
         Ok(SealedRequest { path: RequestClass { is_first, kind }.to_path(), body, opener })
     }
 
-    async fn get_key(
-        &self,
-        gateway: &PublicKey,
-        kind: RequestKind,
-    ) -> Result<VerifiedGatewayKey, ErrorKind> {
-        let RelayConnection { verified_keys, greeting, .. } = &*self.connection;
+    async fn get_key(&self, gateway: &PublicKey) -> Result<VerifiedGatewayKey, ErrorKind> {
+        let verified_keys = &self.connection.verified_keys;
         if let Some(key) = verified_keys.lock().get(gateway) {
             return Ok(*key);
         }
-        if let Some(key) = greeting.keys.find_key(gateway) {
+        if let Some(key) = self.connection.get_greeting().keys.find_key(gateway) {
             return Ok(*verified_keys.lock().entry(*gateway).or_insert(key));
         }
-        let path = if kind == RequestKind::Stream { KEY_WAIT_PATH } else { KEY_PATH };
-        self.store_key(gateway, &self.post(path, gateway.0.into()).await?.body)
+        self.store_key(gateway, &self.post(KEY_PATH, gateway.0.into()).await?.body)
     }
 
     fn store_key(
@@ -200,8 +203,7 @@ impl Exchange<'_> {
     fn record_answer(&self, gateway: &PublicKey) {
         let (mut selection, relay_index) =
             (self.context.selection.lock(), self.connection.relay_index);
-        selection.admission = Admission::Admitted;
-        selection.promote_relay(relay_index);
+        selection.record_admission(relay_index);
         selection.record_reachability(relay_index, *gateway, true);
     }
 

@@ -36,7 +36,7 @@ pub async fn check_relays(pool: &Pool, context: &OperationContext) -> Vec<RelayH
         let connection = pool.connect_relay(index, context).await;
         let server_count = connection.as_ref().ok().map(|connection| {
             let keys = roster.members.iter().map(|member| &member.descriptor.identity_key);
-            keys.filter(|key| connection.greeting.keys.has_entry(key)).count()
+            keys.filter(|key| connection.get_greeting().keys.has_entry(key)).count()
         });
         RelayHealth {
             index,

@@ -8,6 +8,7 @@ mod context;
 mod exchange;
 mod health;
 mod pool;
+mod queue;
 mod relay;
 mod selection;
 mod socks5;

@@ -39,6 +39,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Under [`Pooling::PerOperation`], how long a failed relay is tried last. A probe would be a
 /// connection outside any operation.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
+const GREETING_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Which calls may share a connection to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,8 +58,8 @@ pub enum Pooling {
 pub struct RelayConnection {
     pub relay_index: usize,
     pub channel: Connection,
-    pub greeting: RelayGreeting,
-    pub greeting_time: Instant,
+    /// The latest one, with the time of its arrival.
+    greeting: Mutex<(Arc<RelayGreeting>, Instant)>,
     pub verified_keys: Mutex<HashMap<ed25519::PublicKey, VerifiedGatewayKey>>,
     /// The size of the greeting, until a response has reported it.
     pub unreported_bytes: AtomicU64,
@@ -203,6 +204,22 @@ impl Pool {
     }
 }
 
+impl RelayConnection {
+    pub fn get_greeting(&self) -> Arc<RelayGreeting> {
+        self.greeting.lock().0.clone()
+    }
+
+    /// Returns the greeting while it still describes the relay's load and its reachable servers.
+    pub fn get_recent_greeting(&self) -> Option<Arc<RelayGreeting>> {
+        let (greeting, arrival_time) = &*self.greeting.lock();
+        (arrival_time.elapsed() < GREETING_LIFETIME).then(|| greeting.clone())
+    }
+
+    pub fn replace_greeting(&self, greeting: RelayGreeting) {
+        *self.greeting.lock() = (Arc::new(greeting), Instant::now());
+    }
+}
+
 impl Connections {
     pub fn are_all_silent(&self) -> bool {
         let slots = self.0.lock();
@@ -249,11 +266,11 @@ impl Relay {
         let options = ConnectionOptions { max_response_bytes: MAX_SEALED_SIZE, silence_timeout };
         let handshake = Connection::establish_with_meter(stream, key, options, meter);
         let channel = self.run_handshake("TLS", handshake).await?;
+        let greeting = codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)
+            .map_err(|error| self.describe_failure(error))?;
         Ok(RelayConnection {
             relay_index: self.index,
-            greeting: codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)
-                .map_err(|error| self.describe_failure(error))?,
-            greeting_time: Instant::now(),
+            greeting: Mutex::new((Arc::new(greeting), Instant::now())),
             verified_keys: Mutex::default(),
             unreported_bytes: AtomicU64::new(channel.get_greeting().len() as u64),
             channel,

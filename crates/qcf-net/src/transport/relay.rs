@@ -1,6 +1,10 @@
 //! The transport through the network's relays, with failover between them.
 
-use std::{pin::pin, sync::atomic::Ordering::Relaxed};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use futures::{
@@ -9,6 +13,7 @@ use futures::{
 };
 use qcf_crypto::ed25519;
 use qcf_protocol::{Descriptor, EpochRange, ReadRequest, RelayEntry, Request, Response};
+use tokio::time::timeout;
 
 use super::{
     ErrorKind, OperationContext, Transport, TransportError, TransportResponse, TransportStream,
@@ -24,6 +29,8 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 /// The attempts that an overloaded relay uses up: one more relay is tried, and then the caller
 /// backs off.
 const REFUSAL_ATTEMPT_COST: usize = 2;
+/// After this long in one relay's queue, an operation joins that of the next relay too.
+const QUEUE_HEDGE_DELAY: Duration = Duration::from_secs(10);
 
 /// Sends each call through one of several relays, and repeats it through another if that relay is
 /// dead, paused or overloaded, or reports more than f servers as unreachable.
@@ -44,7 +51,7 @@ impl RelayTransport {
     }
 
     fn create_call<'a>(&'a self, target: Target<'a>, context: &'a OperationContext) -> Call<'a> {
-        Call { connector: Connector::new(&self.pool, context), target, traffic: Traffic::default() }
+        Call { connector: Connector::new(&self.pool, context), target, traffic: Arc::default() }
     }
 }
 
@@ -80,15 +87,28 @@ impl Transport for RelayTransport {
         // A shared connection is warm, and behind a proxy the relay's window is not the limit.
         let is_cold =
             self.pool.pooling == Pooling::PerOperation && self.pool.proxy_address.is_none();
-        let chunks = call
-            .run_call(|exchange| async move {
-                tokio::select! {
-                    biased;
-                    never = exchange.fetch_padding(), if is_cold && context.take_padding_request() => match never {},
-                    result = exchange.open_stream(server, request) => result,
-                }
-            })
-            .await?;
+        let open_stream = || {
+            call.run_call(|exchange| async move {
+            tokio::select! {
+                biased;
+                never = exchange.fetch_padding(), if is_cold && context.take_padding_request() => match never {},
+                result = exchange.open_stream(server, request) => result,
+            }
+        })
+        };
+        let connection = call.connector.connect(&mut Vec::new()).await;
+        let greeting = connection.map_err(ErrorKind::into_unsent_error)?.get_recent_greeting();
+        if greeting.is_some_and(|greeting| greeting.has_queue) {
+            call.wait_in_queue().await?;
+        }
+        let chunks = match open_stream().await {
+            // The queue has formed since the greeting.
+            Err(error) if error.kind == ErrorKind::RelayOverloaded => {
+                call.wait_in_queue().await?;
+                open_stream().await?
+            }
+            result => result?,
+        };
         Ok(TransportStream {
             chunks: chunks.map_err(|kind| TransportError { kind, was_sent: true }).boxed(),
             bytes_sent: call.traffic.bytes_sent.load(Relaxed),
@@ -130,7 +150,7 @@ impl Transport for RelayTransport {
 struct Call<'a> {
     connector: Connector<'a>,
     target: Target<'a>,
-    traffic: Traffic,
+    traffic: Arc<Traffic>,
 }
 
 #[derive(Clone, Copy)]
@@ -140,9 +160,21 @@ enum Target<'a> {
     Read(&'a ed25519::PublicKey),
     Mix,
     Relay,
+    /// The relay's queue of reads.
+    Queue,
 }
 
 impl<'a> Call<'a> {
+    /// Returns once a relay has admitted the operation.
+    async fn wait_in_queue(&self) -> Result<(), TransportError> {
+        let (connector, traffic) = (self.connector, self.traffic.clone());
+        let _wait = connector.context.queue_timer.start_wait().await;
+        if connector.context.selection.lock().admission == Admission::Admitted {
+            return Ok(());
+        }
+        Call { connector, target: Target::Queue, traffic }.run_call(Exchange::wait_in_queue).await
+    }
+
     async fn get_response<F: Future<Output = Result<Response, ErrorKind>> + Send>(
         &'a self,
         attempt: impl Fn(Exchange<'a>) -> F + Sync,
@@ -190,10 +222,11 @@ impl<'a> Call<'a> {
             if let Target::Read(server) = self.target {
                 exchange.check_key_list(server)?;
             }
+            let hedge_delay = if matches!(self.target, Target::Queue) { QUEUE_HEDGE_DELAY } else { Duration::MAX };
             let mut exchange = pin!(attempt(exchange));
             let result = tokio::select! {
                 result = &mut exchange => result,
-                () = connection.channel.wait_until_silent(), if attempt_count > 1 && has_candidate(&excluded) => {
+                _ = timeout(hedge_delay, connection.channel.wait_until_silent()), if attempt_count > 1 && has_candidate(&excluded) => {
                     self.connector.record_failure(relay_index);
                     let next = self.run_attempts(attempt, excluded, attempt_count - 1);
                     let attempts = [exchange.left_future(), next.right_future()];
@@ -220,6 +253,13 @@ impl<'a> Call<'a> {
     fn handle_failure(&self, connection: &RelayConnection, error: &ErrorKind) -> Option<usize> {
         let (selection, relay_index) = (&self.connector.context.selection, connection.relay_index);
         match error {
+            // The read joins the queue of this relay.
+            ErrorKind::RelayOverloaded
+                if matches!(self.target, Target::Read(_))
+                    && selection.lock().admission != Admission::Admitted =>
+            {
+                return None;
+            }
             // The relay does not count as failed: all operations would move at once, and overload
             // the others.
             ErrorKind::RelayOverloaded => {
@@ -246,7 +286,7 @@ impl<'a> Call<'a> {
                     Target::Server(server) | Target::Read(server) => server,
                     // No other mix can take the call, so one relay must not be able to block it.
                     Target::Mix => return Some(1),
-                    Target::Relay => return None,
+                    Target::Relay | Target::Queue => return None,
                 };
                 selection.lock().record_reachability(relay_index, *server, false);
                 self.connector.exclude_if_over_unreachable_limit(connection).then_some(())?;

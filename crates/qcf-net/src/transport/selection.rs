@@ -69,7 +69,8 @@ impl RelaySelection {
     }
 
     /// Makes later calls start at the relay, unless it was left.
-    pub fn promote_relay(&mut self, relay_index: usize) {
+    pub fn record_admission(&mut self, relay_index: usize) {
+        self.admission = Admission::Admitted;
         self.order.sort_by_key(|&index| index != relay_index);
     }
 

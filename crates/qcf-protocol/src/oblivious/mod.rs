@@ -29,8 +29,8 @@ pub const REQUEST_PATH: &str = "/request";
 pub const STREAM_PATH: &str = "/stream";
 /// Returns a [`SignedGatewayKey`]. A relay takes the server's identity key as the body.
 pub const KEY_PATH: &str = "/key";
-/// Like [`KEY_PATH`], and a relay without a quorum waits a few seconds for the servers to return.
-pub const KEY_WAIT_PATH: &str = "/key?wait";
+/// At a relay: waits in its queue of reads, and returns its current [`RelayGreeting`].
+pub const QUEUE_PATH: &str = "/queue";
 /// At a relay: takes an [`EpochRange`](crate::EpochRange), and returns its links.
 pub const TRANSITIONS_PATH: &str = "/transitions";
 /// Returns zeros, whose acknowledgements grow the listener's congestion window before a read needs it.
@@ -85,6 +85,10 @@ pub struct VerifiedGatewayKey(SignedGatewayKey);
 pub struct RelayGreeting {
     /// The latest epoch that the relay has verified.
     pub epoch: u64,
+    /// Whether the relay limits new operations, so that a client should expect longer waits.
+    pub is_congested: bool,
+    /// Whether a new read must first wait at [`QUEUE_PATH`].
+    pub has_queue: bool,
     pub keys: KeyList,
 }
 

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -73,6 +73,7 @@ pub struct Script {
     pub links: Mutex<Vec<EpochTransition>>,
     pub link_request_count: AtomicUsize,
     pub read_count: AtomicUsize,
+    pub is_serving: AtomicBool,
     /// Each withheld request holds a clone until it is canceled.
     withheld: Arc<()>,
 }
@@ -115,6 +116,7 @@ impl Cluster {
             links: Mutex::default(),
             link_request_count: AtomicUsize::new(0),
             read_count: AtomicUsize::new(0),
+            is_serving: AtomicBool::new(true),
             withheld: Arc::default(),
         });
         Self {
@@ -235,6 +237,10 @@ impl Handler for Script {
             }
             request => panic!("unexpected {request:?}"),
         }
+    }
+
+    fn is_serving(&self) -> bool {
+        self.is_serving.load(SeqCst)
     }
 
     fn read(self: Arc<Self>, request: ReadRequest) -> BoxStream<'static, ReadChunk> {

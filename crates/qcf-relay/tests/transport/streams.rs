@@ -1,10 +1,15 @@
 //! Streamed responses, and reads during an outage.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, future::try_join_all};
+use qcf_net::core::{Core, FetchPlan, Timing};
 use qcf_net::transport::{ErrorKind, OperationContext, Pooling, Transport, TransportStream};
-use qcf_protocol::{ReadRequest, read::MAX_STREAM_RECORD_COUNT};
+use qcf_protocol::{Address, ReadRequest, read::MAX_STREAM_RECORD_COUNT};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, create_range, read_records, wait_until};
@@ -88,16 +93,38 @@ async fn server_that_the_greeting_omits_fails_without_a_round_trip() {
 }
 
 #[tokio::test]
-async fn read_during_an_outage_is_served_when_its_server_returns() {
+async fn reads_during_an_outage_wait_and_are_each_served_once_when_the_servers_return() {
     let mut cluster = Cluster::prepare(1);
     cluster.start_relay(0);
     let (transport, server) =
         (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
-    let context = cluster.create_context();
-    let mut read = pin!(read_records(&transport, &server, &context, 100));
-    assert!(timeout(Duration::from_millis(300), &mut read).await.is_err(), "the read did not wait");
-    cluster.start_gateway(0);
-    read.await.unwrap();
+    let contexts = [(); 70].map(|()| cluster.create_context());
+    let mut reads = pin!(try_join_all(
+        contexts.iter().map(|context| read_records(&transport, &server, context, 100))
+    ));
+    assert!(timeout(Duration::from_millis(300), &mut reads).await.is_err(), "a read did not wait");
+    cluster.script.is_serving.store(false, SeqCst);
+    (0..3).for_each(|index| cluster.start_gateway(index));
+    assert!(timeout(Duration::from_millis(700), &mut reads).await.is_err(), "no server serves yet");
+    cluster.script.is_serving.store(true, SeqCst);
+    reads.await.unwrap();
+    assert_eq!(cluster.script.read_count.load(SeqCst), contexts.len());
+}
+
+#[tokio::test]
+async fn fetch_does_not_hedge_while_it_waits_in_the_queue() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.start_relay(0);
+    let (network, transport) =
+        (cluster.keys.network.clone(), cluster.create_transport(Pooling::PerOperation));
+    let plan = FetchPlan::new(network.select_mailbox(&Address::parse("ada@news.example").unwrap()));
+    let timing = Timing { timeout: Duration::from_secs(1), ..Timing::default() };
+    let operation = Core::new(network, Arc::new(transport), timing).start_operation();
+    assert!(
+        timeout(2 * timing.timeout, operation.fetch(&plan, drop)).await.is_err(),
+        "it timed out"
+    );
+    assert_eq!(operation.get_traffic().call_count, 1);
 }
 
 #[tokio::test]

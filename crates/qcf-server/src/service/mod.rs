@@ -28,6 +28,10 @@ impl Handler for Service {
         self.answer_request(request).await.unwrap_or_else(Response::Rejected)
     }
 
+    fn is_serving(&self) -> bool {
+        self.replica.get_serving_tip().is_ok()
+    }
+
     fn read(self: Arc<Self>, request: ReadRequest) -> BoxStream<'static, ReadChunk> {
         read::answer_read(self, request)
     }
