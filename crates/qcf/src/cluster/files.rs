@@ -52,10 +52,8 @@ pub(super) fn write_process_directories(
     let write_relay = |index| write_relay(layout, spec, topology, index);
     let relays = (0..topology.relays.len()).map(write_relay).collect::<Result<_>>()?;
     write_mail_sink(layout, spec, topology)?;
-    let parameters = match write_mixes(layout, spec, topology)? {
-        mixes if mixes.is_empty() => spec.parameters.clone(),
-        mixes => spec.parameters.clone().with_mixes(mixes, spec.slot_settings),
-    };
+    let mixes = write_mixes(layout, spec, topology)?;
+    let parameters = spec.parameters.clone().with_mixes(mixes, spec.slot_settings);
     let founding = Founding {
         max_mailbox_bits: MAX_MAILBOX_BITS,
         schedule: Schedule { start_ms: get_unix_time_ms(), period_ms: spec.period_ms },

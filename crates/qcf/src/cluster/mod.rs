@@ -3,7 +3,7 @@
 //! ```no_run
 //! # use qcf::cluster::{Cluster, ClusterSpec, Topology};
 //! # fn main() -> anyhow::Result<()> {
-//! let topology = Topology::on_loopback(18_000, 7, 2)?;
+//! let topology = Topology::on_loopback(18_000, 7, 2)?.with_mixes(4)?;
 //! let cluster = Cluster::create("cluster".as_ref(), ClusterSpec::default(), topology)?;
 //! cluster.start(|_message| Ok(()))?;
 //! cluster.get_server(3)?.kill()?;

@@ -15,6 +15,7 @@ mod completeness;
 mod fixtures;
 mod founding;
 mod links;
+mod mixes;
 mod operations;
 mod outage;
 mod registration;

@@ -71,10 +71,14 @@ fn status_counts_the_failures_that_the_network_can_take() {
 #[test]
 fn metrics_have_no_labels_and_cover_the_example_alerts() {
     let cluster = TestCluster::launch(4);
-    let metrics = fetch_text(cluster.get_topology().servers[0].admin, "/metrics").unwrap();
+    expect_metrics(cluster.get_topology().servers[0].admin, ALERT_RULES);
+}
+
+pub fn expect_metrics(admin_address: std::net::SocketAddr, alert_rules: &str) {
+    let metrics = fetch_text(admin_address, "/metrics").unwrap();
     assert!(!metrics.contains('{'), "{metrics}");
     let words =
-        ALERT_RULES.split(|character: char| !character.is_alphanumeric() && character != '_');
+        alert_rules.split(|character: char| !character.is_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("qcf_")) {
         assert!(metrics.contains(&format!("\n{name} ")), "no metric {name} in\n{metrics}");
     }

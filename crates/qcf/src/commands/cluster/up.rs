@@ -5,14 +5,15 @@ use std::time::Instant;
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, value_parser};
 use qcf_protocol::{
-    Parameters, address::canonicalize_domain, parameters::get_default_mailbox_bits,
+    Parameters, SlotSettings, address::canonicalize_domain, constants::MAX_SLOT_S,
+    parameters::get_default_mailbox_bits,
 };
 
 use super::Directory;
 use crate::{
     cluster::{
-        Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Layout,
-        Topology, count_running,
+        Cleanup, Cluster, ClusterSpec, DEFAULT_MIX_COUNT, DEFAULT_RELAY_COUNT,
+        DEFAULT_SERVER_COUNT, Guard, Layout, Topology, count_running,
     },
     outcome::{CommandError, CommandResult, OrBadInput, Report},
     progress::Progress,
@@ -43,6 +44,12 @@ pub struct Arguments {
     /// The number of relays, 1 to 8 [default: 3]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
+    /// The number of mixes, 1 to 8 [default: 4]
+    #[arg(long, value_name = "N")]
+    mixes: Option<usize>,
+    /// The length of a slot, after whose end a request gets its receipt [default: 1]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_S)))]
+    slot_s: Option<u32>,
     /// The round trip that consensus timeouts derive from [default: 100, more on few cores]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=10_000))]
     round_trip_ms: Option<u64>,
@@ -57,9 +64,16 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let progress = Progress::start("Creating the cluster");
     let directory = &arguments.directory.path;
     let layout = Layout::new(directory).or_bad_input()?;
+    let mix_count = arguments.mixes.unwrap_or(DEFAULT_MIX_COUNT);
     let (cluster, _ports) = if layout.is_founded() {
-        let cluster = arguments.directory.open()?;
-        arguments.check_restart(&cluster).or_bad_input()?;
+        let mut cluster = arguments.directory.open()?;
+        let spec = arguments.override_spec(cluster.get_spec().clone()).or_bad_input()?;
+        arguments.check_restart(&cluster, &spec).or_bad_input()?;
+        if cluster.list_mixes().is_empty() {
+            // Processes of an earlier release would refuse the change.
+            ensure_stopped(&layout).or_bad_input()?;
+            cluster.add_mixes(mix_count, spec.slot_settings).or_bad_input()?;
+        }
         (cluster, None)
     } else {
         let (topology, ports) = Topology::allocate(
@@ -68,7 +82,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
             arguments.relays.unwrap_or(DEFAULT_RELAY_COUNT),
         )
         .or_bad_input()?;
-        let spec = arguments.override_spec(ClusterSpec::default());
+        let topology = topology.with_mixes(mix_count).or_bad_input()?;
+        let spec = arguments.override_spec(ClusterSpec::default()).or_bad_input()?;
         (Cluster::create(directory, spec, topology).or_bad_input()?, ports)
     };
     if cluster.is_running()? {
@@ -98,28 +113,46 @@ pub fn run(arguments: Arguments) -> CommandResult {
     Ok(Report::new(status, text))
 }
 
+fn ensure_stopped(layout: &Layout) -> Result<()> {
+    ensure!(
+        count_running(&layout.list_processes())? == 0,
+        "the cluster in {} is running without mixes; stop it with `qcf cluster down` first",
+        layout.get_root().display()
+    );
+    Ok(())
+}
+
 impl Arguments {
-    fn override_spec(&self, spec: ClusterSpec) -> ClusterSpec {
+    fn override_spec(&self, spec: ClusterSpec) -> Result<ClusterSpec> {
         let mailbox_bits = self.users.map(get_default_mailbox_bits);
         let mut parameters = mailbox_bits.map_or(spec.parameters, Parameters::new);
         parameters.dkim_domains.extend(self.dkim_domain.iter().cloned());
-        ClusterSpec {
-            period_ms: self.period_s.map_or(spec.period_ms, |period_s| period_s * 1000),
+        let period_ms = self.period_s.map_or(spec.period_ms, |period_s| period_s * 1000);
+        let (period_s, slot_s) =
+            (period_ms / 1000, self.slot_s.unwrap_or(spec.slot_settings.slot_s));
+        ensure!(
+            u64::from(slot_s) <= period_s,
+            "--slot-s {slot_s} exceeds the period of {period_s} s"
+        );
+        Ok(ClusterSpec {
+            period_ms,
+            slot_settings: SlotSettings { slot_s, ..spec.slot_settings },
             relay_delay_ms: self.relay_delay_ms.unwrap_or(spec.relay_delay_ms),
             round_trip_ms: self.round_trip_ms.or(spec.round_trip_ms),
             parameters,
             ..spec
-        }
+        })
     }
 
     /// Fails if an option contradicts the existing `cluster`.
-    fn check_restart(&self, cluster: &Cluster) -> Result<()> {
+    fn check_restart(&self, cluster: &Cluster, requested: &ClusterSpec) -> Result<()> {
         let (spec, topology) = (cluster.get_spec(), cluster.get_topology());
-        let requested = self.override_spec(spec.clone());
-        let base_port = topology.sink_smtp.listen.port();
+        let (base_port, mix_count) = (topology.get_base_port(), topology.mixes.len());
         for (option, matches) in [
             ("--servers", self.servers.is_none_or(|count| count == topology.servers.len())),
             ("--relays", self.relays.is_none_or(|count| count == topology.relays.len())),
+            ("--mixes", mix_count == 0 || self.mixes.is_none_or(|count| count == mix_count)),
+            ("--slot-s", mix_count == 0 || requested.slot_settings == spec.slot_settings),
             ("--base-port", self.base_port.is_none_or(|port| port == base_port)),
             ("--users", requested.parameters.layouts == spec.parameters.layouts),
             (

@@ -1,0 +1,183 @@
+//! Mixes as processes: kills, pauses, a lost disk and a lying entry.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use qcf_client::core::{Collection, Core, solve_work};
+use qcf_crypto::ibe::Ephemeral;
+use qcf_gateway::Handler;
+use qcf_mix::Mix;
+use qcf_protocol::{
+    LogId, Record, Request, Response, Slot,
+    constants::UPLOAD_GRACE_MS,
+    envelope::{AnswerKey, MixRejection, MixRequest, MixResponse, Ticket},
+};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::harness::{QcfCommand, TestCluster, wait_until};
+
+/// A client without a profile, which can stop between the steps of a send.
+struct Sender {
+    runtime: Runtime,
+    core: Core,
+}
+
+struct Upload {
+    slot: Slot,
+    ticket: Ticket,
+    key: AnswerKey,
+}
+
+/// Acknowledges envelopes and stores none.
+struct DroppingEntry(Arc<dyn Handler>);
+
+fn launch_cluster(mix_count: usize) -> (TestCluster, Sender) {
+    let cluster = TestCluster::create_with_mixes(4, mix_count, |_| {});
+    cluster.start_all();
+    let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let core = Core::with_standard_transport(network, None, None);
+    (cluster, Sender { runtime: Runtime::new().unwrap(), core })
+}
+
+fn list_fields(list: &Value, field: &str) -> Value {
+    list.as_array().unwrap().iter().map(|item| item[field].clone()).collect()
+}
+
+impl Sender {
+    /// With `is_slot_held`, it leaves a second offer unused, so that the entry sends no batch until
+    /// the upload grace has passed.
+    fn upload_record(&self, is_slot_held: bool) -> Upload {
+        self.runtime.block_on(async {
+            let (operation, rng) = (self.core.start_operation(), &mut rand::rng());
+            let checkpoint = operation.get_fresh_checkpoint().await.unwrap();
+            let offer = operation.get_offer(&checkpoint, |_| Duration::ZERO).await.unwrap();
+            let (slot, ticket) = (*offer.get_slot(), Ticket::generate(rng));
+            if is_slot_held {
+                operation.request_offer(&slot).await.unwrap();
+            }
+            let work =
+                solve_work(offer.compute_challenge(&ticket), slot.record_difficulty).await.unwrap();
+            let record =
+                Record::create_cover(&Ephemeral::generate(rng).get_point(), slot.expiry_s, rng);
+            let log = LogId { period: slot.period, mailbox: 3 };
+            let (envelope, key) = offer.seal(&ticket, work, log, &record, rng);
+            let deadline = checkpoint.to_instant(slot.end_ms + UPLOAD_GRACE_MS);
+            operation.upload_envelope(&envelope, deadline).await.unwrap();
+            Upload { slot, ticket, key }
+        })
+    }
+
+    /// Waits until the slot is no longer pending, and returns whether `upload` has a valid receipt.
+    fn collect_receipt(&self, upload: &Upload) -> bool {
+        let mut collection = Collection::Pending;
+        wait_until("the slot is no longer pending", || {
+            let collect = async {
+                self.core.start_operation().collect_answer(upload.slot.number, &upload.ticket).await
+            };
+            collection = self.runtime.block_on(collect).unwrap_or(Collection::Pending);
+            collection != Collection::Pending
+        });
+        let Collection::Answer(answer) = collection else { return false };
+        let proof = upload.key.open(&answer).unwrap();
+        proof.map(|proof| proof.verify(&self.core.get_network()).unwrap()).is_some()
+    }
+
+    /// Returns the indexes of the entry and the exit.
+    fn get_route(&self, slot: &Slot) -> [usize; 2] {
+        let mixes = self.core.get_network().get_mixes().to_vec();
+        [slot.entry, slot.exit]
+            .map(|key| mixes.iter().position(|mix| mix.identity_key == key).unwrap())
+    }
+}
+
+#[async_trait]
+impl Handler for DroppingEntry {
+    async fn handle(&self, request: Request) -> Response {
+        let Request::Mix(mix_request) = &request else { return self.0.handle(request).await };
+        match **mix_request {
+            MixRequest::Upload(_) => Response::Mix(MixResponse::Done),
+            MixRequest::Collect { .. } => {
+                Response::Mix(MixResponse::Rejected(MixRejection::Absent))
+            }
+            _ => self.0.handle(request).await,
+        }
+    }
+}
+
+#[test]
+fn acknowledged_envelope_outlasts_a_killed_entry_and_a_paused_and_killed_exit() {
+    let (cluster, sender) = launch_cluster(2);
+    let upload = sender.upload_record(true);
+    let ([entry, exit], mixes) = (sender.get_route(&upload.slot), cluster.list_mixes());
+    mixes[exit].pause().unwrap();
+    mixes[entry].kill().unwrap();
+    cluster.start_mix(entry).unwrap();
+    let batch_file =
+        mixes[entry].get_directory().join(format!("data/entry/batch-{}", upload.slot.number));
+    wait_until("the entry has fixed its batch", || batch_file.exists());
+    qcf::cluster::kill_processes(&mixes).unwrap();
+
+    let status = cluster.run_cluster_command(&["status"]).expect_json(0);
+    assert_eq!(list_fields(&status["mixes"], "pid"), json!([null, null]));
+    let status = cluster.run_cluster_command(&["up"]).expect_json(0);
+    assert_eq!(status["mixes"][1]["pid"], mixes[1].get_pid().unwrap().unwrap());
+    assert!(sender.collect_receipt(&upload));
+    wait_until("the entry has erased its batch", || !batch_file.exists());
+
+    let command = QcfCommand::new(&["mix", "--counts"]);
+    let counts = command.with_option("--config", mixes[exit].get_config_file()).run_json();
+    let mut counts = counts.expect_json(0)["counts"].as_array().unwrap().clone();
+    counts.retain(|count| count["slot"] == upload.slot.number && count["count"] != 0);
+    assert_eq!(list_fields(&counts.into(), "role"), json!(["entry", "exit"]));
+}
+
+#[test]
+fn senders_pass_over_a_dead_mix_and_its_lost_disk_costs_only_its_open_slots() {
+    let (cluster, sender) = launch_cluster(3);
+    let lost = sender.upload_record(true);
+    let [_, exit] = sender.get_route(&lost.slot);
+    cluster.list_mixes()[exit].kill().unwrap();
+    let status = cluster.create_client("operator").run(&["status"]).expect_json(0);
+    let mut expected_states = ["active"; 3];
+    expected_states[exit] = "unreachable";
+    assert_eq!(list_fields(&status["mixes"], "state"), json!(expected_states));
+    for upload in [(); 4].map(|()| sender.upload_record(false)) {
+        assert!(sender.collect_receipt(&upload));
+    }
+
+    std::fs::remove_dir_all(cluster.load_mix_config(exit).unwrap().data_directory).unwrap();
+    cluster.start_mix(exit).unwrap();
+    assert!(!sender.collect_receipt(&lost));
+    let mut uploads = std::iter::repeat_with(|| sender.upload_record(false)).take(100);
+    let through_exit = uploads.find(|upload| sender.get_route(&upload.slot)[1] == exit).unwrap();
+    assert!(sender.collect_receipt(&through_exit));
+}
+
+#[test]
+fn lone_mix_is_entry_and_exit_and_its_metrics_cover_the_example_alerts() {
+    let (cluster, _) = launch_cluster(1);
+    let status = cluster.create_client("operator").run(&["status", "--probe-mixes"]).expect_json(0);
+    assert_eq!(list_fields(&status["probes"], "outcome"), json!(["saved"]));
+    let alert_rules = include_str!("../../../../packaging/mix-alerts.example.yml");
+    crate::operations::expect_metrics(cluster.get_topology().mixes[0].admin, alert_rules);
+}
+
+#[test]
+fn probe_names_a_mix_that_looks_active_and_drops_envelopes() {
+    let (cluster, sender) = launch_cluster(3);
+    cluster.list_mixes()[1].stop().unwrap();
+    let config = cluster.load_mix_config(1).unwrap();
+    let (key, network) = (config.load_identity_key().unwrap(), config.load_network().unwrap());
+    let mix = Mix::open(config, key, network).unwrap();
+    sender.runtime.spawn(mix.serve_with(|handler| Arc::new(DroppingEntry(handler))));
+    let client = cluster.create_client("operator");
+    wait_until("every mix is active", || {
+        list_fields(&client.run(&["status"]).expect_json(0)["mixes"], "state")
+            == json!(vec!["active"; 3])
+    });
+
+    let status = client.run(&["status", "--probe-mixes"]).expect_json(1);
+    assert_eq!(status["suspects"], json!([1]), "{status}");
+    assert_eq!(status["probes"].as_array().unwrap().len(), 6);
+}

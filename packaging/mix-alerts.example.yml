@@ -1,0 +1,22 @@
+# Prometheus alert rules for one qcf mix. They expect this scrape job:
+#
+#   - job_name: qcf-mix
+#     static_configs: [{ targets: ["127.0.0.1:7411"] }]
+groups:
+  - name: qcf-mix
+    rules:
+      - alert: QcfMixDown
+        expr: up{job="qcf-mix"} unless qcf_mix_state_active
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The mix makes no offers. The slots that it holds expire an hour after their end." }
+
+      - alert: QcfMixBacklog
+        expr: qcf_mix_backlog_age_ms > 300000
+        labels: { severity: page }
+        annotations: { summary: "A slot has no answers 5 minutes after its end. Check its other mix and the servers." }
+
+      - alert: QcfMixLostSends
+        expr: increase(qcf_mix_lost_batches_total[1h]) + increase(qcf_mix_expired_records_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Some sends of a slot will stay unknown." }
