@@ -5,9 +5,12 @@
 //! cargo run -p qcf-client --example contact -- /tmp/cluster/network.toml /tmp/source ada@news.example Hello
 //! ```
 
-use std::{env, error::Error, fs, time::Duration};
+use std::{env, error::Error, fs, future, time::Duration};
 
-use qcf_client::{Address, Client, MessageKind, Network, Note, Outcome, Profile, WatchEvent};
+use qcf_client::{
+    Address, Client, Draft, MessageKind, Network, Outcome, Profile, Recipient, SendOptions,
+    WatchEvent,
+};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -21,12 +24,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
     // A misspelled address gets a receipt too, so show the user the canonical form.
     let recipient = Address::parse(recipient)?;
     println!("sending to {}", recipient.as_str());
-    match client.send(&recipient, &Note::new(note)?).await?.outcome {
+    if let Some(warning) = client.get_privacy_warning() {
+        println!("warning: {warning}");
+    }
+    let address = recipient.as_str().to_owned();
+    let draft = Draft::new(Recipient::Address { address, is_named: false }, note);
+    let options = SendOptions::default().with_progress(|progress| println!("{progress}"));
+    match client.send_with_options(&draft, &options, future::pending()).await?.outcome {
         Outcome::Saved(receipt) => println!("saved with id {}", receipt.compute_record_id()),
         Outcome::Refused(reason) => return Err(reason.into()),
-        Outcome::Unknown(_) | Outcome::Unresolvable => {
-            println!("unknown; `Client::resolve_outbox` tells later")
-        }
+        Outcome::Unknown(cause) => println!("{cause}; the watch below collects the receipt"),
+        Outcome::Unresolvable => println!("no receipt will come; it may or may not have arrived"),
     }
 
     // The watch continues after a reply: stopping would tell the servers which record it was.

@@ -13,7 +13,8 @@
 //! match client.send(&recipient, &Note::new("I have the documents.")?).await?.outcome {
 //!     Outcome::Saved(receipt) => println!("saved at position {}", receipt.get_proof().position),
 //!     Outcome::Refused(reason) => println!("safe to send again: {reason}"),
-//!     Outcome::Unknown(_) | Outcome::Unresolvable => println!("call resolve_outbox later"),
+//!     Outcome::Unknown(_) => println!("sync or resolve_outbox collects the receipt later"),
+//!     Outcome::Unresolvable => println!("no receipt will come; it may or may not have arrived"),
 //! }
 //!
 //! let report = client.fetch(&FetchOptions::default()).await?;
@@ -30,7 +31,6 @@ mod client;
 mod error;
 mod profile;
 mod read;
-mod records;
 pub mod register;
 mod send;
 #[cfg(test)]
@@ -52,6 +52,8 @@ pub use self::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,
         Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
-    records::{CreateRecord, Note},
-    send::{Deletion, Draft, DraftStatus, OutboxEntry, Recipient, SendReport, SendStatus},
+    send::{
+        Deletion, Draft, DraftStatus, Note, OutboxEntry, PrivacyWarning, Recipient, RecordBuilder,
+        SendOptions, SendProgress, SendReport, SendStatus,
+    },
 };

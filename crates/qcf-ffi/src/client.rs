@@ -17,7 +17,7 @@ use crate::{
 /// page is in the profile.
 #[derive(uniffi::Object)]
 pub struct Client {
-    inner: qcf_client::Client,
+    pub(crate) inner: qcf_client::Client,
     tasks: Tasks,
 }
 

@@ -1,6 +1,8 @@
 //! Requests, replies and the outbox.
 
-use qcf_client::{Network, Note, Profile, SendStatus};
+use std::{future::pending, sync::Arc};
+
+use qcf_client::{Network, Note, Profile, SendOptions, SendStatus};
 
 use crate::{
     client::Client,
@@ -17,9 +19,10 @@ pub enum Outcome {
     Saved,
     /// It will never appear, so it is safe to send the note again.
     Refused,
-    /// It may or may not appear. Do not send it again; resolve the outbox later.
+    /// It has no receipt yet. Do not send it again; `sync`, `watch` or `resolve_outbox` collects it.
     Unknown,
-    /// Its period was deleted while its outcome was unknown.
+    /// It may or may not have arrived, and no receipt will come. If the user sends it again, advise
+    /// another connection.
     Unresolvable,
 }
 
@@ -35,6 +38,32 @@ pub struct SendReport {
     pub receipt: Option<Receipt>,
     /// Present for a reply that was not refused.
     pub session_key: Option<Vec<u8>>,
+    /// Whether a mix has acknowledged the record. That does not make it saved.
+    pub is_accepted: bool,
+    /// For an unknown outcome, the agreed time at which the receipt is due, in Unix milliseconds.
+    pub receipt_due_ms: Option<u64>,
+    /// Like `get_privacy_warning`, for the slot that the record took.
+    pub privacy_warning: Option<String>,
+}
+
+/// The steps of a send, in order.
+#[derive(uniffi::Enum)]
+pub enum SendProgress {
+    /// Getting a fresh checkpoint and a mix's offer.
+    Connecting,
+    /// Doing the proof of work. Deleting the draft still cancels the send.
+    Working { percent: u8 },
+    /// The note is in this outbox entry, and may have left the device.
+    Uploading { id: String },
+    /// A mix has the record on disk, so the app may quit. It is not saved yet.
+    Accepted { id: String, receipt_due_ms: u64 },
+}
+
+/// Is called on a thread of the library, and must return at once.
+#[uniffi::export(with_foreign)]
+pub trait SendListener: Send + Sync {
+    /// `description` says the same in English.
+    fn on_progress(&self, progress: SendProgress, description: String);
 }
 
 /// A record that this profile has sent.
@@ -48,11 +77,16 @@ pub struct OutboxEntry {
     pub session_key: Option<Vec<u8>>,
     /// Absent a month after the receipt, and for an entry that release 0.1 stored.
     pub note: Option<String>,
+    /// Whether a mix has acknowledged the record, or it is saved.
+    pub is_accepted: bool,
+    /// Present for an unknown outcome, unless only `search_unknown_records` can resolve it.
+    pub receipt_due_ms: Option<u64>,
 }
 
 #[uniffi::export]
 impl Client {
     /// Sends an anonymous request with a note of at most 256 bytes of UTF-8. Needs no registration.
+    /// It waits for the receipt, about 6 minutes on a real network; `send_draft` shows progress.
     pub async fn send(&self, address: String, note: String) -> Result<SendReport> {
         let (address, note) = (parse_address(&address)?, parse_note(note)?);
         let report = self.run(|client| async move { Ok(client.send(&address, &note).await?) });
@@ -60,7 +94,7 @@ impl Client {
     }
 
     /// Sends a request that proves the profile's address. That address and the note share about 95
-    /// bytes.
+    /// bytes. It is signed, so the recipient can prove to anyone who wrote it: tell the user first.
     pub async fn send_named(&self, address: String, note: String) -> Result<SendReport> {
         let (address, note) = (parse_address(&address)?, parse_note(note)?);
         let report =
@@ -76,10 +110,23 @@ impl Client {
         Ok(SendReport::new(report.await?, &self.get_network()))
     }
 
-    /// Sends a draft, which need not have been saved.
-    pub async fn send_draft(&self, draft: Draft) -> Result<SendReport> {
+    /// Sends a draft, which need not have been saved. Without `waits_for_receipt`, it returns
+    /// `Unknown` once a mix has accepted the record.
+    #[uniffi::method(default(waits_for_receipt = true, listener = None))]
+    pub async fn send_draft(
+        &self,
+        draft: Draft,
+        waits_for_receipt: bool,
+        listener: Option<Arc<dyn SendListener>>,
+    ) -> Result<SendReport> {
         let draft = draft.try_into()?;
-        let report = self.run(|client| async move { Ok(client.send_draft(&draft).await?) });
+        let options = SendOptions::default().with_progress(move |progress| {
+            listener.iter().for_each(|it| it.on_progress(progress.into(), progress.to_string()));
+        });
+        let options = if waits_for_receipt { options } else { options.without_waiting() };
+        let report = self.run(|client| async move {
+            Ok(client.send_with_options(&draft, &options, pending()).await?)
+        });
         Ok(SendReport::new(report.await?, &self.get_network()))
     }
 
@@ -88,10 +135,22 @@ impl Client {
         self.run_offline(list_entries).await
     }
 
-    /// Tries to resolve every unknown outcome, and returns the outbox, oldest first.
+    /// Collects the receipts that are due, and returns the outbox, oldest first.
     pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>> {
         self.run(|client| async move { Ok(client.resolve_outbox().await?) }).await?;
         self.list_outbox().await
+    }
+
+    /// Looks for the unknown records of an earlier release in their recipients' mailboxes. That can
+    /// show an observer whom the user wrote to, so call it only at the user's command.
+    pub async fn search_unknown_records(&self) -> Result<()> {
+        self.run(|client| async move { Ok(client.search_unknown_records().await?) }).await
+    }
+
+    /// Returns why this network does not hide a recipient from someone who watches the connection,
+    /// if it does not. Show it before the user sends.
+    pub fn get_privacy_warning(&self) -> Option<String> {
+        self.inner.get_privacy_warning().map(|warning| warning.to_string())
     }
 }
 
@@ -101,11 +160,34 @@ impl SendReport {
         let (outcome, reason, receipt) = match report.outcome {
             Saved(receipt) => (Outcome::Saved, None, Some(Receipt::new(&receipt, network))),
             Refused(refusal) => (Outcome::Refused, Some(refusal.to_string()), None),
-            Unknown(unanswered) => (Outcome::Unknown, Some(unanswered.to_string()), None),
+            Unknown(cause) => (Outcome::Unknown, Some(cause.to_string()), None),
             Unresolvable => (Outcome::Unresolvable, None, None),
         };
         let id = report.id.map(|id| id.to_string());
-        Self { outcome, reason, id, receipt, session_key: report.session_key.map(convert_key) }
+        Self {
+            outcome,
+            reason,
+            id,
+            receipt,
+            session_key: report.session_key.map(convert_key),
+            is_accepted: report.is_accepted,
+            receipt_due_ms: report.receipt_due_ms,
+            privacy_warning: report.privacy_warning.map(|warning| warning.to_string()),
+        }
+    }
+}
+
+impl From<qcf_client::SendProgress> for SendProgress {
+    fn from(progress: qcf_client::SendProgress) -> Self {
+        use qcf_client::SendProgress::{Accepted, Connecting, Uploading, Working};
+        match progress {
+            Connecting => Self::Connecting,
+            Working { percent } => Self::Working { percent },
+            Uploading { id } => Self::Uploading { id: id.to_string() },
+            Accepted { id, receipt_due_ms, .. } => {
+                Self::Accepted { id: id.to_string(), receipt_due_ms }
+            }
+        }
     }
 }
 
@@ -117,9 +199,13 @@ fn list_entries(profile: &Profile) -> Result<Vec<OutboxEntry>> {
             outcome: match entry.status {
                 SendStatus::Saved(_) => Outcome::Saved,
                 SendStatus::Refused => Outcome::Refused,
-                SendStatus::Unknown => Outcome::Unknown,
+                SendStatus::Unknown | SendStatus::Uploading(..) | SendStatus::Accepted(_) => {
+                    Outcome::Unknown
+                }
                 SendStatus::Unresolvable => Outcome::Unresolvable,
             },
+            is_accepted: entry.status.is_accepted(),
+            receipt_due_ms: entry.status.get_pending_receipt().map(|pending| pending.due_ms),
             address: entry.address.as_ref().map(format_address),
             session_key: entry.session_key.map(convert_key),
         })

@@ -21,7 +21,7 @@ Exit codes:
   1  failed, including a receipt that does not verify
   2  bad arguments or input; nothing was sent
   3  refused: the write will never appear
-  4  unknown: the write is in the outbox
+  4  unknown: the write is in the outbox, and has no receipt yet
   5  the fetch is valid but stale";
 
 /// Reach someone over an anonymity network knowing only an email address.

@@ -5,6 +5,7 @@ pub mod cli;
 pub mod cluster;
 pub mod commands;
 mod describe;
+mod describe_send;
 pub mod logging;
 mod operator;
 pub mod outcome;

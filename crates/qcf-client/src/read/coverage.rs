@@ -26,6 +26,8 @@ pub struct Completeness {
     pub warnings: Vec<Warning>,
     /// The agreed time of the profile's latest checkpoint, in Unix milliseconds.
     pub latest_time_ms: Option<u64>,
+    /// The agreed time at which a pending receipt is next to be collected.
+    pub next_collection_ms: Option<u64>,
 }
 
 /// How far one mailbox has been downloaded.
@@ -109,11 +111,11 @@ impl Completeness {
         }
     }
 
-    /// Returns the agreed time at which the next mailbox is due: [`Self::latest_time_ms`] if one is
-    /// unchecked, and `None` without a mailbox or a checkpoint.
+    /// Returns the agreed time at which the next mailbox or receipt is due: [`Self::latest_time_ms`]
+    /// if a mailbox is unchecked, and `None` without a mailbox or a checkpoint.
     pub fn get_next_sync_ms(&self) -> Option<u64> {
         let get_time_ms = |status: &MailboxStatus| status.due_time_ms.or(self.latest_time_ms);
-        self.mailboxes.iter().filter_map(get_time_ms).min()
+        self.mailboxes.iter().filter_map(get_time_ms).chain(self.next_collection_ms).min()
     }
 
     /// Returns the earliest [`MailboxStatus::deadline_ms`].
@@ -166,6 +168,8 @@ impl Transaction<'_> {
                 .map(|(last_period, time)| get_key_status(last_period, time)),
             warnings,
             latest_time_ms: latest_time.map(|time| time.time_ms),
+            next_collection_ms: self
+                .get_next_collection_ms(latest_time.map_or(0, |time| time.time_ms))?,
         })
     }
 }

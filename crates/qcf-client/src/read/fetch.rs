@@ -93,8 +93,14 @@ impl Client {
     /// on average and a day at most after its last check. The result is fresh if those are.
     /// [`Completeness::get_next_sync_ms`](crate::Completeness::get_next_sync_ms) says when to call
     /// it again.
+    ///
+    /// It also collects the receipts that are due, as [`Self::resolve_outbox`] does.
     pub async fn sync(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
-        self.read_mailboxes(Selection::Due, options).await
+        self.collect_receipts_during(
+            self.read_mailboxes(Selection::Due, options),
+            options.time_budget,
+        )
+        .await
     }
 
     async fn read_mailboxes(

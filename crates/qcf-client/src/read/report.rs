@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{commit::Summary, download::Downloaded, session::SessionResult};
 use crate::{
-    Completeness, KeyStatus, Mailbox, Message,
+    Completeness, KeyStatus, Mailbox, Message, OutboxEntry,
     core::{Freshness, LogRange, TimeoutError, Traffic},
 };
 
@@ -26,6 +26,8 @@ pub struct FetchReport {
     pub logs: Vec<LogRange>,
     /// The messages that no earlier call has reported. They are in the inbox too.
     pub messages: Vec<Message>,
+    /// The sends whose answers a sync has collected, so that their status is final.
+    pub finished_sends: Vec<OutboxEntry>,
     /// The state of the whole profile after this call.
     pub completeness: Completeness,
     /// From the first to the last period of the warnings in `completeness`.
@@ -59,11 +61,7 @@ impl FetchReport {
                 Err(unanswered) => (Vec::new(), Some(unanswered)),
             };
             reads.push(MailboxRead { mailbox, logs, failure });
-            total.call_count += traffic.call_count;
-            total.bytes_sent += traffic.bytes_sent;
-            total.bytes_received += traffic.bytes_received;
-            total.is_congested |= traffic.is_congested;
-            total.faults.extend(traffic.faults);
+            total += traffic;
         }
         let periods = completeness.warnings.iter().map(|warning| warning.periods.clone());
         let missed_periods =
@@ -75,6 +73,7 @@ impl FetchReport {
             logs: reads.iter().flat_map(|read| read.logs.clone()).collect(),
             reads,
             messages,
+            finished_sends: Vec::new(),
             missed_periods: missed_periods.unwrap_or_default(),
             key_status: completeness.key_status,
             completeness,

@@ -19,7 +19,7 @@ use super::{
     plan::{ReadPlan, Selection},
 };
 use crate::{
-    Client, Error, FetchReport, Mailbox, Message,
+    Client, Error, FetchReport, Mailbox, Message, OutboxEntry,
     core::{MAX_CALL_DURATION, TimeoutError},
     retry::draw_poisson_interval,
 };
@@ -38,6 +38,8 @@ pub enum WatchEvent {
     Fetched(Box<FetchReport>),
     /// No server answered. The mailbox is fetched again at its next time.
     Unreachable(Mailbox, TimeoutError),
+    /// The watch has collected the answer to a send, which now has a final status.
+    SendFinished(Box<OutboxEntry>),
 }
 
 /// What the schedule and the decryption of one watch share.
@@ -49,7 +51,7 @@ struct Watch<F> {
 }
 
 impl Client {
-    /// Fetches every mailbox of the profile until the future is dropped or the profile fails.
+    /// Fetches every mailbox and collects receipts until the future is dropped or the profile fails.
     ///
     /// Each mailbox has its own Poisson schedule with a mean of `mean_interval`, and each fetch its
     /// own connection and nonces. `on_event` must return at once, or messages would delay the
@@ -64,7 +66,9 @@ impl Client {
             .await?;
         let (updates, receiver) = mpsc::unbounded_channel();
         let watch = Watch { on_event, updates, credited_until: Mutex::new(Instant::now()) };
+        let report_entry = |entry| (watch.on_event)(WatchEvent::SendFinished(entry));
         tokio::select! {
+            never = self.collect_receipts_on_schedule(report_entry) => match never {},
             result = self.run_schedules(&watch, mean_interval) => result,
             result = self.report_events(&watch, receiver) => result,
         }

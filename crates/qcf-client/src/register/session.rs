@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Credential, Outcome,
-    core::{Operation, Refusal, RoundTrips},
+    core::{Operation, Refusal, RoundTrips, UnknownCause},
 };
 
 /// The interval between fresh checkpoints, which reveal a new epoch and the loss of the quorum.
@@ -190,10 +190,9 @@ impl<'a> Session<'a> {
                 self.state.send_modify(|state| state.edit_attempt().notice = Some(posted.clone()));
                 Ok(Some(posted))
             }
-            Outcome::Unknown(unanswered) | Outcome::Refused(Refusal::NeverSent(unanswered)) => {
-                Err(unanswered.into())
-            }
-            Outcome::Refused(Refusal::Expired(_)) | Outcome::Unresolvable => Ok(None),
+            Outcome::Unknown(UnknownCause::Timeout(unanswered))
+            | Outcome::Refused(Refusal::NeverSent(unanswered)) => Err(unanswered.into()),
+            _ => Ok(None),
         }
     }
 

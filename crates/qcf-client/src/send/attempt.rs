@@ -1,4 +1,4 @@
-//! Marks a draft as being sent, for every process that uses the profile.
+//! Marks a draft or an outbox entry as being sent, for every process that uses the profile.
 //!
 //! The mark is a row that names an empty file in the profile's directory. It counts while the
 //! sending call holds that file's lock, so a kill needs no timeout or clock to end it.
@@ -22,7 +22,8 @@ pub(super) struct SendAttempt(NamedTempFile);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredAttempt {
-    draft_id: Digest,
+    /// That of the draft, and later of its outbox entry.
+    id: Digest,
     lock_file_name: String,
 }
 
@@ -31,12 +32,12 @@ impl Entry for StoredAttempt {
     type Key = Digest;
 
     fn get_key(&self) -> Digest {
-        self.draft_id
+        self.id
     }
 }
 
 impl SendAttempt {
-    /// Returns once the draft has been deleted. This only ends the call early: the transaction that
+    /// Returns once the note has been deleted. This only ends the call early: the transaction that
     /// stores the record decides whether the deletion came in time.
     pub async fn wait_for_cancellation(&self) {
         while self.0.path().try_exists().unwrap_or(true) {
@@ -46,18 +47,18 @@ impl SendAttempt {
 }
 
 impl Transaction<'_> {
-    /// The caller has checked that `draft_id` has no running attempt.
-    pub(super) fn start_attempt(&self, draft_id: Digest) -> StorageResult<SendAttempt> {
-        self.cancel_attempt(&draft_id)?;
+    /// The caller has checked that `id` has no running attempt.
+    pub(super) fn start_attempt(&self, id: Digest) -> StorageResult<SendAttempt> {
+        self.cancel_attempt(&id)?;
         let file = NamedTempFile::with_prefix_in(".send-", self.get_directory())?;
         file.as_file().lock()?;
         let lock_file_name = file.path().file_name().unwrap_or_default().to_string_lossy().into();
-        self.put(&StoredAttempt { draft_id, lock_file_name })?;
+        self.put(&StoredAttempt { id, lock_file_name })?;
         Ok(SendAttempt(file))
     }
 
-    pub(super) fn has_running_attempt(&self, draft_id: &Digest) -> StorageResult<bool> {
-        let Some(attempt) = self.get::<StoredAttempt>(draft_id)? else { return Ok(false) };
+    pub(super) fn has_running_attempt(&self, id: &Digest) -> StorageResult<bool> {
+        let Some(attempt) = self.get::<StoredAttempt>(id)? else { return Ok(false) };
         let file = match File::open(self.get_directory().join(attempt.lock_file_name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
             file => file?,
@@ -69,15 +70,29 @@ impl Transaction<'_> {
         }
     }
 
-    /// Leaves the lock file to the [`SendAttempt`], so that readers see it until this commits.
-    pub(super) fn finish_attempt(&self, draft_id: &Digest) -> StorageResult<()> {
-        self.delete::<StoredAttempt>(draft_id).map(drop)
+    /// Continues the attempt of `draft_id` as that of its outbox entry `record_id`.
+    pub(super) fn transfer_attempt(
+        &self,
+        draft_id: &Digest,
+        record_id: Digest,
+    ) -> StorageResult<()> {
+        let Some(attempt) = self.get::<StoredAttempt>(draft_id)? else { return Ok(()) };
+        self.delete::<StoredAttempt>(draft_id)?;
+        self.put(&StoredAttempt { id: record_id, ..attempt })
+    }
+
+    /// Leaves the lock file of a running call to that call, which would take its loss for a deletion.
+    pub(super) fn finish_attempt(&self, id: &Digest) -> StorageResult<()> {
+        match self.has_running_attempt(id)? {
+            true => self.delete::<StoredAttempt>(id).map(drop),
+            false => self.cancel_attempt(id),
+        }
     }
 
     /// Ends the attempt of another call, or removes what a killed one has left.
-    pub(super) fn cancel_attempt(&self, draft_id: &Digest) -> StorageResult<()> {
-        let Some(attempt) = self.get::<StoredAttempt>(draft_id)? else { return Ok(()) };
-        self.delete::<StoredAttempt>(draft_id)?;
+    pub(super) fn cancel_attempt(&self, id: &Digest) -> StorageResult<()> {
+        let Some(attempt) = self.get::<StoredAttempt>(id)? else { return Ok(()) };
+        self.delete::<StoredAttempt>(id)?;
         match fs::remove_file(self.get_directory().join(attempt.lock_file_name)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),

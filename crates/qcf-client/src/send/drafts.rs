@@ -219,7 +219,7 @@ impl Transaction<'_> {
             return Ok(Err(status.into_send_error()));
         }
         self.delete::<Draft>(&draft.id)?;
-        self.finish_attempt(&draft.id)?;
+        self.transfer_attempt(&draft.id, record_id)?;
         self.put(&LatestRecord { draft_id: draft.id, record_id })?;
         self.put(&SentDraft { record_id, draft }).map(Ok)
     }

@@ -1,14 +1,15 @@
-//! The records that this profile has sent.
+//! The records that this profile has sent. Only this file changes their status.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Address, Digest, LogId, Network, Receipt, ReceiptProof, Submission, VerifyError,
-    reply::SessionKey,
+    envelope::Envelope, reply::SessionKey,
 };
 
+use super::log_search::OutcomeSearch;
 use crate::{
-    Profile, ProfileError,
-    core::{Outcome, PositionSearch, Refusal},
+    Client, Profile, ProfileError,
+    core::{Outcome, PendingReceipt},
     profile::{Entry, StorageResult, Transaction},
 };
 
@@ -21,34 +22,52 @@ pub struct OutboxEntry {
     /// Present for a reply.
     pub session_key: Option<SessionKey>,
     pub status: SendStatus,
-    /// Whether a call other than the original send may have submitted the record.
+    /// Whether a call other than the original send may have sent the record.
     pub(crate) is_resubmitted: bool,
 }
 
-/// The stored outcome of a send. Only `Unknown` ever changes.
+/// The state of a record. It goes from `Uploading` through `Accepted` to a [final](Self::is_final)
+/// one. The order of the variants is part of the stored format.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SendStatus {
+    /// An earlier release sent the record without mixes, and got no receipt.
+    /// [`Client::search_unknown_records`] tells the outcome.
     Unknown,
     /// The proof verified before it was stored.
     Saved(Box<ReceiptProof>),
+    /// The record will never appear.
     Refused,
-    /// The record's period was deleted while its outcome was unknown.
+    /// The record may or may not have arrived, and no receipt will come.
     Unresolvable,
+    /// The envelope may have left the device, and no mix has acknowledged it.
+    Uploading(Box<PendingReceipt>, Box<Envelope>),
+    /// The entry mix has acknowledged the envelope. The record is not saved yet.
+    Accepted(Box<PendingReceipt>),
 }
 
-/// How far the log has been searched for a record whose outcome is unknown.
+/// What a call has learned or is about to do.
+pub(super) enum SendEvent {
+    /// A call other than the original send is about to upload the envelope.
+    UploadRepeated,
+    /// The original send has ended, and no byte of its upload left the device.
+    NeverLeft,
+    Acknowledged,
+    Saved(Box<ReceiptProof>),
+    /// The record has expired, and its verified log lacks it.
+    NotInLog,
+    NoReceipt,
+}
+
+/// The id of an entry with a pending receipt, so that a sync need not read the whole outbox.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct OutcomeSearch {
-    id: Digest,
-    search: PositionSearch,
-}
+struct PendingId(Digest);
 
-impl Entry for OutcomeSearch {
-    const TABLE: &'static str = "outcome search";
+impl Entry for PendingId {
+    const TABLE: &'static str = "pending_receipt";
     type Key = Digest;
 
     fn get_key(&self) -> Digest {
-        self.id
+        self.0
     }
 }
 
@@ -61,21 +80,38 @@ impl Entry for OutboxEntry {
     }
 }
 
-impl OutboxEntry {
-    pub(crate) fn new(
-        submission: Submission,
-        address: Option<Address>,
-        session_key: Option<SessionKey>,
-    ) -> Self {
-        Self {
-            submission,
-            address,
-            session_key,
-            status: SendStatus::Unknown,
-            is_resubmitted: false,
-        }
+impl SendStatus {
+    /// Returns whether no call will try to learn more.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Refused | Self::Unresolvable)
     }
 
+    /// Returns whether a mix holds the record, or the servers do.
+    pub fn is_accepted(&self) -> bool {
+        matches!(self, Self::Accepted(_) | Self::Saved(_))
+    }
+
+    pub fn get_pending_receipt(&self) -> Option<&PendingReceipt> {
+        match self {
+            Self::Uploading(pending, _) | Self::Accepted(pending) => Some(pending),
+            Self::Unknown | Self::Saved(_) | Self::Refused | Self::Unresolvable => None,
+        }
+    }
+}
+
+impl SendEvent {
+    /// Converts the outcome of a collection or of a search of the log.
+    pub fn from_outcome(outcome: &Outcome) -> Option<Self> {
+        match outcome {
+            Outcome::Saved(receipt) => Some(Self::Saved(Box::new(receipt.get_proof().clone()))),
+            Outcome::Refused(_) => Some(Self::NotInLog),
+            Outcome::Unresolvable => Some(Self::NoReceipt),
+            Outcome::Unknown(_) => None,
+        }
+    }
+}
+
+impl OutboxEntry {
     pub fn get_id(&self) -> Digest {
         self.submission.compute_id()
     }
@@ -94,6 +130,22 @@ impl OutboxEntry {
     pub fn get_receipt(&self, network: &Network) -> Result<Option<Receipt>, VerifyError> {
         let SendStatus::Saved(proof) = &self.status else { return Ok(None) };
         proof.clone().verify(network).map(Some)
+    }
+
+    /// Concurrent calls report in any order, so an event that comes too late changes nothing.
+    fn apply_event(mut self, event: SendEvent) -> Self {
+        use SendStatus::{Accepted, Refused, Saved, Unknown, Unresolvable, Uploading};
+        self.is_resubmitted |= matches!(event, SendEvent::UploadRepeated);
+        self.status = match (self.status, event) {
+            (status @ (Saved(_) | Refused), _) => status,
+            (_, SendEvent::Saved(proof)) => Saved(proof),
+            (_, SendEvent::NoReceipt) => Unresolvable,
+            (Unknown, SendEvent::NotInLog) => Refused,
+            (Uploading(..), SendEvent::NeverLeft) if !self.is_resubmitted => Refused,
+            (Uploading(pending, _), SendEvent::Acknowledged) => Accepted(pending),
+            (status, _) => status,
+        };
+        self
     }
 }
 
@@ -121,54 +173,60 @@ impl Profile {
     }
 }
 
+impl Client {
+    /// Applies `event` to entry `id`, and returns the entry unless it has been deleted.
+    pub(super) async fn record_event(
+        &self,
+        id: Digest,
+        event: SendEvent,
+    ) -> Result<Option<OutboxEntry>, ProfileError> {
+        let network = self.core.get_network();
+        let recorded = self.profile.run_blocking(move |profile| {
+            profile.write(|transaction| {
+                let Some(entry) = transaction.get::<OutboxEntry>(&id)? else { return Ok(None) };
+                let mut entry = entry.apply_event(event);
+                if entry.status == SendStatus::Refused {
+                    transaction.close_request(&id)?;
+                    entry.session_key = None;
+                }
+                transaction.store_network(&network)?;
+                transaction.delete::<OutcomeSearch>(&id)?;
+                transaction.put_outbox_entry(&entry).map(|()| Some(entry))
+            })
+        });
+        recorded.await
+    }
+}
+
 impl Transaction<'_> {
-    /// Overwrites entry `id` with its note and keys, and returns it.
+    pub(super) fn put_outbox_entry(&self, entry: &OutboxEntry) -> StorageResult<()> {
+        let id = entry.get_id();
+        if entry.status.get_pending_receipt().is_some() {
+            self.put(&PendingId(id))?;
+        } else {
+            self.delete::<PendingId>(&id)?;
+            self.finish_attempt(&id)?;
+        }
+        self.put(entry)
+    }
+
+    pub(super) fn list_pending_ids(&self) -> StorageResult<Vec<Digest>> {
+        Ok(self.list()?.into_iter().map(|PendingId(id)| id).collect())
+    }
+
+    pub(super) fn list_pending_entries(&self) -> StorageResult<Vec<OutboxEntry>> {
+        self.list_pending_ids()?.iter().filter_map(|id| self.get(id).transpose()).collect()
+    }
+
+    /// Overwrites entry `id` with its note and keys, ends the call that sends it, and returns it.
     pub(super) fn delete_outbox_entry(&self, id: &Digest) -> StorageResult<Option<OutboxEntry>> {
         let entry = self.get(id)?;
         self.close_request(id)?;
         self.delete::<OutboxEntry>(id)?;
         self.delete::<OutcomeSearch>(id)?;
+        self.delete::<PendingId>(id)?;
         self.delete_sent_draft(id)?;
+        self.cancel_attempt(id)?;
         Ok(entry)
-    }
-
-    pub(crate) fn get_outcome_search(&self, id: &Digest) -> StorageResult<PositionSearch> {
-        Ok(self.get::<OutcomeSearch>(id)?.map(|stored| stored.search).unwrap_or_default())
-    }
-
-    /// Does nothing if entry `id` has been resolved or deleted meanwhile.
-    pub(crate) fn store_outcome_search(
-        &self,
-        id: Digest,
-        search: PositionSearch,
-    ) -> StorageResult<()> {
-        match self.get::<OutboxEntry>(&id)? {
-            Some(entry) if entry.status == SendStatus::Unknown => {
-                self.put(&OutcomeSearch { id, search })
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Applies `outcome` to entry `id`, and returns whether it holds. A claim that the record never
-    /// left the device does not, once a concurrent call has taken it from the outbox.
-    pub(crate) fn record_outcome(&self, id: &Digest, outcome: &Outcome) -> StorageResult<bool> {
-        let Some(mut entry) = self.get::<OutboxEntry>(id)? else { return Ok(true) };
-        let status = match outcome {
-            Outcome::Refused(Refusal::NeverSent(_)) if entry.is_resubmitted => return Ok(false),
-            Outcome::Unknown(_) => return Ok(true),
-            Outcome::Saved(receipt) => SendStatus::Saved(Box::new(receipt.get_proof().clone())),
-            Outcome::Refused(_) => SendStatus::Refused,
-            Outcome::Unresolvable => SendStatus::Unresolvable,
-        };
-        if entry.status == SendStatus::Unknown {
-            if status == SendStatus::Refused {
-                self.close_request(id)?;
-                entry.session_key = None;
-            }
-            self.delete::<OutcomeSearch>(id)?;
-            self.put(&OutboxEntry { status, ..entry })?;
-        }
-        Ok(true)
     }
 }

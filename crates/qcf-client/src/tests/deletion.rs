@@ -2,19 +2,16 @@
 
 use std::{fs, time::Duration};
 
-use qcf_protocol::Request;
+use qcf_protocol::envelope::MixRequest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     outbox::send_into,
+    simulated_mixes::MixBehavior,
     simulation::{Behavior, Simulation},
-    user::{DAY_MS, User, create_note, get_ada},
+    user::{DAY_MS, User, create_draft, create_note, get_ada},
 };
 use crate::{Draft, DraftStatus, Error, InputError, Outcome, Recipient};
-
-fn create_draft(note: &str) -> Draft {
-    Draft::new(Recipient::Address { address: get_ada().as_str().to_owned(), is_named: false }, note)
-}
 
 /// Returns the notes of the drafts, and then those of the outbox.
 fn list_written_notes(user: &User) -> Vec<String> {
@@ -35,8 +32,12 @@ async fn deletion_at_any_time_cancels_the_send_or_reports_that_it_is_too_late() 
             user.reopen().get_profile().delete_draft(&draft.id)
         };
         let results = tokio::join!(user.send_draft(&draft), delete_draft);
-        let has_left =
-            simulation.take_calls().iter().any(|call| matches!(call.request, Request::Submit(_)));
+        let has_left = simulation
+            .lock()
+            .mixes
+            .calls
+            .iter()
+            .any(|call| matches!(call.2, MixRequest::Upload(_)));
         match results {
             (Err(Error::Input(InputError::DraftDeleted)), Ok(deletion)) => {
                 assert_eq!(deletion.cancelled_ids, [draft.id].into());
@@ -80,9 +81,8 @@ async fn draft_is_sending_during_an_outage_until_the_call_is_dropped_or_the_draf
 async fn deleting_an_entry_deletes_its_refused_versions_and_bars_a_second_delivery() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
-    let refused = send_into(&simulation, &user, Behavior::Offline).await;
+    let refused = send_into(&simulation, &user, MixBehavior::OfflineUpload).await;
     assert!(matches!(refused.outcome, Outcome::Refused(_)));
-    simulation.set_all(Behavior::Honest);
     let draft = Draft { id: refused.draft_id, ..create_draft("edited") };
     let record_id = user.send_draft(&draft).await.unwrap().id.unwrap();
     assert_eq!(list_written_notes(&user), ["in flight", "edited"]);
@@ -138,8 +138,7 @@ async fn deleting_a_received_request_deletes_its_replies_and_reply_drafts() {
 async fn only_saved_notes_expire() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
-    let _ = send_into(&simulation, &user, Behavior::Offline).await;
-    simulation.set_all(Behavior::Honest);
+    let _ = send_into(&simulation, &user, MixBehavior::OfflineUpload).await;
     let _ = user.send_saved(&get_ada(), "saved").await;
     simulation.advance_time(29 * DAY_MS);
     user.fetch_fresh().await;

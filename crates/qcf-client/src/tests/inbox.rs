@@ -10,8 +10,7 @@ use super::{
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, list_notes},
 };
 use crate::{
-    Address, Client, CreateRecord, Error, FetchOptions, Freshness, Profile, ProfileError,
-    ProfileErrorKind,
+    Address, Client, Error, FetchOptions, Freshness, Profile, ProfileError, ProfileErrorKind,
 };
 
 fn create_users() -> (Arc<Simulation>, User, User) {
@@ -133,17 +132,13 @@ async fn deleted_message_does_not_return() {
 #[tokio::test(start_paused = true)]
 async fn period_is_read_until_it_has_closed() {
     let (simulation, reporter, source) = create_users();
-    simulation.advance_time(PERIOD_MS - 1000);
-    let operation = source.get_core().start_operation();
-    let (late, _) = operation
-        .get_fresh_checkpoint()
-        .await
-        .unwrap()
-        .create_request(&get_ada(), &create_note("late"));
-    simulation.advance_time(2000);
+    simulation.advance_time(PERIOD_MS - 2000);
+    let (late, _) = simulation
+        .create_record(|builder| builder.create_request(&get_ada(), &create_note("late")));
+    simulation.advance_time(3000);
     assert_eq!(reporter.fetch_fresh().await.logs.len(), 2);
 
-    operation.submit(&late).await;
+    simulation.save_record(&late);
     let _ = source.send_saved(&get_ada(), "next").await;
     simulation.advance_time(DAY_MS);
     assert_eq!(list_notes(&reporter.fetch_fresh().await), ["late", "next"]);

@@ -13,8 +13,8 @@ use super::{
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, get_bob},
 };
 use crate::{
-    Address, Completeness, Content, CreateRecord, Digest, Error, FetchOptions, Freshness,
-    InputError, Keyring, Mailbox, Outcome, ProfileError, ProfileErrorKind, core::FreshCheckpoint,
+    Address, Completeness, Content, Digest, Error, FetchOptions, Freshness, InputError, Keyring,
+    Mailbox, ProfileError, ProfileErrorKind, RecordBuilder,
 };
 
 const STEP_COUNT: usize = 45;
@@ -203,16 +203,14 @@ impl Scenario {
     }
 
     /// Saves the record that `create` returns, if any.
-    async fn save_record(
+    fn save_record(
         &mut self,
         mailbox: Mailbox,
-        create: impl FnOnce(&FreshCheckpoint) -> Option<Submission>,
+        create: impl FnOnce(RecordBuilder) -> Option<Submission>,
     ) {
-        let operation = self.simulation.create_core().start_operation();
-        let checkpoint = operation.get_fresh_checkpoint().await.unwrap();
-        let Some(submission) = create(&checkpoint) else { return };
+        let Some(submission) = self.simulation.create_record(create) else { return };
         self.simulation.add_invalid_records(submission.log, self.rng.random_range(0..400));
-        assert!(matches!(operation.submit(&submission).await, Outcome::Saved(_)));
+        self.simulation.save_record(&submission);
         let (id, period) = (submission.compute_id(), submission.log.period);
         self.records.push(SavedRecord { id, mailbox, period, time_ms: self.get_time_ms() });
     }
@@ -242,15 +240,14 @@ impl Scenario {
         self.requests.push(SentRequest { mailbox, ticket, sender });
     }
 
-    async fn send_reply(&mut self) {
+    fn send_reply(&mut self) {
         let latest_requests = &self.requests[self.requests.len().saturating_sub(2)..];
         let Some(request) = latest_requests.choose(&mut self.rng) else { return };
         let (ticket, sender) = (request.ticket.clone(), request.sender.clone());
-        self.save_record(request.mailbox, |checkpoint| {
-            let reply = checkpoint.create_reply(&ticket, sender.as_ref(), &create_note("reply"));
+        self.save_record(request.mailbox, |builder| {
+            let reply = builder.create_reply(&ticket, sender.as_ref(), &create_note("reply"));
             reply.ok().map(|(submission, _)| submission)
-        })
-        .await;
+        });
     }
 
     /// Chooses a call, and whether it meets an outage.
@@ -306,13 +303,13 @@ async fn run_scenario(seed: u64, coverage: &mut Coverage) {
         scenario.simulation.set_all(Behavior::Honest);
         match scenario.rng.random_range(0..24) {
             0..4 => {
-                let create = |checkpoint: &FreshCheckpoint| {
-                    Some(checkpoint.create_request(&get_ada(), &create_note("request")).0)
+                let create = |builder: RecordBuilder| {
+                    Some(builder.create_request(&get_ada(), &create_note("request")).0)
                 };
-                scenario.save_record(Mailbox::Own, create).await
+                scenario.save_record(Mailbox::Own, create)
             }
             4..7 => scenario.send_request(&reader).await,
-            7..11 => scenario.send_reply().await,
+            7..11 => scenario.send_reply(),
             11..16 => scenario.advance_time(),
             16 => reader.user.store_credential(&scenario.simulation.issue_credential(&get_ada())),
             17 => reader.dismiss_warnings(),

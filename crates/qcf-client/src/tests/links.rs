@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     fetch::{create_simulation, fetch_records},
+    simulated_mixes::MixBehavior,
     simulation::{Behavior, LIES, ROUND_TRIP, Simulation},
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, list_notes},
 };
@@ -155,7 +156,8 @@ async fn send_without_receipt(simulation: &Arc<Simulation>, source: &User) -> (O
     let (start, recipient, note) = (Instant::now(), get_ada(), create_note("note"));
     let answer_one_step = async {
         sleep(STEP_TIMEOUT * 3 / 4).await;
-        simulation.set_all(Behavior::DropReceipt);
+        simulation.set_all(Behavior::Honest);
+        simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
     };
     let (report, ()) = tokio::join!(source.send(&recipient, &note), answer_one_step);
     (report.unwrap().outcome, start.elapsed())
@@ -163,8 +165,10 @@ async fn send_without_receipt(simulation: &Arc<Simulation>, source: &User) -> (O
 
 #[tokio::test(start_paused = true)]
 async fn send_and_outbox_end_by_their_documented_deadlines() {
+    // The outbox takes one step and one call to the mix. A send takes one step, the wait for its slot
+    // and 20 s.
     for (link_delay, timeout_s, deadline_s) in
-        [(Duration::ZERO, 12, 27), (SLOWEST_ROUND_TRIP, 72, 147)]
+        [(Duration::ZERO, 12 + 1, 12 + 2 + 20), (SLOWEST_ROUND_TRIP, 72 + 19, 147)]
     {
         let simulation = Simulation::new(4);
         simulation.lock().link_delay = link_delay;
@@ -175,11 +179,12 @@ async fn send_and_outbox_end_by_their_documented_deadlines() {
 
         simulation.set_all(Behavior::Silent);
         let start = Instant::now();
-        assert_eq!(source.resolve_outbox().await.unwrap()[0].status, SendStatus::Unknown);
+        assert!(!source.resolve_outbox().await.unwrap()[0].status.is_final());
         assert!(start.elapsed() <= Duration::from_secs(timeout_s), "{:?}", start.elapsed());
 
-        simulation.set_all(Behavior::Honest);
-        assert_ne!(source.resolve_outbox().await.unwrap()[0].status, SendStatus::Unknown);
+        // The mix has the receipt, so no server is needed.
+        simulation.set_mix_behavior(MixBehavior::Honest);
+        assert!(matches!(source.resolve_outbox().await.unwrap()[0].status, SendStatus::Saved(_)));
     }
 }
 

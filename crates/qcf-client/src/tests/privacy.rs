@@ -133,7 +133,7 @@ async fn watch_polls_each_mailbox_on_its_own_link_answered_or_not() {
             notes.lock().extend(messages.into_iter().map(|message| message.note))
         }
         WatchEvent::Fetched(report) => polls.lock().push(report.mailbox),
-        WatchEvent::Unreachable(_, error) => panic!("{error}"),
+        event => panic!("{event:?}"),
     });
     let add_request_and_wait = async {
         sleep(MEAN_INTERVAL).await;

@@ -7,15 +7,17 @@ use std::{
 
 use async_trait::async_trait;
 use parking_lot::{Mutex, MutexGuard};
-use qcf_crypto::ibe::Ephemeral;
+use qcf_crypto::{ed25519::PublicKey, ibe::Ephemeral};
 use qcf_protocol::{
     Descriptor, EpochRange, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
     NonceProof, Parameters, ReadRequest, ReceiptProof, Record, Rejection, Request, Response,
-    ServerIndex, Submission, testing::TestNetwork,
+    ServerIndex, SlotSettings, Submission,
+    testing::{TestNetwork, create_mixes},
 };
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::simulated_mixes::Mixes;
 use crate::{
     Core, Timing,
     transport::{
@@ -109,6 +111,7 @@ pub struct Simulation {
 
 pub struct State {
     pub ledger: TestNetwork,
+    pub mixes: Mixes,
     pub behaviors: Vec<Behavior>,
     pub needs_work: bool,
     /// The client's downlink, on which responses queue in order.
@@ -128,12 +131,21 @@ pub struct State {
 impl Simulation {
     /// Has 2 hashed mailboxes and cheap proof of work.
     pub fn new(server_count: usize) -> Arc<Self> {
+        Self::with_mixes(server_count, 4, SlotSettings::LOCAL.slot_s)
+    }
+
+    pub fn with_mixes(server_count: usize, mix_count: usize, slot_s: u32) -> Arc<Self> {
         let schedule = *TestNetwork::new(4, 0, 0).network.get_schedule();
-        let parameters = Parameters { record_difficulty: 8, ..Parameters::new(1) };
+        let settings = SlotSettings { slot_s, record_difficulty: 8, ..SlotSettings::LOCAL };
+        let parameters = match mix_count {
+            0 => Parameters::new(1),
+            _ => Parameters::new(1).with_mixes(create_mixes(mix_count), settings),
+        };
         let ledger = TestNetwork::with_parameters(server_count, parameters, schedule, 1);
         let initial_network = ledger.network.clone();
         let state = State {
             ledger,
+            mixes: Mixes::default(),
             behaviors: vec![Behavior::Honest; server_count],
             needs_work: false,
             bytes_per_s: None,
@@ -264,6 +276,15 @@ impl Transport for Simulation {
         }
         let (simulation, meter) = (self.weak_self.upgrade().unwrap(), context.get_meter().clone());
         Ok(super::simulated_stream::open_stream(simulation, meter, behavior, request, request_time))
+    }
+
+    async fn call_mix(
+        &self,
+        _: &PublicKey,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.answer_mix_call(request, context).await
     }
 
     async fn fetch_transitions(

@@ -15,8 +15,8 @@ use tempfile::TempDir;
 
 use super::simulation::Simulation;
 use crate::{
-    Address, Client, Credential, FetchOptions, FetchReport, Freshness, Note, Outcome, Profile,
-    SendReport,
+    Address, Client, Credential, Draft, FetchOptions, FetchReport, Freshness, Note, Outcome,
+    Profile, Recipient, SendReport,
 };
 
 pub const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -38,6 +38,11 @@ pub fn get_bob() -> Address {
 
 pub fn create_note(text: &str) -> Note {
     Note::new(text).unwrap()
+}
+
+/// Returns an anonymous request to [`get_ada`].
+pub fn create_draft(note: &str) -> Draft {
+    Draft::new(Recipient::Address { address: get_ada().as_str().to_owned(), is_named: false }, note)
 }
 
 pub fn list_notes(report: &FetchReport) -> Vec<&str> {

@@ -72,6 +72,11 @@ impl FreshCheckpoint {
         self.arrival_time + Duration::from_millis(time_ms.saturating_sub(self.get_time_ms()))
     }
 
+    /// Returns an agreed time that has passed by now, in Unix milliseconds.
+    pub fn estimate_time_ms(&self) -> u64 {
+        self.get_time_ms() + self.arrival_time.elapsed().as_millis() as u64
+    }
+
     pub fn get_period(&self) -> u32 {
         self.network.get_schedule().get_period(self.get_time_ms())
     }

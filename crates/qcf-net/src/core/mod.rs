@@ -6,6 +6,7 @@
 
 mod certificates;
 mod change;
+mod collection;
 mod epochs;
 mod heads;
 mod health;
@@ -13,6 +14,7 @@ mod hedge;
 mod mix;
 mod mix_health;
 mod operation;
+mod outcome;
 mod picker;
 mod read;
 mod submit;
@@ -29,13 +31,14 @@ use tokio::sync::watch;
 
 use self::certificates::CertificateCache;
 pub use self::{
+    collection::{PendingReceipt, draw_first_collection_ms, get_collection_interval},
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
     mix::{Collection, MixError, OfferError, UploadError},
     mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
+    outcome::{Outcome, Refusal, UnknownCause},
     read::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange, PositionSearch},
-    submit::{Outcome, Refusal},
     timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
     work::{WorkSpeed, WorkState, resume_work, solve_work},
 };

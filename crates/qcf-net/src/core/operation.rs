@@ -1,6 +1,6 @@
 //! Single calls to servers, and the account of what they cost and how they failed.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, ops::AddAssign, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use qcf_protocol::{
     VerifyError,
 };
 
-use super::{Core, Timing, epochs::EpochWitnesses, suspension::SuspensionMeter, timing::Stopwatch};
+use super::{Core, Timing, epochs::EpochWitnesses, suspension::SuspensionMeter};
 use crate::transport::{
     ErrorKind, OperationContext, TransportError, TransportResponse, TransportStream,
 };
@@ -30,7 +30,6 @@ pub struct Operation {
 /// What the handles on one operation share.
 pub(super) struct State {
     context: OperationContext,
-    pub stopwatch: Stopwatch,
     pub suspension: SuspensionMeter,
     traffic: Mutex<Traffic>,
     last_fault: Mutex<Option<LastFault>>,
@@ -84,6 +83,17 @@ pub enum LastFault {
     Server(ServerIndex, Fault),
 }
 
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        self.call_count += other.call_count;
+        self.bytes_sent += other.bytes_sent;
+        self.bytes_received += other.bytes_received;
+        self.is_congested |= other.is_congested;
+        self.faults.extend(other.faults);
+        self.faults.truncate(MAX_FAULT_COUNT);
+    }
+}
+
 impl Fault {
     /// The fault of a server that answers with a response to another kind of request.
     pub const UNEXPECTED_RESPONSE: Self =
@@ -120,7 +130,6 @@ impl Operation {
     pub(super) fn new(core: Core) -> Self {
         let state = State {
             context: OperationContext::new(core.subscribe_to_network()),
-            stopwatch: Stopwatch::start_with_operation(),
             suspension: SuspensionMeter::default(),
             traffic: Mutex::default(),
             last_fault: Mutex::default(),

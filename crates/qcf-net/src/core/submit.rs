@@ -12,30 +12,7 @@ use qcf_protocol::{
 };
 use tokio::sync::OnceCell;
 
-use super::{Fault, Operation, PositionSearch, TimeoutError, hedge::COMMIT_DELAY, solve_work};
-
-/// What is known of a submitted record.
-#[derive(Clone, Debug)]
-pub enum Outcome {
-    /// A quorum has agreed on the record.
-    Saved(Box<Receipt>),
-    /// The record will never appear.
-    Refused(Refusal),
-    /// The record may or may not appear. [`Operation::resolve`] tells later.
-    Unknown(TimeoutError),
-    /// The record's period was deleted before its outcome was learned, so it stays unknown.
-    Unresolvable,
-}
-
-/// The proof that a record will never appear.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum Refusal {
-    #[error("the record never left this device: {0}")]
-    NeverSent(TimeoutError),
-    /// The checkpoint is past the record's expiry, and the log under it lacks the record.
-    #[error("the record has expired, and the verified mailbox log lacks it")]
-    Expired(Box<super::MailboxHeads>),
-}
+use super::{Fault, Operation, Outcome, PositionSearch, Refusal, hedge::COMMIT_DELAY, solve_work};
 
 /// What the attempts at one submission share.
 struct Attempts<'a> {
@@ -63,52 +40,29 @@ impl Operation {
             Ok((_, Some(receipt))) => Outcome::Saved(Box::new(receipt)),
             Ok((_, None)) => match self.search_log(submission, Default::default(), drop).await {
                 Ok(Some(outcome)) => outcome,
-                Ok(None) => Outcome::Unknown(self.describe_timeout("a receipt")),
-                Err(unanswered) => Outcome::Unknown(unanswered),
+                Ok(None) => Outcome::Unknown(self.describe_timeout("a receipt").into()),
+                Err(unanswered) => Outcome::Unknown(unanswered.into()),
             },
             Err(unanswered) if attempts.exposure_count.load(Ordering::Relaxed) == 0 => {
                 Outcome::Refused(Refusal::NeverSent(unanswered))
             }
-            Err(unanswered) => Outcome::Unknown(unanswered),
+            Err(unanswered) => Outcome::Unknown(unanswered.into()),
         }
-    }
-
-    /// Like [`Self::submit`], for an operation that began with the record's fresh checkpoint. It
-    /// ends 2.25 step timeouts after that beginning, which leaves a little for a search of the log.
-    pub async fn complete_send(&self, submission: &Submission) -> Outcome {
-        let get_timeout = || self.get_timeout() * 9 / 4;
-        let outcome =
-            self.run_with_timeout(self.state.stopwatch, get_timeout, self.submit(submission));
-        outcome.await.unwrap_or_else(|| {
-            Outcome::Unknown(TimeoutError {
-                timeout: get_timeout(),
-                ..self.describe_timeout("a receipt")
-            })
-        })
     }
 
     /// Resolves an unknown outcome: from the verified log once the record has expired, and by
     /// submitting it again until then.
     pub async fn resolve(&self, submission: &Submission) -> Outcome {
-        self.resolve_from(submission, PositionSearch::default(), drop).await
-    }
-
-    /// Like [`Self::resolve`], but continues `search` in the log and passes each new state to
-    /// `on_step`, which must return at once.
-    pub async fn resolve_from(
-        &self,
-        submission: &Submission,
-        search: PositionSearch,
-        on_step: impl FnMut(PositionSearch),
-    ) -> Outcome {
-        match self.search_log(submission, search, on_step).await {
+        match self.search_log(submission, PositionSearch::default(), drop).await {
             Ok(Some(outcome)) => outcome,
             Ok(None) => match self.submit(submission).await {
                 // Only this call sent nothing.
-                Outcome::Refused(Refusal::NeverSent(unanswered)) => Outcome::Unknown(unanswered),
+                Outcome::Refused(Refusal::NeverSent(unanswered)) => {
+                    Outcome::Unknown(unanswered.into())
+                }
                 outcome => outcome,
             },
-            Err(unanswered) => Outcome::Unknown(unanswered),
+            Err(unanswered) => Outcome::Unknown(unanswered.into()),
         }
     }
 

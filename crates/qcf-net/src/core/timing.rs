@@ -61,11 +61,6 @@ impl Default for Timing {
 }
 
 impl Stopwatch {
-    /// Starts with the operation, which has no link time yet.
-    pub(super) fn start_with_operation() -> Self {
-        Self { start: Instant::now(), link_time: Duration::ZERO }
-    }
-
     /// Returns the time since the start, link time included.
     pub fn get_elapsed_time(&self) -> Duration {
         self.start.elapsed()

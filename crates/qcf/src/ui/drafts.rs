@@ -1,10 +1,13 @@
 //! Takes a posted draft through its checks to the outbox. It is in the profile before anything else
 //! can fail, and is delivered once however often its form is posted.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use qcf_client::{Address, Digest, Draft, DraftStatus, Error, InputError, Outcome, Recipient};
+use qcf_client::{
+    Address, Digest, Draft, DraftStatus, Error, InputError, Outcome, Recipient, SendOptions,
+    SendProgress,
+};
 
 use super::{App, form::TRUNCATION_WARNING, layout::PageError};
 
@@ -18,6 +21,7 @@ pub struct Drafts {
     /// click finds it being sent.
     post_lock: tokio::sync::Mutex<()>,
     feedback_by_id: Mutex<HashMap<Digest, Feedback>>,
+    progress_by_id: Mutex<HashMap<Digest, SendProgress>>,
 }
 
 /// Why the latest post of a draft sent nothing.
@@ -38,6 +42,11 @@ pub struct Post {
 impl Drafts {
     pub fn get_feedback(&self, draft_id: &Digest) -> Option<Feedback> {
         self.feedback_by_id.lock().get(draft_id).cloned()
+    }
+
+    /// Returns `None` unless this process is sending the draft.
+    pub fn get_progress(&self, draft_id: &Digest) -> Option<SendProgress> {
+        self.progress_by_id.lock().get(draft_id).copied()
     }
 
     pub fn set_feedback(&self, draft_id: Digest, feedback: Option<Feedback>) {
@@ -110,8 +119,14 @@ impl App {
     }
 
     /// Fails with the reason if `draft` stays unsent.
-    async fn send_draft(&self, draft: &Draft) -> Result<(), String> {
-        match self.client.send_draft(draft).await.map(|report| report.outcome) {
+    async fn send_draft(self: &Arc<Self>, draft: &Draft) -> Result<(), String> {
+        let (app, id) = (self.clone(), draft.id);
+        let options = SendOptions::default().with_progress(move |progress| {
+            app.drafts.progress_by_id.lock().insert(id, progress);
+        });
+        let result = self.client.send_with_options(draft, &options, pending()).await;
+        self.drafts.progress_by_id.lock().remove(&id);
+        match result.map(|report| report.outcome) {
             Ok(Outcome::Refused(cause)) => {
                 Err(format!("Refused: {cause}. Nothing will arrive, so it is safe to send again."))
             }

@@ -27,7 +27,7 @@ impl Operation {
     /// Reads the part of the log that can hold the record. Returns `None` if it has not expired.
     ///
     /// It continues `search`, and passes each new state to `on_step`.
-    pub(in crate::core) async fn search_log(
+    pub async fn search_log(
         &self,
         submission: &Submission,
         search: PositionSearch,

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::{
     completeness::CompletenessJson,
     context::{ClientArguments, convert_error},
+    outbox::format_entry,
     render::{MessageJson, format_message, format_message_count},
 };
 use crate::{
@@ -118,7 +119,8 @@ fn create_report(
         report.messages.iter().filter(|_| format == Format::Json).map(MessageJson::new).collect();
     let json = FetchJson { download: encode_download(&report), completeness, messages };
     let exit = if report.freshness == Freshness::Fresh { Exit::Done } else { Exit::Stale };
-    Ok(Report::new(json, summarize_fetch(&report)).with_exit(exit))
+    let send_lines: String = report.finished_sends.iter().map(format_entry).collect();
+    Ok(Report::new(json, send_lines + &summarize_fetch(&report)).with_exit(exit))
 }
 
 fn encode_download(report: &FetchReport) -> Value {

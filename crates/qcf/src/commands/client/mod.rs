@@ -39,7 +39,7 @@ pub enum Command {
     Inbox(inbox::ListArguments),
     /// Answer a request, and print the session key that both sides get
     Reply(send::ReplyArguments),
-    /// List the sent records and the drafts, and resolve unknown outcomes
+    /// List the sent records and the drafts, and collect the receipts that are due
     Outbox(outbox::Arguments),
     /// Overwrite messages, outbox entries or drafts in the profile (offline)
     Delete(delete::Arguments),

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use super::context::{ClientArguments, convert_error};
 use crate::{
     describe::{encode_session_key, format_short_id},
+    describe_send::describe_status,
     outcome::{CommandError, CommandResult, Report},
     progress::Progress,
     runtime::block_on,
@@ -15,6 +16,10 @@ use crate::{
 
 #[derive(Args)]
 pub struct Arguments {
+    /// Look for the unknown records of an earlier release in their recipients' mailboxes. This can
+    /// show a server, or someone who watches the connection, whom you wrote to
+    #[arg(long)]
+    search: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -23,7 +28,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     arguments.client.profile.warn_if_new();
     let client = arguments.client.open_client()?;
     let entries = block_on(async {
-        let _progress = Progress::start("resolving unknown outcomes");
+        let _progress = Progress::start("collecting receipts");
+        if arguments.search {
+            client.search_unknown_records().await.map_err(convert_error)?;
+        }
         client.resolve_outbox().await.map_err(convert_error)
     })?;
     let render_with_note = |entry: &OutboxEntry| {
@@ -64,23 +72,25 @@ fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
     (json, text)
 }
 
+/// Returns the lines that report the new status of `entry`.
+pub fn format_entry(entry: &OutboxEntry) -> String {
+    render_entry(entry, None).1
+}
+
 fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {
     let (id, log) = (entry.get_id(), entry.get_log());
+    let (name, explanation) = describe_status(&entry.status);
     let (outcome, position, detail) = match &entry.status {
         SendStatus::Saved(proof) => {
-            let detail = format!(
-                "period {}, mailbox {}, position {}",
-                log.period, log.mailbox, proof.position
-            );
-            ("saved", Some(proof.position), detail)
+            let (period, mailbox, position) = (log.period, log.mailbox, proof.position);
+            (
+                "saved",
+                Some(position),
+                format!(" (period {period}, mailbox {mailbox}, position {position})"),
+            )
         }
-        SendStatus::Refused => ("refused", None, "it will never appear".to_owned()),
-        SendStatus::Unknown => {
-            ("unknown", None, "no quorum answered; run `qcf outbox` again later".to_owned())
-        }
-        SendStatus::Unresolvable => {
-            ("unknown", None, "its period has been deleted, so this is final".to_owned())
-        }
+        SendStatus::Refused => ("refused", None, format!("\n  {explanation}")),
+        _ => ("unknown", None, format!("\n  {explanation}")),
     };
     let title = if entry.is_reply() { "reply to" } else { "to" };
     let session_key = entry.session_key.as_ref().map(encode_session_key);
@@ -88,11 +98,16 @@ fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {
     let key_line =
         session_key.as_ref().map(|key| format!("  session key {key}\n")).unwrap_or_default();
     let note_lines = note.map(|note| quote_text(note, "  | ") + "\n").unwrap_or_default();
-    let text = format!("{id}\n  {title} {recipient}: {outcome} ({detail})\n{key_line}{note_lines}");
+    let text = format!(
+        "{id}\n  {title} {recipient}: {}{detail}\n{key_line}{note_lines}",
+        name.to_lowercase()
+    );
     let json = json!({
         "id": id,
         "outcome": outcome,
-        "final": entry.status != SendStatus::Unknown,
+        "final": entry.status.is_final(),
+        "is_accepted": entry.status.is_accepted(),
+        "receipt_due_ms": entry.status.get_pending_receipt().map(|pending| pending.due_ms),
         "address": entry.address,
         "period": log.period,
         "mailbox": log.mailbox,

@@ -8,7 +8,8 @@ use std::{
 use anyhow::Context;
 use clap::Args;
 use qcf_client::{
-    Address, Draft, DraftStatus, Error, InputError, Note, Outcome, Profile, Recipient, SendReport,
+    Address, Draft, DraftStatus, Error, InputError, Note, Outcome, Profile, Recipient, SendOptions,
+    SendProgress, SendReport, SendStatus, core::UnknownCause,
 };
 use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
@@ -20,11 +21,12 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_short_id},
+    describe_send::{NAMED_REQUEST_WARNING, NO_RECEIPT_TEXT, describe_pending},
     outcome::{
         CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
     },
     progress::Progress,
-    runtime::block_on,
+    runtime::{block_on, listen_for_termination},
 };
 
 /// Enough to tell the exact size of most notes that are too long.
@@ -35,10 +37,11 @@ pub struct SendArguments {
     /// The recipient's email address
     #[arg(allow_hyphen_values = true, required_unless_present = "draft")]
     address: Option<String>,
-    /// Send a draft or a refused entry that `qcf outbox` lists
+    /// Send a draft that `qcf outbox` lists, or the note of an entry that will get no receipt
     #[arg(long, value_name = "ID", conflicts_with_all = ["address", "named", "note"])]
     draft: Option<String>,
-    /// Prove this profile's registered address to the recipient; the note must be shorter
+    /// Sign the note with this profile's address, which the recipient can then prove to anyone; the
+    /// note must be shorter
     #[arg(long)]
     named: bool,
     #[command(flatten)]
@@ -61,6 +64,9 @@ struct CommonArguments {
     /// Write the receipt to FILE
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    /// Exit with code 4 once a mix has accepted the note; `qcf outbox` collects the receipt later
+    #[arg(long)]
+    no_wait: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -71,6 +77,9 @@ pub fn run_send(arguments: SendArguments) -> CommandResult {
         return common.run(|profile| find_draft(profile, prefix).map_err(convert_error));
     }
     let address = parse_address(&arguments.address.unwrap_or_default())?.as_str().to_owned();
+    if arguments.named {
+        print_diagnostic(NAMED_REQUEST_WARNING);
+    }
     common.run(|_| common.create_draft(Recipient::Address { address, is_named: arguments.named }))
 }
 
@@ -90,7 +99,13 @@ fn find_draft(profile: &Profile, prefix: &str) -> Result<Draft, Error> {
             Err(InputError::DraftAlreadySent { record_id }.into())
         }
         Some(DraftStatus::Deleted) => Err(InputError::DraftDeleted.into()),
-        None => Ok(profile.get_sent_draft(&id)?.ok_or(InputError::UnknownId)?),
+        None => {
+            let draft = profile.get_sent_draft(&id)?.ok_or(InputError::UnknownId)?;
+            Ok(match profile.get_outbox_entry(&id)?.map(|entry| entry.status) {
+                Some(SendStatus::Unresolvable) => Draft::new(draft.recipient, draft.note),
+                _ => draft,
+            })
+        }
     }
 }
 
@@ -109,11 +124,15 @@ impl CommonArguments {
         self.note.as_deref().map(Note::new).transpose().or_bad_input()?;
         self.receipt.as_deref().map(check_receipt_path).transpose()?;
         let client = self.client.open_client()?;
+        let known_warning = client.get_privacy_warning();
+        known_warning.iter().for_each(print_warning);
         let draft = get_draft(client.get_profile())?;
         let report = block_on(async {
-            let _progress = Progress::start("waiting for a receipt");
-            client.send_draft(&draft).await.map_err(convert_error)
+            let (options, termination) = (create_options(!self.no_wait), listen_for_termination()?);
+            client.send_with_options(&draft, &options, termination).await.map_err(convert_error)
         })?;
+        // The network file may be older than the slot's settings.
+        report.privacy_warning.iter().filter(|_| known_warning.is_none()).for_each(print_warning);
         if let (Some(path), Outcome::Saved(receipt)) = (&self.receipt, &report.outcome)
             && let Err(error) = write_receipt(path, receipt, &client.get_core().get_network())
         {
@@ -122,6 +141,21 @@ impl CommonArguments {
         }
         Ok(create_report(&report))
     }
+}
+
+/// The progress line stays until the result is dropped.
+fn create_options(is_waiting: bool) -> SendOptions {
+    let progress = Progress::start("storing the draft");
+    let options = SendOptions::default().with_progress(move |step| {
+        progress.set_message(&step.to_string());
+        if let SendProgress::Accepted { receipt_due_ms, .. } = step && is_waiting {
+            let text = describe_pending(true, receipt_due_ms);
+            progress.suspend(|| print_diagnostic(&format!(
+                "Accepted. {text}\nWaiting for the receipt. Ctrl-C is safe: `qcf outbox` collects it within 7 days."
+            )));
+        }
+    });
+    if is_waiting { options } else { options.without_waiting() }
 }
 
 fn read_note() -> Result<Note, CommandError> {
@@ -142,24 +176,34 @@ fn create_report(report: &SendReport) -> Report {
     let (outcome, exit, receipt, reason) = match &report.outcome {
         Outcome::Saved(receipt) => ("saved", Exit::Done, Some(receipt), None),
         Outcome::Refused(refusal) => ("refused", Exit::Refused, None, Some(refusal.to_string())),
-        Outcome::Unknown(unanswered) => {
-            ("unknown", Exit::Unknown, None, Some(unanswered.to_string()))
-        }
+        Outcome::Unknown(cause) => ("unknown", Exit::Unknown, None, Some(cause.to_string())),
         Outcome::Unresolvable => {
-            ("unknown", Exit::Unknown, None, Some("its period has been deleted".to_owned()))
+            ("unknown", Exit::Unknown, None, Some("no receipt will come".to_owned()))
         }
     };
-    let mut text = match (receipt, reason.as_deref().unwrap_or_default()) {
-        (Some(receipt), _) => format!("Saved for {recipient}: {}", describe_receipt(receipt)),
-        (None, reason) if exit == Exit::Refused => format!(
-            "Refused: {reason}.\nNothing will reach {recipient}, so it is safe to send again: \
+    let mut text = match &report.outcome {
+        Outcome::Saved(receipt) => format!("Saved for {recipient}: {}", describe_receipt(receipt)),
+        Outcome::Refused(refusal) => format!(
+            "Refused: {refusal}.\nNothing will reach {recipient}, so it is safe to send again: \
              `qcf send --draft {}`",
             format_short_id(&report.draft_id)
         ),
-        (None, reason) => format!(
-            "Unknown: the record for {recipient} may or may not arrive ({reason}).\n\
-             Do not send it again: `qcf outbox` tells later."
+        Outcome::Unknown(cause) => format!(
+            "{} for {recipient}{}.\n{}\n`qcf outbox` {}.",
+            if report.is_accepted { "Accepted" } else { "Unconfirmed" },
+            if matches!(cause, UnknownCause::NotAwaited) {
+                String::new()
+            } else {
+                format!(": {cause}")
+            },
+            describe_pending(report.is_accepted, report.receipt_due_ms.unwrap_or_default()),
+            if report.is_accepted {
+                "collects the receipt within 7 days"
+            } else {
+                "continues the send, so run it soon"
+            },
         ),
+        Outcome::Unresolvable => format!("Unknown for {recipient}. {NO_RECEIPT_TEXT}"),
     };
     let session_key = report.session_key.as_ref().map(encode_session_key);
     text.extend(report.id.map(|id| format!("\n  id {id}")));
@@ -171,6 +215,10 @@ fn create_report(report: &SendReport) -> Report {
         "address": report.address,
         "period": report.log.map(|log| log.period),
         "mailbox": report.log.map(|log| log.mailbox),
+        "is_accepted": report.is_accepted,
+        "receipt_due_ms": report.receipt_due_ms,
+        "privacy_warning": report.privacy_warning.map(|warning| warning.to_string()),
+        "draft_id": report.draft_id,
         "position": receipt.map(|receipt| receipt.get_proof().position),
         "signers": receipt.map(|receipt| receipt.list_signers()),
         "session_key": session_key,

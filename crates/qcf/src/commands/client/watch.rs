@@ -9,6 +9,7 @@ use serde::Serialize;
 use super::{
     completeness::{CompletenessJson, list_warnings},
     context::{ClientArguments, convert_error},
+    outbox::format_entry,
     render::{MessageJson, format_message, format_message_count},
 };
 use crate::{
@@ -125,6 +126,7 @@ impl Printer {
                 self.print_problem(report.mailbox, problem);
                 self.print_completeness(&report.completeness);
             }
+            WatchEvent::SendFinished(entry) => print_line(self.format, &format_entry(&entry)),
             WatchEvent::Unreachable(mailbox, error) => {
                 let problem = match error.is_link_failure() {
                     true => "This device reaches no relay. Fetching continues.",

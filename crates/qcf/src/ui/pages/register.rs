@@ -8,6 +8,7 @@ use qcf_client::{
 };
 
 use super::AppState;
+use crate::describe_send::PROOF_EMAIL_WARNING;
 use crate::{
     describe::format_time,
     ui::{
@@ -166,6 +167,7 @@ fn render_email(email: &ProofEmail) -> Markup {
     html! {
         article.card {
             p { "Send this email from that address, unchanged and as a new message. This page continues by itself." }
+            p.hint { (PROOF_EMAIL_WARNING) }
             dl {
                 dt { "To" } dd { code.copyable { (recipients.join(", ")) } }
                 dt { "Subject" } dd { code.copyable { (email.text.get_subject()) } }

@@ -5,7 +5,7 @@ use axum::{
     response::{IntoResponse, Redirect, Response},
 };
 use maud::html;
-use qcf_client::{Digest, DraftStatus, Error, InputError};
+use qcf_client::{Digest, DraftStatus, Error, InputError, SendProgress};
 
 use super::{
     AppState, IdQuery,
@@ -28,7 +28,11 @@ pub async fn show_progress(app: AppState, Query(IdQuery { id }): Query<IdQuery>)
         .heading { h1.compact { (render_draft_title(&draft)) } }
         p.status role="status" {
             (render_badge(Tone::Neutral, "Sending"))
-            " The note is being sent, and leaves this device as soon as the servers answer. Closing this tab does not stop it."
+            " The note is being sent, and has not left this device yet. Closing this tab does not stop it."
+            @if let Some(progress) = app.drafts.get_progress(&id) {
+                br; "Now " (progress) "."
+                @if let SendProgress::Working { percent } = progress { progress max="100" value=(percent) {} }
+            }
         }
         article.card {
             (render_note(&draft.note))

@@ -16,14 +16,18 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_time},
+    describe_send::describe_status,
     ui::{
         format::{format_short_id, render_address, render_note},
         layout::{
-            PageError, PageResult, Section, Tone, render_action, render_badge, render_banner,
-            render_delete_form,
+            PageError, PageResult, Section, Tone, add_refresh_header, render_action, render_badge,
+            render_banner, render_delete_form,
         },
     },
 };
+
+/// Every 15 s at the default slot length.
+const REFRESHES_PER_SLOT: u64 = 40;
 
 #[derive(Deserialize)]
 pub struct EntryQuery {
@@ -44,7 +48,6 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
     let content = html! {
         .heading {
             h1 { "Sent" }
-            @if entries.iter().any(|entry| entry.status == SendStatus::Unknown) { (render_resolve_action()) }
         }
         p.status { "This device keeps each entry until you delete it. The note of a saved one is erased after a month." }
         (render_draft_list("Being sent", &sending_drafts))
@@ -53,9 +56,9 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
         } @else if !entries.is_empty() {
             ol.list {
                 @for entry in &entries {
-                    @let (id, (tone, name, _)) = (entry.get_id(), describe_status(&entry.status));
+                    @let id = entry.get_id();
                     li { a href={ "record?id=" (id) } { .row {
-                        span { strong { (render_title(entry)) } " " (render_badge(tone, name)) }
+                        span { strong { (render_title(entry)) } " " (render_status_badge(&entry.status)) }
                         code.muted { (format_short_id(&id)) }
                     } } }
                 }
@@ -63,18 +66,17 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
         }
         (pagination.render())
     };
-    app.render_page(Section::Sent, content).await
+    Ok(refresh_while_pending(app.render_page(Section::Sent, content).await?, &entries))
 }
 
-pub async fn resolve_outbox(app: AppState) -> PageResult {
-    app.client.resolve_outbox().await?;
+pub async fn search_unknown_records(app: AppState) -> PageResult {
+    app.client.search_unknown_records().await?;
     Ok(Redirect::to("sent").into_response())
 }
 
 pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageResult {
     let id = query.id;
     let (entry, receipt) = load_entry(&app, id).await?;
-    let (tone, name, explanation) = describe_status(&entry.status);
     let draft = app.load_sent_draft(id).await?;
     let draft_status = match draft.as_ref().map(|draft| draft.id) {
         Some(draft_id) if entry.status == SendStatus::Refused => {
@@ -97,9 +99,9 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
         .heading {
             h1.compact { (render_title(&entry)) }
-            @if entry.status == SendStatus::Unknown { (render_resolve_action()) }
+            @if entry.status == SendStatus::Unknown { (render_action("search-logs", "Search the mailboxes")) }
         }
-        p.status role="status" { (render_badge(tone, name)) " " (explanation) }
+        p.status role="status" { (render_status_badge(&entry.status)) " " (describe_status(&entry.status).1) }
         article.card {
             @if let Some(draft) = &draft { (render_note(&draft.note)) }
             @match &draft_status {
@@ -121,7 +123,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
         (render_delete_form(&format!("delete-record?id={id}"), consequence))
     };
-    app.render_page(Section::Sent, content).await
+    Ok(refresh_while_pending(app.render_page(Section::Sent, content).await?, &[entry]))
 }
 
 pub async fn download_receipt(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
@@ -160,31 +162,30 @@ async fn load_entry(
     Ok((entry, receipt))
 }
 
-fn describe_status(status: &SendStatus) -> (Tone, &'static str, &'static str) {
-    match status {
-        SendStatus::Saved(_) => (
-            Tone::Good,
-            "Saved",
-            "A quorum of servers signed for it. That does not say whether anyone reads it.",
-        ),
-        SendStatus::Refused => {
-            (Tone::Danger, "Refused", "It will never arrive, so it is safe to send the note again.")
-        }
-        SendStatus::Unknown => (
-            Tone::Caution,
-            "Unknown",
-            "It may or may not arrive. Do not send it again; check the outcome later.",
-        ),
-        SendStatus::Unresolvable => (
-            Tone::Caution,
-            "Unknown",
-            "The servers deleted its period before the outcome was known.",
-        ),
-    }
+fn render_status_badge(status: &SendStatus) -> Markup {
+    let tone = match status {
+        SendStatus::Saved(_) => Tone::Good,
+        SendStatus::Accepted(_) => Tone::Neutral,
+        SendStatus::Uploading(..) | SendStatus::Unknown | SendStatus::Unresolvable => Tone::Caution,
+        SendStatus::Refused => Tone::Danger,
+    };
+    render_badge(tone, describe_status(status).0)
 }
 
-fn render_resolve_action() -> Markup {
-    render_action("sent", "Check unknown outcomes")
+/// Makes the page reload itself while one of `entries` waits for its receipt.
+fn refresh_while_pending(response: Response, entries: &[OutboxEntry]) -> Response {
+    let get_interval_s = |entry: &OutboxEntry| match &entry.status {
+        SendStatus::Uploading(..) => Some(1),
+        SendStatus::Accepted(pending) => {
+            let slot_s = (pending.slot.end_ms - pending.slot.start_ms) / 1000;
+            Some(slot_s.div_ceil(REFRESHES_PER_SLOT))
+        }
+        _ => None,
+    };
+    match entries.iter().filter_map(get_interval_s).min() {
+        Some(interval_s) => add_refresh_header(response, interval_s),
+        None => response,
+    }
 }
 
 fn render_title(entry: &OutboxEntry) -> Markup {

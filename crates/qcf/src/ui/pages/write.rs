@@ -16,12 +16,16 @@ use super::{
     message::{render_body, render_title},
     sending::redirect_by_status,
 };
-use crate::ui::{
-    drafts::{Feedback, Post},
-    form::PostedForm,
-    format::{render_address, render_line, render_note},
-    layout::{
-        PageError, PageResult, Section, Tone, render_banner, render_delete_form, render_typed_text,
+use crate::{
+    describe_send::NAMED_REQUEST_WARNING,
+    ui::{
+        drafts::{Feedback, Post},
+        form::PostedForm,
+        format::{render_address, render_line, render_note},
+        layout::{
+            PageError, PageResult, Section, Tone, render_banner, render_delete_form,
+            render_typed_text,
+        },
     },
 };
 
@@ -128,6 +132,9 @@ pub fn render_form(app: &AppState, draft: &Draft, own_address: Option<&Address>)
                 " " button.secondary name="allows_empty_note" value="true" { "Send without a note" }
             }
             " " button.secondary name="is_save_only" value="true" formnovalidate { "Save draft" }
+            @if let Some(warning) = app.client.get_privacy_warning() {
+                p.banner.caution role="note" { "Warning: " (warning) "." }
+            }
         }
     }
 }
@@ -186,7 +193,7 @@ fn render_name_choice(own_address: &Address, is_named: bool) -> Markup {
             input type="checkbox" name="is_named" value="true" checked[is_named];
             span {
                 "Prove that this is from " (render_address(own_address))
-                small { "Your address and the note then share about 95 bytes. Without this, the request is anonymous." }
+                small { (NAMED_REQUEST_WARNING) " Your address and the note then share about 95 bytes. Without this, the request is anonymous." }
             }
         }
     }

@@ -10,7 +10,10 @@ use std::{
 use qcf_client::{Address, register::ProofEmail};
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
-use crate::outcome::{print_diagnostic, print_warning};
+use crate::{
+    describe_send::PROOF_EMAIL_WARNING,
+    outcome::{print_diagnostic, print_warning},
+};
 
 /// Prints the message as text, as a link and, on a terminal, as a QR code. Also writes it to
 /// `file`.
@@ -18,7 +21,7 @@ pub fn show_email(email: &ProofEmail, sender: &Address, file: Option<&Path>) {
     let link = email.build_mailto_link();
     let recipients: Vec<_> = email.recipients.iter().map(Address::as_str).collect();
     print_diagnostic(&format!(
-        "Send this email from {}, unchanged and as a new message:\n\nTo: {}\nSubject: {}\n\n{}\nThis link opens it:\n{link}\n",
+        "Send this email from {}, unchanged and as a new message. {PROOF_EMAIL_WARNING}\n\nTo: {}\nSubject: {}\n\n{}\nThis link opens it:\n{link}\n",
         sender.as_str(),
         recipients.join(", "),
         email.text.get_subject(),

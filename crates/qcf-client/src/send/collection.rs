@@ -1,0 +1,210 @@
+//! Finishing the sends that their own calls have left: uploads after a kill, and due receipts.
+
+use std::{collections::HashMap, convert::Infallible, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use qcf_protocol::{Digest, envelope::Envelope};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{OutboxEntry, SendStatus, delivery::get_upload_deadline, outbox::SendEvent};
+use crate::{
+    Client, Error, FetchReport,
+    core::{FreshCheckpoint, MAX_CALL_DURATION, get_collection_interval},
+    profile::{StorageResult, Transaction},
+};
+
+const MAX_CONNECTION_COUNT: usize = 16;
+/// A call waits for a receipt that is due this soon, which costs less than another checkpoint.
+const MAX_DUE_WAIT: Duration = Duration::from_secs(2);
+/// How often a watch looks for entries that other commands have left.
+const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a watch waits after it got no fresh checkpoint, or could not write the profile.
+const OUTAGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What one turn has done with an outbox entry.
+enum TurnResult {
+    /// Holds `None` if the entry was deleted meanwhile.
+    Final(Option<Box<OutboxEntry>>),
+    RetryAt(Digest, Instant),
+}
+
+impl Client {
+    /// Collects the receipts that are due, repeats interrupted uploads, and returns the whole
+    /// outbox, oldest first. It uses the network only if a receipt is pending, and for
+    /// [`MAX_CALL_DURATION`] at most.
+    pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>, Error> {
+        self.collect_due_receipts(None).await?;
+        Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
+    }
+
+    /// Collects the due receipts while `read` runs, and adds them to its report.
+    pub(crate) async fn collect_receipts_during(
+        &self,
+        read: impl Future<Output = Result<FetchReport, Error>>,
+        time_budget: Option<Duration>,
+    ) -> Result<FetchReport, Error> {
+        let (report, results) = tokio::join!(read, self.collect_due_receipts(time_budget));
+        let mut report = report?;
+        // An error must not discard the report's messages. The next call repeats the collection.
+        for result in results.unwrap_or_default() {
+            if let TurnResult::Final(Some(entry)) = result {
+                report.finished_sends.push(*entry);
+            }
+        }
+        let time_ms = report.completeness.latest_time_ms.unwrap_or_default();
+        let next_ms = self.profile.run_blocking(move |profile| {
+            profile.read(|transaction| transaction.get_next_collection_ms(time_ms))
+        });
+        if let Ok(next_ms) = next_ms.await {
+            report.completeness.next_collection_ms = next_ms;
+        }
+        Ok(report)
+    }
+
+    async fn collect_due_receipts(
+        &self,
+        time_budget: Option<Duration>,
+    ) -> Result<Vec<TurnResult>, Error> {
+        let entries = self
+            .profile
+            .run_blocking(|profile| profile.read(|transaction| transaction.list_pending_entries()));
+        let turns =
+            timeout(time_budget.unwrap_or(MAX_CALL_DURATION), self.run_turns(entries.await?));
+        turns.await.unwrap_or(Ok(Vec::new()))
+    }
+
+    /// Collects each receipt when it is due, unless the call that sent it is still waiting for it.
+    /// The watch's fetches report a failing profile, so this only tries again.
+    pub(crate) async fn collect_receipts_on_schedule(
+        &self,
+        on_final: impl Fn(Box<OutboxEntry>),
+    ) -> Infallible {
+        let mut retry_times = HashMap::new();
+        loop {
+            retry_times.retain(|_, time| *time > Instant::now());
+            let waiting_ids: Vec<_> = retry_times.keys().copied().collect();
+            let entries = self.profile.run_blocking(move |profile| {
+                profile.read(|transaction| transaction.list_unattended_entries(&waiting_ids))
+            });
+            let results = self.run_turns(entries.await.unwrap_or_default()).await;
+            let interval = if results.is_ok() { RESCAN_INTERVAL } else { OUTAGE_RETRY_INTERVAL };
+            for result in results.unwrap_or_default() {
+                match result {
+                    TurnResult::Final(entry) => entry.into_iter().for_each(&on_final),
+                    TurnResult::RetryAt(id, time) => drop(retry_times.insert(id, time)),
+                }
+            }
+            sleep(interval).await;
+        }
+    }
+
+    async fn run_turns(&self, entries: Vec<OutboxEntry>) -> Result<Vec<TurnResult>, Error> {
+        if entries.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.check_proxy().await?;
+        let run_all = async {
+            let checkpoint = self.core.start_operation().get_fresh_checkpoint().await;
+            if checkpoint.as_ref().is_err_and(|error| error.is_link_failure()) {
+                let time = Instant::now() + OUTAGE_RETRY_INTERVAL;
+                return Ok(entries
+                    .iter()
+                    .map(|it| TurnResult::RetryAt(it.get_id(), time))
+                    .collect());
+            }
+            let checkpoint = checkpoint.as_ref().ok();
+            let turns = stream::iter(entries).map(|entry| self.run_turn(entry, checkpoint));
+            turns.buffer_unordered(MAX_CONNECTION_COUNT).try_collect().await
+        };
+        self.store_links_during(Box::pin(run_all)).await
+    }
+
+    /// Without a `checkpoint` the time is unknown, but the mix may hold an answer from before the
+    /// servers' outage, so it is asked anyway.
+    async fn run_turn(
+        &self,
+        entry: OutboxEntry,
+        checkpoint: Option<&FreshCheckpoint>,
+    ) -> Result<TurnResult, Error> {
+        let id = entry.get_id();
+        let Some(pending) = entry.status.get_pending_receipt() else {
+            return Ok(TurnResult::Final(None));
+        };
+        let retry_later = || {
+            let interval =
+                checkpoint.map(|it| get_collection_interval(&pending.slot, it.estimate_time_ms()));
+            TurnResult::RetryAt(id, Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL))
+        };
+        if let Some(checkpoint) = checkpoint {
+            let deadline = get_upload_deadline(checkpoint, &pending.slot);
+            if let SendStatus::Uploading(_, envelope) = &entry.status
+                && Instant::now() < deadline
+                && !self.repeat_upload(id, envelope, deadline).await?
+                && checkpoint.estimate_time_ms() < pending.slot.end_ms
+            {
+                return Ok(retry_later());
+            }
+            let due_time = checkpoint.to_instant(pending.due_ms);
+            if due_time > Instant::now() + MAX_DUE_WAIT {
+                return Ok(TurnResult::RetryAt(id, due_time));
+            }
+            sleep_until(due_time).await;
+        }
+        let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
+        Ok(match SendEvent::from_outcome(&self.core.collect_receipt(pending, time_ms).await.0) {
+            Some(event) => TurnResult::Final(self.record_event(id, event).await?.map(Box::new)),
+            None => retry_later(),
+        })
+    }
+
+    /// Returns whether the entry mix has acknowledged `envelope`. Tries for one timeout at most.
+    async fn repeat_upload(
+        &self,
+        id: Digest,
+        envelope: &Envelope,
+        deadline: Instant,
+    ) -> Result<bool, Error> {
+        let entry = self.record_event(id, SendEvent::UploadRepeated).await?;
+        // The original call may have reported the envelope as refused since it was listed.
+        if entry.is_none_or(|entry| entry.status.is_final()) {
+            return Ok(false);
+        }
+        let operation = self.core.start_operation();
+        let upload = operation.upload_envelope(envelope, deadline);
+        let result = operation
+            .run_with_timeout(operation.start_stopwatch(), || operation.get_timeout(), upload)
+            .await;
+        drop(operation);
+        let is_acknowledged = matches!(result, Some(Ok(())));
+        if is_acknowledged {
+            self.record_event(id, SendEvent::Acknowledged).await?;
+        }
+        Ok(is_acknowledged)
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the agreed time at which a pending receipt next needs a call, if the last one was at
+    /// agreed time `time_ms`.
+    pub(crate) fn get_next_collection_ms(&self, time_ms: u64) -> StorageResult<Option<u64>> {
+        let get_next_ms = |entry: &OutboxEntry| {
+            let pending = entry.status.get_pending_receipt()?;
+            let is_early =
+                time_ms < pending.due_ms && matches!(entry.status, SendStatus::Accepted(_));
+            let interval_ms = get_collection_interval(&pending.slot, time_ms).as_millis() as u64;
+            Some(if is_early { pending.due_ms } else { time_ms + interval_ms })
+        };
+        Ok(self.list_pending_entries()?.iter().filter_map(get_next_ms).min())
+    }
+
+    /// Returns the pending entries that no running send waits for, except `skipped_ids`.
+    fn list_unattended_entries(&self, skipped_ids: &[Digest]) -> StorageResult<Vec<OutboxEntry>> {
+        let mut entries = Vec::new();
+        for id in self.list_pending_ids()? {
+            if !skipped_ids.contains(&id) && !self.has_running_attempt(&id)? {
+                entries.extend(self.get::<OutboxEntry>(&id)?);
+            }
+        }
+        Ok(entries)
+    }
+}

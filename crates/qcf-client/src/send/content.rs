@@ -1,0 +1,113 @@
+//! A draft that has passed its checks, and the record that it becomes.
+
+use qcf_protocol::{
+    Address, Submission,
+    registration::NamedSender,
+    reply::{ReplyTicket, SessionKey},
+};
+
+use super::{Draft, Note, Recipient, RecordBuilder};
+use crate::{
+    InputError, Mailbox, MessageKind,
+    profile::{Identity, InboxEntry, OpenRequest, StorageResult, Transaction},
+};
+
+pub(super) enum CheckedDraft {
+    Request {
+        recipient: Address,
+        sender: Option<Box<Identity>>,
+        note: Note,
+    },
+    /// `recipient` is the sender of a named request.
+    Reply {
+        recipient: Option<Address>,
+        ticket: ReplyTicket,
+        note: Note,
+    },
+}
+
+/// A record, with the secrets that the profile keeps for it.
+pub(super) struct SealedDraft {
+    pub submission: Submission,
+    pub request: Option<OpenRequest>,
+    pub session_key: Option<SessionKey>,
+}
+
+impl Transaction<'_> {
+    pub(super) fn check_draft(
+        &self,
+        draft: &Draft,
+    ) -> StorageResult<Result<CheckedDraft, InputError>> {
+        let note = Note::new(draft.note.as_str());
+        Ok(match &draft.recipient {
+            Recipient::Address { address, is_named } => {
+                let identity = self.get::<Identity>(&())?;
+                note.and_then(|note| check_request(address, *is_named, identity, note))
+            }
+            Recipient::SenderOf { request_id } => {
+                let request = self.get::<InboxEntry>(request_id)?;
+                note.and_then(|note| check_reply(request.ok_or(InputError::UnknownId)?, note))
+            }
+        })
+    }
+}
+
+impl CheckedDraft {
+    pub fn get_recipient(&self) -> Option<&Address> {
+        match self {
+            Self::Request { recipient, .. } => Some(recipient),
+            Self::Reply { recipient, .. } => recipient.as_ref(),
+        }
+    }
+
+    pub fn create_record(&self, builder: RecordBuilder) -> Result<SealedDraft, InputError> {
+        match self {
+            Self::Request { recipient, sender, note } => {
+                let (submission, key) = match sender {
+                    Some(identity) => call_with_sender(identity, |sender| {
+                        builder.create_named_request(sender, recipient, note)
+                    })?,
+                    None => builder.create_request(recipient, note),
+                };
+                let id = submission.compute_id();
+                let mailbox = if sender.is_some() { Mailbox::Own } else { Mailbox::Reply(id) };
+                let request = Some(OpenRequest { id, mailbox, key });
+                Ok(SealedDraft { submission, request, session_key: None })
+            }
+            Self::Reply { recipient, ticket, note } => {
+                let (submission, session_key) =
+                    builder.create_reply(ticket, recipient.as_ref(), note)?;
+                Ok(SealedDraft { submission, request: None, session_key: Some(session_key) })
+            }
+        }
+    }
+}
+
+fn check_request(
+    address: &str,
+    is_named: bool,
+    identity: Option<Identity>,
+    note: Note,
+) -> Result<CheckedDraft, InputError> {
+    let recipient = Address::parse(address)?;
+    if !is_named {
+        return Ok(CheckedDraft::Request { recipient, sender: None, note });
+    }
+    let identity = identity.ok_or(InputError::NotRegistered)?;
+    call_with_sender(&identity, |sender| sender.check_note_size(note.as_str().len()))?;
+    Ok(CheckedDraft::Request { recipient, sender: Some(Box::new(identity)), note })
+}
+
+fn check_reply(request: InboxEntry, note: Note) -> Result<CheckedDraft, InputError> {
+    match (request.message.kind, request.ticket) {
+        (MessageKind::Request { sender }, Some(ticket)) => {
+            Ok(CheckedDraft::Reply { recipient: sender, ticket, note })
+        }
+        _ => Err(InputError::NotARequest),
+    }
+}
+
+fn call_with_sender<T>(identity: &Identity, call: impl FnOnce(NamedSender) -> T) -> T {
+    let Identity { address, certificate, .. } = identity;
+    call(NamedSender { address, certificate, device_key: &identity.get_device_key() })
+}

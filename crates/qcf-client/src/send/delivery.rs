@@ -1,0 +1,322 @@
+//! One call that sends a draft: the offer, the work, the upload and the wait for the receipt.
+
+use std::{
+    pin::{Pin, pin},
+    time::Duration,
+};
+
+use qcf_protocol::{
+    Digest, Slot,
+    constants::UPLOAD_GRACE_MS,
+    envelope::{Envelope, Ticket},
+};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    Draft, OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress, SendReport,
+    SendStatus,
+    attempt::SendAttempt,
+    content::{CheckedDraft, SealedDraft},
+    outbox::SendEvent,
+};
+use crate::{
+    Client, Error, InputError,
+    core::{
+        FreshCheckpoint, Operation, Outcome, PendingReceipt, Refusal, Traffic, UnknownCause,
+        WorkSpeed, WorkState, get_collection_interval, resume_work,
+    },
+};
+
+/// A slot leaves time for the p99 of the work, so a steady device misses this many once in a million.
+const MAX_SLOT_COUNT: u32 = 3;
+/// Exceeds the time to encrypt a record, which differs between requests and replies.
+const MIN_PREPARATION_TIME: Duration = Duration::from_millis(128);
+/// A send waits for a late receipt for one slot length, and this long at least.
+const MIN_OVERDUE_WAIT_MS: u64 = 20_000;
+
+struct Delivery<'a> {
+    client: &'a Client,
+    options: &'a SendOptions,
+    /// True at every await, so that an interruption can return it.
+    report: SendReport,
+}
+
+/// An envelope of which nothing has left the device.
+struct PreparedSend {
+    checkpoint: FreshCheckpoint,
+    sealed_draft: SealedDraft,
+    envelope: Envelope,
+    pending: PendingReceipt,
+}
+
+enum Interruption {
+    Stopped,
+    Deleted,
+}
+
+impl Client {
+    /// Like [`Self::send_draft`]. Once `stop` is ready, the call returns what is true by then:
+    /// refused if nothing has left the device, and unknown otherwise. Dropping the future loses
+    /// nothing either, but leaves the caller to look the draft up.
+    pub async fn send_with_options(
+        &self,
+        draft: &Draft,
+        options: &SendOptions,
+        stop: impl Future<Output = ()>,
+    ) -> Result<SendReport, Error> {
+        self.check_proxy().await?;
+        let (checked_draft, attempt) = self.start_sending(draft.clone()).await?;
+        let report = SendReport {
+            outcome: Outcome::Refused(Refusal::Interrupted),
+            draft_id: draft.id,
+            id: None,
+            log: None,
+            address: checked_draft.get_recipient().cloned(),
+            session_key: None,
+            is_accepted: false,
+            receipt_due_ms: None,
+            privacy_warning: None,
+            traffic: Traffic::default(),
+        };
+        let mut delivery = Delivery { client: self, options, report };
+        let steps = Box::pin(delivery.run_steps(draft, &checked_draft, &attempt, stop));
+        self.store_links_during(steps).await?;
+        let mut report = delivery.report;
+        report.session_key.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
+        report.receipt_due_ms.take_if(|_| !matches!(report.outcome, Outcome::Unknown(_)));
+        Ok(report)
+    }
+
+    /// One transaction, so that a later deletion of the request which `draft` answers cancels it.
+    async fn start_sending(&self, draft: Draft) -> Result<(CheckedDraft, SendAttempt), Error> {
+        let started = self.profile.run_blocking(move |profile| {
+            profile.write(|transaction| match transaction.check_draft(&draft)? {
+                Ok(checked) => {
+                    Ok(transaction.start_sending(&draft)?.map(|attempt| (checked, attempt)))
+                }
+                Err(error) => Ok(Err(error)),
+            })
+        });
+        Ok(started.await??)
+    }
+}
+
+impl Delivery<'_> {
+    /// Fails only before anything has left the device.
+    async fn run_steps(
+        &mut self,
+        draft: &Draft,
+        checked_draft: &CheckedDraft,
+        attempt: &SendAttempt,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), Error> {
+        let (operation, mut stop) = (self.client.core.start_operation(), pin!(stop));
+        let prepare = self.prepare_envelope(&operation, checked_draft);
+        let prepared = run_until_interrupted(prepare, stop.as_mut(), attempt).await;
+        self.report.traffic = operation.get_traffic();
+        let prepared = match prepared {
+            Ok(prepared) => prepared?,
+            Err(Interruption::Stopped) => Err(Refusal::Interrupted),
+            Err(Interruption::Deleted) => return Err(InputError::DraftDeleted.into()),
+        };
+        let prepared = match prepared {
+            Ok(prepared) => prepared,
+            Err(refusal) => {
+                self.report.outcome = Outcome::Refused(refusal);
+                return Ok(());
+            }
+        };
+        let id = self.store_envelope(draft.clone(), &prepared).await?;
+        let deliver = async {
+            self.upload_envelope(operation, id, &prepared).await;
+            if !self.options.skips_receipt {
+                self.wait_for_receipt(id, &prepared).await;
+            }
+        };
+        if let Err(Interruption::Deleted) = run_until_interrupted(deliver, stop, attempt).await
+            && matches!(self.report.outcome, Outcome::Unknown(_))
+        {
+            self.report.outcome = Outcome::Unresolvable;
+        }
+        Ok(())
+    }
+
+    async fn prepare_envelope(
+        &self,
+        operation: &Operation,
+        checked_draft: &CheckedDraft,
+    ) -> Result<Result<PreparedSend, Refusal>, InputError> {
+        for _ in 0..MAX_SLOT_COUNT {
+            self.options.report_progress(SendProgress::Connecting);
+            let checkpoint = match operation.get_fresh_checkpoint().await {
+                Ok(checkpoint) => checkpoint,
+                Err(error) => return Ok(Err(Refusal::NeverSent(error))),
+            };
+            let network = checkpoint.get_network();
+            let speed = WorkSpeed::measure(network.get_config().parameters.record_difficulty).await;
+            let offer = match operation
+                .get_offer(&checkpoint, |it| speed.estimate_p99_duration(it))
+                .await
+            {
+                Ok(offer) => offer,
+                Err(error) => return Ok(Err(Refusal::NoOffer(error))),
+            };
+            let (slot, offer_time) = (*offer.get_slot(), Instant::now());
+            let sealed_draft = checked_draft.create_record(RecordBuilder::new(network, &slot))?;
+            let (ticket, difficulty) = (Ticket::generate(&mut rand::rng()), slot.record_difficulty);
+            let work = resume_work(
+                offer.compute_challenge(&ticket),
+                difficulty,
+                WorkState::default(),
+                |state| {
+                    let percent = state.estimate_percent(difficulty);
+                    self.options.report_progress(SendProgress::Working { percent });
+                },
+            );
+            let last_start = checkpoint.to_instant(slot.end_ms + get_grace_ms(&slot) / 2);
+            let Some(work) = work.await.filter(|_| Instant::now() < last_start) else { continue };
+            let (log, record) = (sealed_draft.submission.log, &sealed_draft.submission.record);
+            let (envelope, answer_key) = offer.seal(&ticket, work, log, record, &mut rand::rng());
+            let pending = PendingReceipt::new(
+                slot,
+                ticket,
+                answer_key,
+                &mut self.client.core.create_schedule_rng(),
+            );
+            pad_preparation_time(offer_time, checkpoint.to_instant(slot.end_ms)).await;
+            return Ok(Ok(PreparedSend { checkpoint, sealed_draft, envelope, pending }));
+        }
+        Ok(Err(Refusal::WorkTooSlow { slot_count: MAX_SLOT_COUNT }))
+    }
+
+    /// Returns the id of the outbox entry, once it is on disk.
+    async fn store_envelope(
+        &mut self,
+        draft: Draft,
+        prepared: &PreparedSend,
+    ) -> Result<Digest, Error> {
+        let PreparedSend { sealed_draft, envelope, pending, .. } = prepared;
+        let entry = OutboxEntry {
+            submission: sealed_draft.submission.clone(),
+            address: self.report.address.clone(),
+            session_key: sealed_draft.session_key.clone(),
+            status: SendStatus::Uploading(Box::new(pending.clone()), Box::new(envelope.clone())),
+            is_resubmitted: false,
+        };
+        let (id, log) = (entry.get_id(), entry.get_log());
+        let (network, request) = (self.client.core.get_network(), sealed_draft.request.clone());
+        let stored = self.client.profile.run_blocking(move |profile| {
+            profile.write(|transaction| {
+                if let Err(error) = transaction.attach_draft(draft, id)? {
+                    return Ok(Err(error));
+                }
+                transaction.store_network(&network)?;
+                if let Some(request) = &request {
+                    transaction.open_request(request, log.period)?;
+                }
+                transaction.put_outbox_entry(&entry).map(Ok)
+            })
+        });
+        stored.await??;
+        let report = &mut self.report;
+        report.outcome = Outcome::Unknown(UnknownCause::NotAwaited);
+        (report.id, report.log, report.receipt_due_ms) =
+            (Some(id), Some(log), Some(pending.due_ms));
+        report.session_key = sealed_draft.session_key.clone();
+        report.privacy_warning = PrivacyWarning::from_slot(&pending.slot);
+        Ok(id)
+    }
+
+    async fn upload_envelope(&mut self, operation: Operation, id: Digest, prepared: &PreparedSend) {
+        let PreparedSend { checkpoint, envelope, pending, .. } = prepared;
+        self.options.report_progress(SendProgress::Uploading { id });
+        let result = operation
+            .upload_envelope(envelope, get_upload_deadline(checkpoint, &pending.slot))
+            .await;
+        self.report.traffic = operation.get_traffic();
+        drop(operation);
+        match result {
+            Ok(()) => {
+                self.report.is_accepted = true;
+                // If the profile fails now, a later call repeats the upload or collects the receipt.
+                // An error would make the user send the note twice.
+                let _ = self.client.record_event(id, SendEvent::Acknowledged).await;
+                let time_until_due = checkpoint.to_instant(pending.due_ms) - Instant::now();
+                self.options.report_progress(SendProgress::Accepted {
+                    id,
+                    receipt_due_ms: pending.due_ms,
+                    time_until_due,
+                });
+            }
+            Err(error) => {
+                self.report.outcome = Outcome::Unknown(error.clone().into());
+                if !error.was_sent
+                    && let Ok(Some(entry)) =
+                        self.client.record_event(id, SendEvent::NeverLeft).await
+                    && entry.status == SendStatus::Refused
+                {
+                    self.report.outcome = Outcome::Refused(Refusal::NotUploaded(error.cause));
+                }
+            }
+        }
+    }
+
+    /// Also follows an upload without an acknowledgement, which the entry may have stored anyway.
+    async fn wait_for_receipt(&mut self, id: Digest, prepared: &PreparedSend) {
+        let PreparedSend { checkpoint, pending, .. } = prepared;
+        let slot = &pending.slot;
+        let overdue_wait_ms = MIN_OVERDUE_WAIT_MS.max(slot.end_ms - slot.start_ms);
+        let deadline = checkpoint.to_instant(pending.due_ms + overdue_wait_ms);
+        let mut request_time = checkpoint.to_instant(pending.due_ms);
+        while matches!(self.report.outcome, Outcome::Unknown(_)) && request_time < deadline {
+            sleep_until(request_time).await;
+            if self.client.check_proxy().await.is_err() {
+                return;
+            }
+            let (outcome, traffic) =
+                self.client.core.collect_receipt(pending, checkpoint.estimate_time_ms()).await;
+            self.report.traffic += traffic;
+            self.report.outcome = outcome;
+            if let Some(event) = SendEvent::from_outcome(&self.report.outcome) {
+                // An error would hide the receipt. The entry keeps the answer for a later call.
+                let _ = self.client.record_event(id, event).await;
+            }
+            request_time =
+                Instant::now() + get_collection_interval(slot, checkpoint.estimate_time_ms());
+        }
+    }
+}
+
+/// Returns when the entry of `slot` stops taking envelopes.
+pub(super) fn get_upload_deadline(checkpoint: &FreshCheckpoint, slot: &Slot) -> Instant {
+    checkpoint.to_instant(slot.end_ms + get_grace_ms(slot))
+}
+
+/// Returns how long after the end of `slot` its entry waits for the envelope of an offer.
+fn get_grace_ms(slot: &Slot) -> u64 {
+    UPLOAD_GRACE_MS.min(slot.get_expiry_ms().saturating_sub(slot.end_ms) / 4)
+}
+
+/// Rounds the time since the offer up to a power of two, with half of the slot's remaining time at
+/// most. The entry knows how many evaluations the work took, and could otherwise recognize a device
+/// by its exact speed.
+async fn pad_preparation_time(offer_time: Instant, slot_end: Instant) {
+    let elapsed = offer_time.elapsed();
+    let padded = Duration::from_millis((elapsed.as_millis() as u64).next_power_of_two())
+        .max(MIN_PREPARATION_TIME);
+    let max_padding = MIN_PREPARATION_TIME.max((slot_end - Instant::now()) / 2);
+    sleep(padded.saturating_sub(elapsed).min(max_padding)).await;
+}
+
+async fn run_until_interrupted<T>(
+    step: impl Future<Output = T>,
+    stop: Pin<&mut impl Future<Output = ()>>,
+    attempt: &SendAttempt,
+) -> Result<T, Interruption> {
+    tokio::select! {
+        biased;
+        output = step => Ok(output),
+        () = stop => Err(Interruption::Stopped),
+        () = attempt.wait_for_cancellation() => Err(Interruption::Deleted),
+    }
+}

@@ -1,0 +1,61 @@
+//! How a caller follows a send.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use qcf_protocol::Digest;
+
+/// How to send. The default waits for the receipt.
+#[derive(Clone, Default)]
+pub struct SendOptions {
+    pub(super) skips_receipt: bool,
+    on_progress: Option<Arc<dyn Fn(SendProgress) + Send + Sync>>,
+}
+
+/// The steps of a send, in order. `Display` describes each in English.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SendProgress {
+    /// Getting a fresh checkpoint and a mix's offer.
+    Connecting,
+    /// Doing the proof of work. Deleting the draft still cancels the send.
+    Working { percent: u8 },
+    /// The note is in the outbox entry `id`, and may have left the device.
+    Uploading { id: Digest },
+    /// A mix has the envelope on disk, so the app may quit. The record is not saved yet.
+    Accepted { id: Digest, receipt_due_ms: u64, time_until_due: Duration },
+}
+
+impl SendOptions {
+    /// Returns [`Outcome::Unknown`](crate::Outcome) once a mix has accepted the envelope. A later
+    /// sync, watch or [`Client::resolve_outbox`](crate::Client::resolve_outbox) collects the receipt.
+    pub fn without_waiting(self) -> Self {
+        Self { skips_receipt: true, ..self }
+    }
+
+    /// Calls `on_progress` on the task that runs the send. It must return at once.
+    pub fn with_progress(self, on_progress: impl Fn(SendProgress) + Send + Sync + 'static) -> Self {
+        Self { on_progress: Some(Arc::new(on_progress)), ..self }
+    }
+
+    pub(super) fn report_progress(&self, progress: SendProgress) {
+        self.on_progress.iter().for_each(|on_progress| on_progress(progress));
+    }
+}
+
+impl fmt::Display for SendProgress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Connecting => formatter.write_str("waiting for the servers and a mix"),
+            Self::Working { percent } => {
+                write!(formatter, "computing the proof of work that limits spam: {percent}%")
+            }
+            Self::Uploading { .. } => formatter.write_str("waiting for a mix to accept the note"),
+            Self::Accepted { time_until_due, .. } => {
+                formatter.write_str("accepted, and not saved yet; the receipt takes about ")?;
+                match time_until_due.as_secs() + 1 {
+                    seconds @ ..90 => write!(formatter, "{seconds} s"),
+                    seconds => write!(formatter, "{} minutes", seconds.div_ceil(60)),
+                }
+            }
+        }
+    }
+}

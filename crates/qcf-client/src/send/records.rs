@@ -1,0 +1,131 @@
+//! Creating the records that a client sends.
+
+use std::fmt;
+
+use qcf_crypto::ibe::Ephemeral;
+use qcf_protocol::{
+    Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Slot, Submission,
+    constants::MAX_NOTE_SIZE,
+    registration::NamedSender,
+    reply::{ReplyKey, ReplyTicket, SessionKey},
+};
+use zeroize::Zeroizing;
+
+use crate::InputError;
+
+/// Text of at most 256 bytes of UTF-8.
+#[derive(Clone, Default)]
+pub struct Note(Zeroizing<String>);
+
+impl Note {
+    pub fn new(text: impl Into<String>) -> Result<Self, InputError> {
+        let text = Zeroizing::new(text.into());
+        if text.len() > MAX_NOTE_SIZE {
+            Err(InputError::NoteTooLong { size: text.len() })
+        } else {
+            Ok(Self(text))
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    fn to_plaintext(&self, kind: RecordKind) -> Plaintext {
+        Plaintext::new(kind, self.0.as_bytes()).expect("the constructor checked the size")
+    }
+}
+
+impl fmt::Debug for Note {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Note(..)")
+    }
+}
+
+/// Creates records with the period and the expiry of one slot, without storage.
+#[derive(Clone, Copy)]
+pub struct RecordBuilder<'a> {
+    network: &'a Network,
+    slot: &'a Slot,
+}
+
+impl<'a> RecordBuilder<'a> {
+    pub fn new(network: &'a Network, slot: &'a Slot) -> Self {
+        Self { network, slot }
+    }
+
+    /// Encrypts an anonymous request. The key reads its replies.
+    pub fn create_request(&self, recipient: &Address, note: &Note) -> (Submission, ReplyKey) {
+        let ephemeral = Ephemeral::generate(&mut rand::rng());
+        self.encrypt_request(recipient, &ephemeral, &note.to_plaintext(RecordKind::Request))
+    }
+
+    /// Encrypts a request that proves the address of `sender`.
+    pub fn create_named_request(
+        &self,
+        sender: NamedSender,
+        recipient: &Address,
+        note: &Note,
+    ) -> Result<(Submission, ReplyKey), InputError> {
+        let network = self.network;
+        let log = self.select_log(&network.select_mailbox(recipient));
+        if !sender.certificate.get_claim(sender.address).get_periods(network).contains(&log.period)
+        {
+            return Err(InputError::RegistrationExpired);
+        }
+        let ephemeral = Ephemeral::generate(&mut rand::rng());
+        let plaintext = sender.create_plaintext(
+            network,
+            recipient,
+            log,
+            &ephemeral.get_point(),
+            note.0.as_bytes(),
+        )?;
+        Ok(self.encrypt_request(recipient, &ephemeral, &plaintext))
+    }
+
+    /// Seals a reply to the request of `ticket`. `sender` is that of a named request.
+    pub fn create_reply(
+        &self,
+        ticket: &ReplyTicket,
+        sender: Option<&Address>,
+        note: &Note,
+    ) -> Result<(Submission, SessionKey), InputError> {
+        if self.slot.get_expiry_ms() > ticket.get_polling_window().end {
+            return Err(InputError::ReplyTooLate);
+        }
+        let selector = sender
+            .map_or_else(|| ticket.select_mailbox(), |sender| self.network.select_mailbox(sender));
+        let log = self.select_log(&selector);
+        let (record, session_key) = ticket
+            .seal_reply(
+                log,
+                self.slot.expiry_s,
+                &note.to_plaintext(RecordKind::Reply),
+                &mut rand::rng(),
+            )
+            .map_err(|_| InputError::NotARequest)?;
+        Ok((Submission { log, record, work: None }, session_key))
+    }
+
+    fn encrypt_request(
+        &self,
+        recipient: &Address,
+        ephemeral: &Ephemeral,
+        plaintext: &Plaintext,
+    ) -> (Submission, ReplyKey) {
+        let log = self.select_log(&self.network.select_mailbox(recipient));
+        let (record, secret) =
+            Record::encrypt(self.network, recipient, log, self.slot.expiry_s, ephemeral, plaintext);
+        (
+            Submission { log, record, work: None },
+            ReplyKey::new(ReplyTicket::new(&record, &secret), ephemeral),
+        )
+    }
+
+    fn select_log(&self, selector: &MailboxSelector) -> LogId {
+        let period = self.slot.period;
+        let layout = self.network.get_config().parameters.get_layout(period);
+        LogId { period, mailbox: layout.get_mailbox(selector) }
+    }
+}

@@ -1,0 +1,247 @@
+//! Sending through mixes: outcomes, kills, and what the sender's link shows.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use qcf_protocol::{
+    Request,
+    envelope::{MixRejection, MixRequest},
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    outbox::send_into,
+    simulated_mixes::MixBehavior,
+    simulation::Simulation,
+    user::{DAY_MS, User, create_draft, create_note, get_ada, list_notes},
+};
+use crate::{
+    DraftStatus, FetchOptions, Outcome, PrivacyWarning, SendOptions, SendProgress, SendReport,
+    SendStatus, WatchEvent,
+};
+
+const SLOT_S: u32 = 600;
+
+async fn send_without_waiting(user: &User) -> SendReport {
+    let options = SendOptions::default().without_waiting();
+    user.send_with_options(&create_draft("note"), &options, pending()).await.unwrap()
+}
+
+async fn resolve_status(user: &User) -> SendStatus {
+    user.reopen().resolve_outbox().await.unwrap().remove(0).status
+}
+
+fn take_mix_requests(simulation: &Simulation) -> Vec<MixRequest> {
+    simulation.lock().mixes.calls.drain(..).map(|call| call.2).collect()
+}
+
+fn count_saved_records(simulation: &Simulation) -> usize {
+    simulation.get_records(simulation.get_log(&get_ada())).len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_reports_each_step_and_collects_its_receipt_on_a_new_connection_when_it_is_due() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let (user, steps) = (User::new(&simulation), Arc::new(Mutex::new(Vec::new())));
+    let recorded_steps = steps.clone();
+    let options =
+        SendOptions::default().with_progress(move |step| recorded_steps.lock().push(step));
+    let start = Instant::now();
+    let report = user.send_with_options(&create_draft("note"), &options, pending()).await.unwrap();
+    assert!(matches!(report.outcome, Outcome::Saved(_)) && report.privacy_warning.is_none());
+    use SendProgress::{Accepted, Connecting, Uploading, Working};
+    assert!(matches!(
+        steps.lock()[..],
+        [Connecting, .., Working { percent: 100 }, Uploading { .. }, Accepted { .. }]
+    ));
+    let [offer, upload, collection] = simulation.lock().mixes.calls.clone().try_into().unwrap();
+    assert!(offer.1 == upload.1 && upload.1 != collection.1);
+    assert!((654..=682).contains(&(collection.0 - start).as_secs()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn link_shows_the_same_calls_whatever_the_exit_answers() {
+    use MixBehavior::{CorruptAnswer, FalseEpoch, ForgeReceipt, Honest, OmitReceipt};
+    let mut observations = Vec::new();
+    for behavior in [Honest, OmitReceipt, ForgeReceipt, FalseEpoch, CorruptAnswer] {
+        let simulation = Simulation::new(4);
+        let (user, start) = (User::new(&simulation), Instant::now());
+        match send_into(&simulation, &user, behavior).await.outcome {
+            Outcome::Saved(_) => assert_eq!(behavior, Honest),
+            outcome => assert!(matches!(outcome, Outcome::Unresolvable) && behavior != Honest),
+        }
+        simulation.advance_time(DAY_MS);
+        assert!(resolve_status(&user).await.is_final());
+        user.search_unknown_records().await.unwrap();
+        let mut call_times = Vec::new();
+        for call in simulation.take_calls() {
+            assert!(
+                matches!(&call.request, Request::Fresh(_, query) if query.0.is_empty()),
+                "{call:?}"
+            );
+            call_times.push(call.time - start);
+        }
+        call_times.extend(simulation.lock().mixes.calls.iter().map(|call| call.0 - start));
+        observations.push((call_times, user.get_profile().list_mailboxes().unwrap().len()));
+    }
+    observations.dedup();
+    assert_eq!(observations.len(), 1, "{observations:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn envelope_that_may_have_left_is_never_refused_or_sealed_again() {
+    use MixRejection::{Closed, Invalid, Overloaded, SlotFull};
+    let rejections = [Closed, Invalid, Overloaded, SlotFull].map(MixBehavior::RejectUpload);
+    for behavior in
+        rejections.into_iter().chain([MixBehavior::StallUpload, MixBehavior::DropEnvelope])
+    {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        let report = send_into(&simulation, &user, behavior).await;
+        match report.outcome {
+            Outcome::Saved(_) => assert!(rejections.contains(&behavior)),
+            Outcome::Unresolvable => assert!(!rejections.contains(&behavior)),
+            outcome => panic!("{behavior:?}: {outcome:?}"),
+        }
+        resolve_status(&user).await;
+        let mut requests = take_mix_requests(&simulation);
+        requests.dedup();
+        use MixRequest::{Collect, Offer, Upload};
+        assert!(matches!(requests[..], [Offer { .. }, Upload(_), Collect { .. }]), "{behavior:?}");
+        let draft = user.get_profile().get_sent_draft(&report.id.unwrap()).unwrap();
+        assert_eq!(draft.unwrap().note, "in flight");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_is_not_refused_once_a_concurrent_command_may_have_uploaded_its_envelope() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let resolve_concurrently = async {
+        sleep(Duration::from_secs(2)).await;
+        resolve_status(&user).await
+    };
+    let (report, _) = tokio::join!(
+        send_into(&simulation, &user, MixBehavior::OfflineUpload),
+        resolve_concurrently
+    );
+    assert!(!matches!(report.outcome, Outcome::Refused(_)), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_send_reports_what_is_true_and_a_later_call_finishes_it() {
+    let mut observed_states = Vec::new();
+    for delay_ms in (5..2500).step_by(45) {
+        let simulation = Simulation::new(4);
+        let (user, draft) = (User::new(&simulation), create_draft("note"));
+        let stop = sleep(Duration::from_millis(delay_ms));
+        let report = user.send_with_options(&draft, &SendOptions::default(), stop).await.unwrap();
+        let entries = user.reopen().resolve_outbox().await.unwrap();
+        if let Outcome::Refused(_) = report.outcome {
+            let status = user.get_profile().get_draft_status(&draft.id).unwrap();
+            assert_eq!(
+                (status, count_saved_records(&simulation)),
+                (Some(DraftStatus::Unsent(draft)), 0)
+            );
+        } else {
+            assert!(matches!(entries[0].status, SendStatus::Saved(_)), "{delay_ms} ms");
+            assert_eq!(count_saved_records(&simulation), 1);
+        }
+        observed_states.push((report.receipt_due_ms.is_some(), report.is_accepted));
+    }
+    observed_states.dedup();
+    assert_eq!(observed_states, [(false, false), (true, false), (true, true), (false, true)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_failure_hides_the_receipt() {
+    for write_count in 0..4 {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        let client = user.reopen();
+        client.get_profile().kill_after_writes(write_count);
+        let result = client.send_draft(&create_draft("note")).await;
+        let has_left =
+            take_mix_requests(&simulation).iter().any(|it| matches!(it, MixRequest::Upload(_)));
+        assert_eq!((result.is_ok(), has_left), (write_count >= 2, write_count >= 2));
+        assert!(!has_left || matches!(resolve_status(&user).await, SendStatus::Saved(_)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_collects_a_receipt_once_it_is_due_and_says_when_that_is() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let user = User::new(&simulation);
+    let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
+    take_mix_requests(&simulation);
+    let report = user.sync(&FetchOptions::default()).await.unwrap();
+    assert_eq!(report.completeness.get_next_sync_ms(), Some(due_ms));
+    assert_eq!(take_mix_requests(&simulation), []);
+
+    simulation.lock().ledger.time_ms = due_ms;
+    let report = user.sync(&FetchOptions::default()).await.unwrap();
+    assert!(matches!(user.get_profile().list_outbox().unwrap()[0].status, SendStatus::Saved(_)));
+    assert_eq!((report.finished_sends.len(), report.completeness.next_collection_ms), (1, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_collects_only_the_receipts_that_no_send_waits_for() {
+    let simulation = Simulation::new(4);
+    let (user, finished_ids) = (User::new(&simulation), Mutex::new(Vec::new()));
+    let other_process = user.reopen();
+    let watch = other_process.watch(Duration::from_secs(10), |event| {
+        if let WatchEvent::SendFinished(entry) = event {
+            finished_ids.lock().push(entry.get_id());
+        }
+    });
+    let send_twice = async {
+        let _ = user.send_saved(&get_ada(), "awaited").await;
+        send_without_waiting(&user).await.id.unwrap()
+    };
+    let (id, _) = tokio::join!(send_twice, timeout(Duration::from_secs(30), watch));
+    assert_eq!((finished_ids.into_inner(), take_mix_requests(&simulation).len()), (vec![id], 6));
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_ends_once_no_answer_can_exist() {
+    for (behavior, limit_ms) in
+        [(MixBehavior::WithholdAnswer, 70 * 60_000), (MixBehavior::Dead, 7 * DAY_MS)]
+    {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        let _ = send_without_waiting(&user).await;
+        simulation.set_mix_behavior(behavior);
+        simulation.advance_time(limit_ms - 10_000);
+        assert!(matches!(resolve_status(&user).await, SendStatus::Accepted(_)));
+        simulation.advance_time(20_000);
+        assert_eq!(resolve_status(&user).await, SendStatus::Unresolvable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_without_a_receipt_still_gets_its_reply() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let id = send_into(&simulation, &source, MixBehavior::OmitReceipt).await.id.unwrap();
+    reporter.fetch_fresh().await;
+    let _ = reporter.reply(&id, &create_note("answer")).await.unwrap();
+    assert_eq!(list_notes(&source.fetch_fresh().await), ["answer"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn network_without_a_working_mix_refuses_and_weak_mixes_cause_a_warning() {
+    for (mix_count, expected_cause) in [(0, "lists no mix"), (4, "no mix gave an offer")] {
+        let simulation = Simulation::with_mixes(4, mix_count, 1);
+        let report = send_into(&simulation, &User::new(&simulation), MixBehavior::Dead).await;
+        let Outcome::Refused(refusal) = report.outcome else { panic!("{report:?}") };
+        assert!(refusal.to_string().contains(expected_cause), "{refusal}");
+    }
+    let short_slots = PrivacyWarning::ShortSlots { slot_s: 150, cover_mean: 1.0 };
+    for (mix_count, slot_s, expected) in
+        [(4, 150, short_slots), (1, SLOT_S, PrivacyWarning::LoneMix)]
+    {
+        let user = User::new(&Simulation::with_mixes(4, mix_count, slot_s));
+        assert_eq!(user.get_privacy_warning(), Some(expected));
+        assert_eq!(send_without_waiting(&user).await.privacy_warning, Some(expected));
+    }
+}

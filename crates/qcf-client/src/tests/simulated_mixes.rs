@@ -1,0 +1,185 @@
+//! The mixes of a [`Simulation`], which open real envelopes. They add no cover, and release a
+//! record when its answer is first asked for.
+
+use std::collections::HashMap;
+
+use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::{
+    Digest, LogId, ReceiptProof, Record, RecordGroup, Request, Response, Slot, Submission,
+    envelope::{
+        InnerEnvelope, MixRejection, MixRequest, MixResponse, Offer, Role, SealedAnswer,
+        SlotSecret, VerifiedOffer,
+    },
+    testing::create_mix_key,
+};
+use tokio::time::{Instant, sleep};
+
+use super::simulation::{Behavior, ROUND_TRIP, Simulation, State};
+use crate::{
+    RecordBuilder,
+    transport::{ErrorKind, OperationContext, OperationId, TransportError, TransportResponse},
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum MixBehavior {
+    #[default]
+    Honest,
+    /// The relay reports the mix as unreachable.
+    Dead,
+    /// The device loses its link between the offer and the upload.
+    OfflineUpload,
+    /// Stores an envelope, and answers with this rejection.
+    RejectUpload(MixRejection),
+    /// Neither stores an envelope nor answers.
+    StallUpload,
+    /// Acknowledges an envelope without storing it.
+    DropEnvelope,
+    /// Says that the slot is unanswered.
+    WithholdAnswer,
+    /// Saves the record, and seals an answer without a receipt.
+    OmitReceipt,
+    /// Alters the position of a receipt.
+    ForgeReceipt,
+    /// Gives a receipt an epoch that does not exist.
+    FalseEpoch,
+    /// Flips a bit of the sealed answer.
+    CorruptAnswer,
+}
+
+#[derive(Default)]
+pub struct Mixes {
+    pub behavior: MixBehavior,
+    pub calls: Vec<(Instant, OperationId, MixRequest)>,
+    /// The entry and the exit of a slot share one key.
+    offers: HashMap<u64, (SlotSecret, VerifiedOffer)>,
+    envelopes: HashMap<Digest, InnerEnvelope>,
+}
+
+impl Simulation {
+    pub fn set_mix_behavior(&self, behavior: MixBehavior) {
+        self.lock().mixes.behavior = behavior;
+    }
+
+    /// Calls `create` with a builder for the current slot.
+    pub fn create_record<T>(&self, create: impl FnOnce(RecordBuilder) -> T) -> T {
+        let ledger = &self.lock().ledger;
+        create(RecordBuilder::new(
+            &ledger.network,
+            &ledger.network.get_slot_at(ledger.time_ms).unwrap(),
+        ))
+    }
+
+    pub fn save_record(&self, submission: &Submission) {
+        self.lock().release_record(submission.log, submission.record);
+    }
+
+    pub(super) async fn answer_mix_call(
+        &self,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        let Request::Mix(request) = request else { panic!("a mix got {request:?}") };
+        let link_delay = {
+            let mut state = self.lock();
+            let is_upload = matches!(**request, MixRequest::Upload(_));
+            if state.behaviors.iter().all(|behavior| *behavior == Behavior::Offline)
+                || (is_upload && state.mixes.behavior == MixBehavior::OfflineUpload)
+            {
+                let kind = ErrorKind::RelayUnavailable("offline".into());
+                return Err(TransportError { kind, was_sent: false });
+            }
+            state.mixes.calls.push((Instant::now(), context.get_id(), (**request).clone()));
+            state.link_delay
+        };
+        sleep(ROUND_TRIP + link_delay).await;
+        let behavior = self.lock().mixes.behavior;
+        match (behavior, &**request) {
+            (MixBehavior::Dead, _) => {
+                Err(TransportError { kind: ErrorKind::MixUnreachable, was_sent: true })
+            }
+            (MixBehavior::StallUpload, MixRequest::Upload(_)) => std::future::pending().await,
+            _ => {
+                let response =
+                    self.lock().answer_as_mix(request).unwrap_or_else(MixResponse::Rejected);
+                Ok(TransportResponse::from_response(Response::Mix(response)))
+            }
+        }
+    }
+}
+
+impl State {
+    fn answer_as_mix(&mut self, request: &MixRequest) -> Result<MixResponse, MixRejection> {
+        match (self.mixes.behavior, request) {
+            (_, MixRequest::Offer { slot }) => {
+                Ok(MixResponse::Offer(*self.get_offer(*slot).1.get_offer()))
+            }
+            (MixBehavior::DropEnvelope, MixRequest::Upload(_)) => Ok(MixResponse::Done),
+            (behavior, MixRequest::Upload(envelope)) => {
+                let (secret, offer) = self.get_offer(envelope.slot);
+                let opened = offer.open_envelope(&secret.derive_key(), envelope).unwrap();
+                self.mixes.envelopes.insert(opened.ticket_hash, opened.inner);
+                match behavior {
+                    MixBehavior::RejectUpload(rejection) => Err(rejection),
+                    _ => Ok(MixResponse::Done),
+                }
+            }
+            (MixBehavior::WithholdAnswer, _) => Err(MixRejection::Pending),
+            (_, MixRequest::Collect { slot, ticket }) => {
+                let inner = *self
+                    .mixes
+                    .envelopes
+                    .get(&ticket.compute_hash())
+                    .ok_or(MixRejection::Absent)?;
+                let answer = Box::new(self.release_envelope(*slot, &inner));
+                Ok(MixResponse::Answer { epoch: self.ledger.network.get_config().epoch, answer })
+            }
+            _ => panic!("a sender made the request {request:?}"),
+        }
+    }
+
+    fn get_offer(&mut self, number: u64) -> (SlotSecret, VerifiedOffer) {
+        let network = &self.ledger.network;
+        let create_offer = || {
+            let (slot, secret) =
+                (network.get_slot(number).unwrap(), SlotSecret::generate(&mut rand::rng()));
+            let [entry_key, exit_key] = [Role::Entry, Role::Exit]
+                .map(|role| secret.sign_key(network, &slot, role, &find_signing_key(&slot, role)));
+            (secret, Offer { entry_key, exit_key }.verify(network, &slot).unwrap())
+        };
+        self.mixes.offers.entry(number).or_insert_with(create_offer).clone()
+    }
+
+    fn release_envelope(&mut self, number: u64, inner: &InnerEnvelope) -> SealedAnswer {
+        let ((secret, offer), behavior) = (self.get_offer(number), self.mixes.behavior);
+        let slot = offer.get_slot();
+        let opened = inner.open(&self.ledger.network, slot, &secret.derive_key()).unwrap();
+        slot.check_record(opened.log, &opened.record).unwrap();
+        self.ledger.time_ms = self.ledger.time_ms.max(slot.end_ms);
+        let mut proof = self.release_record(opened.log, opened.record);
+        proof.position += u64::from(behavior == MixBehavior::ForgeReceipt);
+        proof.checkpoint.header.epoch += u64::from(behavior == MixBehavior::FalseEpoch);
+        let receipt = (behavior != MixBehavior::OmitReceipt).then_some(&proof);
+        let mut answer = opened.answer_secret.seal(receipt, &mut rand::rng());
+        answer.0[100] ^= u8::from(behavior == MixBehavior::CorruptAnswer);
+        answer
+    }
+
+    fn release_record(&mut self, log: LogId, record: Record) -> ReceiptProof {
+        self.ledger.time_ms += 1;
+        // The ledger checks no pass.
+        let group =
+            RecordGroup::sign(&self.ledger.network, 0, vec![(log, record)], &create_mix_key(0));
+        let mut receipts = self.ledger.save_group(&group);
+        let proof = receipts.proofs.remove(0);
+        let (checkpoint, head, position, path) =
+            (receipts.checkpoint, proof.head, proof.position, proof.path);
+        ReceiptProof { checkpoint, log, head, position, record, path }
+    }
+}
+
+fn find_signing_key(slot: &Slot, role: Role) -> SigningKey {
+    (0..)
+        .map(create_mix_key)
+        .find(|key| key.get_public_key() == *role.get_identity_key(slot))
+        .unwrap()
+}

@@ -1,0 +1,96 @@
+//! When a sender asks for her receipt, and what the answer means. The times follow from the slot
+//! alone, and no answer is opened while a connection is.
+
+use std::{ops::Range, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    Slot,
+    constants::ANSWER_LIFETIME_MS,
+    envelope::{AnswerKey, Ticket},
+};
+use rand::{Rng, RngExt};
+
+use super::{Collection, Core, Outcome, Traffic, UnknownCause};
+use crate::blocking::run_blocking;
+
+/// The time from a slot's end to the first request, in slot lengths: 54 to 81 s by default. That
+/// leaves time for the largest release, and spreads its 300,000 requests.
+const FIRST_DELAY_SLOT_FRACTIONS: Range<f64> = 0.09..0.135;
+/// The first intervals are a quarter of the slot, and this at most.
+const MAX_FIRST_INTERVAL_MS: u64 = 4000;
+/// A later interval is one part in this many of the time since the first requests.
+const LATENESS_PER_INTERVAL: u64 = 16;
+const MAX_INTERVAL_MS: u64 = 3600 * 1000;
+/// An entry takes a slot's answers from the exit until this long after the slot's expiry.
+const LAST_ANSWER_DELAY_MS: u64 = 10 * 60 * 1000;
+
+/// What a sender keeps to collect the receipt of one envelope.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PendingReceipt {
+    pub slot: Slot,
+    /// The agreed time of the first request for it, in Unix milliseconds.
+    pub due_ms: u64,
+    ticket: Ticket,
+    answer_key: AnswerKey,
+}
+
+impl PendingReceipt {
+    pub fn new(slot: Slot, ticket: Ticket, answer_key: AnswerKey, rng: &mut impl Rng) -> Self {
+        Self { slot, due_ms: draw_first_collection_ms(&slot, rng), ticket, answer_key }
+    }
+}
+
+impl Core {
+    /// Asks once, on a connection of its own. `time_ms` is an agreed time that has passed.
+    ///
+    /// The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole slot, so asking
+    /// again shows nothing about this record. It is never refused, because a mix may lie.
+    pub async fn collect_receipt(
+        &self,
+        pending: &PendingReceipt,
+        time_ms: u64,
+    ) -> (Outcome, Traffic) {
+        let (operation, slot) = (self.start_operation(), &pending.slot);
+        let collection = operation.collect_answer(slot.number, &pending.ticket).await;
+        let traffic = operation.get_traffic();
+        drop(operation);
+        let outcome = match collection {
+            Ok(Collection::Answer(answer)) => {
+                let (answer_key, network) = (pending.answer_key.clone(), self.get_network());
+                // On another thread, since this one may be the one that closes the connection.
+                let receipt =
+                    run_blocking(move || answer_key.open(&answer).ok()??.verify(&network).ok());
+                receipt.await.map_or(Outcome::Unresolvable, |it| Outcome::Saved(Box::new(it)))
+            }
+            Ok(Collection::Pending) if time_ms <= slot.get_expiry_ms() + LAST_ANSWER_DELAY_MS => {
+                Outcome::Unknown(UnknownCause::SlotUnanswered)
+            }
+            Err(error) if time_ms <= slot.end_ms + ANSWER_LIFETIME_MS => {
+                Outcome::Unknown(UnknownCause::Collection(error))
+            }
+            Ok(Collection::Pending | Collection::Absent) | Err(_) => Outcome::Unresolvable,
+        };
+        (outcome, traffic)
+    }
+}
+
+/// Returns the agreed time at which to ask for a receipt of `slot` first.
+pub fn draw_first_collection_ms(slot: &Slot, rng: &mut impl Rng) -> u64 {
+    add_slot_fraction(slot, rng.random_range(FIRST_DELAY_SLOT_FRACTIONS))
+}
+
+/// Returns how long to wait after a request at agreed time `time_ms` has left `slot` unanswered.
+pub fn get_collection_interval(slot: &Slot, time_ms: u64) -> Duration {
+    let first_interval_ms = ((slot.end_ms - slot.start_ms) / 4).min(MAX_FIRST_INTERVAL_MS);
+    let lateness_ms =
+        time_ms.saturating_sub(add_slot_fraction(slot, FIRST_DELAY_SLOT_FRACTIONS.end));
+    Duration::from_millis(
+        (lateness_ms / LATENESS_PER_INTERVAL).clamp(first_interval_ms, MAX_INTERVAL_MS),
+    )
+}
+
+/// Returns the agreed time that lies `fraction` slot lengths after the end of `slot`.
+fn add_slot_fraction(slot: &Slot, fraction: f64) -> u64 {
+    slot.end_ms + ((slot.end_ms - slot.start_ms) as f64 * fraction) as u64
+}

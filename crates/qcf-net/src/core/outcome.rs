@@ -1,0 +1,52 @@
+//! What is known of a record that was to be saved.
+
+use qcf_protocol::Receipt;
+
+use super::{MailboxHeads, MixError, OfferError, TimeoutError, UploadError};
+
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// A quorum has agreed on the record.
+    Saved(Box<Receipt>),
+    /// The record will never appear.
+    Refused(Refusal),
+    /// The record may or may not appear, and a later call may tell.
+    Unknown(UnknownCause),
+    /// The record may or may not have appeared, and no receipt will come.
+    Unresolvable,
+}
+
+/// The proof that a record will never appear.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Refusal {
+    #[error("the record never left this device: {0}")]
+    NeverSent(TimeoutError),
+    #[error("the record never left this device: {0}")]
+    NoOffer(OfferError),
+    #[error("the record never left this device: {0}")]
+    NotUploaded(MixError),
+    #[error("the record never left this device: its proof of work outlasted {slot_count} slots")]
+    WorkTooSlow { slot_count: u32 },
+    #[error("the send was interrupted before the record left this device")]
+    Interrupted,
+    /// The checkpoint is past the record's expiry, and the log under it lacks the record.
+    #[error("the record has expired, and the verified mailbox log lacks it")]
+    Expired(Box<MailboxHeads>),
+}
+
+/// Why there is no receipt yet.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum UnknownCause {
+    #[error(transparent)]
+    Timeout(#[from] TimeoutError),
+    #[error("the call ended before the receipt came")]
+    NotAwaited,
+    #[error(transparent)]
+    Upload(#[from] UploadError),
+    #[error("the mixes have not answered the record's slot yet")]
+    SlotUnanswered,
+    #[error("cannot collect the receipt: {0}")]
+    Collection(MixError),
+}
