@@ -44,7 +44,7 @@ def write_trace(path: Path, options: argparse.Namespace) -> None:
     if options.operation == "fetch":
         header |= {"history_s": 100, "history_rate": BACKLOG_RECORD_COUNT / 100}
     else:
-        # Raises the free allowance. No step reaches this latency limit.
+        # Makes the sends cover. No step reaches this latency limit.
         limits = {"p99_limit_ms": 10**6, "overload_s": 1, "recovery_rate": BASE_RATE}
         header["ramp"] = {"step_s": 1} | limits
     rates = [BASE_RATE] * WARMUP_S + [options.rate] * options.duration_s

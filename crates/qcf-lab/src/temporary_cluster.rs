@@ -10,7 +10,7 @@ use qcf_client::{
     transport::RelayTransport,
 };
 use qcf_mail::read::get_maildir_path;
-use qcf_protocol::{Address, Network, Parameters};
+use qcf_protocol::{Address, Network, Parameters, SlotSettings};
 use tempfile::TempDir;
 
 use crate::{
@@ -33,19 +33,25 @@ pub struct TemporaryCluster {
 }
 
 impl TemporaryCluster {
-    /// Starts the servers, one relay and the mail sink. The relay adds no delay, which would hide
-    /// timing differences.
-    pub fn start(parameters: Parameters, log_level: &str, base_port: Option<u16>) -> Result<Self> {
-        Self::launch(parameters, log_level, base_port, None)
+    /// Starts the servers, one relay, two mixes and the mail sink. The relay adds no delay, which
+    /// would hide timing differences.
+    pub fn start(
+        parameters: Parameters,
+        slot_settings: SlotSettings,
+        log_level: &str,
+        base_port: Option<u16>,
+    ) -> Result<Self> {
+        Self::launch(parameters, slot_settings, log_level, base_port, None)
     }
 
     /// Starts a cluster whose logs hold `backlog`.
     pub fn start_with_backlog(parameters: Parameters, backlog: DeskBacklog) -> Result<Self> {
-        Self::launch(parameters, "info", None, Some(backlog))
+        Self::launch(parameters, SlotSettings::LOCAL, "info", None, Some(backlog))
     }
 
     fn launch(
         parameters: Parameters,
+        slot_settings: SlotSettings,
         log_level: &str,
         base_port: Option<u16>,
         backlog: Option<DeskBacklog>,
@@ -64,6 +70,7 @@ impl TemporaryCluster {
         let guard = Guard::spawn(&program, directory.path(), Cleanup::RemoveDirectory)?;
         let spec = ClusterSpec {
             parameters,
+            slot_settings,
             relay_delay_ms: 0,
             qcf_program: Some(program.clone()),
             server_program: backlog.map(|_| Program::new(&executable, &["serve"])),
@@ -72,7 +79,7 @@ impl TemporaryCluster {
         let cluster = Cluster::create(
             directory.path(),
             spec,
-            Topology::on_loopback(base_port, SERVER_COUNT, 1)?,
+            Topology::on_loopback(base_port, SERVER_COUNT, 1)?.with_mixes(2)?,
         )?;
         for (index, backlog) in (0..SERVER_COUNT).zip(backlog.iter().cycle()) {
             let files = ControlFiles::new(cluster.get_layout().get_server(index).get_directory());

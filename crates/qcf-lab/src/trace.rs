@@ -3,12 +3,14 @@
 use std::{
     collections::BTreeSet,
     io::{BufRead, Write},
+    ops::Range,
     path::Path,
 };
 
 use qcf_protocol::{
     address::Address,
-    constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MIN_SERVER_COUNT},
+    constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MAX_SLOT_S, MIN_SERVER_COUNT},
+    envelope,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +40,9 @@ pub struct Header {
     /// Whether every server restarts before time 0, with its data evicted from the page cache.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cold_start: bool,
-    /// Whether records need [`FREE_RECORD_DIFFICULTY`], which gives Byzantine servers the work of
-    /// many cores. Honest senders wait as long as the default difficulty would take.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub free_work: bool,
+    /// The length of a slot, if it is not one second. Time 0 is then the start of a slot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slot_s: Option<u32>,
     /// Seeds the backlog.
     #[serde(default)]
     pub seed: u64,
@@ -91,6 +92,23 @@ pub enum Operation {
     Fetch { address: String, offline_s: u64 },
     Register { address: String },
     Fault(Fault),
+    MixFault(MixFault),
+}
+
+/// A fault of one mix, which is undone after `for_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MixFault {
+    pub action: MixAction,
+    /// Its role in the slot that holds time 0.
+    pub mix: envelope::Role,
+    pub for_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MixAction {
+    Kill,
+    Pause,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -238,6 +256,17 @@ impl Trace {
         self.events.iter().filter_map(select_fault).collect()
     }
 
+    /// Returns each fault of a mix with the times at which it is in force.
+    pub fn list_mix_faults(&self) -> Vec<(Range<u64>, MixFault)> {
+        let select_fault = |&Event { at_ms, ref operation }: &Event| match operation {
+            Operation::MixFault(fault) => {
+                Some((at_ms..at_ms.saturating_add(fault.for_ms.into()), *fault))
+            }
+            _ => None,
+        };
+        self.events.iter().filter_map(select_fault).collect()
+    }
+
     fn push_line(&mut self, line: &str) -> Result<(), String> {
         let mut event: Event = serde_json::from_str(line).map_err(|error| error.to_string())?;
         let previous_ms = self.get_duration_ms();
@@ -258,6 +287,7 @@ impl Trace {
                 parsed.as_str().clone_into(address);
             }
             Operation::Fault(fault) => fault.validate(self.header.nodes)?,
+            Operation::MixFault(_) => {}
         }
         self.events.push(event);
         Ok(())
@@ -273,9 +303,9 @@ impl Header {
 
 impl Ramp {
     /// Returns the limit of a whole send, so that waiting in its first step cannot hide an
-    /// overload.
+    /// overload. It allows 2 s for the wait until the slot's end.
     pub fn get_send_limit_ms(&self) -> u64 {
-        2 * self.p99_limit_ms
+        2 * self.p99_limit_ms + 2000
     }
 }
 
@@ -311,6 +341,9 @@ fn parse_header(line: &str) -> Result<Header, String> {
     }
     if header.history_rate < 0.0 {
         return Err(format!("history_rate {} is negative", header.history_rate));
+    }
+    if let Some(slot_s) = header.slot_s.filter(|slot_s| !(1..=MAX_SLOT_S).contains(slot_s)) {
+        return Err(format!("slot_s {slot_s} is not between 1 and {MAX_SLOT_S}"));
     }
     if header.ramp.is_some_and(|ramp| ramp.step_s == 0) {
         return Err("ramp.step_s must be at least 1".into());

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 /// Returns a Poisson number of records for every mailbox of `slot`, in random order. `rng` draws
 /// their mailboxes.
-pub(crate) fn create_cover(slot: &Slot, rng: &mut impl Rng) -> Vec<(LogId, Record)> {
+pub fn create_cover(slot: &Slot, rng: &mut impl Rng) -> Vec<(LogId, Record)> {
     let create_record = |mailbox| {
         let rng = &mut rand::rng();
         let record =

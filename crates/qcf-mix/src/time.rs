@@ -2,7 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_protocol::{Network, Slot, constants::UPLOAD_GRACE_MS, envelope::MixRejection};
+use qcf_protocol::{
+    Network, Slot,
+    constants::{ANSWER_TRANSFER_DURATION_MS, UPLOAD_GRACE_MS},
+    envelope::MixRejection,
+};
 
 use crate::error::{Result, require};
 
@@ -11,8 +15,6 @@ pub(crate) const MAX_CHECKPOINT_AGE_MS: u64 = 30_000;
 /// An exit needs this long to retry every record at honest servers. With a single attempt, a lying
 /// server could drop one mailbox's records, and the sender's reaction would show the mailbox.
 const MIN_RELEASE_DURATION_MS: u64 = 5 * 60_000;
-/// After a slot's expiry, the entry has this long to copy the answers from the exit.
-const ANSWER_TRANSFER_DURATION_MS: u64 = 10 * 60_000;
 
 /// What the caller of the entry or the exit knows of the network. Times are Unix milliseconds.
 #[derive(Clone)]

@@ -42,6 +42,8 @@ pub const OFFER_LEAD_SLOT_COUNT: u64 = 4;
 pub const MIN_OFFER_LEAD_MS: u64 = 120 * 1000;
 /// An entry keeps a slot open this long after its end while an offer that it served is unused.
 pub const UPLOAD_GRACE_MS: u64 = 10 * 1000;
+/// After a slot's expiry, the entry has this long to copy the answers from the exit.
+pub const ANSWER_TRANSFER_DURATION_MS: u64 = 10 * 60 * 1000;
 /// An entry keeps an answer that nobody collects this long after its slot's end.
 pub const ANSWER_LIFETIME_MS: u64 = 7 * 24 * 3600 * 1000;
 /// A removed mix stays reachable this long after its last slot expires, since it holds answers.

@@ -7,12 +7,14 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
-use qcf_client::{CreateRecord, Credential, FetchOptions, Note, Outcome, core::FreshCheckpoint};
+use futures::future::try_join_all;
+use qcf_client::{Credential, FetchOptions, Note, RecordBuilder};
 use qcf_protocol::{
-    Address, Submission,
+    Address, LogId, Network, Record, Slot,
+    constants::MAX_GROUP_RECORD_COUNT,
     registration::{NamedSender, Notice},
 };
+use rayon::prelude::*;
 use tokio::time::Instant;
 
 use super::{
@@ -20,13 +22,13 @@ use super::{
     link_tap::LinkTap,
     traffic::list_addresses,
 };
+use crate::record_writer::RecordWriter;
 
 const QUESTION: &str = "Key holder or neighbor? After crafted records";
 /// The names of the two profiles, by class.
 const PROFILE_NAMES: [&str; 2] = ["neighbor", "holder"];
 /// The records cycle through a request, a forged notice and a request with a forged name.
 const KIND_COUNT: usize = 3;
-const SUBMISSION_CONCURRENCY: usize = 64;
 /// The decryption threads of each fetch, and the cores that it has to itself.
 const THREAD_COUNT: usize = 4;
 
@@ -78,20 +80,18 @@ impl Experiment<'_> {
         attacker: &Credential,
         count: usize,
     ) -> Result<()> {
-        let checkpoint = &self.core.start_operation().get_fresh_checkpoint().await?;
-        let submit_record = |index| async move {
-            let submission = craft_record(checkpoint, target, attacker, index)?;
-            let outcome = self.core.start_operation().submit(&submission).await;
-            ensure!(
-                matches!(outcome, Outcome::Saved(_)),
-                "a crafted record was not saved: {outcome:?}"
-            );
-            Ok(())
-        };
-        stream::iter(0..count)
-            .map(Ok)
-            .try_for_each_concurrent(SUBMISSION_CONCURRENCY, submit_record)
-            .await
+        let (writer, network) =
+            (RecordWriter::new(&self.cluster.cluster, &self.core)?, &self.cluster.network);
+        let groups = (0..count).step_by(MAX_GROUP_RECORD_COUNT).map(|start| {
+            writer.save_group(move |slot| {
+                let indexes = start..count.min(start + MAX_GROUP_RECORD_COUNT);
+                indexes
+                    .into_par_iter()
+                    .map(|index| craft_record(network, &slot, target, attacker, index))
+                    .collect()
+            })
+        });
+        try_join_all(groups).await.map(drop)
     }
 
     /// Returns the class of each trial, with its features and those of the control.
@@ -149,25 +149,28 @@ impl Experiment<'_> {
 
 /// Each forgery has the attacker's own certificate, which fails only at its pairing check.
 fn craft_record(
-    checkpoint: &FreshCheckpoint,
+    network: &Network,
+    slot: &Slot,
     target: &Address,
     attacker: &Credential,
     index: usize,
-) -> Result<Submission> {
+) -> Result<(LogId, Record)> {
     let note = Note::new(index.to_string())?;
-    let (request, _) = checkpoint.create_request(target, &note);
+    let builder = RecordBuilder::new(network, slot);
+    let (request, _) = builder.create_request(target, &note);
     let Credential { certificate, device_key, .. } = attacker;
-    Ok(match index % KIND_COUNT {
+    let submission = match index % KIND_COUNT {
         0 => request,
         1 => Notice { certificate: certificate.clone(), seed: rand::random() }.create_submission(
-            checkpoint.get_network(),
+            network,
             target,
             request.log.period,
             request.record.get_expiry_s(),
         ),
         _ => {
             let sender = NamedSender { address: target, certificate, device_key };
-            checkpoint.create_named_request(sender, target, &note)?.0
+            builder.create_named_request(sender, target, &note)?.0
         }
-    })
+    };
+    Ok((submission.log, submission.record))
 }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use futures::future::join_all;
-use qcf_client::{Outcome, core::FetchPlan, retry::draw_poisson_interval};
+use anyhow::Result;
+use qcf_client::{core::FetchPlan, retry::draw_poisson_interval};
 use qcf_protocol::{Address, LogId, ReadRequest, constants::CURSOR_ALIGNMENT, read::RangeRequest};
 use rand::rngs::StdRng;
 use serde::Serialize;
 
 use super::experiment::{Experiment, Results, TrialQueue};
+use crate::{record_writer::RecordWriter, send::CoverPool};
 
 /// The reference mailbox: its phones, and the mean time between the fetches of each.
 const PHONE_COUNT: u32 = 977;
@@ -35,20 +35,15 @@ pub struct CursorLinkage {
 impl Experiment<'_> {
     /// Compares the fetches of two phones whose cursors are in one aligned block.
     pub async fn observe_cursors(&self, worker_count: usize) -> Result<Results> {
-        let selector =
-            &self.cluster.network.select_mailbox(&Address::parse("cursors@example.org")?);
-        let operation = self.core.start_operation();
-        let checkpoint = operation.get_fresh_checkpoint().await?;
-        let log = checkpoint.select_log(selector);
-        let records: Vec<_> =
-            (0..CURSOR_ALIGNMENT / 4).map(|_| checkpoint.create_cover(log.mailbox)).collect();
-        let outcomes = join_all(records.iter().map(|record| operation.submit(record))).await;
-        ensure!(
-            outcomes.iter().all(|outcome| matches!(outcome, Outcome::Saved(_))),
-            "a record was not saved"
-        );
+        let address = Address::parse("cursors@example.org")?;
+        let selector = &self.cluster.network.select_mailbox(&address);
+        let (mailbox, cover, length) =
+            (self.cluster.get_mailbox(&address), CoverPool::generate(), CURSOR_ALIGNMENT / 4);
+        let create_records =
+            |slot| Ok((0..length).map(|_| cover.create_record(&slot, mailbox)).collect());
+        let writer = RecordWriter::new(&self.cluster.cluster, &self.core)?;
+        let log = writer.save_group(create_records).await?[0].get_proof().log;
 
-        let length = records.len() as u64;
         let queue = &TrialQueue::new(&[false, true], self.pair_count);
         let trials = self.run_workers(&vec![(); worker_count], |()| async move {
             let mut trials = Vec::new();

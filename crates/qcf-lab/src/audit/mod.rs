@@ -35,7 +35,7 @@ use self::{
     volume::ExtraRequest,
 };
 pub use self::{plot::draw_linkability, report::Audit};
-use crate::{reference, temporary_cluster::TemporaryCluster};
+use crate::{reference, send::FREE_SETTINGS, temporary_cluster::TemporaryCluster};
 
 /// One hour at the reference peak is 1.8 million sends, for 10,000 pairs.
 const SKEWED_SENDS_PER_PAIR: usize = 180;
@@ -60,13 +60,9 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
     let seizure = runtime.block_on(seizure::audit_seizure(options.base_port))?;
 
     // Proof of work depends on nothing secret, and would only add noise to the times.
-    let parameters = Parameters {
-        overall_allowance_per_s: 1_000_000,
-        mailbox_allowance_per_s: 1_000_000,
-        challenge_difficulty: 4,
-        ..Parameters::new(reference::MAILBOX_BITS)
-    };
-    let cluster = TemporaryCluster::start(parameters, "info", options.base_port)?;
+    let parameters =
+        Parameters { challenge_difficulty: 4, ..Parameters::new(reference::MAILBOX_BITS) };
+    let cluster = TemporaryCluster::start(parameters, FREE_SETTINGS, "info", options.base_port)?;
     let (questions, has_identical_sizes) =
         runtime.block_on(run_experiments(&cluster, options, &report_progress))?;
     let network = cluster.network.clone();
@@ -109,7 +105,7 @@ async fn run_experiments(
         (options.pair_count / PAIRS_PER_CONTROL_PAIR).max(MIN_CONTROL_PAIR_COUNT);
     let leaky = Experiment { pair_count: control_pair_count, is_leaky: true, ..real.clone() };
 
-    let phones = real.create_phones((options.pair_count / 25).clamp(16, 400)).await?;
+    let phones = real.create_phones((options.pair_count / 10).clamp(16, 400)).await?;
     let (mut results, has_identical_sizes) =
         run_variant(&real, &phones, options.registration_pair_count, report_progress).await?;
     let (mut controls, _) =

@@ -18,7 +18,9 @@ use qcf_client::transport::{
     OperationContext, Pooling, RelayTransport, Transport, TransportError, TransportResponse,
     TransportStream,
 };
-use qcf_protocol::{Descriptor, EpochRange, Network, ReadRequest, Record, Request, ServerIndex};
+use qcf_protocol::{
+    Descriptor, EpochRange, Network, ReadRequest, Request, ServerIndex, envelope::MixRequest,
+};
 use tokio::time::Instant;
 
 use super::{
@@ -27,7 +29,7 @@ use super::{
 };
 use crate::temporary_cluster::SERVER_COUNT;
 
-const KIND_COUNT: usize = 5;
+const KIND_COUNT: usize = 8;
 
 tokio::task_local! {
     static RECORDER: Arc<Recorder>;
@@ -105,18 +107,9 @@ impl Tap {
         Ok(View { calls, link })
     }
 
-    /// Returns the index of the new call.
-    fn record_request(&self, recorder: &Recorder, server: &Descriptor, request: &Request) -> usize {
-        let server = self.network.get_config().roster.find_index(&server.identity_key);
-        let mut calls = recorder.calls.lock();
-        calls.push(Call {
-            server: server.expect("the roster never changes"),
-            request: request.clone(),
-            request_size: request.encode().len(),
-            start: Instant::now(),
-            response: None,
-        });
-        calls.len() - 1
+    fn find_server(&self, server: &Descriptor) -> ServerIndex {
+        let index = self.network.get_config().roster.find_index(&server.identity_key);
+        index.expect("the roster never changes")
     }
 
     /// Waits until the current operation may start.
@@ -141,7 +134,10 @@ impl Transport for Tap {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        self.acquire_transport().await.call_mix(mix, request, context).await
+        let transport = self.acquire_transport().await;
+        let index = self.network.get_mixes().iter().position(|other| other.identity_key == *mix);
+        let index = index.expect("the mixes never change") as ServerIndex;
+        record_call(index, request, transport.call_mix(mix, request, context)).await
     }
 
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
@@ -158,7 +154,8 @@ impl Transport for Tap {
         let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
             return transport.open_stream(server, request, context).await;
         };
-        let index = self.record_request(&recorder, server, &Request::Read(request.clone()));
+        let index =
+            recorder.record_request(self.find_server(server), &Request::Read(request.clone()));
         let stream = transport.open_stream(server, request, context).await?;
         let record_chunk = move |(_, size): &(_, u64)| {
             // The recording may have ended.
@@ -185,20 +182,42 @@ impl Transport for Tap {
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
         let transport = self.acquire_transport().await;
-        let Ok(recorder) = RECORDER.try_with(Arc::clone) else {
-            return transport.call(server, request, context).await;
-        };
-        let index = self.record_request(&recorder, server, request);
-        let reply = transport.call(server, request, context).await?;
-        if !recorder.lookup_delay.is_zero()
-            && matches!(request, Request::Submit(_) | Request::Registration(_))
-        {
-            tokio::time::sleep(recorder.lookup_delay).await;
-        }
-        recorder.calls.lock()[index].response =
-            Some((Instant::now(), reply.response.encode().len()));
-        Ok(reply)
+        record_call(self.find_server(server), request, transport.call(server, request, context))
+            .await
     }
+}
+
+impl Recorder {
+    /// Returns the index of the new call.
+    fn record_request(&self, server: ServerIndex, request: &Request) -> usize {
+        let (mut calls, request_size) = (self.calls.lock(), request.encode().len());
+        calls.push(Call {
+            server,
+            request: request.clone(),
+            request_size,
+            start: Instant::now(),
+            response: None,
+        });
+        calls.len() - 1
+    }
+}
+
+/// Runs `call` to the server or mix with index `server`, and records it if its operation is recorded.
+async fn record_call(
+    server: ServerIndex,
+    request: &Request,
+    call: impl Future<Output = Result<TransportResponse, TransportError>>,
+) -> Result<TransportResponse, TransportError> {
+    let Ok(recorder) = RECORDER.try_with(Arc::clone) else { return call.await };
+    let index = recorder.record_request(server, request);
+    let reply = call.await?;
+    if !recorder.lookup_delay.is_zero()
+        && matches!(request, Request::Mix(_) | Request::Submit(_) | Request::Registration(_))
+    {
+        tokio::time::sleep(recorder.lookup_delay).await;
+    }
+    recorder.calls.lock()[index].response = Some((Instant::now(), reply.response.encode().len()));
+    Ok(reply)
 }
 
 impl View {
@@ -248,13 +267,6 @@ impl View {
         self.calls.iter().filter_map(|call| Some((call.request_size, call.response?.1))).collect()
     }
 
-    pub fn find_record(&self) -> Option<Record> {
-        self.calls.iter().find_map(|call| match &call.request {
-            Request::Submit(submission) => Some(submission.record),
-            _ => None,
-        })
-    }
-
     /// Returns the seconds from the latest earlier response to `call`, which is the client's own
     /// time.
     fn measure_reaction_time(&self, call: &Call) -> f32 {
@@ -272,6 +284,11 @@ impl Call {
             Request::Fresh(..) => 1,
             Request::Submit(_) => 2,
             Request::Read(_) => 3,
+            Request::Mix(ref request) => match **request {
+                MixRequest::Upload(_) => 5,
+                MixRequest::Collect { .. } => 6,
+                _ => 7,
+            },
             _ => 4,
         }
     }

@@ -5,11 +5,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use qcf_client::{Client, FetchOptions, Note, Outcome, SendReport, core::FetchPlan};
 use qcf_protocol::{
-    Address, Digest, Record,
+    Address, Digest, Record, Slot,
     constants::{MAX_NOTE_SIZE, RECORD_SIZE},
     registration::{Notice, OwnershipCertificate},
 };
@@ -43,7 +43,6 @@ enum Kind {
     ToRegistered,
     ToUnregistered,
     Reply,
-    Cover,
 }
 
 struct Trial {
@@ -71,7 +70,7 @@ impl Experiment<'_> {
 
     /// Returns the results, and whether sends to both addresses had identical sizes.
     pub fn observe_traffic(&self, phones: &[Phone]) -> Result<(Results, bool)> {
-        let kinds = [Kind::ToRegistered, Kind::ToUnregistered, Kind::Reply, Kind::Cover];
+        let kinds = [Kind::ToRegistered, Kind::ToUnregistered, Kind::Reply];
         let queue = TrialQueue::new(&kinds, self.pair_count);
         let trials = self.run_workers(phones, |phone| self.run_trials(phone, &queue))?;
         let select = |kind| trials.iter().filter(move |trial| trial.kind == kind);
@@ -87,15 +86,11 @@ impl Experiment<'_> {
         results
             .add("Registered? From a probe and the next two fetches", &probes.map(select_fetches));
         results.add(
-            "Request or cover? From sizes and timing",
-            &[Kind::Cover, Kind::ToRegistered].map(select_sends),
-        );
-        results.add(
-            "Reply or cover? From sizes and timing",
-            &[Kind::Cover, Kind::Reply].map(select_sends),
+            "Request or reply? From sizes and timing",
+            &[Kind::Reply, Kind::ToRegistered].map(select_sends),
         );
 
-        let mut cover = select_records(Kind::Cover);
+        let mut cover = self.create_cover(&select_records(Kind::ToUnregistered))?;
         let notices = self.create_notices(&phones[0], &cover);
         let mut requests = probes.map(select_records);
         if self.is_leaky {
@@ -141,8 +136,10 @@ impl Experiment<'_> {
         while let Some(kind) = queue.pop() {
             let idle_time = MAX_IDLE_TIME.mul_f64(rand::random());
             let delay = self.get_lookup_delay(kind == Kind::ToRegistered);
-            let view =
-                self.tap.record_operation(idle_time, delay, self.send_record(phone, kind)).await?;
+            let mut record = None;
+            let send =
+                async { self.send_record(phone, kind).await.map(|saved| record = Some(saved)) };
+            let view = self.tap.record_operation(idle_time, delay, send).await?;
             let mut fetches = Vec::new();
             if matches!(kind, Kind::ToRegistered | Kind::ToUnregistered) {
                 fetches = self
@@ -151,7 +148,7 @@ impl Experiment<'_> {
                     .extract_features();
                 append_later_fetch(&mut trials, &fetches);
             }
-            let record = view.find_record().context("a send submitted no record")?;
+            let record = record.context("a send saved no record")?;
             trials.push(Trial {
                 kind,
                 send: view.extract_features(),
@@ -164,26 +161,30 @@ impl Experiment<'_> {
         Ok(trials)
     }
 
-    async fn send_record(&self, phone: &Phone, kind: Kind) -> Result<()> {
+    /// Returns the saved record.
+    async fn send_record(&self, phone: &Phone, kind: Kind) -> Result<Record> {
         let note = draw_note();
-        match kind {
-            Kind::ToRegistered => {
-                require_saved(phone.source.send(&phone.addresses[0], &note).await?)?;
-            }
-            Kind::ToUnregistered => {
-                require_saved(phone.source.send(&phone.addresses[1], &note).await?)?;
-            }
-            Kind::Reply => {
-                require_saved(phone.reporter.reply(&phone.request_id, &note).await?)?;
-            }
-            // Cover that is submitted as soon as it exists.
-            Kind::Cover if self.is_leaky => {
-                let operation = self.core.start_operation();
-                operation.submit(&operation.get_fresh_checkpoint().await?.create_cover(0)).await;
-            }
-            Kind::Cover => qcf_server::cover::send_cover(self.core.clone()).await,
+        let report = match kind {
+            Kind::ToRegistered => phone.source.send(&phone.addresses[0], &note).await?,
+            Kind::ToUnregistered => phone.source.send(&phone.addresses[1], &note).await?,
+            Kind::Reply => phone.reporter.reply(&phone.request_id, &note).await?,
+        };
+        match report.outcome {
+            Outcome::Saved(receipt) => Ok(receipt.get_proof().record),
+            outcome => bail!("a send was not saved: {outcome:?}"),
         }
-        Ok(())
+    }
+
+    /// Returns one record of a mix's cover for each of `records`, with that record's expiry.
+    fn create_cover(&self, records: &[Record]) -> Result<Vec<Record>> {
+        let first_slot = self.cluster.network.get_slot(0)?;
+        let create_record = |record: &Record| {
+            let slot = Slot { expiry_s: record.get_expiry_s(), ..first_slot };
+            let mut covers =
+                std::iter::repeat_with(|| qcf_mix::create_cover(&slot, &mut rand::rng()));
+            covers.find_map(|mut cover| cover.pop()).expect("the list is infinite").1
+        };
+        Ok(records.par_iter().map(create_record).collect())
     }
 
     async fn observe_fetch(&self, phone: &Phone, expected_count: usize) -> Result<View> {

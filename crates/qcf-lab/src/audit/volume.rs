@@ -4,8 +4,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use qcf_client::retry::draw_poisson_interval;
-use qcf_protocol::{Address, Layout, Network, constants::RECORD_SIZE};
-use qcf_server::cover::CoverConfig;
+use qcf_protocol::{Address, Layout, Network, SlotSettings, constants::RECORD_SIZE};
 use rand::rngs::StdRng;
 use serde::Serialize;
 
@@ -45,12 +44,8 @@ pub struct DeskResult {
 
 impl ExtraRequest {
     pub fn simulate(window_hours: u32, goal: f64, pair_count: usize, rng: &mut StdRng) -> Self {
-        // The seized servers subtract their own cover.
-        let honest_fraction =
-            1.0 - reference::FAULTY_SERVER_COUNT as f64 / reference::SERVER_COUNT as f64;
-        let mean_count =
-            f64::from(CoverConfig::default().records_per_mailbox_per_hour * window_hours)
-                * honest_fraction;
+        // A seized mix of each route subtracts its own cover.
+        let mean_count = f64::from(SlotSettings::DEFAULT.cover_per_mailbox_per_hour * window_hours);
         let advantage = simulate_advantage(mean_count, pair_count, rng);
         let log_factorial: f64 = (1..=mean_count as u64).map(|factor| (factor as f64).ln()).sum();
         Self {

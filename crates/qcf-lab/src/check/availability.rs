@@ -30,6 +30,12 @@ pub fn is_service_expected(evidence: &Evidence, call: &Call) -> bool {
     evidence.run.trace.ramp.is_none() && evidence.timeline.has_quorum(call.start_us..call.end_us)
 }
 
+pub fn overlaps_mix_fault(evidence: &Evidence, call: &Call) -> bool {
+    let (start_ms, end_ms) = (call.start_us / 1000, call.end_us / 1000);
+    let mut faults_ms = evidence.run.mix_faults_ms.iter();
+    faults_ms.any(|fault| start_ms <= fault.end as i64 && fault.start as i64 <= end_ms)
+}
+
 fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
     let (Evidence { logs, timeline, .. }, call) = (evidence, &send.call);
     match (get_final_outcome(send).0, &send.submission) {
@@ -40,19 +46,26 @@ fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
             }
         }
         (SendOutcome::Unknown, submission) => {
-            let is_deleted = submission.as_ref().is_some_and(|sent| logs.is_deleted(sent.log));
-            ensure!(is_deleted, "the unknown outcome was never resolved");
+            // An exit gets no receipt for a record that expires during an outage.
+            let restore_ms =
+                evidence.run.start_unix_ms.saturating_add_signed(evidence.run.restore_us / 1000);
+            let may_stay_unknown = submission.as_ref().is_some_and(|sent| match sent.upload {
+                Some(upload) => !upload.is_acknowledged || sent.record.0.is_expired(restore_ms),
+                None => logs.is_deleted(sent.log),
+            });
+            ensure!(may_stay_unknown, "the unknown outcome was never resolved");
         }
         _ => {}
     }
+    let is_expected = is_service_expected(evidence, call) && !overlaps_mix_fault(evidence, call);
     match send.outcome {
         SendOutcome::Saved if timeline.lacks_quorum(call) => {
             bail!("the send was saved while no quorum was connected")
         }
-        SendOutcome::Refused if is_service_expected(evidence, call) => {
+        SendOutcome::Refused if is_expected => {
             bail!("the send was refused although at most f servers were faulty")
         }
-        SendOutcome::Unknown if is_service_expected(evidence, call) => {
+        SendOutcome::Unknown if is_expected => {
             bail!("the outcome was unknown although at most f servers were faulty")
         }
         _ => Ok(()),

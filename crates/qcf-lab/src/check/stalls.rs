@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::anyhow;
 
 use super::{
+    availability::overlaps_mix_fault,
     evidence::{Evidence, Line},
     verdict::Findings,
 };
@@ -25,15 +26,30 @@ pub fn check_stalls(evidence: &Evidence, findings: &mut Findings) {
     let Some(first_fault_us) = first_fault_us.filter(|_| evidence.run.trace.ramp.is_none()) else {
         return;
     };
-    let sends = (evidence.sends.iter())
-        .map(|Line { entry, .. }| (&entry.call, entry.outcome == SendOutcome::Saved));
-    let registrations = (evidence.registrations.iter())
-        .map(|Line { entry, .. }| (&entry.call, entry.credential.is_some()));
+    // Both steps of a send are measured, and the wait for its slot's end between them is not.
+    let sends = (evidence.sends.iter().map(|line| &line.entry))
+        .filter(|send| !send.call.is_setup && !overlaps_mix_fault(evidence, &send.call));
+    let uploads = sends.clone().filter_map(|send| match send.get_upload() {
+        Some(upload) => {
+            Some(Span { end_us: upload.end_us, ..create_span(&send.call, upload.is_acknowledged) })
+        }
+        None => send.submission.is_none().then(|| create_span(&send.call, false)),
+    });
+    // After a longer slot, clients spread their first requests for receipts over a long time.
+    let receipts =
+        sends.filter(|_| evidence.run.trace.slot_s.is_none_or(|slot_s| slot_s == 1)).map(|send| {
+            let span = create_span(&send.call, send.outcome == SendOutcome::Saved);
+            Span { start_us: send.get_due_us().unwrap_or(span.start_us), ..span }
+        });
+    let registrations = (evidence.registrations.iter().filter(|line| !line.entry.call.is_setup))
+        .map(|Line { entry, .. }| create_span(&entry.call, entry.credential.is_some()));
     let limit_ms = evidence.run.added_round_trip_ms.max(MIN_ROUND_TRIP_MS) * MAX_STALL_ROUND_TRIPS;
     let meter = StallMeter { commits_us: &evidence.commits_us, limit_us: limit_ms as i64 * 1000 };
-    for (kind, spans) in
-        [("sends", list_spans(sends)), ("registrations", list_spans(registrations))]
-    {
+    for (kind, spans) in [
+        ("uploads", Vec::from_iter(uploads)),
+        ("sends", receipts.collect()),
+        ("registrations", registrations.collect()),
+    ] {
         for window in evidence.timeline.list_service_windows() {
             let Some(stall) = meter.find_longest_stall(&spans, window, first_fault_us) else {
                 continue;
@@ -96,13 +112,8 @@ impl StallMeter<'_> {
     }
 }
 
-fn list_spans<'a>(calls: impl Iterator<Item = (&'a Call, bool)>) -> Vec<Span> {
-    let spans = calls.filter(|(call, _)| !call.is_setup).map(|(call, is_success)| Span {
-        start_us: call.start_us,
-        end_us: call.end_us,
-        is_success,
-    });
-    spans.collect()
+fn create_span(call: &Call, is_success: bool) -> Span {
+    Span { start_us: call.start_us, end_us: call.end_us, is_success }
 }
 
 fn count_pending(spans: &[Span], times: &Range<i64>) -> usize {

@@ -9,7 +9,7 @@ pub struct Arguments {
     /// The duration of each phase
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=100))]
     seconds: u32,
-    /// Divides the honest senders' rates, the allowances and the difficulty
+    /// Divides the honest senders' rates and the difficulty
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=25))]
     divisor: u32,
     /// The flooder's threads

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Context;
 use qcf::{
-    cluster::{DEFAULT_RELAY_COUNT, PortRange},
+    cluster::{DEFAULT_MIX_COUNT, DEFAULT_RELAY_COUNT, PortRange},
     outcome::{CommandResult, OrBadInput, Report},
 };
 
@@ -68,6 +68,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let hosts = Hosts {
             servers: vec![name.clone(); trace.header.nodes],
             relays: vec![name.clone(); DEFAULT_RELAY_COUNT],
+            mixes: vec![name.clone(); DEFAULT_MIX_COUNT],
             shards: vec![name.clone()],
             collector: name.clone(),
         };

@@ -1,36 +1,29 @@
-//! A flooder of one mailbox: it takes the whole free allowance, and buys more with every core.
+//! A flooder of one mailbox: it buys envelopes with every core, and tries as many without work.
 
 use std::{
     ops::ControlFlow,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
+use futures::future::join_all;
 use qcf_client::core::{Core, Timing};
 use qcf_crypto::{Digest, work};
-use qcf_protocol::{Record, Request, Response, ServerIndex, Submission};
+use qcf_protocol::envelope::Ticket;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
-use tokio::task::JoinSet;
+use tokio::{runtime::Runtime, time::timeout_at};
 
 use crate::{
+    send::{CoverPool, SealedSend, get_offer},
     statistics::get_percentile,
-    temporary_cluster::{SERVER_COUNT, TemporaryCluster},
+    temporary_cluster::TemporaryCluster,
 };
-
-/// With 8 cores, this fills the mempool of each of the 4 servers.
-pub const UNPRICED_CALLS_PER_CORE: usize = 512;
-/// The pause after a rejection. The allowance accumulates meanwhile, so none of it is lost.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Serialize)]
 pub struct Flood {
-    /// Includes the allowance's initial burst.
+    /// The saved records whose work was not solved.
     pub free_per_s: f64,
     pub paid_per_s: f64,
     /// The CPU time that the solving threads got, for each second.
@@ -47,49 +40,41 @@ pub struct Work {
 
 struct Flooder {
     core: Core,
-    template: Submission,
+    cover: CoverPool,
+    mailbox: u32,
     end: Instant,
-    free_count: AtomicU32,
-    paid_count: AtomicU32,
 }
 
-/// Keeps `call_count` records without work in flight, and solves puzzles on `core_count` threads.
-pub async fn flood_mailbox(
+/// Solves puzzles on `core_count` threads, and counts the receipts.
+pub fn flood_mailbox(
+    runtime: &Runtime,
     cluster: &TemporaryCluster,
     mailbox: u32,
     duration_s: u32,
     core_count: u32,
-    call_count: usize,
 ) -> Result<Flood> {
     let core = Core::new(cluster.network.clone(), cluster.create_transport(), Timing::default());
-    let template = core.start_operation().get_fresh_checkpoint().await?.create_cover(mailbox);
     let end = Instant::now() + Duration::from_secs(duration_s.into());
-    let flooder =
-        Arc::new(Flooder { core, template, end, free_count: 0.into(), paid_count: 0.into() });
-    let (mut callers, mut solvers) = (JoinSet::new(), JoinSet::new());
-    for _ in 0..call_count {
-        callers.spawn(flooder.clone().submit_free_records());
+    let flooder = Flooder { core, cover: CoverPool::generate(), mailbox, end };
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(core_count as usize).build()?;
+    let results =
+        threads.broadcast(|_| measure_cpu_time(|| runtime.block_on(flooder.run_thread())));
+    let mut flood = Flood { free_per_s: 0.0, paid_per_s: 0.0, work_cores: 0.0 };
+    for (counts, cpu_time) in results {
+        let [free_count, paid_count] = counts?;
+        flood.free_per_s += free_count as f64 / f64::from(duration_s);
+        flood.paid_per_s += paid_count as f64 / f64::from(duration_s);
+        flood.work_cores += cpu_time.as_secs_f64() / f64::from(duration_s);
     }
-    for _ in 0..core_count {
-        let flooder = flooder.clone();
-        solvers.spawn_blocking(move || measure_cpu_time(|| flooder.submit_paid_records()));
-    }
-    callers.join_all().await;
-    let work_time: Duration = solvers.join_all().await.into_iter().sum();
-    let to_rate = |amount: f64| amount / f64::from(duration_s);
-    Ok(Flood {
-        free_per_s: to_rate(flooder.free_count.load(Relaxed).into()),
-        paid_per_s: to_rate(flooder.paid_count.load(Relaxed).into()),
-        work_cores: to_rate(work_time.as_secs_f64()),
-    })
+    Ok(flood)
 }
 
 pub fn measure_work(difficulty: u32, sample_count: usize) -> Work {
     let solve =
-        || _ = work::Work::solve(&Digest(rand::random()), difficulty, || ControlFlow::Continue(()));
+        || work::Work::solve(&Digest(rand::random()), difficulty, || ControlFlow::Continue(()));
     let mut times_ms: Vec<_> = (0..sample_count)
         .into_par_iter()
-        .map(|_| measure_cpu_time(solve).as_secs_f64() * 1000.0)
+        .map(|_| measure_cpu_time(solve).1.as_secs_f64() * 1000.0)
         .collect();
     times_ms.sort_unstable_by(f64::total_cmp);
     Work {
@@ -100,16 +85,8 @@ pub fn measure_work(difficulty: u32, sample_count: usize) -> Work {
 }
 
 impl Flooder {
-    async fn submit_free_records(self: Arc<Self>) {
-        while Instant::now() < self.end {
-            if !self.clone().submit_record(self.create_submission()).await {
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-        }
-    }
-
-    fn submit_paid_records(self: Arc<Self>) {
-        let difficulty = self.core.get_network().get_config().parameters.record_difficulty;
+    /// Returns how many records without work and with work were saved. It blocks its thread.
+    async fn run_thread(&self) -> Result<[usize; 2]> {
         let poll = || {
             if Instant::now() < self.end {
                 ControlFlow::Continue(())
@@ -117,49 +94,37 @@ impl Flooder {
                 ControlFlow::Break(())
             }
         };
-        loop {
-            let submission = self.create_submission();
-            let work @ Some(_) = work::Work::solve(&submission.compute_id(), difficulty, poll)
-            else {
-                return;
-            };
-            tokio::spawn(self.clone().submit_record(Submission { work, ..submission }));
+        let (operation, mut sends) = (self.core.start_operation(), [Vec::new(), Vec::new()]);
+        while Instant::now() < self.end {
+            let (checkpoint, offer) = get_offer(&operation).await?;
+            let (slot, ticket) = (offer.get_slot(), Ticket::generate(&mut rand::rng()));
+            let create_record = || self.cover.create_record(slot, self.mailbox);
+            let free = SealedSend::new(&checkpoint, &offer, create_record());
+            let work =
+                work::Work::solve(&offer.compute_challenge(&ticket), slot.record_difficulty, poll);
+            let paid = work.map(|work| {
+                SealedSend::with_work(&checkpoint, &offer, create_record(), ticket, work)
+            });
+            for (send, accepted) in [Some(free), paid].into_iter().flatten().zip(&mut sends) {
+                accepted.extend(send.upload(&operation).await.is_ok().then_some(send));
+            }
         }
+        Ok([self.count_saved(&sends[0]).await, self.count_saved(&sends[1]).await])
     }
 
-    /// Calls one server, and counts the record if its receipt arrives before the end.
-    async fn submit_record(self: Arc<Self>, submission: Submission) -> bool {
-        let count = if submission.work.is_some() { &self.paid_count } else { &self.free_count };
-        let (operation, request) =
-            (self.core.start_operation(), Request::Submit(Box::new(submission)));
-        let call = operation.call(rand::random_range(0..SERVER_COUNT as ServerIndex), &request);
-        let is_saved = matches!(
-            tokio::time::timeout_at(self.end.into(), call).await,
-            Ok(Ok(Response::Receipt(_)))
-        );
-        count.fetch_add(is_saved.into(), Relaxed);
-        is_saved
-    }
-
-    fn create_submission(&self) -> Submission {
-        let Submission { log, record, .. } = self.template;
-        Submission {
-            log,
-            record: Record::create_cover(
-                &record.get_point(),
-                record.get_expiry_s(),
-                &mut rand::rng(),
-            ),
-            work: None,
-        }
+    async fn count_saved(&self, sends: &[SealedSend]) -> usize {
+        let core = &self.core;
+        let receipts = sends
+            .iter()
+            .map(|send| timeout_at(send.get_deadline(core), send.collect_receipt(core, || {})));
+        join_all(receipts).await.into_iter().flatten().flatten().count()
     }
 }
 
-fn measure_cpu_time(run: impl FnOnce()) -> Duration {
+fn measure_cpu_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
     let read_clock = || {
         Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is not negative")
     };
     let start = read_clock();
-    run();
-    read_clock() - start
+    (run(), read_clock() - start)
 }

@@ -6,7 +6,7 @@ mod senders;
 use std::fmt;
 
 use anyhow::Result;
-use qcf_protocol::Parameters;
+use qcf_protocol::{Parameters, SlotSettings, constants::RECORD_SIZE};
 use serde::Serialize;
 
 use self::{
@@ -16,6 +16,7 @@ use self::{
 use crate::{
     generate::recipients::{RecipientModel, format_user_address},
     reference,
+    send::FREE_SETTINGS,
     temporary_cluster::TemporaryCluster,
 };
 
@@ -23,8 +24,6 @@ const HOT_SPOT_SENDS_PER_S: u32 = 250;
 /// The honest load during the flood: to other mailboxes, and to the flooded one.
 const BYSTANDER_SENDS_PER_S: u32 = 50;
 const VICTIM_SENDS_PER_S: u32 = 2;
-/// At the full difficulty, the senders of the hot spot would need about 60 cores together.
-const HOT_SPOT_DIFFICULTY_DIVISOR: u32 = 64;
 
 pub struct FloodOptions {
     pub duration_s: u32,
@@ -35,7 +34,6 @@ pub struct FloodOptions {
 
 #[derive(Serialize)]
 pub struct FloodReport {
-    pub mailbox_allowance_per_s: u32,
     pub record_difficulty: u32,
     pub work: Work,
     /// The peak load, skewed as in the benchmarks.
@@ -46,28 +44,34 @@ pub struct FloodReport {
     pub bystanders: Sends,
     pub victim: Sends,
     pub priced: Flood,
-    /// The same flooder on a cluster whose allowance has no limit.
-    pub unpriced: Flood,
-    /// The allowance plus what the flooder's threads buy if each has a whole core.
+    /// What the flooder's threads buy if each has a whole core.
     pub sustained_per_s: f64,
 }
 
 pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
     let FloodOptions { duration_s, divisor, core_count, base_port } = *options;
-    let defaults = Parameters::new(reference::MAILBOX_BITS);
-    let parameters = Parameters {
-        overall_allowance_per_s: defaults.overall_allowance_per_s / divisor,
-        mailbox_allowance_per_s: defaults.mailbox_allowance_per_s.div_ceil(divisor),
-        record_difficulty: defaults.record_difficulty / divisor,
-        ..defaults
-    };
+    let record_difficulty = SlotSettings::DEFAULT.record_difficulty / divisor;
+    let work = measure_work(record_difficulty, 4 * duration_s as usize);
+    let sustained_per_s = f64::from(core_count) * 1000.0 / work.mean_ms;
     let runtime = tokio::runtime::Runtime::new()?;
-    let start_cluster = |parameters| TemporaryCluster::start(parameters, "info", base_port);
+    let start_cluster = |settings| {
+        TemporaryCluster::start(
+            Parameters::new(reference::MAILBOX_BITS),
+            settings,
+            "info",
+            base_port,
+        )
+    };
+    let cluster = start_cluster(SlotSettings { record_difficulty, ..FREE_SETTINGS })?;
+    let priced = flooder::flood_mailbox(&runtime, &cluster, 0, duration_s, core_count)?;
+    drop(cluster);
+
     let model = RecipientModel::new(reference::USER_COUNT, reference::REPORTER_COUNT);
     let draw_skewed = || model.draw_address(&mut rand::rng());
     let get_target = || "target@example.org".to_owned();
 
-    let cluster = start_cluster(parameters.clone())?;
+    // At the real price, the honest senders would need 2,000 cores together.
+    let cluster = start_cluster(FREE_SETTINGS)?;
     let senders = Senders::new(&cluster, duration_s);
     let target = cluster.get_mailbox(&get_target().parse()?);
     let draw_bystander = || {
@@ -79,52 +83,23 @@ pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
             .find(|text| text.parse().is_ok_and(|address| cluster.get_mailbox(&address) != target))
             .expect("the list is infinite")
     };
-    let ordinary = runtime
-        .block_on(senders.send_at_rate(reference::PEAK_SENDS_PER_S / divisor, draw_skewed))?;
-    let baseline =
-        runtime.block_on(senders.send_at_rate(BYSTANDER_SENDS_PER_S / divisor, draw_bystander))?;
-    let (priced, bystanders, victim) = runtime.block_on(async {
+    let divide = |sends_per_s: u32| f64::from(sends_per_s) / f64::from(divisor);
+    let ordinary =
+        runtime.block_on(senders.send_at_rate(divide(reference::PEAK_SENDS_PER_S), draw_skewed))?;
+    let hot_spot =
+        runtime.block_on(senders.send_at_rate(divide(HOT_SPOT_SENDS_PER_S), get_target))?;
+    let send_to_bystanders = || senders.send_at_rate(divide(BYSTANDER_SENDS_PER_S), draw_bystander);
+    let baseline = runtime.block_on(send_to_bystanders())?;
+    let (_, bystanders, victim) = runtime.block_on(async {
         tokio::try_join!(
-            flooder::flood_mailbox(
-                &cluster,
-                target,
-                duration_s,
-                core_count,
-                2 * parameters.mailbox_allowance_per_s as usize
-            ),
-            senders.send_at_rate(BYSTANDER_SENDS_PER_S / divisor, draw_bystander),
-            senders.send_at_rate(VICTIM_SENDS_PER_S, get_target),
+            senders.send_at_rate(sustained_per_s, get_target),
+            send_to_bystanders(),
+            senders.send_at_rate(VICTIM_SENDS_PER_S.into(), get_target),
         )
     })?;
-    drop(cluster);
-
-    let record_difficulty = parameters.record_difficulty / HOT_SPOT_DIFFICULTY_DIVISOR;
-    let cluster = start_cluster(Parameters { record_difficulty, ..parameters.clone() })?;
-    let hot_spot = runtime.block_on(
-        Senders::new(&cluster, duration_s).send_at_rate(HOT_SPOT_SENDS_PER_S / divisor, get_target),
-    )?;
-    drop(cluster);
-
-    let cluster = start_cluster(Parameters {
-        overall_allowance_per_s: 1_000_000,
-        mailbox_allowance_per_s: 1_000_000,
-        ..parameters.clone()
-    })?;
-    let unpriced = runtime.block_on(flooder::flood_mailbox(
-        &cluster,
-        target,
-        duration_s,
-        0,
-        flooder::UNPRICED_CALLS_PER_CORE * (core_count / divisor).max(1) as usize,
-    ))?;
-    drop(cluster);
-
-    let work = measure_work(parameters.record_difficulty, 10 * duration_s as usize);
     Ok(FloodReport {
-        sustained_per_s: f64::from(parameters.mailbox_allowance_per_s)
-            + f64::from(core_count) * 1000.0 / work.mean_ms,
-        mailbox_allowance_per_s: parameters.mailbox_allowance_per_s,
-        record_difficulty: parameters.record_difficulty,
+        sustained_per_s,
+        record_difficulty,
         work,
         ordinary,
         hot_spot,
@@ -132,7 +107,6 @@ pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
         bystanders,
         victim,
         priced,
-        unpriced,
     })
 }
 
@@ -155,33 +129,28 @@ impl FloodReport {
 
 impl fmt::Display for FloodReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { mailbox_allowance_per_s, record_difficulty, work, priced, unpriced, .. } = self;
-        writeln!(
-            formatter,
-            "Allowance {mailbox_allowance_per_s}/s for each mailbox, difficulty {record_difficulty}"
-        )?;
+        let Self { record_difficulty, work, priced, sustained_per_s, .. } = self;
+        writeln!(formatter, "Difficulty {record_difficulty}")?;
         writeln!(
             formatter,
             "CPU time of one proof: mean {:.0} ms, p99 {:.0} ms, max {:.0} ms",
             work.mean_ms, work.p99_ms, work.max_ms
         )?;
-        for (name, Sends { count, saved, paid, p50_ms, p99_ms }) in self.list_sends() {
+        for (name, Sends { count, saved, p50_ms, p99_ms }) in self.list_sends() {
             writeln!(
                 formatter,
-                "{name:26} {saved} of {count} saved, {paid} paid; submit p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms"
+                "{name:26} {saved} of {count} saved; send p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms"
             )?;
         }
         writeln!(
             formatter,
-            "Priced flood: {:.1} free and {:.1} paid records/s, with {:.1} cores of work",
+            "Flood: {:.1} free and {:.1} paid records/s, with {:.1} cores of work",
             priced.free_per_s, priced.paid_per_s, priced.work_cores
         )?;
-        writeln!(formatter, "Unpriced flood: {:.0} records/s", unpriced.free_per_s)?;
-        let percent = 100.0 * self.sustained_per_s / unpriced.free_per_s;
+        let daily_mb = sustained_per_s * 86_400.0 * RECORD_SIZE as f64 / 1e6;
         write!(
             formatter,
-            "Sustained priced flood on whole cores: {:.1} records/s, or {percent:.2}% of unpriced",
-            self.sustained_per_s
+            "Sustained flood on whole cores: {sustained_per_s:.1} records/s, or {daily_mb:.0} MB a day"
         )
     }
 }

@@ -1,24 +1,28 @@
-//! Honest senders: the real client, which solves a puzzle when a server asks for one.
+//! Honest senders at a fixed rate.
 
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use qcf_client::{
-    core::{Core, Outcome, Timing},
+    core::{Core, Timing},
     retry::draw_poisson_interval,
 };
-use qcf_protocol::{Address, Digest};
 use serde::Serialize;
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 
-use crate::{statistics::get_percentile, temporary_cluster::TemporaryCluster, transport::WorkTap};
+use crate::{
+    send::{CoverPool, SealedSend, get_offer},
+    statistics::get_percentile,
+    temporary_cluster::TemporaryCluster,
+};
 
-pub struct Senders {
+pub struct Senders<'a> {
+    cluster: &'a TemporaryCluster,
     core: Core,
-    transport: Arc<WorkTap>,
+    cover: Arc<CoverPool>,
     duration: Duration,
 }
 
@@ -26,61 +30,57 @@ pub struct Senders {
 pub struct Sends {
     pub count: usize,
     pub saved: usize,
-    /// The sends that carried proof of work.
-    pub paid: usize,
-    /// From the submission to its outcome, work included.
+    /// The whole send, with the wait for its slot's end and without its work.
     pub p50_ms: f64,
     pub p99_ms: f64,
 }
 
-impl Senders {
-    pub fn new(cluster: &TemporaryCluster, duration_s: u32) -> Self {
-        let transport = Arc::new(WorkTap::new(cluster.create_transport()));
-        let core = Core::new(cluster.network.clone(), transport.clone(), Timing::default());
-        Self { core, transport, duration: Duration::from_secs(duration_s.into()) }
+impl<'a> Senders<'a> {
+    pub fn new(cluster: &'a TemporaryCluster, duration_s: u32) -> Self {
+        let core =
+            Core::new(cluster.network.clone(), cluster.create_transport(), Timing::default());
+        let duration = Duration::from_secs(duration_s.into());
+        Self { cluster, core, cover: Arc::new(CoverPool::generate()), duration }
     }
 
     /// Starts sends at Poisson times, whether or not earlier ones have ended. The records are
-    /// cover, which costs the servers as much as a request.
+    /// cover, which costs the mixes and the servers as much as a request.
     pub async fn send_at_rate(
         &self,
-        sends_per_s: u32,
+        sends_per_s: f64,
         draw_address: impl Fn() -> String,
     ) -> Result<Sends> {
         let (start, mut sends) = (Instant::now(), JoinSet::new());
         let mut send_time = start;
         while send_time < start + self.duration {
             sleep_until(send_time).await;
-            sends.spawn(send_record(self.core.clone(), draw_address().parse()?));
-            send_time +=
-                draw_poisson_interval(Duration::from_secs(1) / sends_per_s, &mut rand::rng());
+            let mailbox = self.cluster.get_mailbox(&draw_address().parse()?);
+            sends.spawn(send_record(self.core.clone(), self.cover.clone(), mailbox));
+            send_time += draw_poisson_interval(
+                Duration::from_secs(1).div_f64(sends_per_s),
+                &mut rand::rng(),
+            );
         }
-        let outcomes = sends.join_all().await;
-        let mut latencies_ms: Vec<_> = outcomes
-            .iter()
-            .map(|outcome| {
-                outcome.map_or(f64::INFINITY, |(_, latency)| latency.as_secs_f64() * 1000.0)
-            })
-            .collect();
+        let to_ms = |latency: Result<Duration>| {
+            latency.map_or(f64::INFINITY, |latency| latency.as_secs_f64() * 1000.0)
+        };
+        let mut latencies_ms = Vec::from_iter(sends.join_all().await.into_iter().map(to_ms));
         latencies_ms.sort_unstable_by(f64::total_cmp);
-        let paid_ids = self.transport.list_paid_ids();
         Ok(Sends {
-            count: outcomes.len(),
-            saved: outcomes.iter().flatten().count(),
-            paid: outcomes.iter().flatten().filter(|(id, _)| paid_ids.contains(id)).count(),
+            count: latencies_ms.len(),
+            saved: latencies_ms.iter().filter(|latency_ms| latency_ms.is_finite()).count(),
             p50_ms: get_percentile(&latencies_ms, 50),
             p99_ms: get_percentile(&latencies_ms, 99),
         })
     }
 }
 
-/// Returns the id and the latency of a saved record.
-async fn send_record(core: Core, address: Address) -> Option<(Digest, Duration)> {
-    let operation = core.start_operation();
-    let checkpoint = operation.get_fresh_checkpoint().await.ok()?;
-    let submission = checkpoint
-        .create_cover(checkpoint.select_log(&core.get_network().select_mailbox(&address)).mailbox);
-    let start = Instant::now();
-    matches!(operation.submit(&submission).await, Outcome::Saved(_))
-        .then(|| (submission.compute_id(), start.elapsed()))
+/// Returns the time to the verified receipt.
+async fn send_record(core: Core, cover: Arc<CoverPool>, mailbox: u32) -> Result<Duration> {
+    let (start, operation) = (Instant::now(), core.start_operation());
+    let (checkpoint, offer) = get_offer(&operation).await?;
+    let send = SealedSend::new(&checkpoint, &offer, cover.create_record(offer.get_slot(), mailbox));
+    send.upload(&operation).await?;
+    timeout_at(send.get_deadline(&core), send.collect_receipt(&core, || {})).await??;
+    Ok(start.elapsed())
 }

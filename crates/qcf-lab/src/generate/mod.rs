@@ -5,7 +5,11 @@ pub mod recipients;
 
 use std::ops::Range;
 
-use qcf_protocol::constants::MAX_NOTE_SIZE;
+use qcf_protocol::{
+    SlotSettings,
+    constants::{MAX_NOTE_SIZE, MAX_SLOT_S},
+    envelope::Role,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
@@ -15,7 +19,7 @@ use self::{
 use crate::{
     phone::Impairments,
     reference,
-    trace::{Event, Header, Operation, Ramp, ReferencePhones, Trace},
+    trace::{Event, Header, MixAction, MixFault, Operation, Ramp, ReferencePhones, Trace},
 };
 
 // The reference setting, at scale 1. Rates are per second.
@@ -35,6 +39,15 @@ const RAMP_STEP_S: u64 = 5;
 const RAMP_RATES: [f64; 12] = [5e2, 1e3, 2e3, 4e3, 6e3, 8e3, 10e3, 12e3, 14e3, 16e3, 18e3, 20e3];
 const RAMP_OVERLOAD_S: u64 = 10;
 const RAMP_RECOVERY_S: u64 = 20;
+/// 45,000 sends in a slot.
+const HOT_SPOT_RATE: f64 = 75.0;
+/// What 8 cores buy at the default price.
+const FLOOD_RATE: f64 = 2.0;
+const HOT_ADDRESS: &str = "hot-spot@example.org";
+const MIN_SCALED_SLOT_S: u32 = 30;
+/// Sends stop this long before the slot's end, so that none takes the next slot.
+const SLOT_MARGIN_S: u64 = 8;
+const MIX_OUTAGE_MS: u32 = 3000;
 const MIN_BODY_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -53,7 +66,7 @@ pub enum Profile {
     LeaderCrash,
     /// The peak under random faults of every kind
     Chaos,
-    /// Sends rise until p99 passes 1 s, then double, then return to 500 a second
+    /// Sends rise until p99 passes 1.5 s, then double, then return to 500 a second
     Ramp,
     /// 100 registrations and 500 sends a second for 60 s; 13 servers forge or delay their shares
     Onboarding,
@@ -61,6 +74,10 @@ pub enum Profile {
     Recovery,
     /// The peak while 13 servers try to stall the others, also just after a restart of all
     Hostile,
+    /// A slot of 10 minutes at 500 sends a second is released during a storm; both its mixes are killed
+    Slots,
+    /// In such a slot, one unlisted address gets 45,000 sends and a flood of 8 cores
+    HotSpot,
 }
 
 /// How a trace differs from the reference setting.
@@ -75,6 +92,9 @@ pub struct Variant {
     /// Multiplies the phones of a storm, and nothing else [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=6))]
     phone_factor: Option<u8>,
+    /// The slot length of `slots` and `hot-spot` [default: 600 times the scale, from 30 to 600]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(10..=i64::from(MAX_SLOT_S)))]
+    slot_s: Option<u32>,
     #[command(flatten)]
     pub impairments: Impairments,
 }
@@ -102,6 +122,17 @@ pub fn generate_variant(
             generator.add_peak(PEAK_S)
         }
         Profile::Ramp => generator.add_ramp(),
+        Profile::Slots => {
+            let slot_ms = generator.add_slot(0.0) * 1000;
+            // At full scale, while the batch is sent and while the release is submitted.
+            for (mix, delay_ms) in [(Role::Entry, slot_ms / 300), (Role::Exit, slot_ms / 25)] {
+                let fault = MixFault { action: MixAction::Kill, mix, for_ms: MIX_OUTAGE_MS };
+                let event =
+                    Event { at_ms: slot_ms + delay_ms, operation: Operation::MixFault(fault) };
+                generator.trace.events.push(event);
+            }
+        }
+        Profile::HotSpot => drop(generator.add_slot(HOT_SPOT_RATE + FLOOD_RATE)),
         Profile::Onboarding => {
             generator.add_sends(0..ONBOARDING_S, SEND_RATE);
             generator.add_registrations(0..ONBOARDING_S, ONBOARDING_RATE);
@@ -114,7 +145,6 @@ pub fn generate_variant(
     let schedule = FaultSchedule::new(server_count, generator.rng.random());
     let mut trace = generator.trace;
     trace.header.cold_start = profile == Profile::StormCold;
-    trace.header.free_work = profile == Profile::Hostile;
     trace.events.extend(match profile {
         Profile::Hostile => schedule.build_hostile(),
         Profile::Onboarding => schedule.build_onboarding(),
@@ -124,7 +154,7 @@ pub fn generate_variant(
         Profile::OutageStorm => schedule.build_outage_storm(),
         Profile::LeaderCrash => schedule.build_leader_crash(),
         Profile::Chaos => schedule.build_chaos(PEAK_S * 1000),
-        Profile::Peak | Profile::Ramp => Vec::new(),
+        Profile::Peak | Profile::Ramp | Profile::Slots | Profile::HotSpot => Vec::new(),
     });
     // The sort is stable, so faults at the same time keep their order.
     trace.events.sort_by_key(|event| event.at_ms);
@@ -168,6 +198,30 @@ impl Generator {
     /// `get_fraction` maps a quantile of the phones to the fraction of the storm that has passed
     /// when it reconnects.
     fn add_storm(&mut self, start_s: u64, get_fraction: fn(f64) -> f64) {
+        self.add_reconnections(start_s, get_fraction);
+        self.add_sends(start_s..start_s + STORM_S, SEND_RATE);
+        self.add_registrations(start_s..start_s + STORM_S, REGISTRATION_RATE);
+    }
+
+    /// Fills one slot at the peak rate, plus `hot_rate` to one unlisted address, and starts a storm
+    /// at its end. That storm has no sends, which would wait for another slot. Returns `slot_s`.
+    fn add_slot(&mut self, hot_rate: f64) -> u64 {
+        let full_s = SlotSettings::DEFAULT.slot_s;
+        let scaled_s = ((f64::from(full_s) * self.scale) as u32).clamp(MIN_SCALED_SLOT_S, full_s);
+        let slot_s =
+            u64::from(*self.trace.header.slot_s.insert(self.variant.slot_s.unwrap_or(scaled_s)));
+        let window_s = 0..slot_s - SLOT_MARGIN_S;
+        self.add_sends(window_s.clone(), SEND_RATE * slot_s as f64 / window_s.end as f64);
+        for _ in 0..self.count_arrivals(0..slot_s, hot_rate) {
+            let operation = Operation::Send { to: HOT_ADDRESS.into(), body_bytes: MAX_NOTE_SIZE };
+            self.push(window_s.clone(), operation);
+        }
+        self.add_reconnections(slot_s, |quantile| quantile);
+        self.add_registrations(slot_s..slot_s + STORM_S, REGISTRATION_RATE);
+        slot_s
+    }
+
+    fn add_reconnections(&mut self, start_s: u64, get_fraction: fn(f64) -> f64) {
         self.add_backlog();
         let (header, impairments) = (&mut self.trace.header, self.variant.impairments);
         let count = (REFERENCE_PHONE_COUNT * self.scale).ceil() as usize;
@@ -183,8 +237,6 @@ impl Generator {
             let operation = Operation::Fetch { address, offline_s };
             self.trace.events.push(Event { at_ms: (at_s * 1e3) as u64, operation });
         }
-        self.add_sends(start_s..start_s + STORM_S, SEND_RATE);
-        self.add_registrations(start_s..start_s + STORM_S, REGISTRATION_RATE);
     }
 
     fn add_peak(&mut self, duration_s: u64) {
@@ -199,7 +251,7 @@ impl Generator {
     fn add_ramp(&mut self) {
         self.trace.header.ramp = Some(Ramp {
             step_s: RAMP_STEP_S,
-            p99_limit_ms: 1_000,
+            p99_limit_ms: 1_500,
             overload_s: RAMP_OVERLOAD_S,
             recovery_rate: SEND_RATE * self.scale,
         });

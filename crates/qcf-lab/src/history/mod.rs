@@ -75,6 +75,9 @@ pub struct Run {
     /// The round trip that the lab added to the links.
     pub added_round_trip_ms: u64,
     pub relay_delay_ms: u64,
+    /// When a mix was killed or paused.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mix_faults_ms: Vec<std::ops::Range<u64>>,
 }
 
 impl CheckpointId {

@@ -43,7 +43,7 @@ pub struct InvalidAnswer {
 pub struct SendEntry {
     #[serde(flatten)]
     pub call: Call,
-    /// `None` if the client got no fresh checkpoint, and so built no record.
+    /// `None` if the client sent no record.
     pub submission: Option<SubmissionEvidence>,
     pub outcome: SendOutcome,
     /// Present exactly if `outcome` is `saved`.
@@ -55,12 +55,24 @@ pub struct SendEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SubmissionEvidence {
-    /// When the second step of the send began.
+    /// When the second step of the send began: at the end of its slot, or of a later upload.
     pub start_us: i64,
     pub log: LogId,
     pub record: Encoded<Record>,
     /// The SHA-256 of the note. `None` for a cover record, which nobody can decrypt.
     pub note_digest: Option<Digest>,
+    /// `None` for a record that went straight to the servers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upload: Option<UploadEvidence>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UploadEvidence {
+    pub slot: u64,
+    /// When the first step of the send ended.
+    pub end_us: i64,
+    /// Whether the entry said that it had synced the envelope.
+    pub is_acknowledged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,14 +193,22 @@ pub struct ShardEntry {
     pub initial_lengths: Vec<(LogId, u64)>,
     pub preloaded_record_count: u64,
     pub preload_ms: u64,
-    /// The records that were submitted with proof of work after time 0.
-    #[serde(default)]
-    pub paid_record_count: usize,
     pub phone_count: usize,
     pub sampled_phone_count: usize,
     /// The CPU time of the shard's process from time 0 until its last operation ended.
     pub cpu_ms: u64,
     pub core_count: usize,
+}
+
+impl SendEntry {
+    pub fn get_upload(&self) -> Option<UploadEvidence> {
+        self.submission.as_ref()?.upload
+    }
+
+    /// Returns since when the send has waited for more than the end of its slot.
+    pub fn get_due_us(&self) -> Option<i64> {
+        self.get_upload().and(self.submission.as_ref()).map(|submission| submission.start_us)
+    }
 }
 
 impl ReceiptEvidence {

@@ -1,4 +1,4 @@
-//! The history lines that the supervisors of servers and relays write.
+//! The history lines that the supervisors of servers, relays and mixes write.
 //! Times are microseconds from time 0 on the supervisor's clock.
 
 use std::collections::BTreeMap;
@@ -56,6 +56,7 @@ pub struct SampleEntry {
 pub enum ProcessKind {
     Server,
     Relay,
+    Mix,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

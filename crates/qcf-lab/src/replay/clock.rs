@@ -9,13 +9,14 @@ use tokio::time::Instant;
 pub struct Clock {
     created: Instant,
     created_us: i64,
+    start_unix_ms: u64,
 }
 
 impl Clock {
     pub fn new(start_unix_ms: u64) -> Self {
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let created_us = unix_time.as_micros() as i64 - start_unix_ms as i64 * 1000;
-        Self { created: Instant::now(), created_us }
+        Self { created: Instant::now(), created_us, start_unix_ms }
     }
 
     pub fn get_time_us(&self) -> i64 {
@@ -25,6 +26,10 @@ impl Clock {
     /// `instant` is not before the creation of this clock.
     pub fn convert_instant(&self, instant: std::time::Instant) -> i64 {
         self.created_us + (instant - self.created.into_std()).as_micros() as i64
+    }
+
+    pub fn convert_unix_ms(&self, unix_ms: u64) -> i64 {
+        convert_ms_to_us(unix_ms) - convert_ms_to_us(self.start_unix_ms)
     }
 
     pub async fn sleep_until_us(&self, time_us: i64) {

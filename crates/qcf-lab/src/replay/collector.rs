@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qcf::runtime::get_unix_time_ms;
-use qcf_client::core::Core;
-use qcf_protocol::constants::ALLOWANCE_BURST_S;
+use qcf_client::core::{Core, MixState};
+use qcf_protocol::SlotSettings;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     history::{Entry, HISTORY_VERSION, Run, ServerEntry},
-    trace::FREE_RECORD_DIFFICULTY,
+    send::FREE_SETTINGS,
 };
 
 /// Covers the ceremony and the start of 128 servers on a small machine.
@@ -31,8 +31,7 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_PRELOAD_RECORDS_PER_S: u64 = 100;
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(90);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Above any rate that the servers can order.
-const RAISED_ALLOWANCE_PER_S: u32 = 1_000_000;
+const MIX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 struct Collector<'a> {
     host: &'a Host,
@@ -59,14 +58,14 @@ impl Collector<'_> {
         // Checking would take cores from a shard on this host.
         self.announce_phase("Waiting for the previous report");
         host.results.wait_until_idle().await;
-        let start_unix_ms = get_unix_time_ms() + START_DELAY.as_millis() as u64;
-        let start_unix_ms = start_unix_ms.max(host.options.start_unix_ms.unwrap_or(0));
+        let start_unix_ms = self.choose_start().await?;
         exchange.publish(Topic::Start, &start_unix_ms).await?;
         self.announce_phase(&format!("Replaying {} s", trace.get_duration_ms().div_ceil(1000)));
         let clock = Clock::new(start_unix_ms);
         clock.sleep_until_us(convert_ms_to_us(trace.get_duration_ms())).await;
         self.announce_phase("Waiting for the last operations");
-        self.wait_for_shards(Topic::Drained, PHASE_TIMEOUT).await?;
+        let slot_length = Duration::from_secs(self.get_slot_settings().slot_s.into());
+        self.wait_for_shards(Topic::Drained, PHASE_TIMEOUT + 3 * slot_length).await?;
 
         self.announce_phase("Ending the faults");
         let restore_us = clock.get_time_us();
@@ -94,6 +93,11 @@ impl Collector<'_> {
             final_height: final_height.unwrap_or(0),
             added_round_trip_ms: host.options.delays.added_round_trip_ms,
             relay_delay_ms: host.options.delays.relay_delay_ms,
+            mix_faults_ms: trace
+                .list_mix_faults()
+                .into_iter()
+                .map(|(times_ms, _)| times_ms)
+                .collect(),
         };
         self.start_writing_results(run, servers, reference);
         exchange.publish(Topic::Done, &()).await
@@ -107,10 +111,11 @@ impl Collector<'_> {
         self.wait_for_quorum().await?;
         let marker = host.cluster.get_layout().get_root().join(PRELOAD_MARKER);
         let record_count = if marker.exists() { 0 } else { header.count_backlog_records() };
-        // A smaller backlog leaves half of the default allowance, even if it goes to one mailbox.
-        let allowance_per_s = u64::from(host.cluster.get_spec().parameters.mailbox_allowance_per_s);
-        if record_count > allowance_per_s * ALLOWANCE_BURST_S / 2 {
-            self.start_epoch(true).await?;
+        // Another slot length applies only beyond the offers, so the preload runs meanwhile.
+        if self.core.get_network().get_config().parameters.get_slot_settings()
+            != self.get_slot_settings()
+        {
+            self.start_epoch().await?;
         }
         self.announce_phase(&format!("Registering phones and preloading {record_count} records"));
         self.exchange.publish(Topic::Open, &(record_count > 0)).await?;
@@ -126,20 +131,63 @@ impl Collector<'_> {
             self.wait_for_quorum().await?;
         }
         self.announce_phase("Starting an epoch");
-        self.start_epoch(header.ramp.is_some()).await
+        tokio::try_join!(self.start_epoch(), self.wait_for_mixes()).map(drop)
     }
 
-    /// Sets the free allowance and the difficulty with a real change of the parameters. Even a change that alters
+    fn get_slot_settings(&self) -> SlotSettings {
+        let pass_limit_per_s = SlotSettings::DEFAULT.pass_limit_per_s;
+        match self.job.trace.header.slot_s {
+            None | Some(1) => FREE_SETTINGS,
+            Some(slot_s) => SlotSettings { slot_s, pass_limit_per_s, ..FREE_SETTINGS },
+        }
+    }
+
+    /// Returns time 0 and publishes its route. It lies in a slot with the trace's settings, at the
+    /// start of a long one.
+    async fn choose_start(&self) -> Result<u64> {
+        let network = self.core.get_network();
+        let first_slot = network.get_slot(network.get_config().slot_history.first_slot)?;
+        let mut start_ms = (get_unix_time_ms() + START_DELAY.as_millis() as u64)
+            .max(self.host.options.start_unix_ms.unwrap_or(0))
+            .max(first_slot.start_ms);
+        if self.get_slot_settings().slot_s > 1 {
+            start_ms = network.get_slot_at(start_ms - 1)?.end_ms;
+        }
+        let slot = network.get_slot_at(start_ms)?;
+        let find_index = |key| network.get_mixes().iter().position(|mix| mix.identity_key == key);
+        let (route, delay_s) = (
+            [slot.entry, slot.exit].map(find_index),
+            start_ms.saturating_sub(get_unix_time_ms()) / 1000,
+        );
+        tracing::info!(
+            "Time 0 is {start_ms}, in {delay_s} s. Its route is {:?}",
+            Vec::from_iter(route.iter().flatten())
+        );
+        self.exchange.publish(Topic::Route, &route).await.map(|()| start_ms)
+    }
+
+    async fn wait_for_mixes(&self) -> Result<()> {
+        let deadline = Instant::now() + QUORUM_TIMEOUT;
+        loop {
+            let mixes = self.core.start_operation().check_mixes(QUORUM_TIMEOUT).await;
+            let Some(mix) = mixes.iter().find(|mix| mix.state != MixState::Active) else {
+                return Ok(());
+            };
+            ensure!(
+                Instant::now() < deadline,
+                "{} is {:?} after {QUORUM_TIMEOUT:?}",
+                mix.name,
+                mix.state
+            );
+            tokio::time::sleep(MIX_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Sets the slot settings with a real change of the parameters. Even a change that alters
     /// nothing clears the leader penalties, so that no trace inherits those of another.
-    async fn start_epoch(&self, is_allowance_raised: bool) -> Result<()> {
-        let mut expected = self.core.get_network().get_genesis().config.parameters.clone();
-        if is_allowance_raised {
-            expected.overall_allowance_per_s = RAISED_ALLOWANCE_PER_S;
-            expected.mailbox_allowance_per_s = RAISED_ALLOWANCE_PER_S;
-        }
-        if self.job.trace.header.free_work {
-            expected.record_difficulty = FREE_RECORD_DIFFICULTY;
-        }
+    async fn start_epoch(&self) -> Result<()> {
+        let parameters = self.core.get_network().get_genesis().config.parameters.clone();
+        let expected = parameters.clone().with_mixes(parameters.mixes, self.get_slot_settings());
         let cluster = self.host.cluster.clone();
         let change = run_blocking(move || cluster.change_parameters(|current| *current = expected));
         change.await.context("cannot change the parameters")?;
@@ -192,6 +240,7 @@ impl Collector<'_> {
         };
         let topics = ((0..servers.len()).map(Topic::ServerHistory))
             .chain((0..hosts.relays.len()).map(Topic::RelayHistory))
+            .chain((0..hosts.mixes.len()).map(Topic::MixHistory))
             .chain((0..hosts.shards.len()).map(Topic::ShardHistory))
             .chain((0..servers.len()).map(get_logs_topic));
         let get_path = |topic| self.host.work_directory.join(self.exchange.format_name(topic));

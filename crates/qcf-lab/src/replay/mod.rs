@@ -7,6 +7,7 @@ mod collector;
 mod exchange;
 pub mod files;
 mod mail;
+mod mix;
 pub mod plan;
 mod relay;
 mod results;
@@ -191,6 +192,9 @@ async fn run_joined_roles(
     }
     for index in list_local(&hosts.relays) {
         roles.spawn(relay::run_relay(host.clone(), exchange.clone(), index));
+    }
+    for index in list_local(&hosts.mixes) {
+        roles.spawn(mix::run_mix(host.clone(), exchange.clone(), index));
     }
     for index in list_local(&hosts.shards) {
         roles.spawn_on(

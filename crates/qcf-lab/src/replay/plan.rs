@@ -16,11 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use super::files::remove_directory;
 use crate::{
+    send::FREE_SETTINGS,
     serve::control::{read_json, write_json},
     trace::Header,
 };
 
-const PLAN_VERSION: u32 = 1;
+const PLAN_VERSION: u32 = 2;
 /// The ports that a topology has for relays.
 const MAX_HOST_RELAY_COUNT: usize = 8;
 const PLAN_FILE: &str = "lab.json";
@@ -34,6 +35,8 @@ pub(super) const PRELOAD_MARKER: &str = "lab-preloaded";
 pub struct Hosts {
     pub servers: Vec<String>,
     pub relays: Vec<String>,
+    #[serde(default)]
+    pub mixes: Vec<String>,
     pub shards: Vec<String>,
     /// Runs the exchange and its mail sink, and writes the results.
     pub collector: String,
@@ -65,7 +68,11 @@ impl Plan {
     pub fn load(directory: &Path) -> Result<Self> {
         let plan: Self = read_json(&directory.join(PLAN_FILE))
             .with_context(|| format!("{} holds no readable {PLAN_FILE}", directory.display()))?;
-        ensure!(plan.version == PLAN_VERSION, "{PLAN_FILE} has unknown version {}", plan.version);
+        ensure!(
+            plan.version == PLAN_VERSION,
+            "{PLAN_FILE} has version {} and not {PLAN_VERSION}; prepare a new directory",
+            plan.version
+        );
         Ok(plan)
     }
 
@@ -82,6 +89,7 @@ impl Plan {
         let program = Program::find_current()?;
         let spec = ClusterSpec {
             period_ms,
+            slot_settings: FREE_SETTINGS,
             parameters: Parameters::new(get_default_mailbox_bits(self.user_count)),
             qcf_program: Some(program.clone().with_arguments(&["qcf"])),
             server_program: Some(program.with_arguments(&["serve"])),
@@ -118,29 +126,33 @@ impl Plan {
 
     /// Returns every host once.
     pub fn list_hosts(&self) -> Vec<&String> {
-        let Hosts { servers, relays, shards, collector } = &self.hosts;
+        let Hosts { servers, relays, mixes, shards, collector } = &self.hosts;
         let mut hosts: Vec<_> =
-            servers.iter().chain(relays).chain(shards).chain([collector]).collect();
+            servers.iter().chain(relays).chain(mixes).chain(shards).chain([collector]).collect();
         hosts.sort_unstable();
         hosts.dedup();
         hosts
     }
 
     fn build_topology(&self) -> Result<Topology> {
-        let Hosts { servers, relays, collector, .. } = &self.hosts;
+        let Hosts { servers, relays, mixes, collector, .. } = &self.hosts;
         let port_count = Self::count_ports(servers.len());
         ensure!(
             self.base_port.checked_add(port_count - 1).is_some(),
             "base port {} leaves fewer than {port_count} ports",
             self.base_port
         );
-        let mut topology = Topology::on_loopback(self.base_port, servers.len(), 1)?;
+        let mut topology =
+            Topology::on_loopback(self.base_port, servers.len(), 1)?.with_mixes(mixes.len())?;
         let assign_host = |endpoint: &mut Endpoint, host: &String| {
             *endpoint = self.build_endpoint(host, endpoint.listen.port());
         };
         for (server, host) in topology.servers.iter_mut().zip(servers) {
             let endpoints = [&mut server.peer, &mut server.gateway, &mut server.ceremony];
             endpoints.into_iter().for_each(|endpoint| assign_host(endpoint, host));
+        }
+        for (mix, host) in topology.mixes.iter_mut().zip(mixes) {
+            assign_host(&mut mix.gateway, host);
         }
         let first_relay_port = topology.relays[0].listen.port();
         topology.relays.clear();

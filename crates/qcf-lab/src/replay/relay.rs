@@ -17,33 +17,43 @@ use crate::history::{HistoryWriter, ProcessKind};
 pub(super) async fn run_relay(host: Arc<Host>, exchange: Exchange, index: usize) -> Result<()> {
     host.wait_for_network(&exchange).await?;
     let process = host.cluster.get_layout().get_relay(index);
-    let mut config: toml::Table = std::fs::read_to_string(process.get_config_file())?.parse()?;
-    config.insert("delay_ms".into(), i64::try_from(host.options.delays.relay_delay_ms)?.into());
-    std::fs::write(process.get_config_file(), config.to_string())?;
+    set_config_value(&process, "delay_ms", host.options.delays.relay_delay_ms)?;
     host.start_process(&process, &["qcf", "relay"]).await?;
+    let sample_jobs = async {
+        for (_, exchange) in host.list_pending_jobs(&exchange).await? {
+            let (kind, topic) = (ProcessKind::Relay, Topic::RelayHistory(index));
+            sample_job(&host, &exchange, &process, (kind, index), topic).await?;
+        }
+        Ok(())
+    };
     tokio::select! {
-        result = sample_jobs(&host, &exchange, &process, index) => result,
+        result = sample_jobs => result,
         error = wait_for_exit(&process) => Err(error),
     }
 }
 
-async fn sample_jobs(
+pub(super) fn set_config_value(process: &Process, name: &str, value: u64) -> Result<()> {
+    let mut config: toml::Table = std::fs::read_to_string(process.get_config_file())?.parse()?;
+    config.insert(name.into(), i64::try_from(value)?.into());
+    Ok(std::fs::write(process.get_config_file(), config.to_string())?)
+}
+
+/// Samples `process` during one trace, uploads the samples as `topic`, and waits for the trace's end.
+pub(super) async fn sample_job(
     host: &Host,
     exchange: &Exchange,
     process: &Process,
-    index: usize,
+    kind_and_index: (ProcessKind, usize),
+    topic: Topic,
 ) -> Result<()> {
-    for (_, exchange) in host.list_pending_jobs(exchange).await? {
-        let clock = Clock::new(exchange.wait_for(Topic::Start).await?);
-        let path = host.get_part_path(Topic::RelayHistory(index));
-        let writer = HistoryWriter::create(&path)?;
-        tokio::select! {
-            result = exchange.wait_for::<()>(Topic::Restore) => result?,
-            never = sample_process(process, (ProcessKind::Relay, index), None, clock, &writer) => match never {},
-        }
-        writer.flush()?;
-        exchange.upload_file(Topic::RelayHistory(index), &path).await?;
-        exchange.wait_for::<()>(Topic::Done).await?;
+    let clock = Clock::new(exchange.wait_for(Topic::Start).await?);
+    let path = host.get_part_path(topic);
+    let writer = HistoryWriter::create(&path)?;
+    tokio::select! {
+        result = exchange.wait_for::<()>(Topic::Restore) => result?,
+        never = sample_process(process, kind_and_index, None, clock, &writer) => match never {},
     }
-    Ok(())
+    writer.flush()?;
+    exchange.upload_file(topic, &path).await?;
+    exchange.wait_for(Topic::Done).await
 }

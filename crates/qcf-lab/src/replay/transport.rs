@@ -20,10 +20,7 @@ use qcf_protocol::{
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use super::Host;
-use crate::transport::{WorkTap, create_relay_transport};
-
-/// What one core needs for a record at the default difficulty.
-const DEFAULT_SOLVE_TIME: Duration = Duration::from_millis(250);
+use crate::transport::create_relay_transport;
 
 /// Adds half of a round trip before each call and half after it.
 struct DelayedTransport {
@@ -109,16 +106,10 @@ fn delay_stream<T: Send + 'static>(
 }
 
 impl Host {
-    /// Returns the core that the senders and registrations of a shard share, and its transport.
-    pub(super) fn create_phone_core(
-        &self,
-        network: &Network,
-        is_work_free: bool,
-    ) -> (Core, Arc<WorkTap>) {
+    /// Returns the core that the senders and registrations of a shard share.
+    pub(super) fn create_phone_core(&self, network: &Network) -> Core {
         let transport = self.add_delay(create_relay_transport(network));
-        let solve_time = if is_work_free { DEFAULT_SOLVE_TIME } else { Duration::ZERO };
-        let tap = Arc::new(WorkTap::with_solve_time(transport, solve_time));
-        (Core::new(network.clone(), tap.clone(), self.get_timing()), tap)
+        Core::new(network.clone(), transport, self.get_timing())
     }
 
     /// Returns the core of the simulated phones. Each fetch opens a connection of its own.

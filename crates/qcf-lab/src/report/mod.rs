@@ -68,6 +68,7 @@ pub struct Report {
     pub faults: Vec<FaultEntry>,
     pub servers: Vec<Resources>,
     pub relays: Vec<Resources>,
+    pub mixes: Vec<Resources>,
     /// One summary for each second, of the operations that were due in it.
     pub series: ByOperation<Vec<Summary>>,
 }
@@ -112,8 +113,7 @@ pub struct Setting {
     pub initial_timeout_factor: Option<u32>,
     pub added_round_trip_ms: u64,
     pub relay_delay_ms: u64,
-    pub overall_allowance_per_s: u32,
-    pub mailbox_allowance_per_s: u32,
+    pub slot_s: u32,
     pub record_difficulty: u32,
     pub challenge_difficulty: u32,
 }
@@ -127,7 +127,6 @@ pub struct Generator {
     pub sampled_phone_count: usize,
     pub preloaded_record_count: u64,
     pub preload_ms: u64,
-    pub paid_record_count: usize,
     /// The fraction of its machine's cores that each shard used.
     pub cpu_utilization: Vec<f64>,
 }
@@ -137,6 +136,8 @@ struct Accumulator {
     spans: ByOperation<Vec<Span>>,
     /// The latency of each send's second step, moved to the time at which the send was due.
     scheduled_submits: Vec<Span>,
+    /// Each send without the time before the end of its slot.
+    due_sends: Vec<Span>,
     start_delays: Vec<Span>,
     send_calls: Vec<i64>,
     fetch_calls: Vec<i64>,
@@ -220,6 +221,7 @@ impl Accumulator {
     fn add_send(&mut self, send: &SendEntry) {
         let span = self.add_call(&send.call, send.outcome == SendOutcome::Saved);
         self.spans.send.push(span);
+        self.due_sends.push(Span { start_us: send.get_due_us().unwrap_or(span.start_us), ..span });
         self.send_calls.push(send.call.request_count as i64);
         let submit_us = send.submission.as_ref().map_or(0, |step| span.end_us - step.start_us);
         self.scheduled_submits.push(Span { end_us: span.start_us + submit_us, ..span });
@@ -264,7 +266,7 @@ impl Accumulator {
         let parameters = &network.get_config().parameters;
         let period = network.get_schedule().get_period(run.start_unix_ms);
         let mailbox_count = 1 << parameters.get_layout(period).mailbox_bits;
-        let (gap_us, gap_start_us) = find_longest_gap_us(&self.spans.send);
+        let (gap_us, gap_start_us) = find_longest_gap_us(&self.due_sends);
         self.faults.sort_by_key(|fault| (fault.scheduled_us, fault.server));
         let gap_ms = gap_start_us / 1000..(gap_start_us + gap_us) / 1000;
         let initial_lengths = self.shards.iter().flat_map(|shard| &shard.initial_lengths);
@@ -272,7 +274,7 @@ impl Accumulator {
         let server_count = network.get_config().roster.members.len();
         let timeline = Timeline::new(server_count, self.faults.iter(), self.crashes.iter(), &[]);
         let (outages, in_service) =
-            summarize_outages(timeline.list_outages(), &self.spans.send, &self.spans.submit);
+            summarize_outages(timeline.list_outages(), &self.due_sends, &self.spans.submit);
         Ok(Report {
             violations: verdicts.violations,
             violation_examples: verdicts.list_examples(),
@@ -298,6 +300,7 @@ impl Accumulator {
                 .map(|ramp| summarize_ramp(&ramp, &self.scheduled_submits, &self.spans.send)),
             servers: self.summarize_processes(ProcessKind::Server),
             relays: self.summarize_processes(ProcessKind::Relay),
+            mixes: self.summarize_processes(ProcessKind::Mix),
             fetch_records: compute_percentiles(self.fetch_records),
             phone_records: compute_percentiles(self.phone_records),
             fetch_bytes: compute_percentiles(self.fetch_bytes),
@@ -315,8 +318,7 @@ impl Accumulator {
                 initial_timeout_factor: first_samples.filter_map(get_timeout_factor).max(),
                 added_round_trip_ms: run.added_round_trip_ms,
                 relay_delay_ms: run.relay_delay_ms,
-                overall_allowance_per_s: parameters.overall_allowance_per_s,
-                mailbox_allowance_per_s: parameters.mailbox_allowance_per_s,
+                slot_s: parameters.slot_s,
                 record_difficulty: parameters.record_difficulty,
                 challenge_difficulty: parameters.challenge_difficulty,
             },
@@ -342,7 +344,6 @@ impl Accumulator {
             sampled_phone_count: shards.clone().map(|shard| shard.sampled_phone_count).sum(),
             preloaded_record_count: shards.clone().map(|shard| shard.preloaded_record_count).sum(),
             preload_ms: shards.clone().map(|shard| shard.preload_ms).max().unwrap_or(0),
-            paid_record_count: shards.clone().map(|shard| shard.paid_record_count).sum(),
             cpu_utilization: shards.map(get_utilization).collect(),
         }
     }

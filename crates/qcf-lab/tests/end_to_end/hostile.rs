@@ -26,7 +26,7 @@ fn replay_mode(
     let send_count = duration_s * 1000 / SEND_INTERVAL_MS;
     events.extend((0..send_count).map(|user| create_send(user * SEND_INTERVAL_MS, user)));
     events.push(create_mode_fault(0, mode, json!(servers)));
-    let header = json!({"nodes": server_count, "users": 2_000_000, "free_work": true});
+    let header = json!({"nodes": server_count, "users": 2_000_000});
     lab.write_trace("hostile", header, events);
     let replayed = lab.replay("hostile", "--rtt-ms 100 --relay-delay-ms 0");
 

@@ -68,7 +68,7 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
         let report = &replayed.report;
         assert_eq!(report["generator"]["preloaded_record_count"], preloaded_count);
         assert_eq!(report["faults"].as_array().unwrap().len(), fault_count);
-        assert_eq!(report["setting"]["overall_allowance_per_s"], 1000);
+        assert_eq!(report["setting"]["slot_s"], 1);
         assert!(report["setting"]["initial_record_count"].as_u64().unwrap() >= 3000);
         // Half of the backlog of one of the two mailboxes is about 750 records of 328 bytes.
         assert!((200_000..600_000).contains(&report["fetch_bytes"]["p50"].as_u64().unwrap()));
@@ -82,7 +82,7 @@ fn traces_share_one_preload_and_no_penalties_within_and_across_invocations() {
     assert_eq!(lab.read_results("cold").entries.iter().filter(is_on_phone_host).count(), 1);
     // Penalties start empty in each epoch.
     let get_last_epoch = |name| lab.read_results(name).list_commits().last().unwrap().epoch;
-    assert_eq!(["crash", "warm", "cold"].map(get_last_epoch), [2, 3, 4]);
+    assert_eq!(["crash", "warm", "cold"].map(get_last_epoch), [1, 2, 3]);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn hosts_restart_all_servers_together_and_keep_their_modes() {
         create_mode_fault(1000, Mode::ForgeCertificate, json!([3])),
         create_fault(1500, "restart", json!([0, 1, 2, 3])),
     ]);
-    lab.write_trace("restart", json!({"nodes": 4, "users": 2000, "free_work": true}), events);
+    lab.write_trace("restart", json!({"nodes": 4, "users": 2000}), events);
     let _ports = prepare_hosts(&lab);
     std::thread::scope(|scope| {
         for name in HOST_NAMES {

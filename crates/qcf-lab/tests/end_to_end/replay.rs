@@ -1,6 +1,6 @@
 use qcf::cluster::{Layout, count_running};
 use qcf_lab::{
-    history::{Entry, FetchOutcome, SendOutcome},
+    history::{Entry, FetchOutcome, ProcessKind, SendOutcome},
     phone::Phone,
 };
 use serde_json::json;
@@ -92,6 +92,30 @@ fn reference_phones_read_a_direct_backlog_over_their_link() {
             _ => {}
         }
     }
+}
+
+#[test]
+fn acknowledged_sends_are_saved_while_mixes_are_killed_and_paused() {
+    let lab = Lab::create();
+    let mut events: Vec<_> = (0..160).map(|index| create_send(index * 50, index)).collect();
+    for (at_ms, action, mix) in [
+        (1500, "kill", "entry"),
+        (2000, "pause", "exit"),
+        (4300, "kill", "entry"),
+        (5500, "kill", "exit"),
+    ] {
+        events.push(json!({"at_ms": at_ms, "op": "mix_fault", "action": action, "mix": mix, "for_ms": 1500}));
+    }
+    lab.write_trace("mixes", json!({"nodes": 4, "users": 2_000_000}), events);
+    let replayed = lab.replay("mixes", "");
+
+    expect_holds(&replayed, &["P1", "P5"]);
+    expect_no_failure(&replayed, &[("send", 160)]);
+    let pids = replayed.entries.iter().filter_map(|entry| match entry {
+        Entry::Sample(sample) if sample.process == ProcessKind::Mix => Some(sample.pid),
+        _ => None,
+    });
+    assert!(std::collections::BTreeSet::from_iter(pids).len() >= 4 + 2);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::{ops::Range, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Slot,
-    constants::ANSWER_LIFETIME_MS,
+    constants::{ANSWER_LIFETIME_MS, ANSWER_TRANSFER_DURATION_MS},
     envelope::{AnswerKey, Ticket},
 };
 use rand::{Rng, RngExt};
@@ -22,8 +22,6 @@ const MAX_FIRST_INTERVAL_MS: u64 = 4000;
 /// A later interval is one part in this many of the time since the first requests.
 const LATENESS_PER_INTERVAL: u64 = 16;
 const MAX_INTERVAL_MS: u64 = 3600 * 1000;
-/// An entry takes a slot's answers from the exit until this long after the slot's expiry.
-const LAST_ANSWER_DELAY_MS: u64 = 10 * 60 * 1000;
 
 /// What a sender keeps to collect the receipt of one envelope.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,13 +55,19 @@ impl Core {
         drop(operation);
         let outcome = match collection {
             Ok(Collection::Answer(answer)) => {
-                let (answer_key, network) = (pending.answer_key.clone(), self.get_network());
+                let (answer_key, core) = (pending.answer_key.clone(), self.clone());
                 // On another thread, since this one may be the one that closes the connection.
-                let receipt =
-                    run_blocking(move || answer_key.open(&answer).ok()??.verify(&network).ok());
+                let receipt = run_blocking(move || {
+                    let (proof, network) = (answer_key.open(&answer).ok()??, core.get_network());
+                    let checkpoint =
+                        core.0.certificates.verify(&network, &proof.checkpoint).ok()?;
+                    proof.verify_under(&network, checkpoint).ok()
+                });
                 receipt.await.map_or(Outcome::Unresolvable, |it| Outcome::Saved(Box::new(it)))
             }
-            Ok(Collection::Pending) if time_ms <= slot.get_expiry_ms() + LAST_ANSWER_DELAY_MS => {
+            Ok(Collection::Pending)
+                if time_ms <= slot.get_expiry_ms() + ANSWER_TRANSFER_DURATION_MS =>
+            {
                 Outcome::Unknown(UnknownCause::SlotUnanswered)
             }
             Err(error) if time_ms <= slot.end_ms + ANSWER_LIFETIME_MS => {

@@ -5,15 +5,18 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::future::join_all;
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    LogId, MixDescriptor, Network, Record, Slot, VerifyError,
+    LogId, MixDescriptor, Network, Record, Slot,
     constants::UPLOAD_GRACE_MS,
-    envelope::{AnswerKey, MixRejection, MixRequest, MixResponse, Role, Ticket},
+    envelope::{MixRejection, MixRequest, MixResponse, Role, Ticket},
 };
 use rand::RngExt;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Collection, Core, FreshCheckpoint, MixError, Operation, solve_work};
+use super::{
+    Core, FreshCheckpoint, MixError, Operation, Outcome, PendingReceipt, UploadError,
+    get_collection_interval, solve_work,
+};
 
 /// A probe takes every route whose slot ends within this time, and later ones only until each mix
 /// has had both roles.
@@ -22,9 +25,8 @@ const ALL_ROUTES_DURATION_MS: u64 = 120_000;
 const UPLOAD_LEAD_MS: u64 = 1000;
 /// An upper bound of one Argon2 evaluation on one core.
 const EVALUATION_TIME_US: u64 = 1000;
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
-/// A route that takes this many slots after a slot's end to answer counts as losing the probe.
-const ANSWER_TIMEOUT_SLOT_COUNT: u64 = 15;
+/// A route that takes this many slots beyond the upload grace to answer has lost the probe.
+const ANSWER_TIMEOUT_SLOT_COUNT: u64 = 2;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct MixHealth {
@@ -84,7 +86,7 @@ pub enum ProbeOutcome {
 
 impl Operation {
     /// Asks every mix of the latest configuration for its state.
-    pub(super) async fn check_mixes(&self, probe_timeout: Duration) -> Vec<MixHealth> {
+    pub async fn check_mixes(&self, probe_timeout: Duration) -> Vec<MixHealth> {
         let network = self.get_network();
         let listed_count = network.get_config().parameters.mixes.len();
         let check_mix = |(index, mix): (usize, MixDescriptor)| async move {
@@ -138,69 +140,55 @@ impl Core {
         RouteReport { probes, suspects }
     }
 
+    /// Returns the outcome and its cause unless the probe is saved.
     async fn run_probe(
         &self,
         checkpoint: &FreshCheckpoint,
         slot: &Slot,
-    ) -> Result<(), (ProbeOutcome, MixError)> {
+    ) -> Result<(), (ProbeOutcome, String)> {
         let start_ms = rand::random_range(slot.start_ms..slot.end_ms) - get_lead_ms(slot);
         sleep_until(checkpoint.to_instant(start_ms)).await;
-        let (ticket, key) = self.upload_probe(checkpoint, slot).await?;
-        let result = self.collect_probe(checkpoint, slot, &ticket, &key).await;
-        result.map_err(|error| (ProbeOutcome::Lost, error))
+        let pending = self.upload_probe(checkpoint, slot).await.map_err(|error| {
+            let outcome = if error.was_sent { ProbeOutcome::Lost } else { ProbeOutcome::Refused };
+            (outcome, error.cause.to_string())
+        })?;
+        let timeout_ms =
+            ANSWER_TIMEOUT_SLOT_COUNT * (slot.end_ms - slot.start_ms) + UPLOAD_GRACE_MS;
+        sleep_until(checkpoint.to_instant(pending.due_ms)).await;
+        let cause = loop {
+            let time_ms = checkpoint.estimate_time_ms();
+            match self.collect_receipt(&pending, time_ms).await.0 {
+                Outcome::Saved(_) => return Ok(()),
+                Outcome::Unknown(_) if time_ms < slot.end_ms + timeout_ms => {
+                    sleep(get_collection_interval(slot, time_ms)).await;
+                }
+                Outcome::Unknown(cause) => break cause.to_string(),
+                _ => break "the entry took the envelope, and returned no valid receipt".into(),
+            }
+        };
+        Err((ProbeOutcome::Lost, cause))
     }
 
     async fn upload_probe(
         &self,
         checkpoint: &FreshCheckpoint,
         slot: &Slot,
-    ) -> Result<(Ticket, AnswerKey), (ProbeOutcome, MixError)> {
-        let operation = self.start_operation();
-        let offer =
-            operation.request_offer(slot).await.map_err(|error| (ProbeOutcome::Refused, error))?;
-        let ticket = Ticket::generate(&mut rand::rng());
-        let work = solve_work(offer.compute_challenge(&ticket), slot.record_difficulty)
-            .await
-            .expect("the work is not canceled");
-        let (envelope, key) = {
-            let rng = &mut rand::rng();
+    ) -> Result<PendingReceipt, UploadError> {
+        let (operation, ticket) = (self.start_operation(), Ticket::generate(&mut rand::rng()));
+        let offer = operation.request_offer(slot).await;
+        let offer = offer.map_err(|cause| UploadError { was_sent: false, cause })?;
+        let work = solve_work(offer.compute_challenge(&ticket), slot.record_difficulty).await;
+        let (envelope, pending) = {
+            let (work, rng) = (work.expect("a valid difficulty has a solution"), &mut rand::rng());
             let log =
                 LogId { period: slot.period, mailbox: rng.random_range(0..slot.mailbox_count) };
             let record =
                 Record::create_cover(&Ephemeral::generate(rng).get_point(), slot.expiry_s, rng);
-            offer.seal(&ticket, work, log, &record, rng)
+            let (envelope, key) = offer.seal(&ticket, work, log, &record, rng);
+            (envelope, PendingReceipt::new(*slot, ticket, key, rng))
         };
         let deadline = checkpoint.to_instant(slot.end_ms + UPLOAD_GRACE_MS);
-        let result = operation.upload_envelope(&envelope, deadline).await;
-        result.map(|()| (ticket, key)).map_err(|error| {
-            (if error.was_sent { ProbeOutcome::Lost } else { ProbeOutcome::Refused }, error.cause)
-        })
-    }
-
-    async fn collect_probe(
-        &self,
-        checkpoint: &FreshCheckpoint,
-        slot: &Slot,
-        ticket: &Ticket,
-        key: &AnswerKey,
-    ) -> Result<(), MixError> {
-        let timeout_ms = ANSWER_TIMEOUT_SLOT_COUNT * (slot.end_ms - slot.start_ms);
-        let deadline = checkpoint.to_instant(slot.get_expiry_ms().min(slot.end_ms + timeout_ms));
-        sleep_until(checkpoint.to_instant(slot.end_ms)).await;
-        let answer = loop {
-            let error = match self.start_operation().collect_answer(slot.number, ticket).await {
-                Ok(Collection::Answer(answer)) => break answer,
-                Ok(Collection::Absent) => return Err(MixRejection::Absent.into()),
-                Ok(Collection::Pending) => MixRejection::Pending.into(),
-                Err(error) => error,
-            };
-            if Instant::now() >= deadline {
-                return Err(error);
-            }
-            sleep(COLLECTION_INTERVAL).await;
-        };
-        let proof = key.open(&answer)?.ok_or(VerifyError::Invalid("the answer has no receipt"))?;
-        Ok(proof.verify(&self.get_network()).map(drop)?)
+        operation.upload_envelope(&envelope, deadline).await.map(|()| pending)
     }
 }
 

@@ -13,7 +13,7 @@ mod part;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ed25519::{PublicKey, Signature, SigningKey};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub use self::{
     answer::{AnswerKey, AnswerSecret, SealedAnswer},
@@ -25,7 +25,9 @@ pub use self::{
 use crate::{Network, Slot, VerifyError};
 
 /// The position of a mix on a route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Entry,

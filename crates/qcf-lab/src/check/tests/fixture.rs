@@ -66,6 +66,7 @@ impl History {
             final_height: 1,
             added_round_trip_ms: 0,
             relay_delay_ms: 0,
+            mix_faults_ms: Vec::new(),
         };
         let mut history = Self {
             network,
@@ -108,7 +109,13 @@ impl History {
         let (start_us, record, note_digest) = (call.start_us, Encoded(record), Some(note_digest));
         self.sends.push(SendEntry {
             call,
-            submission: Some(SubmissionEvidence { start_us, log, record, note_digest }),
+            submission: Some(SubmissionEvidence {
+                start_us,
+                log,
+                record,
+                note_digest,
+                upload: None,
+            }),
             outcome: SendOutcome::Saved,
             receipt: Some(receipt),
             resolution: None,
@@ -119,7 +126,8 @@ impl History {
     pub fn add_unsaved_send(&mut self, outcome: SendOutcome) {
         let (call, record) = (self.create_call(), Encoded(self.create_record()));
         let (start_us, log) = (call.start_us, self.get_log());
-        let submission = Some(SubmissionEvidence { start_us, log, record, note_digest: None });
+        let submission =
+            Some(SubmissionEvidence { start_us, log, record, note_digest: None, upload: None });
         self.sends.push(SendEntry { call, submission, outcome, receipt: None, resolution: None });
     }
 

@@ -210,6 +210,22 @@ fn refused_record_in_a_log_or_unresolved_send_violates_p5() {
 }
 
 #[test]
+fn acknowledged_envelope_must_get_its_receipt_despite_a_fault_of_its_mix() {
+    let lose_send = |is_acknowledged: bool, fault_end_ms: u64| {
+        move |history: &mut History| {
+            history.run.mix_faults_ms.extend((fault_end_ms > 0).then_some(0..fault_end_ms));
+            history.add_unsaved_send(SendOutcome::Unknown);
+            let submission = history.sends.last_mut().unwrap().submission.as_mut().unwrap();
+            submission.record.0.0[..4].copy_from_slice(&u32::MAX.to_le_bytes());
+            submission.upload = Some(UploadEvidence { slot: 0, end_us: 0, is_acknowledged });
+        }
+    };
+    expect_violation(Promise::P5, "never resolved", lose_send(true, 100_000));
+    expect_no_violation(lose_send(false, 100_000));
+    expect_violation(Promise::P5, "unknown although", lose_send(false, 0));
+}
+
+#[test]
 fn failure_with_f_faulty_servers_violates_p5() {
     for cause in ["refused although", "stale although"] {
         expect_violation(Promise::P5, cause, |history| {

@@ -58,6 +58,25 @@ fn stall_of_over_3_s_under_any_one_fault_violates_p6() {
 }
 
 #[test]
+fn both_steps_of_a_send_can_stall_and_the_wait_for_its_slot_is_no_stall() {
+    let upload_until = |upload_ms: i64, slot_end_ms: i64| {
+        move |history: &mut History| {
+            history.add_fault(0, Action::Kill, &[3], false);
+            add_slow_sends(history, 10, 6000);
+            for send in history.sends.iter_mut().rev().take(10) {
+                let (submission, end_us) =
+                    (send.submission.as_mut().unwrap(), send.call.start_us + upload_ms * 1000);
+                submission.upload = Some(UploadEvidence { slot: 0, end_us, is_acknowledged: true });
+                submission.start_us = send.call.start_us + slot_end_ms * 1000;
+            }
+        }
+    };
+    expect_no_violation(upload_until(500, 5000));
+    expect_violation(Promise::P6, "uploads stalled for 4000", upload_until(4000, 5000));
+    expect_violation(Promise::P6, "sends stalled for 40", upload_until(500, 2000));
+}
+
+#[test]
 fn stall_before_the_first_success_violates_p6() {
     expect_violation(Promise::P6, "sends stalled for 40", |history| {
         *history = History::new();

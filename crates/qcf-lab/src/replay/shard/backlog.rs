@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use qcf_crypto::ibe::Ephemeral;
-use qcf_protocol::{Network, Record};
+use qcf_protocol::{Network, Record, constants::SLOT_LIFETIME_MS};
 use qcf_server::InitialLogs;
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -17,8 +17,7 @@ const POINT_COUNT: usize = 64;
 /// Returns cover for each backlog record that no phone of `trace` decrypts. Each expires as if it
 /// had arrived at its time before the founding. The result depends only on the arguments.
 pub fn generate_initial_logs(trace: &Trace, network: &Network) -> Result<InitialLogs> {
-    let schedule = network.get_schedule();
-    let last_expiry_ms = schedule.start_ms + schedule.get_max_lifetime_ms();
+    let last_expiry_ms = network.get_schedule().start_ms + SLOT_LIFETIME_MS;
     let mut expiries_s = BTreeMap::<u32, Vec<u32>>::new();
     for record in Workload::new(trace, network, (0, 1), 0)?.backlog {
         if record.recipient.is_none() {

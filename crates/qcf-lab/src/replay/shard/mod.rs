@@ -2,7 +2,6 @@
 //! shard count.
 
 pub(super) mod backlog;
-mod cover;
 mod fetch;
 mod phone;
 mod positions;
@@ -33,7 +32,6 @@ use qcf_protocol::{Address, Network};
 use tokio::task::JoinSet;
 
 use self::{
-    cover::CoverPool,
     phone::{ReferencePhone, prepare_phones},
     positions::Positions,
     preload::Preloader,
@@ -46,7 +44,10 @@ use super::{
     exchange::{Exchange, Topic},
     sampler::read_usage,
 };
-use crate::history::{Call, Entry, HistoryWriter, InvalidAnswer, SendEntry, ShardEntry};
+use crate::{
+    history::{Call, Entry, HistoryWriter, InvalidAnswer, SendEntry, ShardEntry},
+    send::{CoverPool, SealedSend},
+};
 
 /// How long after the faults have ended the shard tries to resolve unknown outcomes.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,7 +66,7 @@ struct Shard {
     /// rate.
     ramp: Option<(RampGovernor, Arc<CoverPool>)>,
     /// Written once they are resolved.
-    unknown_sends: Mutex<Vec<SendEntry>>,
+    unknown_sends: Mutex<Vec<(SendEntry, SealedSend)>>,
 }
 
 /// The keys of a phone, once its latest registration has ended.
@@ -126,11 +127,10 @@ async fn run_job(
     let sends = workload.tasks.iter().filter(|task| matches!(task.kind, TaskKind::Send { .. }));
     let create_governor =
         |ramp| RampGovernor::new(ramp, sends.map(|task| task.at_us), workload.share);
-    let (core, work_tap) = host.create_phone_core(&current_network, header.free_work);
     let shard = Arc::new(Shard {
         index,
         ramp: header.ramp.map(create_governor).map(|governor| (governor, cover)),
-        core,
+        core: host.create_phone_core(&current_network),
         fetch_core: host.create_fetch_core(&current_network),
         clock: Clock::new(exchange.wait_for(Topic::Start).await?),
         exchange: exchange.clone(),
@@ -148,7 +148,6 @@ async fn run_job(
         initial_lengths,
         preloaded_record_count: backlog.len() as u64,
         preload_ms,
-        paid_record_count: work_tap.list_paid_ids().len(),
         phone_count: workload.phone_count,
         sampled_phone_count: workload.sampled_phones.len(),
         cpu_ms: read_cpu_ms() - start_cpu_ms,

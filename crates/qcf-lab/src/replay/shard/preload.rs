@@ -1,48 +1,47 @@
 //! What a shard does before time 0: register its sampled phones, and save its part of the backlog.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
+use qcf::runtime::get_unix_time_ms;
 use qcf_client::{
     Credential,
-    core::{Core, FetchPlan, FreshCheckpoint, Outcome},
+    core::{Core, FetchPlan},
 };
-use qcf_protocol::{Address, LogId, Network, Receipt, Submission};
-use tokio::{sync::watch, task::JoinSet};
+use qcf_protocol::{Address, LogId, Network, constants::MAX_GROUP_RECORD_COUNT};
+use tokio::task::JoinSet;
 
 use super::{
-    cover::CoverPool,
     register::register_address,
-    send::encrypt_note,
+    send::{draw_note, encrypt_note},
     workload::{BacklogRecord, Task},
 };
 use crate::{
     history::{
         Call, Encoded, Entry, HistoryWriter, RegisterEntry, SendEntry, SendOutcome,
-        SubmissionEvidence,
+        SubmissionEvidence, digest_note,
     },
+    record_writer::RecordWriter,
     replay::{Host, exchange::Exchange},
+    send::CoverPool,
 };
 
-/// The records in flight from all shards: two full blocks.
-const TOTAL_RECORD_WINDOW: usize = 16384;
-/// The records in flight for each core of a shard, which limits a small machine that also runs the
+/// The groups in flight from all shards: three full blocks.
+const TOTAL_GROUP_WINDOW: usize = 128;
+/// The groups in flight for each core of a shard, which limits a small machine that also runs the
 /// servers.
-const RECORD_WINDOW_PER_CORE: usize = 256;
+const GROUP_WINDOW_PER_CORE: usize = 4;
 /// A registration lasts about 2 s, of which 0.2 s is proof of work.
 const REGISTRATION_WINDOW_PER_CORE: usize = 4;
 const HEAD_WINDOW: usize = 256;
 const ATTEMPT_COUNT: usize = 8;
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const BACKLOG_NOTE_SIZE: usize = 120;
 
 pub struct Preloader<'a> {
     shared: Arc<Shared>,
     exchange: &'a Exchange,
-    record_window: usize,
+    group_window: usize,
     core_count: usize,
-    /// Dropping it stops the task that renews the checkpoint.
-    _renewal: JoinSet<()>,
 }
 
 struct Shared {
@@ -50,7 +49,7 @@ struct Shared {
     core: Core,
     writer: Arc<HistoryWriter>,
     cover: Arc<CoverPool>,
-    checkpoint: watch::Receiver<FreshCheckpoint>,
+    records: RecordWriter,
 }
 
 impl<'a> Preloader<'a> {
@@ -63,22 +62,13 @@ impl<'a> Preloader<'a> {
         cover: &Arc<CoverPool>,
     ) -> Result<Self> {
         let core = host.create_setup_core(network);
-        let first =
-            retry(|| async { Ok(core.start_operation().get_fresh_checkpoint().await?) }).await?;
-        let (sender, checkpoint) = watch::channel(first);
-        let mut renewal = JoinSet::new();
-        renewal.spawn(renew_checkpoint(core.clone(), sender));
         let core_count = std::thread::available_parallelism()?.get();
-        let record_window = (TOTAL_RECORD_WINDOW / host.plan.hosts.shards.len())
-            .clamp(1, RECORD_WINDOW_PER_CORE * core_count);
-        let shared = Arc::new(Shared {
-            shard,
-            core,
-            writer: writer.clone(),
-            cover: cover.clone(),
-            checkpoint,
-        });
-        Ok(Self { shared, exchange, record_window, core_count, _renewal: renewal })
+        let group_window = (TOTAL_GROUP_WINDOW / host.plan.hosts.shards.len())
+            .clamp(1, GROUP_WINDOW_PER_CORE * core_count);
+        let records = RecordWriter::new(&host.cluster, &core)?;
+        let shared =
+            Arc::new(Shared { shard, core, writer: writer.clone(), cover: cover.clone(), records });
+        Ok(Self { shared, exchange, group_window, core_count })
     }
 
     pub fn get_network(&self) -> Arc<Network> {
@@ -86,7 +76,7 @@ impl<'a> Preloader<'a> {
     }
 
     pub fn get_period(&self) -> u32 {
-        self.shared.checkpoint.borrow().get_period()
+        self.get_network().get_schedule().get_period(get_unix_time_ms())
     }
 
     pub async fn register_phones(&self, addresses: &[Address]) -> Result<Vec<Credential>> {
@@ -102,11 +92,12 @@ impl<'a> Preloader<'a> {
     }
 
     pub async fn save_backlog(&self, backlog: &[BacklogRecord]) -> Result<()> {
-        let save = |record: &BacklogRecord| {
-            let (shared, record) = (self.shared.clone(), record.clone());
-            async move { retry(|| shared.save_record(&record)).await }
+        let save = |group: &[BacklogRecord]| {
+            let (shared, group) = (self.shared.clone(), group.to_vec());
+            async move { shared.save_group(&group).await }
         };
-        let saves = run_in_window(backlog.iter().map(save), self.record_window);
+        let saves =
+            run_in_window(backlog.chunks(MAX_GROUP_RECORD_COUNT).map(save), self.group_window);
         saves.await.map(drop).context("cannot preload the backlog")
     }
 
@@ -136,41 +127,38 @@ impl Shared {
     }
 
     /// Only really encrypted records get a line in the history.
-    async fn save_record(&self, record: &BacklogRecord) -> Result<()> {
-        let checkpoint = self.checkpoint.borrow().clone();
-        let Some(recipient) = &record.recipient else {
-            return self
-                .submit(&self.cover.create_submission(&checkpoint, record.mailbox))
-                .await
-                .map(drop);
+    async fn save_group(&self, group: &[BacklogRecord]) -> Result<()> {
+        let notes = &Vec::from_iter(
+            group
+                .iter()
+                .map(|record| Some((record.recipient.as_ref()?, draw_note(BACKLOG_NOTE_SIZE)))),
+        );
+        let network = self.core.get_network();
+        let create_records = |slot| {
+            let records = group.iter().zip(notes).map(|(record, note)| match note {
+                Some((recipient, note)) => encrypt_note(&network, &slot, recipient, note),
+                None => self.cover.create_record(&slot, record.mailbox),
+            });
+            Ok(records.collect())
         };
-        let (submission, note_digest) =
-            encrypt_note(checkpoint, recipient.clone(), BACKLOG_NOTE_SIZE).await;
-        let receipt = self.submit(&submission).await?;
-        let (log, record) = (submission.log, Encoded(submission.record));
-        self.writer.write_entry(&Entry::Send(SendEntry {
-            call: self.describe_call(recipient),
-            submission: Some(SubmissionEvidence { start_us: -1, log, record, note_digest }),
-            outcome: SendOutcome::Saved,
-            receipt: Some(self.writer.write_receipt(receipt.get_proof())),
-            resolution: None,
-        }));
+        let receipts = self.records.save_group(create_records).await?;
+        for (receipt, note) in receipts.iter().zip(notes) {
+            let (Some((recipient, note)), proof) = (note, receipt.get_proof()) else { continue };
+            self.writer.write_entry(&Entry::Send(SendEntry {
+                call: self.describe_call(recipient),
+                submission: Some(SubmissionEvidence {
+                    start_us: -1,
+                    log: proof.log,
+                    record: Encoded(proof.record),
+                    note_digest: Some(digest_note(note.as_str().as_bytes())),
+                    upload: None,
+                }),
+                outcome: SendOutcome::Saved,
+                receipt: Some(self.writer.write_receipt(proof)),
+                resolution: None,
+            }));
+        }
         Ok(())
-    }
-
-    async fn submit(&self, submission: &Submission) -> Result<Box<Receipt>> {
-        let operation = self.core.start_operation();
-        let mut outcome = operation.submit(submission).await;
-        for _ in 0..ATTEMPT_COUNT {
-            let Outcome::Unknown(_) = outcome else { break };
-            outcome = operation.resolve(submission).await;
-        }
-        match outcome {
-            Outcome::Saved(receipt) => Ok(receipt),
-            Outcome::Refused(refusal) => Err(refusal.into()),
-            Outcome::Unknown(unanswered) => Err(unanswered.into()),
-            Outcome::Unresolvable => bail!("the record's period was deleted"),
-        }
     }
 
     async fn read_heads(&self, address: &Address) -> Result<Vec<(LogId, u64)>> {
@@ -192,15 +180,6 @@ impl Shared {
             start_us: -1,
             end_us: -1,
             ..Call::default()
-        }
-    }
-}
-
-async fn renew_checkpoint(core: Core, sender: watch::Sender<FreshCheckpoint>) {
-    loop {
-        tokio::time::sleep(CHECKPOINT_INTERVAL).await;
-        if let Ok(checkpoint) = core.start_operation().get_fresh_checkpoint().await {
-            sender.send_replace(checkpoint);
         }
     }
 }

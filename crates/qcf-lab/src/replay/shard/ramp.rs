@@ -84,18 +84,18 @@ mod tests {
     #[test]
     fn slow_step_leads_to_twice_its_rate_and_then_to_the_recovery_rate() {
         let ramp = Ramp { step_s: 2, p99_limit_ms: 500, overload_s: 2, recovery_rate: 100.0 };
-        let rates = [100, 100, 200, 200, 250, 250, 500, 500, 1000, 1000];
+        let rates = [100, 100, 200, 200, 250, 250, 250, 250, 500, 500, 1000, 1000];
         let times = (0..).zip(rates).flat_map(|(second, rate): (i64, i64)| {
             (0..rate).map(move |index| second * 1_000_000 + index * 1_000_000 / rate)
         });
         let governor = RampGovernor::new(ramp, times.clone(), 1.0);
-        let mut counts = [0; 10];
+        let mut counts = [0; 12];
         for time_us in times {
             counts[time_us as usize / 1_000_000] += governor.count_repeats(time_us);
             let latency_us = if time_us < 2_000_000 { 400_000 } else { 600_000 };
             governor.record_receipt(time_us, time_us, time_us + latency_us);
         }
-        let expected = [100, 100, 200, 200, 250, 400, 400, 100, 100, 100];
+        let expected = [100, 100, 200, 200, 250, 250, 250, 400, 400, 100, 100, 100];
         assert!(
             counts.iter().zip(expected).all(|(count, rate)| count.abs_diff(rate) <= 1),
             "{counts:?}"

@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use qcf_client::{
-    CreateRecord, Note,
-    core::{FreshCheckpoint, Operation, Outcome},
-};
-use qcf_protocol::{Address, Digest, Submission};
+use anyhow::{Context, Result};
+use qcf_client::{Note, RecordBuilder, core::Operation};
+use qcf_protocol::{Address, LogId, Network, Receipt, Record, Slot};
 use rand::distr::{Alphanumeric, SampleString};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Shard, workload::Task};
-use crate::history::{
-    Encoded, Entry, ReceiptEvidence, Resolution, SendEntry, SendOutcome, SubmissionEvidence,
-    digest_note,
+use crate::{
+    history::{
+        Encoded, Entry, ReceiptEvidence, Resolution, SendEntry, SendOutcome, SubmissionEvidence,
+        UploadEvidence, digest_note,
+    },
+    send::{SealedSend, get_offer},
 };
 
 impl Shard {
@@ -23,94 +24,111 @@ impl Shard {
         let mut entry =
             SendEntry { call, submission: None, outcome, receipt: None, resolution: None };
         let operation = self.core.start_operation();
-        match operation.get_fresh_checkpoint().await {
-            Ok(checkpoint) => {
-                self.submit(&operation, checkpoint, &task, body_size, &mut entry).await
-            }
-            Err(unanswered) => {
-                entry.call.error = Some(format!("no server gave {}", unanswered.subject))
-            }
-        }
+        let upload = Box::pin(self.upload_record(&operation, &task, body_size, &mut entry)).await;
         self.end_call(&mut entry.call, &operation);
-        match entry.outcome {
-            SendOutcome::Unknown => self.unknown_sends.lock().push(entry),
-            _ => self.writer.write_entry(&Entry::Send(entry)),
+        drop(operation);
+        let send = match upload {
+            Ok(send) => send,
+            Err(error) => {
+                entry.call.error = Some(error.to_string());
+                return self.writer.write_entry(&Entry::Send(entry));
+            }
+        };
+        let collect = send.collect_receipt(&self.core, || entry.call.request_count += 1);
+        let receipt = timeout_at(send.get_deadline(&self.core), collect).await;
+        entry.call.end_us = self.clock.get_time_us();
+        match receipt.context("the slot was not answered in time").flatten() {
+            Ok(receipt) => {
+                (entry.outcome, entry.receipt) =
+                    (SendOutcome::Saved, Some(self.record_receipt(&receipt)));
+                if let Some(((governor, _), submission)) =
+                    self.ramp.as_ref().zip(entry.submission.as_ref())
+                {
+                    governor.record_receipt(task.at_us, submission.start_us, entry.call.end_us);
+                }
+                self.writer.write_entry(&Entry::Send(entry));
+            }
+            Err(error) => {
+                (entry.outcome, entry.call.error) = (SendOutcome::Unknown, Some(error.to_string()));
+                self.unknown_sends.lock().push((entry, send));
+            }
         }
     }
 
-    /// Retries until the outcome is known or `deadline` passes, and writes the entry.
-    pub(super) async fn resolve_send(&self, mut entry: SendEntry, deadline: Instant) {
-        let Some(evidence) = &entry.submission else { return };
-        let submission = Submission { log: evidence.log, record: evidence.record.0, work: None };
-        let resolve = async {
-            loop {
-                match self.core.start_operation().resolve(&submission).await {
-                    Outcome::Unknown(_) => {}
-                    outcome => return self.record_outcome(&outcome),
-                }
-            }
-        };
-        let resolved = tokio::time::timeout_at(deadline, resolve).await;
-        let (outcome, receipt) = resolved.unwrap_or((SendOutcome::Unknown, None));
+    /// Asks until the slot is answered or `deadline` passes, and writes the entry.
+    pub(super) async fn resolve_send(
+        &self,
+        (mut entry, send): (SendEntry, SealedSend),
+        deadline: Instant,
+    ) {
+        let (outcome, receipt) =
+            match timeout_at(deadline, send.collect_receipt(&self.core, || {})).await {
+                Ok(Ok(receipt)) => (SendOutcome::Saved, Some(self.record_receipt(&receipt))),
+                _ => (SendOutcome::Unknown, None),
+            };
         entry.resolution = Some(Resolution { end_us: self.clock.get_time_us(), outcome, receipt });
         self.writer.write_entry(&Entry::Send(entry));
     }
 
-    async fn submit(
+    /// Fails only if no byte of an envelope was sent.
+    async fn upload_record(
         &self,
         operation: &Operation,
-        checkpoint: FreshCheckpoint,
         task: &Task,
         body_size: usize,
         entry: &mut SendEntry,
-    ) {
-        let (submission, note_digest) = match &self.ramp {
-            Some((_, cover)) => (cover.create_submission(&checkpoint, task.mailbox), None),
-            None => encrypt_note(checkpoint.clone(), task.address.clone(), body_size).await,
+    ) -> Result<SealedSend> {
+        let (checkpoint, offer) = get_offer(operation).await?;
+        let slot = *offer.get_slot();
+        let (record, note_digest) = match &self.ramp {
+            Some((_, cover)) => (cover.create_record(&slot, task.mailbox), None),
+            None => {
+                let (network, recipient, note) =
+                    (self.core.get_network(), task.address.clone(), draw_note(body_size));
+                let note_digest = digest_note(note.as_str().as_bytes());
+                let encrypt = move || encrypt_note(&network, &slot, &recipient, &note);
+                (join_blocking(tokio::task::spawn_blocking(encrypt)).await, Some(note_digest))
+            }
         };
-        checkpoint.wait_for_submit_time().await;
-        let start_us = self.clock.get_time_us();
-        let outcome = operation.submit(&submission).await;
-        (entry.outcome, entry.receipt) = self.record_outcome(&outcome);
-        let (log, record) = (submission.log, Encoded(submission.record));
-        entry.submission = Some(SubmissionEvidence { start_us, log, record, note_digest });
-        if entry.outcome != SendOutcome::Saved {
-            entry.call.error = Some("no server gave a receipt".into());
-        } else if let Some((governor, _)) = &self.ramp {
-            governor.record_receipt(task.at_us, start_us, self.clock.get_time_us());
-        }
+        let send = SealedSend::new(&checkpoint, &offer, record);
+        let result = send.upload(operation).await;
+        let end_us = self.clock.get_time_us();
+        let is_acknowledged = match result {
+            Err(error) if !error.was_sent => {
+                return Err(error).context("the envelope was not sent");
+            }
+            result => result.is_ok(),
+        };
+        entry.submission = Some(SubmissionEvidence {
+            start_us: end_us.max(self.clock.convert_unix_ms(slot.end_ms)),
+            log: record.0,
+            record: Encoded(record.1),
+            note_digest,
+            upload: Some(UploadEvidence { slot: slot.number, end_us, is_acknowledged }),
+        });
+        Ok(send)
     }
 
-    fn record_outcome(&self, outcome: &Outcome) -> (SendOutcome, Option<ReceiptEvidence>) {
-        match outcome {
-            Outcome::Saved(receipt) => {
-                let proof = receipt.get_proof();
-                self.positions.observe_length(
-                    proof.log,
-                    self.clock.get_time_us(),
-                    proof.head.head.length,
-                );
-                (SendOutcome::Saved, Some(self.writer.write_receipt(proof)))
-            }
-            Outcome::Refused(_) => (SendOutcome::Refused, None),
-            Outcome::Unknown(_) | Outcome::Unresolvable => (SendOutcome::Unknown, None),
-        }
+    fn record_receipt(&self, receipt: &Receipt) -> ReceiptEvidence {
+        let proof = receipt.get_proof();
+        self.positions.observe_length(proof.log, self.clock.get_time_us(), proof.head.head.length);
+        self.writer.write_receipt(proof)
     }
 }
 
-/// Encrypts a random note of `body_size` bytes off the I/O threads, and returns its digest too.
-pub(super) async fn encrypt_note(
-    checkpoint: FreshCheckpoint,
-    recipient: Address,
-    body_size: usize,
-) -> (Submission, Option<Digest>) {
-    let encrypt = move || {
-        let text = Alphanumeric.sample_string(&mut rand::rng(), body_size);
-        let note_digest = digest_note(text.as_bytes());
-        let note = Note::new(text).expect("the trace parser checked body_bytes");
-        (checkpoint.create_request(&recipient, &note).0, Some(note_digest))
-    };
-    join_blocking(tokio::task::spawn_blocking(encrypt)).await
+pub(super) fn draw_note(body_size: usize) -> Note {
+    Note::new(Alphanumeric.sample_string(&mut rand::rng(), body_size))
+        .expect("the trace parser checked body_bytes")
+}
+
+pub(super) fn encrypt_note(
+    network: &Network,
+    slot: &Slot,
+    recipient: &Address,
+    note: &Note,
+) -> (LogId, Record) {
+    let (submission, _) = RecordBuilder::new(network, slot).create_request(recipient, note);
+    (submission.log, submission.record)
 }
 
 /// Returns the task's output, and passes on its panic. It never returns if the runtime shuts down.

@@ -89,7 +89,7 @@ impl Workload {
                     let offline_us = convert_ms_to_us(offline_s.saturating_mul(1000));
                     (address, TaskKind::Fetch { since_us: at_us - offline_us })
                 }
-                Operation::Fault(_) => continue,
+                Operation::Fault(_) | Operation::MixFault(_) => continue,
             };
             let address = Address::parse(text)?;
             let (mailbox, rank) = placement.locate_address(&address);
