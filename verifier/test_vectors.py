@@ -119,10 +119,6 @@ class VectorTest(unittest.TestCase):
         self.assertEqual([computed], load_cases("receipt"))
 
     def test_altered_receipts_are_refused(self) -> None:
-        mailbox = b"\x07" * 32 + encode_list([log])
-        cursor = encode_integer(receipt.period + 1, 4) + encode_integer(32, 8)
-        origin = encode_integer(receipt.period, 4) + encode_list([cursor])
-        origin += b"\x01" + encode_integer(5, 8)
         checkpoint = bytes.fromhex(load_cases("checkpoints")[-1]["encoding"])
         start = RECEIPT_FILE.index(checkpoint)
         end = start + len(checkpoint)
@@ -151,6 +147,10 @@ class VectorTest(unittest.TestCase):
         receipt = verify_receipt(NETWORK, RECEIPT_FILE)
         log = encode_log(receipt.period, receipt.mailbox)
         work = b"".join(encode_integer(counter, 4) for counter in (1, 2, 3, 4))
+        mailbox = b"\x07" * 32 + encode_list([log])
+        cursor = encode_integer(receipt.period + 1, 4) + encode_integer(32, 8)
+        origin = encode_integer(receipt.period, 4) + encode_list([cursor])
+        origin += b"\x01" + encode_integer(5, 8)
         positions = b"".join(encode_integer(value, 8) for value in (300, 32, 256))
         checkpoint = bytes.fromhex(load_cases("checkpoints")[-1]["encoding"])
         proof = RECEIPT_FILE[RECEIPT_FILE.index(checkpoint) :]

@@ -13,7 +13,7 @@ from pathlib import Path
 from .record import Command, Json, RecordWriter
 from .socks_proxy import SocksProxy
 
-# Above the 8 minutes that docs/client.md allows a send.
+# Above what docs/sending.md allows a send with slots of 1 s on the slowest link.
 COMMAND_TIMEOUT_S = 500
 NOTE_PREFIX = "confidential-note-"
 ADDRESS_DOMAIN = "promise.example"
@@ -99,9 +99,14 @@ class Client:
         return self.run("register", [*arguments, "--timeout-s", "120"], kill_after_s)
 
     def send(
-        self, address: str, kill_after_s: float | None = None, is_named: bool = False
+        self,
+        address: str,
+        kill_after_s: float | None = None,
+        is_named: bool = False,
+        is_waiting: bool = True,
     ) -> Command:
         options = ["--named"] if is_named else []
+        options += [] if is_waiting else ["--no-wait"]
         return self._submit("send", address, options, kill_after_s)
 
     def reply(self, request_id: str, kill_after_s: float | None = None) -> Command:

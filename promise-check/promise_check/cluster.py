@@ -18,6 +18,8 @@ from .record import Fault, Json, RecordWriter
 
 ACTIVE_TIMEOUT_S = 60
 ROUND_TRIP_MS = 100
+MIX_COUNT = 4
+SLOT_S = 1
 LOOPBACK_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -49,6 +51,7 @@ class Cluster:
         self.directory = directory
         self.record = record
         self.servers = list(range(server_count))
+        self.mixes = list(range(MIX_COUNT))
         self.fault_limit = (server_count - 1) // 3
         self.network_file = directory / "network.toml"
         self.byzantine_servers: list[int] = []
@@ -62,6 +65,8 @@ class Cluster:
             f"--servers={len(self.servers)}",
             f"--users={user_count}",
             f"--period-s={period_s}",
+            f"--mixes={MIX_COUNT}",
+            f"--slot-s={SLOT_S}",
             f"--round-trip-ms={ROUND_TRIP_MS}",
         )
         self._admin_addresses = [item["admin_address"] for item in status["servers"]]
@@ -121,8 +126,8 @@ class Cluster:
     def start(self, indexes: list[int], role: str = "server") -> None:
         for index in indexes:
             program = [str(self.qcf), "server", "run"]
-            if role == "relay":
-                program = [str(self.qcf), "relay"]
+            if role != "server":
+                program = [str(self.qcf), role]
             elif index in self.byzantine_servers:
                 program = [str(self.qcf_lab), "serve"]
             self._spawn(program, self.get_directory(index, role))

@@ -17,7 +17,7 @@ from .record import Command, Disk, FileScan, LieCounts, PeerBlock
 from .socks_proxy import SOURCE_HOST
 from .tasks import Tasks
 
-# A record expires within 180 s, and `qcf outbox` can then search the log.
+# Far above the time that mixes need for their backlog once the faults have ended.
 OUTBOX_TIMEOUT_S = 200
 MAX_FETCH_COUNT = 3
 CATCH_UP_TIMEOUT_S = 15
@@ -108,7 +108,7 @@ def record_peer_blocks(cluster: Cluster) -> None:
 
 
 def scan_files(cluster: Cluster, addresses: list[str]) -> None:
-    """Searches the stopped servers' and relays' files for user data and for panics."""
+    """Searches the stopped servers', relays' and mixes' files for user data and panics."""
     secrets = [text.encode() for text in (ADDRESS_DOMAIN, NOTE_PREFIX, SOURCE_HOST)]
     for address in addresses:
         digest = hashlib.sha256(address.encode())
@@ -127,10 +127,12 @@ def scan_files(cluster: Cluster, addresses: list[str]) -> None:
             if secret in content
         ]
 
-    paths = list_files("server-*/**/*", "relay-*/**/*")
+    paths = list_files("server-*/**/*", "relay-*/**/*", "mix-*/**/*")
     panics = [
         f"{path.parent.name}: {line}"
-        for path in list_files("server-*/output.log", "relay-*/output.log")
+        for path in list_files(
+            "server-*/output.log", "relay-*/output.log", "mix-*/output.log"
+        )
         for line in re.findall(".*panicked.*", path.read_text(errors="replace"))[:3]
     ]
     control_count = len(find_secrets(list_files("mail/**/*")[:10]))

@@ -23,6 +23,8 @@ class Run:
     period_ms: int
     relay_addresses: list[str]
     required_rules: list[str]
+    mix_count: int = 0
+    slot_s: int = 0
 
     @property
     def fault_limit(self) -> int:
@@ -32,13 +34,21 @@ class Run:
     def quorum(self) -> int:
         return self.server_count - self.fault_limit
 
+    @property
+    def closing_delay_s(self) -> int:
+        return 6 * min(30, max(1, self.period_ms // 6000))
+
+    def get_closing_time_s(self, period: int) -> float:
+        """Implements `closing(p)` of docs/protocol.md."""
+        end_ms = self.schedule_start_ms + (period + 1) * self.period_ms
+        return end_ms / 1000 + self.closing_delay_s
+
     def get_period(self, time_s: float) -> int:
         return max(0, int(time_s * 1000 - self.schedule_start_ms) // self.period_ms)
 
     def get_first_retained_period(self, time_s: float) -> int:
         """Implements `retained(t)` of docs/protocol.md."""
-        lifetime_s = 6 * min(30, max(1, self.period_ms // 6000))
-        open_period = self.get_period(time_s - lifetime_s - 0.001)
+        open_period = self.get_period(time_s - self.closing_delay_s - 0.001)
         return max(open_period - 1, self.get_period(time_s) - 2, 0)
 
 
@@ -72,7 +82,7 @@ class Command:
 
 @dataclass
 class Fault:
-    """An action on the process `index` of `role`, which is `server` or `relay`."""
+    """An action on the process `index` of `role`, which is `server`, `relay` or `mix`."""
 
     time_s: float
     action: str

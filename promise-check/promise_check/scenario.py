@@ -10,7 +10,7 @@ from pathlib import Path
 
 from . import evidence
 from .client import Client
-from .cluster import Cluster, ClusterError
+from .cluster import SLOT_S, Cluster, ClusterError
 from .monitor import start_monitor
 from .record import RecordWriter, Run, ScenarioError
 from .socks_proxy import SocksProxy
@@ -26,6 +26,7 @@ COMMON_RULES = [
     "prefix",
     "shares",
     "outbox",
+    "accepted",
     "availability",
     "stalls",
     "files",
@@ -78,10 +79,12 @@ class Context:
         )
 
     def create_proxy(self, round_trip_s: float, bits_per_s: float = 2e6) -> SocksProxy:
-        """Gateways are reachable too, so that a client that dials one shows in the record."""
-        members = self.cluster.read_network()["genesis"]["config"]["roster"]["members"]
+        """Gateways and mixes are reachable too, so that dialing one shows in the record."""
+        config = self.cluster.read_network()["genesis"]["config"]
+        members = config["roster"]["members"]
         gateways = [member["descriptor"]["gateway_address"] for member in members]
-        destinations = {*gateways, *self.cluster.relay_addresses}
+        mixes = [mix["address"] for mix in config["parameters"]["mixes"]]
+        destinations = {*gateways, *mixes, *self.cluster.relay_addresses}
         return SocksProxy(self.cluster.record, destinations, round_trip_s, bits_per_s)
 
     def draw_servers(self, count: int) -> list[int]:
@@ -128,6 +131,8 @@ def run_workload(scenario: Scenario, options: Options, context: Context) -> None
             schedule["period_ms"],
             cluster.relay_addresses,
             [*COMMON_RULES, *scenario.required_rules],
+            len(cluster.mixes),
+            SLOT_S,
         )
     )
     monitor = start_monitor(cluster)

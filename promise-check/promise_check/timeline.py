@@ -39,17 +39,27 @@ class Timeline:
         stopped = [self.list_stops("server", index, "kill pause") for index in servers]
         faulty = [self._list_faulty_intervals(index) for index in servers]
         stopped_relays = [self.list_stops("relay", i, "kill pause") for i in relays]
+        stopped_mixes = [
+            self.list_stops("mix", i, "kill pause") for i in range(run.mix_count)
+        ]
+        self._mix_stops = find_coverage(stopped_mixes, 1)
         # No quorum of servers has a running process.
         self.outages = find_coverage(stopped, run.fault_limit + 1)
         self._excess_faults = [
             Interval(item.start_s - MARGIN_S, item.end_s + SERVICE_DELAY_S)
             for item in find_coverage(faulty, run.fault_limit + 1)
             + find_coverage(stopped_relays, len(relays))
+            + find_coverage(stopped_mixes, 2)
         ]
 
     def is_service_expected(self, start_s: float, end_s: float) -> bool:
-        """Returns whether at most f servers were faulty, and a relay ran, throughout."""
+        """Returns whether at most f servers and one mix were faulty, and a relay ran, throughout."""
         return not any(item.overlaps(start_s, end_s) for item in self._excess_faults)
+
+    def has_stopped_mix(self, start_s: float, end_s: float) -> bool:
+        return any(
+            x.overlaps(start_s - SERVICE_DELAY_S, end_s) for x in self._mix_stops
+        )
 
     def clip_to_service(self, start_s: float, end_s: float) -> Interval | None:
         """Returns the part of an operation before any excess fault, if it began in service."""

@@ -17,6 +17,9 @@ KILL_PROBABILITY = 0.15
 SYNC_PROBABILITY = 0.3
 # A command takes about half of this, so a kill falls in any of its steps.
 MAX_KILL_DELAY_S = 1.0
+# A send also waits for its slot and its receipt.
+MAX_SEND_KILL_DELAY_S = 3.0
+NO_WAIT_PROBABILITY = 0.1
 UNREGISTERED_ADDRESS = f"unregistered@{ADDRESS_DOMAIN}"
 
 
@@ -80,19 +83,25 @@ class Workload:
             self._request_ids.append(request.output["id"])
         require_success(reporter.fetch())
 
-    def _draw_kill_delay(self) -> float | None:
+    def _draw_kill_delay(self, max_delay_s: float = MAX_KILL_DELAY_S) -> float | None:
         if self._random.random() >= KILL_PROBABILITY:
             return None
-        return self._random.uniform(0.01, MAX_KILL_DELAY_S)
+        return self._random.uniform(0.01, max_delay_s)
 
     def _send_request(self) -> None:
         addresses = [client.address for client in self.registered_readers]
         address = self._random.choice([*addresses, UNREGISTERED_ADDRESS])
-        self._random.choice(self._senders).send(address, self._draw_kill_delay())
+        self._random.choice(self._senders).send(
+            address,
+            self._draw_kill_delay(MAX_SEND_KILL_DELAY_S),
+            is_waiting=self._random.random() >= NO_WAIT_PROBABILITY,
+        )
 
     def _send_reply(self) -> None:
         request_id = self._random.choice(self._request_ids)
-        self._reporters[0].reply(request_id, self._draw_kill_delay())
+        self._reporters[0].reply(
+            request_id, self._draw_kill_delay(MAX_SEND_KILL_DELAY_S)
+        )
 
     def _fetch(self, client: Client, is_success_expected: bool) -> None:
         has_sync = self._random.random() < SYNC_PROBABILITY

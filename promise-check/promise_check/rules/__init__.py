@@ -38,6 +38,7 @@ RULES = [
     Rule("P3", "sizes", privacy.check_send_sizes),
     Rule("P4", "shares", registration.check_shares),
     Rule("P5", "outbox", writes.check_outboxes),
+    Rule("P5", "accepted", writes.check_accepted_sends),
     Rule("P5", "refusals", writes.check_refusals),
     Rule("P5", "outage", writes.check_outages),
     Rule("P5", "timeouts", writes.check_timeouts),
@@ -60,5 +61,5 @@ NOT_COVERED = [
     ("P3", "timing and closes on the wire, which `qcf-lab audit` measures"),
     ("P4", "that f servers cannot derive a key"),
     ("P8", "notices that last as long as their keys, and notices of certificates"),
-    ("P9", "unlinkability, slots and syncs"),
+    ("P9", "unlinkability, which `qcf-lab audit` measures"),
 ]

@@ -22,6 +22,8 @@ def check_availability(history: History, verdict: Verdict) -> None:
                 history, command
             )
             exit_codes = (0, 5) if may_be_stale else (0,)
+            if "--no-wait" in command.arguments and command.output.get("is_accepted"):
+                exit_codes = (4,)
             cause = command.output.get("reason") or command.output.get("error") or ""
             verdict.expect_in_time(
                 command.exit_code in exit_codes,
@@ -52,11 +54,18 @@ def check_stalls(history: History, verdict: Verdict) -> None:
             for command in history.commands
             if command.name in names
             and not command.is_killed
+            and "--no-wait" not in command.arguments
             and command.link_round_trip_s is None
         ]
         longest_s = 0.0
         for gap in find_gaps(history, commands):
             duration_s = gap.end_s - gap.start_s
+            if subject == "receipt":
+                # Receipts come once in a slot, and a stopped mix costs two more slots.
+                has_stopped_mix = history.timeline.has_stopped_mix(
+                    gap.start_s, gap.end_s
+                )
+                duration_s -= history.run.slot_s * (3 if has_stopped_mix else 1)
             longest_s = max(longest_s, duration_s)
             verdict.expect_in_time(
                 duration_s <= STALL_LIMIT_S,

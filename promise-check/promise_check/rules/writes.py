@@ -2,7 +2,7 @@
 
 from ..history import READ_COMMANDS, History
 from ..period_files import ID_PREFIX_LENGTH
-from ..record import Disk
+from ..record import Disk, Json
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
 
@@ -17,14 +17,13 @@ PROCESS_OVERHEAD_S = 2
 def check_outboxes(history: History, verdict: Verdict) -> None:
     """The last outbox of each profile has a final outcome that agrees with all else."""
     outboxes = {item.profile: item for item in history.list_results("outbox")}
-    outcomes = {}
+    outcomes, id_prefixes = {}, collect_logged_id_prefixes(history)
     for outbox in outboxes.values():
-        first_period = history.run.get_first_retained_period(outbox.end_s)
         for entry in outbox.output["entries"]:
             outcomes[entry["id"]] = entry["outcome"]
             verdict.expect(
                 entry["outcome"] != "unknown"
-                or (entry["final"] and entry["period"] < first_period),
+                or (entry["final"] and may_stay_unknown(history, entry, id_prefixes)),
                 outbox.end_s,
                 f"the outbox of {outbox.profile} leaves {entry['id'][:8]} unknown",
             )
@@ -46,12 +45,51 @@ def check_outboxes(history: History, verdict: Verdict) -> None:
         )
 
 
-def check_refusals(history: History, verdict: Verdict) -> None:
-    messages = [message for _, message in history.iterate_messages()]
-    notes = {message["note"] for message in messages}
+def may_stay_unknown(
+    history: History, entry: Json, id_prefixes: set[str | None]
+) -> bool:
+    """Honest mixes lose no receipt. So the slot has expired, or its entry never got the
+    envelope, because the sender was killed or a fault outlasted the slot."""
+    send = history.submissions.get(entry.get("note") or "")
+    if send is None or has_expired_in_outage(history, entry):
+        return send is not None
+    is_upload_excused = (
+        send.is_killed
+        or not history.timeline.is_service_expected(send.start_s, send.end_s)
+        or history.timeline.has_stopped_mix(send.start_s, send.end_s)
+    )
+    return is_upload_excused and entry["id"][:ID_PREFIX_LENGTH] not in id_prefixes
+
+
+def has_expired_in_outage(history: History, entry: Json) -> bool:
+    """No scenario lasts an hour, so a slot can expire only when its period closes."""
+    closing_s = history.run.get_closing_time_s(entry["period"])
+    return not history.timeline.is_service_expected(closing_s, closing_s)
+
+
+def check_accepted_sends(history: History, verdict: Verdict) -> None:
+    """No kill or pause of a mix loses an envelope that it has acknowledged."""
+    for command, entry in history.iterate_outcomes():
+        if entry.get("is_accepted"):
+            verdict.expect(
+                entry["id"] in history.saved_records
+                or has_expired_in_outage(history, entry),
+                command.end_s,
+                f"a mix accepted {entry['id'][:8]} of {command.profile}, which got no receipt",
+            )
+
+
+def collect_logged_id_prefixes(history: History) -> set[str | None]:
+    messages = (message for _, message in history.iterate_messages())
     id_prefixes: set[str | None] = {x["id"][:ID_PREFIX_LENGTH] for x in messages}
     for disk in history.record.select(Disk):
         id_prefixes.update(*disk.logs.values())
+    return id_prefixes
+
+
+def check_refusals(history: History, verdict: Verdict) -> None:
+    notes = {message["note"] for _, message in history.iterate_messages()}
+    id_prefixes = collect_logged_id_prefixes(history)
     for command, entry in history.iterate_outcomes():
         if entry["outcome"] == "refused":
             verdict.expect(

@@ -3,7 +3,7 @@
 from functools import partial
 
 from ..scenario import Scenario
-from . import byzantine, crashes, damage, links, periods, roster
+from . import byzantine, crashes, damage, links, mixes, periods, roster
 
 REFERENCE_USER_COUNT = 2_000_000
 OUTAGE_RULES = ("outage", "recovery")
@@ -15,6 +15,7 @@ SCENARIOS = {
         Scenario("short", crashes.apply_one_of_each, 4, ("recovery", "complete")),
         Scenario("crashes", crashes.apply_tolerated_faults, 7, ("recovery", "sizes")),
         Scenario("outages", crashes.apply_outages, 10, (*OUTAGE_RULES, "timeouts")),
+        Scenario("mixes", mixes.apply_mix_faults, 4, ("recovery",)),
         Scenario("damage", damage.flip_bits, 4, ("recovery",)),
         Scenario(
             "periods",

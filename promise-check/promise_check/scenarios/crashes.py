@@ -35,10 +35,12 @@ def pause_servers(cluster: Cluster, indexes: list[int], duration_s: float) -> No
     time.sleep(SETTLE_S if len(indexes) > cluster.fault_limit else 1.5)
 
 
-def restart_relays(cluster: Cluster, indexes: list[int], downtime_s: float) -> None:
-    cluster.kill(indexes, "relay")
+def restart_processes(
+    cluster: Cluster, role: str, indexes: list[int], downtime_s: float
+) -> None:
+    cluster.kill(indexes, role)
     time.sleep(downtime_s)
-    cluster.start(indexes, "relay")
+    cluster.start(indexes, role)
     time.sleep(2)
 
 
@@ -48,7 +50,8 @@ def apply_one_of_each(context: Context) -> None:
     indexes = context.draw_servers(limit)
     restart_servers(cluster, indexes, 4, partial(cluster.wipe, indexes))
     pause_servers(cluster, context.draw_servers(limit), 4)
-    restart_relays(cluster, [0], 2)
+    restart_processes(cluster, "relay", [0], 2)
+    restart_processes(cluster, "mix", [0], 1)
     pause_servers(cluster, context.draw_servers(limit + 1), 4)
     restart_servers(cluster, cluster.servers, 1, partial(flip_record_bits, context))
 
@@ -78,7 +81,7 @@ def apply_tolerated_faults(context: Context) -> None:
     for names in (["data"], ["data", "keys"]):
         restore = partial(cluster.restore, backed_up, names)
         restart_servers(cluster, backed_up, 1, restore)
-    restart_relays(cluster, [0, 1], 5)
+    restart_processes(cluster, "relay", [0, 1], 5)
     cluster.pause([2], "relay")
     time.sleep(6)
     cluster.resume([2], "relay")
@@ -97,7 +100,7 @@ def apply_outages(context: Context) -> None:
     restore = partial(cluster.restore, damaged, ["data"])
     restart_servers(cluster, cluster.servers, 0, restore)
     pause_servers(cluster, cluster.servers, 5)
-    restart_relays(cluster, list(range(len(cluster.relay_addresses))), 5)
+    restart_processes(cluster, "relay", list(range(len(cluster.relay_addresses))), 5)
     time.sleep(SETTLE_S)
 
 

@@ -5,7 +5,7 @@ from functools import partial
 
 from ..scenario import Context
 from ..tasks import Tasks
-from .crashes import restart_relays
+from .crashes import restart_processes
 from .links import run_conversation
 
 PARAMETER_CHANGE_COUNT = 6
@@ -29,7 +29,7 @@ def replace_roster(context: Context) -> None:
     for number in range(PARAMETER_CHANGE_COUNT):
         cluster.change_parameters(f"--overall-allowance-per-s={1001 + number}")
     time.sleep(3)
-    restart_relays(cluster, [1, 2], 6)
+    restart_processes(cluster, "relay", [1, 2], 6)
     offline_reader.fetch()
     users = Tasks(cluster.record)
     for name, proxy in (("direct", None), ("proxied", context.create_proxy(1.0))):

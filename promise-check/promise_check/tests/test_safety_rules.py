@@ -154,6 +154,11 @@ class WriteTest(EditedRecordTest):
         self.assert_failure("refusals", "which is in a log")
         self.assert_failure("outbox", "was refused, and its outbox says saved")
 
+    def test_accepted_send_without_a_receipt(self) -> None:
+        send = self.find_command("send")
+        send.output |= {"id": "0" * 64, "outcome": "unknown", "is_accepted": True}
+        self.assert_failure("accepted", "got no receipt")
+
     def test_unresolved_outcome(self) -> None:
         entry = self.list_commands("outbox")[-1].output["entries"][0]
         entry |= {"outcome": "unknown", "final": True}

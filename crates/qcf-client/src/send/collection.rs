@@ -33,6 +33,7 @@ impl Client {
     /// outbox, oldest first. It uses the network only if a receipt is pending, and for
     /// [`MAX_CALL_DURATION`] at most.
     pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>, Error> {
+        self.check_proxy().await?;
         self.collect_due_receipts(None).await?;
         Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
     }

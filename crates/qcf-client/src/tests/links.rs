@@ -75,8 +75,9 @@ async fn founding_file_works_after_200_epochs_in_one_send_on_the_slowest_link() 
     simulation.lock().link_delay = SLOWEST_ROUND_TRIP;
     let (source, start) = (User::new(&simulation), Instant::now());
     let _ = source.send_saved(&get_ada(), "note").await;
-    // Two round trips connect, and one each gets the links, the checkpoint and the receipt.
-    assert!(start.elapsed() < 6 * SLOWEST_ROUND_TRIP, "{:?}", start.elapsed());
+    // Two round trips connect, and one each gets the links, the checkpoint and the offer.
+    let upload_delay = simulation.lock().mixes.calls[1].0 - start;
+    assert!(upload_delay < 6 * SLOWEST_ROUND_TRIP, "{upload_delay:?}");
     assert_eq!(get_stored_epoch(&source), 200);
 }
 

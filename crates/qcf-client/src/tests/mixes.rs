@@ -154,7 +154,7 @@ async fn interrupted_send_reports_what_is_true_and_a_later_call_finishes_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_failure_hides_the_receipt() {
+async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_disk_failure_is_an_error() {
     for write_count in 0..4 {
         let simulation = Simulation::new(4);
         let user = User::new(&simulation);

@@ -53,6 +53,7 @@ pub struct Mixes {
     /// The entry and the exit of a slot share one key.
     offers: HashMap<u64, (SlotSecret, VerifiedOffer)>,
     envelopes: HashMap<Digest, InnerEnvelope>,
+    answers: HashMap<Digest, SealedAnswer>,
 }
 
 impl Simulation {
@@ -125,12 +126,12 @@ impl State {
             }
             (MixBehavior::WithholdAnswer, _) => Err(MixRejection::Pending),
             (_, MixRequest::Collect { slot, ticket }) => {
-                let inner = *self
-                    .mixes
-                    .envelopes
-                    .get(&ticket.compute_hash())
-                    .ok_or(MixRejection::Absent)?;
-                let answer = Box::new(self.release_envelope(*slot, &inner));
+                let hash = ticket.compute_hash();
+                if let Some(inner) = self.mixes.envelopes.remove(&hash) {
+                    let answer = self.release_envelope(*slot, &inner);
+                    self.mixes.answers.insert(hash, answer);
+                }
+                let answer = Box::new(*self.mixes.answers.get(&hash).ok_or(MixRejection::Absent)?);
                 Ok(MixResponse::Answer { epoch: self.ledger.network.get_config().epoch, answer })
             }
             _ => panic!("a sender made the request {request:?}"),
@@ -154,6 +155,9 @@ impl State {
         let slot = offer.get_slot();
         let opened = inner.open(&self.ledger.network, slot, &secret.derive_key()).unwrap();
         slot.check_record(opened.log, &opened.record).unwrap();
+        if self.ledger.time_ms > slot.get_expiry_ms() {
+            return opened.answer_secret.seal(None, &mut rand::rng());
+        }
         self.ledger.time_ms = self.ledger.time_ms.max(slot.end_ms);
         let mut proof = self.release_record(opened.log, opened.record);
         proof.position += u64::from(behavior == MixBehavior::ForgeReceipt);
@@ -165,7 +169,8 @@ impl State {
     }
 
     fn release_record(&mut self, log: LogId, record: Record) -> ReceiptProof {
-        self.ledger.time_ms += 1;
+        let period_start_ms = self.ledger.network.get_schedule().get_period_start_ms(log.period);
+        self.ledger.time_ms = period_start_ms.max(self.ledger.time_ms + 1);
         // The ledger checks no pass.
         let group =
             RecordGroup::sign(&self.ledger.network, 0, vec![(log, record)], &create_mix_key(0));

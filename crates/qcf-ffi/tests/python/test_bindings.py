@@ -48,6 +48,14 @@ class MessageRecorder(qcf.MessageListener):
         self.messages += messages
 
 
+class SendRecorder(qcf.SendListener):
+    def __init__(self) -> None:
+        self.events: list[qcf.SendProgress] = []
+
+    def on_progress(self, progress: qcf.SendProgress, description: str) -> None:
+        self.events.append(progress)
+
+
 class WatchQueue(qcf.WatchListener):
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
@@ -200,6 +208,28 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "has been deleted"):
             await send
         self.assertEqual(await source.list_drafts(), [])
+
+    async def test_receipt_of_an_accepted_request_is_collected_later(self) -> None:
+        source, recorder = await self.open_client("source"), SendRecorder()
+        self.assertIn("too short", source.get_privacy_warning() or "")
+        draft = qcf.create_draft(qcf.Recipient.ADDRESS("ed@news.example", False), NOTE)
+        sent = await source.send_draft(
+            draft, waits_for_receipt=False, listener=recorder
+        )
+        self.assertEqual((sent.outcome, sent.is_accepted), (qcf.Outcome.UNKNOWN, True))
+        assert sent.id is not None and sent.receipt_due_ms is not None
+        expected_events = [
+            qcf.SendProgress.WORKING(100),
+            qcf.SendProgress.UPLOADING(sent.id),
+            qcf.SendProgress.ACCEPTED(sent.id, sent.receipt_due_ms),
+        ]
+        self.assertEqual(recorder.events[-3:], expected_events)
+
+        source = await self.open_client("source")
+        async with asyncio.timeout(TIMEOUT_S):
+            while (entry := (await source.resolve_outbox())[0]).receipt_due_ms:
+                pass
+        self.assertEqual((entry.outcome, entry.note), (qcf.Outcome.SAVED, NOTE))
 
     async def test_draft_is_delivered_once_even_after_its_deletion(self) -> None:
         source = await self.open_client("source")

@@ -75,6 +75,7 @@ def register(page: Page) -> None:
 
 def send_request(page: Page) -> None:
     click(page, "Write")
+    expect(page.get_by_role("note")).to_contain_text("slots of 1 s are too short")
     page.get_by_label("To").fill("Ada@News.Example")
     page.get_by_label("To").press("Enter")
     page.get_by_label("Note").fill(NOTE)
@@ -111,6 +112,7 @@ def read_and_reply(reporter: Page, source: Page) -> None:
 def send_named_and_delete(page: Page) -> None:
     click(page, "Write")
     page.get_by_label("To", exact=True).fill(ADDRESS)
+    expect(page.get_by_text("can prove to anyone")).to_be_visible()
     page.get_by_label("Prove that this is from").check()
     page.get_by_label("Note", exact=True).fill("Not yet.")
     page.get_by_label("To", exact=True).press("Enter")

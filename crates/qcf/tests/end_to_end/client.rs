@@ -1,7 +1,15 @@
 //! The client commands against a cluster of real processes.
 
-use std::{fs, process::Stdio, thread, time::Duration};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+    thread,
+    time::Duration,
+};
 
+use qcf_client::{Profile, SendStatus};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::{TestClient, TestCluster, wait_until};
@@ -163,12 +171,12 @@ fn kill_at_any_moment_loses_and_repeats_nothing() {
         thread::sleep(Duration::from_millis(delay_ms));
     }
     source.send(ADA, "last");
-    let outbox = source.run(&["outbox"]).expect_json(0);
-    let saved_entries = outbox["entries"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .inspect(|entry| assert_ne!(entry["outcome"], "unknown"));
+    let mut outbox = Value::Null;
+    wait_until("every outcome is final", || {
+        outbox = source.run(&["outbox"]).expect_json(0);
+        outbox["entries"].as_array().unwrap().iter().all(|entry| entry["final"] == true)
+    });
+    let saved_entries = outbox["entries"].as_array().unwrap().iter();
     let mut saved_ids: Vec<_> =
         saved_entries.filter(|entry| entry["outcome"] == "saved").map(get_id).collect();
     reporter.fetch_notes();
@@ -177,6 +185,46 @@ fn kill_at_any_moment_loses_and_repeats_nothing() {
     saved_ids.sort();
     fetched_ids.sort();
     assert_eq!(fetched_ids, saved_ids);
+}
+
+#[test]
+fn source_quits_after_a_mix_has_accepted_and_gets_the_receipt_in_every_interface() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 5);
+    let reporter = register_client(&cluster, "reporter", ADA);
+    let names = ["outbox", "sync", "ui", "watch"];
+    let sources = names.map(|name| cluster.create_client(name));
+    for (source, name) in sources.iter().zip(names).skip(1) {
+        let output = source.run(&["send", ADA, "--note", name, "--no-wait"]);
+        assert!(output.stderr.contains("slots of 5 s are too short"), "{output:?}");
+        let sent = output.expect_json(4);
+        assert!(sent["outcome"] == "unknown" && sent["receipt_due_ms"].is_u64(), "{sent}");
+    }
+
+    let mut send = sources[0].build_command(&["send", ADA, "--note", "outbox", "--json"]).0;
+    let mut process = send.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("not saved yet; its receipt is due at")));
+    kill_process(Pid::from_child(&process), Signal::INT).unwrap();
+    let output = process.wait_with_output().unwrap();
+    let sent: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(4), "{sent}");
+    assert!(sent["is_accepted"] == true && sent["receipt_due_ms"].is_u64(), "{sent}");
+
+    for (source, name) in sources.iter().zip(names) {
+        let mut command = source.build_command(&[name]).0;
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        let (mut process, profile) =
+            (KillOnDrop(command.spawn().unwrap()), Profile::open(&source.profile, None).unwrap());
+        wait_until(&format!("`qcf {name}` has collected the receipt"), || {
+            if process.0.try_wait().unwrap().is_some() {
+                process = KillOnDrop(command.spawn().unwrap());
+            }
+            matches!(profile.list_outbox().unwrap()[0].status, SendStatus::Saved(_))
+        });
+    }
+    let mut notes = reporter.fetch_notes();
+    notes.sort();
+    assert_eq!(notes, names);
 }
 
 #[test]

@@ -12,6 +12,9 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{ClusterSlot, QcfCommand, TestCluster, wait_until};
 
+/// 4 servers, 3 relays, 4 mixes and the mail sink.
+const PROCESS_COUNT: usize = 12;
+
 #[test]
 fn up_serves_and_a_stopped_cluster_restarts_with_its_network() {
     let slot = ClusterSlot::acquire(4);
@@ -33,7 +36,7 @@ fn up_serves_and_a_stopped_cluster_restarts_with_its_network() {
     assert!(network.contains("\nmailbox_bits = 2\n"));
     slot.run_cluster_command(&up).expect_error(2, "already running");
 
-    assert_eq!(slot.run_cluster_command(&["down"]).expect_json(0)["stopped"], 8);
+    assert_eq!(slot.run_cluster_command(&["down"]).expect_json(0)["stopped"], PROCESS_COUNT);
     let stopped = slot.run_cluster_command(&["status"]).expect_json(0);
     assert!(stopped["leader"].is_null() && stopped["servers"][0]["state"] == "down");
     slot.run_cluster_command(&["up", "--servers", "7"]).expect_error(2, "--servers");
@@ -167,7 +170,7 @@ fn open_pid_files(slot: &ClusterSlot, demo: &mut Child) -> Vec<fs::File> {
         let directory = fs::read_dir(slot.get_directory()).unwrap().flatten().next();
         let cluster = directory.and_then(|entry| Cluster::open(&entry.path()).ok());
         processes = cluster.map_or(Vec::new(), |cluster| cluster.get_layout().list_processes());
-        count_running(&processes).unwrap() == 8
+        count_running(&processes).unwrap() == PROCESS_COUNT
     });
     processes.iter().map(Process::get_pid_file).map(|path| fs::File::open(path).unwrap()).collect()
 }

@@ -300,6 +300,23 @@ fn send_during_an_outage_is_shown_everywhere_and_cancelled_by_its_deletion() {
 }
 
 #[test]
+fn accepted_request_shows_when_its_receipt_is_due_also_after_a_restart() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
+    let source = cluster.create_client("source");
+    let ui = TestUi::launch(&source);
+    assert!(!ui.follow_redirects(ui.get("write")).1.text.contains("too short"));
+    ui.post("write", &format!("address={REPORTER}&note=waiting"));
+    wait_until("a mix has accepted the request", || ui.get("sent").text.contains(">Accepted<"));
+    drop(ui);
+
+    let ui = TestUi::launch(&source);
+    let page = ui.get(&format!("record{}", ui.get("sent").find_between("href=\"record", "\"")));
+    for expected in ["not saved yet; its receipt is due at", ">waiting<", "refresh: 90"] {
+        page.expect(200, expected);
+    }
+}
+
+#[test]
 fn listed_domain_gets_the_one_email_until_the_registration_is_cancelled() {
     let cluster = TestCluster::launch_with(4, |spec| {
         spec.parameters.dkim_domains = ["news.example".to_owned()].into();

@@ -1,0 +1,27 @@
+# The sender's side of the mixes
+
+## The problem
+
+A direct send ended within a second, so one call held all of its state. Through mixes it lasts minutes, and may span several
+processes. Every reaction of the client is also visible to someone who watches its link. The old client had three that leaked:
+it accepted a response of any size from a server that knew the mailbox, did work when a server asked, and searched the
+recipient's mailbox after an unknown outcome.
+
+## Decisions
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How a later process knows that a receipt is due | The wall clock with a stored offset; a fresh checkpoint | A checkpoint. It costs one connection while a receipt is pending, and a wrong clock cannot end the collection early. Without a quorum the mix is asked anyway, since it may hold the receipt. |
+| What Ctrl-C reports | Drop the future and read the profile; pass the signal into the call | The second. A dropped call's transaction can still commit after the read, so "refused" could be followed by an upload. |
+| A watch beside a running send | Both ask; the watch skips entries whose send holds its lock file | Skipping. Two requests for one ticket would show that the sender runs a watch. |
+| A send whose work outlasts its slot | Upload anyway; start again | Start again: nothing has left, and a late envelope would end `unknown`. |
+| The time from offer to upload | As fast as possible; a random time in the slot; a power of two | The entry sees the last counter, so the exact time gives the device's speed. A random time keeps a source online for 5 minutes on average. A power of two costs 44% of the work's time on average (computed). |
+| Work on several cores | A range for each thread; one shared counter | The shared counter yields the lowest solutions, as one thread would, so a proof does not show the number of cores. |
+| How long `qcf send` waits | Until the slot expires; one more slot | A dead mix would block a script for an hour. |
+| Progress of a random search | Solutions found; evaluations over the mean | The first has five values and the second passes 100%. Evaluations over those plus the expected rest never falls and ends at 100%. |
+
+## The promise check
+
+Two of its rules assumed the direct send. A sender that is killed before its upload can no longer learn that its record is in
+no log, so `outbox` accepts a final `unknown` then, and checks the logs itself. The new rule `accepted` demands a receipt for every
+acknowledged envelope. Receipts come once in a slot, so `stalls` keeps its 3 s and does not count that slot.
