@@ -13,15 +13,23 @@ from .encoding import (
     hash_labeled,
     require,
 )
+from .slots import (
+    SlotTerms,
+    encode_mix,
+    encode_settings,
+    encode_slot_history,
+    read_mix_key,
+    read_settings,
+    read_slot_history,
+)
 
 Table = dict[str, Any]
 FINALIZE_VOTE = b"\x02"
 # The order of the fields in the encoding.
-ALLOWANCE_AND_WORK_FIELDS = (
+VERSION_1_FIELDS = (
     "overall_allowance_per_s",
     "mailbox_allowance_per_s",
     "record_difficulty",
-    "challenge_difficulty",
 )
 ADDRESS_FIELDS = ("peer_address", "gateway_address", "ceremony_address")
 HEADER_INTEGER_FIELDS = ("epoch", "view", "height", "time_ms")
@@ -53,6 +61,7 @@ class Config:
     layouts: list[Layout]
     master_public_key: bytes
     signing_keys: list[bytes]
+    slot_terms: list[SlotTerms]  # Empty for parameters of version 1.
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -67,7 +76,18 @@ class Config:
 
         start = reader.offset
         epoch = reader.read_integer(8)
-        reader.read_bytes(4 * len(ALLOWANCE_AND_WORK_FIELDS))
+        slots = None
+        if reader.read_integer(4) == 0:
+            require(
+                reader.read_integer(1) == 2, "the parameters' version is not 1 or 2"
+            )
+            slots = (
+                read_settings(reader),
+                reader.read_list(lambda: read_mix_key(reader)),
+            )
+        else:
+            reader.read_bytes(4 * (len(VERSION_1_FIELDS) - 1))
+        reader.read_integer(4)  # challenge_difficulty
         reader.read_list(reader.read_string)  # dkim_domains
         reader.read_list(reader.read_string)  # intake_addresses
         layouts = reader.read_list(lambda: Layout.read(reader))
@@ -75,8 +95,9 @@ class Config:
         polynomial = reader.read_list(lambda: reader.read_bytes(48))
         keys = reader.read_list(read_signing_key)
         require(all([layouts, polynomial, keys]), "a configuration has an empty list")
+        terms = read_slot_history(reader, *slots) if slots else []
         encoding = reader.data[start : reader.offset]
-        return cls(encoding, epoch, layouts, polynomial[0], keys)
+        return cls(encoding, epoch, layouts, polynomial[0], keys, terms)
 
     def get_layout(self, period: int) -> Layout:
         started = [layout for layout in self.layouts if layout.first_period <= period]
@@ -114,7 +135,7 @@ class Network:
 
     def __init__(self, network_file: str) -> None:
         file = tomllib.loads(network_file)
-        require(file["version"] == 1, "the network file's version is not 1")
+        require(file["version"] in (1, 2), "the network file's version is not 1 or 2")
         genesis = file["genesis"]
         self.max_mailbox_bits: int = genesis["max_mailbox_bits"]
         self.start_ms: int = genesis["schedule"]["start_ms"]
@@ -177,8 +198,20 @@ class Network:
     def get_period(self, time_ms: int) -> int:
         return max(time_ms - self.start_ms, 0) // self.period_ms
 
+    def get_closing_delay_ms(self) -> int:
+        return 6000 * min(max(self.period_ms // 6000, 1), 30)
+
+    def get_slot_terms(self, slot: int) -> SlotTerms:
+        known = [terms for config in self.configs for terms in config.slot_terms]
+        return [terms for terms in known if terms.first_slot <= slot][-1]
+
+    def get_slot_expiry_s(self, end_ms: int) -> int:
+        period_end_ms = self.start_ms + (self.get_period(end_ms) + 1) * self.period_ms
+        closing_ms = period_end_ms + self.get_closing_delay_ms()
+        return min(end_ms + 3_600_000, closing_ms) // 1000
+
     def get_retained_periods(self, time_ms: int) -> range:
-        lifetime_ms = 6000 * min(max(self.period_ms // 6000, 1), 30)
+        lifetime_ms = self.get_closing_delay_ms()
         current = self.get_period(time_ms)
         first = max(self.get_period(time_ms - lifetime_ms - 1) - 1, current - 2, 0)
         return range(first, current + 1)
@@ -208,9 +241,18 @@ def encode_member(member: Table) -> bytes:
 
 def encode_config(config: Table) -> bytes:
     parameters, roster = config["parameters"], config["roster"]
+    if "version" in parameters:
+        prefix = encode_integer(0, 4) + encode_integer(parameters["version"], 1)
+        prefix += encode_settings(parameters)
+        prefix += encode_list(map(encode_mix, parameters["mixes"]))
+        history = encode_slot_history(config.get("slot_history", {}))
+    else:
+        prefix = b"".join(encode_integer(parameters[f], 4) for f in VERSION_1_FIELDS)
+        history = b""
     return (
         encode_integer(config["epoch"], 8)
-        + b"".join(encode_integer(parameters[f], 4) for f in ALLOWANCE_AND_WORK_FIELDS)
+        + prefix
+        + encode_integer(parameters["challenge_difficulty"], 4)
         + encode_set(parameters["dkim_domains"])
         + encode_list(map(encode_string, parameters["intake_addresses"]))
         + encode_list(
@@ -222,6 +264,7 @@ def encode_config(config: Table) -> bytes:
         + encode_integer(roster["version"], 4)
         + encode_list(map(bytes.fromhex, roster["polynomial"]))
         + encode_list(map(encode_member, roster["members"]))
+        + history
     )
 
 

@@ -17,6 +17,7 @@ from .encoding import (
     encode_integer,
     encode_list,
     encode_string,
+    hash_labeled,
 )
 from .network import Checkpoint, Network, encode_checkpoint
 from .receipt import (
@@ -65,6 +66,35 @@ class VectorTest(unittest.TestCase):
             retained = NETWORK.get_retained_periods(case["time_ms"])
             self.assertEqual(NETWORK.get_period(case["time_ms"]), case["period"])
             self.assertEqual(list(retained), case["retained"])
+
+    def test_slots_and_groups(self) -> None:
+        network = Network((DIRECTORY / "network-2.toml").read_text("utf-8"))
+        for case in load_cases("slots"):
+            slot = case["slot"]
+            terms = network.get_slot_terms(slot)
+            end_ms = network.start_ms + terms.get_end_offset_ms(slot)
+            period, expiry_s = (
+                network.get_period(end_ms),
+                network.get_slot_expiry_s(end_ms),
+            )
+            record = encode_integer(expiry_s, 4) + bytes(324)
+            ids = [
+                compute_record_id(encode_log(period, index), record) for index in (0, 1)
+            ]
+            group_id = hash_labeled(
+                "qcf-v2-group", encode_integer(slot, 8), encode_list(ids)
+            )
+            entry_key, exit_key = terms.get_route(slot)
+            computed = {
+                "end_ms": end_ms,
+                "period": period,
+                "expiry_s": expiry_s,
+                "entry": entry_key.hex(),
+                "exit": exit_key.hex(),
+                "record_difficulty": terms.settings["record_difficulty"],
+                "group_id": group_id.hex(),
+            }
+            self.assertEqual(computed, {name: case[name] for name in computed})
 
     def test_records(self) -> None:
         master_public_key = decode_point(NETWORK.configs[0].master_public_key)

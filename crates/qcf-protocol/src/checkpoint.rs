@@ -32,7 +32,7 @@ pub struct Header {
     pub config_digest: Digest,
     /// The root of the tree over the servers' nonce roots in this block.
     pub nonce_root: Digest,
-    /// Commits to the state that only servers use: the overall allowance and the leader penalties.
+    /// Commits to the state that only servers use: the pass counts and the leader penalties.
     pub control_digest: Digest,
     /// The root of the table of mailboxes of each retained period, oldest first.
     pub period_roots: Vec<Digest>,

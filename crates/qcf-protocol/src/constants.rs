@@ -23,11 +23,9 @@ pub const MAX_LAYOUT_COUNT: usize = 4;
 pub const DEFAULT_PERIOD_MS: u64 = 30 * 24 * 3600 * 1000;
 /// The shortest period, for tests. An expiry step is a sixth of a short period, and 1 s at least.
 pub const MIN_PERIOD_MS: u64 = 1000;
-/// Expiries are multiples of this step, so that they do not tag a sender. Short periods shrink it.
+/// Under parameters of version 1, expiries were multiples of this step. Short periods shrink it.
 pub const MAX_EXPIRY_STEP_S: u64 = 30;
-/// A sender picks the first step that is at least this many steps ahead: 120 to 150 s.
-pub const EXPIRY_LEAD_STEPS: u64 = 4;
-/// A block refuses an expiry more than this many steps ahead of its time: 180 s.
+/// The logs of a period close this many steps after its end: 180 s.
 pub const MAX_EXPIRY_STEPS: u64 = 6;
 /// A server votes for a block only once its own clock is within this much of the block's time.
 pub const MAX_CLOCK_LEAD_MS: u64 = 3000;
@@ -74,7 +72,7 @@ pub const CURSOR_ALIGNMENT: u64 = 32;
 pub const MAX_BLOCK_RECORD_COUNT: usize = 8192;
 /// A full block of full groups.
 pub const MAX_BLOCK_GROUP_COUNT: usize = MAX_BLOCK_RECORD_COUNT / MAX_GROUP_RECORD_COUNT;
-/// Holds the free allowance for this long at most.
+/// Under parameters of version 1, an allowance accumulated for this long at most.
 pub const ALLOWANCE_BURST_S: u64 = 10;
 
 /// The padded size of every send and fetch request.

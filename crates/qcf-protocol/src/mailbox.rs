@@ -40,7 +40,8 @@ pub struct LogId {
 pub struct Head {
     pub length: u64,
     pub root: Digest,
-    /// The mailbox's token bucket: the agreed time, in microseconds, at which it is full again.
+    /// The agreed time, in microseconds, at which the mailbox's allowance is full again. It changes
+    /// only under parameters of version 1.
     pub allowance_full_us: u64,
 }
 

@@ -77,8 +77,6 @@ pub enum Rejection {
     Overloaded,
     #[error("no block was finalized within the server's timeout")]
     NoQuorum,
-    #[error("the free allowance is used up, so the record needs proof of work")]
-    WorkRequired,
     #[error("the record has expired")]
     Expired,
 }

@@ -67,7 +67,7 @@ pub struct Plaintext {
 pub struct Submission {
     pub log: LogId,
     pub record: Record,
-    /// Solves the record's id. Needed only while the free allowance is used up.
+    /// Solves the record's id. Only blocks under parameters of version 1 hold submissions without.
     pub work: Option<Work>,
 }
 

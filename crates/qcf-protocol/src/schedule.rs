@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     VerifyError,
-    constants::{EXPIRY_LEAD_STEPS, MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS},
+    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS},
     error::require,
 };
 
@@ -57,20 +57,24 @@ impl Schedule {
         require(u64::from(slot_s) * 1000 <= self.period_ms, "slot_s is longer than a period")
     }
 
-    /// Returns the expiry of a record that is created at agreed time `time_ms`.
+    /// Returns the expiry that a sender chose at `time_ms` under parameters of version 1.
+    #[cfg(feature = "testing")]
     pub fn choose_expiry_s(&self, time_ms: u64) -> u32 {
+        const EXPIRY_LEAD_STEPS: u64 = 4;
         let step_s = self.get_expiry_step_s();
         ((time_ms.div_ceil(1000 * step_s) + EXPIRY_LEAD_STEPS) * step_s)
             .try_into()
             .unwrap_or(u32::MAX)
     }
 
-    /// Returns how far an expiry may lie ahead of the time of the block that holds its record.
+    /// Returns the time from the end of a period to its closing. Under parameters of version 1, no
+    /// expiry lay further ahead of its block.
     pub fn get_max_lifetime_ms(&self) -> u64 {
         MAX_EXPIRY_STEPS * self.get_expiry_step_s() * 1000
     }
 
-    /// Returns whether a block at `time_ms` may add a record with `expiry_s` to a log of `period`.
+    /// Returns whether a block at `time_ms` may add a record with `expiry_s` to a log of `period`,
+    /// under parameters of version 1.
     pub fn admits_record(&self, time_ms: u64, period: u32, expiry_s: u32) -> bool {
         let expiry_ms = u64::from(expiry_s) * 1000;
         u64::from(expiry_s).is_multiple_of(self.get_expiry_step_s())

@@ -65,8 +65,7 @@ pub fn create_mixes(count: usize) -> Vec<MixDescriptor> {
 
 impl TestNetwork {
     pub fn new(server_count: usize, mailbox_bits: u8, seed: u64) -> Self {
-        let schedule = Schedule { start_ms: START_MS, period_ms: DEFAULT_PERIOD_MS };
-        Self::with_parameters(server_count, Parameters::new(mailbox_bits), schedule, seed)
+        Self::with_mixes(server_count, mailbox_bits, 0, seed)
     }
 
     /// Has the mixes of [`create_mixes`], and [`SlotSettings::LOCAL`].

@@ -11,12 +11,13 @@ use qcf_crypto::{
     work::Work,
 };
 use qcf_protocol::{
-    Address, Heads, MailboxQuery, Network, Nonce, Plaintext, ReceiptFile, Record, RecordKind,
-    Rejection, Request, Response, Submission, VoteSubject,
+    Address, Heads, LogId, MailboxQuery, Network, Nonce, Plaintext, ReceiptFile, Record,
+    RecordGroup, RecordKind, Rejection, Request, Response, Submission, VoteSubject,
     codec::encode,
     merkle::{compute_root, hash_leaf, list_proof_subtrees},
     read::{Index, MailboxRequest, Origin, RangeRequest, ReadChunk, ReadRequest},
     record::compute_record_id,
+    testing::find_mix_key,
 };
 use serde_json::{Value, json};
 
@@ -184,6 +185,26 @@ fn work_matches() {
     assert_published("work.json", [1, 258].into_iter().flat_map(describe));
 }
 
+/// `network-2.toml` has a genesis of version 1, and two changes: one lists three mixes, and the next
+/// removes one and alters the slot length and the price.
+#[test]
+fn slots_and_passes_match() {
+    let network = Network::parse(&fs::read_to_string(get_path("network-2.toml")).unwrap()).unwrap();
+    let describe_slot = |number| {
+        let slot = network.get_slot(number).unwrap();
+        let mut record = Record([0; _]);
+        record.0[..4].copy_from_slice(&slot.expiry_s.to_le_bytes());
+        let records = [0, 1].map(|mailbox| (LogId { period: slot.period, mailbox }, record));
+        let group = RecordGroup::sign(&network, number, records.into(), &find_mix_key(&slot.exit));
+        json!({
+            "slot": number, "end_ms": slot.end_ms, "period": slot.period, "expiry_s": slot.expiry_s,
+            "entry": slot.entry, "exit": slot.exit, "record_difficulty": slot.record_difficulty,
+            "group_id": group.compute_id(), "pass": group.pass,
+        })
+    };
+    assert_published("slots.json", [0, 1, 2, 3, 5, 6, 7, 280, 281].map(describe_slot));
+}
+
 #[test]
 fn messages_match() {
     let ReceiptFile { links, proof, .. } = load_receipt_file();
@@ -218,7 +239,7 @@ fn messages_match() {
         ("Heads", Response::Heads(heads)),
         ("Receipt", Response::Receipt(proof.into())),
         ("Transitions", Response::Transitions(links[..1].to_vec())),
-        ("Rejected", Response::Rejected(Rejection::WorkRequired)),
+        ("Rejected", Response::Rejected(Rejection::Expired)),
     ];
     let describe = |direction, variant, bytes: Vec<u8>| {
         let end = bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1;

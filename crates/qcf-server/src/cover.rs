@@ -1,35 +1,46 @@
-//! Cover traffic: records that nobody can decrypt, sent to uniform mailboxes at Poisson times.
+//! Cover for notices: records that nobody can decrypt, sent to uniform mailboxes at Poisson times.
 //!
-//! Each goes through a relay by the client's own send path, so another server cannot tell it from a
-//! real request. Nothing about a cover record is logged: a seized log would let it be subtracted.
+//! Each pays a notice's price and takes a notice's path through a relay, so a reader of the logs
+//! cannot tell whether anyone in a mailbox has registered. Nothing about a cover record is logged: a
+//! seized log would let it be subtracted.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, ops::ControlFlow, sync::Arc, time::Duration};
 
+use qcf_crypto::work::Work;
 use qcf_net::{
     core::{Core, Timing},
     retry::draw_poisson_interval,
     transport::{Pooling, RelayTransport, Transport},
 };
-use qcf_protocol::{Layout, Network};
+use qcf_protocol::{Digest, Layout, Network};
 use rand::{Rng, RngExt, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    sync::oneshot,
+    task::{JoinSet, spawn_blocking},
+    time::sleep,
+};
 
 /// The rate is recomputed at least this often. The process is memoryless, so that adds no bias.
 const RATE_UPDATE_INTERVAL: Duration = Duration::from_secs(10);
 /// Bounds the sends that wait without a quorum, and the threads that compute proof of work.
-const MAX_PENDING_SEND_COUNT: usize = 32;
+const MAX_PENDING_SEND_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CoverConfig {
     /// The mean for all servers together; this server sends its even share. 0 disables cover.
-    pub records_per_mailbox_per_hour: u32,
+    pub records_per_mailbox_per_day: u32,
+    /// The setting of releases without mixes, whose rate would now take most of two cores. Only 0
+    /// still has an effect: it disables cover.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    records_per_mailbox_per_hour: Option<u32>,
 }
 
 impl Default for CoverConfig {
+    /// 3% of one core of each server in the reference deployment.
     fn default() -> Self {
-        Self { records_per_mailbox_per_hour: 30 }
+        Self { records_per_mailbox_per_day: 12, records_per_mailbox_per_hour: None }
     }
 }
 
@@ -88,9 +99,11 @@ fn compute_mean_interval(config: CoverConfig, network: &Network) -> Option<Durat
     // Around a change of layout, the largest one keeps every mailbox at the configured rate or
     // above.
     let mailbox_count = epoch.parameters.layouts.iter().map(count_used_mailboxes).max()?;
-    let records_per_hour =
-        f64::from(config.records_per_mailbox_per_hour) * f64::from(mailbox_count);
-    Duration::try_from_secs_f64(3600.0 * epoch.roster.members.len() as f64 / records_per_hour).ok()
+    let records_per_day = f64::from(config.records_per_mailbox_per_day) * f64::from(mailbox_count);
+    let interval_s = 86_400.0 * epoch.roster.members.len() as f64 / records_per_day;
+    Duration::try_from_secs_f64(interval_s)
+        .ok()
+        .filter(|_| config.records_per_mailbox_per_hour != Some(0))
 }
 
 /// Leaves out the desk mailbox, which has the last index, while no address maps to it.
@@ -105,12 +118,25 @@ fn choose_mailbox(layout: &Layout, rng: &mut impl Rng) -> u32 {
 /// Sends one cover record to a uniform mailbox.
 pub async fn send_cover(core: Core) {
     let operation = core.start_operation();
-    if let Ok(checkpoint) = operation.get_fresh_checkpoint().await {
+    if let Ok(checkpoint) = operation.get_fresh_checkpoint().await
+        && let Some(terms) = checkpoint.get_network().get_work_terms_at(checkpoint.get_time_ms())
+    {
         let mailbox = choose_mailbox(checkpoint.get_layout(), &mut rand::rng());
-        let submission = checkpoint.create_cover(mailbox);
-        checkpoint.wait_for_submit_time().await;
+        let mut submission = terms.create_cover(mailbox, &mut rand::rng());
+        submission.work = solve_on_one_thread(submission.compute_id(), terms.difficulty).await;
         operation.submit(&submission).await;
     }
+}
+
+/// Leaves the other cores to consensus. The thread ends when the future is dropped.
+async fn solve_on_one_thread(challenge: Digest, difficulty: u32) -> Option<Work> {
+    let (sender, receiver) = oneshot::channel();
+    spawn_blocking(move || {
+        let poll =
+            || if sender.is_closed() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        Work::solve(&challenge, difficulty, poll).map(|work| sender.send(work))
+    });
+    receiver.await.ok()
 }
 
 #[cfg(test)]
@@ -123,14 +149,16 @@ mod tests {
 
     use super::*;
 
+    const CONFIG: &str = "records_per_mailbox_per_day = 720";
+
     /// Returns the start times of one of 4 servers' sends to 16 mailboxes, over 100 hours.
     async fn record_send_times<F: Future<Output = ()> + Send + 'static>(
-        records_per_mailbox_per_hour: u32,
+        config: &str,
         send: impl Fn() -> F,
     ) -> Vec<Instant> {
         let network = Arc::new(TestNetwork::new(4, 4, 1).network);
         let mut times = Vec::new();
-        let config = CoverConfig { records_per_mailbox_per_hour };
+        let config = toml::from_str(config).unwrap();
         let schedule = schedule_sends(
             config,
             || Some(network.clone()),
@@ -146,7 +174,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn sends_are_poisson_at_the_servers_share_of_the_rate() {
-        let times = record_send_times(30, || sleep(Duration::from_secs(20))).await;
+        let times = record_send_times(CONFIG, || sleep(Duration::from_secs(20))).await;
         assert!(times.len().abs_diff(100 * 30 * 16 / 4) < 400, "{} sends", times.len());
         for multiple in [0.1, 1.0, 3.0] {
             let threshold = Duration::from_secs(30).mul_f64(multiple);
@@ -161,8 +189,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn rate_zero_sends_nothing_and_pending_sends_are_bounded() {
-        assert!(record_send_times(0, || future::ready(())).await.is_empty());
-        assert_eq!(record_send_times(30, future::pending).await.len(), MAX_PENDING_SEND_COUNT);
+        for config in ["records_per_mailbox_per_day = 0", "records_per_mailbox_per_hour = 0"] {
+            assert!(record_send_times(config, || future::ready(())).await.is_empty());
+        }
+        assert_eq!(record_send_times(CONFIG, future::pending).await.len(), MAX_PENDING_SEND_COUNT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_hourly_rate_of_an_earlier_release_gives_the_default_rate() {
+        let times =
+            record_send_times("records_per_mailbox_per_hour = 30", || future::ready(())).await;
+        assert!(times.len().abs_diff(100 * 12 * 16 / 24 / 4) < 50, "{} sends", times.len());
     }
 
     #[test]

@@ -27,7 +27,7 @@ def replace_roster(context: Context) -> None:
         time.sleep(3)
     cluster.start([0], "relay")
     for number in range(PARAMETER_CHANGE_COUNT):
-        cluster.change_parameters(f"--overall-allowance-per-s={1001 + number}")
+        cluster.change_parameters(f"--challenge-difficulty={1001 + number}")
     time.sleep(3)
     restart_processes(cluster, "relay", [1, 2], 6)
     offline_reader.fetch()

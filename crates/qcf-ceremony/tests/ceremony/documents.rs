@@ -19,7 +19,7 @@ fn founding_file_survives_an_editor_but_not_an_edit() {
     assert_error(SignedDescriptor::load(&path), "expected format \"qcf-descriptor-1\"");
     assert_error(load_text(text.replace("server-2", "other")), "server other did not sign");
     assert_error(load_text(text.replace("server-2", "SERVER-1")), "SERVER-1 appears twice");
-    assert_error(load_text(text.replace("founding-1", "founding-2")), "qcf-founding-2");
+    assert_error(load_text(text.replace("founding-2", "founding-3")), "qcf-founding-3");
     assert_error(load_text(text[..text.len() / 2].into()), "founding.toml");
 
     let key = servers[1].descriptor.descriptor.identity_key.to_string();

@@ -10,6 +10,7 @@ use qcf_protocol::{
 };
 use zeroize::ZeroizeOnDrop;
 
+use super::notice::PendingNotice;
 use crate::{
     Profile, ProfileError,
     core::FreshCheckpoint,
@@ -34,6 +35,9 @@ pub(super) struct Attempt {
     /// Stored as a row of its own.
     #[borsh(skip)]
     pub responses: Responses,
+    /// Stored as a row of its own.
+    #[borsh(skip)]
+    pub pending_notice: Option<PendingNotice>,
 }
 
 /// What the servers have sent, unverified. On a slow link, a 30 s slice has time for one step, so
@@ -64,6 +68,13 @@ impl Entry for Responses {
     fn get_key(&self) {}
 }
 
+impl Entry for PendingNotice {
+    const TABLE: &'static str = "registration_notice";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
 impl Attempt {
     pub fn new(address: &Address, time_s: u32) -> Self {
         let device_key = ed25519::SigningKey::generate(&mut rand::rng());
@@ -78,6 +89,7 @@ impl Attempt {
             codes: BTreeMap::new(),
             notice: None,
             responses: Responses::default(),
+            pending_notice: None,
         }
     }
 
@@ -100,7 +112,8 @@ impl Attempt {
     pub async fn load(profile: &Profile) -> Result<Option<Self>, ProfileError> {
         let read_rows = |transaction: &Transaction| {
             let responses = transaction.get(&())?.unwrap_or_default();
-            Ok(transaction.get(&())?.map(|attempt| Self { responses, ..attempt }))
+            let pending_notice = transaction.get(&())?;
+            Ok(transaction.get(&())?.map(|attempt| Self { responses, pending_notice, ..attempt }))
         };
         profile.run_blocking(move |profile| profile.read(read_rows)).await
     }
@@ -108,6 +121,10 @@ impl Attempt {
     pub async fn save(self, profile: &Profile) -> Result<(), ProfileError> {
         let write_rows = move |transaction: &Transaction| {
             transaction.put(&self.responses)?;
+            match &self.pending_notice {
+                Some(notice) => transaction.put(notice)?,
+                None => _ = transaction.delete::<PendingNotice>(&())?,
+            }
             transaction.put(&self)
         };
         profile.run_blocking(move |profile| profile.write(write_rows)).await
@@ -116,6 +133,7 @@ impl Attempt {
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {
         let delete_rows = |transaction: &Transaction| {
             transaction.delete::<Responses>(&())?;
+            transaction.delete::<PendingNotice>(&())?;
             transaction.delete::<Self>(&()).map(drop)
         };
         profile.run_blocking(move |profile| profile.write(delete_rows)).await

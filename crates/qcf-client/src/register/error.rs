@@ -17,6 +17,12 @@ pub enum RegisterError {
         "the network does not list the domain {0} for one-email proofs; use the challenge proof"
     )]
     UnlistedDomain(String),
+    /// No request named the address.
+    #[error(
+        "the network still has the parameters of an earlier release, and takes no registration \
+         until its operators add mixes"
+    )]
+    LegacyNetwork,
     #[error("{}{}", if .0.is_link_failure() { "" } else { "no quorum: " }, .0)]
     Unanswered(#[from] TimeoutError),
     #[error(

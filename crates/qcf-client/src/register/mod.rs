@@ -7,6 +7,7 @@ mod attempt;
 mod error;
 mod exchange;
 mod intake;
+mod notice;
 mod progress;
 mod run;
 mod session;

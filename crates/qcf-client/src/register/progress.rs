@@ -18,6 +18,8 @@ pub struct Progress {
     pub foreign_code_count: usize,
     /// Servers that have sent an ownership token.
     pub token_count: usize,
+    /// The estimated progress of the notice's proof of work, from its start to the receipt.
+    pub notice_work_percent: Option<u8>,
     pub is_notice_saved: bool,
     pub valid_share_count: usize,
     /// Servers that sent an invalid token or share.
@@ -56,6 +58,9 @@ impl fmt::Display for Progress {
                 formatter,
                 "collecting key shares: {valid_share_count} of {quorum} verified"
             );
+        }
+        if let Some(percent) = self.notice_work_percent {
+            return write!(formatter, "computing the notice's proof of work: {percent}%");
         }
         write!(
             formatter,

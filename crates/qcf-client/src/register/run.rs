@@ -17,6 +17,7 @@ use super::{
     Attempt, CodeSource, Event, Proof, ProofEmail, RegisterError, RegisterOptions, Registered,
     attempt::round_claim_time,
     is_email_proof_available,
+    notice::get_notice_terms,
     session::{Challenges, HEDGE_WIDTH, Session},
     state::{State, wait_until},
     work::WorkSolver,
@@ -43,6 +44,7 @@ pub(super) async fn run_registration(
         (Instant::now(), options.proof_timeout.saturating_add(MAX_CALL_DURATION));
     let uses_email = matches!(proof, Proof::Email);
     let (attempt, fresh, early_work) = start_attempt(operation, address, uses_email).await?;
+    get_notice_terms(&fresh)?;
     if uses_email && !is_email_proof_available(fresh.get_network(), address) {
         return Err(RegisterError::UnlistedDomain(address.get_domain().to_owned()));
     }

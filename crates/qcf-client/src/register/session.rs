@@ -9,7 +9,7 @@ use qcf_crypto::{
 };
 use qcf_protocol::{
     Network, ServerIndex,
-    registration::{Claim, Notice, OwnershipCertificate, PostedNotice, ShareRequest, to_seconds},
+    registration::{Claim, PostedNotice, ShareRequest, to_seconds},
     roster::get_fault_limit,
 };
 use tokio::{
@@ -24,8 +24,8 @@ use super::{
     work::WorkSolver,
 };
 use crate::{
-    Credential, Outcome,
-    core::{Operation, Refusal, RoundTrips, UnknownCause},
+    Credential,
+    core::{Operation, RoundTrips},
 };
 
 /// The interval between fresh checkpoints, which reveal a new epoch and the loss of the quorum.
@@ -80,6 +80,7 @@ impl<'a> Session<'a> {
             if has_expired_notice(state) {
                 state.edit_attempt().notice = None;
             }
+            state.attempt.pending_notice.take_if(|notice| notice.is_expired(&state.fresh));
         });
         let State { attempt, fresh, .. } = &*state.borrow();
         let claim = attempt.claim.clone();
@@ -147,14 +148,8 @@ impl<'a> Session<'a> {
         mut tokens: Answers<multisig::Signature>,
         shares: Answers<Vec<u8>>,
     ) -> Result<Option<Registered>, RegisterError> {
-        let obtain_notice = async {
-            let stored_notice = self.state.borrow().attempt.notice.clone();
-            match stored_notice {
-                Some(posted) => Ok(Some(posted)),
-                None => self.post_notice(self.build_certificate(&mut tokens).await?).await,
-            }
-        };
-        let (posted, verifier) = tokio::join!(obtain_notice, self.create_share_verifier());
+        let (posted, verifier) =
+            tokio::join!(self.obtain_notice(&mut tokens), self.create_share_verifier());
         let Some(PostedNotice { notice, receipt: notice_receipt }) = posted? else {
             return Ok(None);
         };
@@ -169,31 +164,6 @@ impl<'a> Session<'a> {
         };
         let rejected_servers = self.state.borrow().get_progress().rejected_servers;
         Ok(Some(Registered { credential, valid_share_count, rejected_servers, notice_receipt }))
-    }
-
-    /// Returns `None` if the record expired before a block held it.
-    async fn post_notice(
-        &self,
-        certificate: OwnershipCertificate,
-    ) -> Result<Option<PostedNotice>, RegisterError> {
-        let (fresh, address) = (self.state.borrow().fresh.clone(), &self.claim.address);
-        let notice = Notice { certificate, seed: rand::random() };
-        let submission = notice.create_submission(
-            fresh.get_network(),
-            address,
-            fresh.get_period(),
-            fresh.choose_expiry_s(),
-        );
-        match self.operation.with_hedge_width(HEDGE_WIDTH).submit(&submission).await {
-            Outcome::Saved(receipt) => {
-                let posted = PostedNotice { notice, receipt: receipt.get_proof().clone() };
-                self.state.send_modify(|state| state.edit_attempt().notice = Some(posted.clone()));
-                Ok(Some(posted))
-            }
-            Outcome::Unknown(UnknownCause::Timeout(unanswered))
-            | Outcome::Refused(Refusal::NeverSent(unanswered)) => Err(unanswered.into()),
-            _ => Ok(None),
-        }
     }
 
     async fn wait_until_outdated(&self) -> Result<(), RegisterError> {

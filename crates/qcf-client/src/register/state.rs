@@ -12,7 +12,7 @@ use qcf_protocol::{
 };
 use tokio::sync::watch;
 
-use super::{Attempt, Code, Progress};
+use super::{Attempt, Code, Progress, notice::PendingNotice};
 use crate::core::{FreshCheckpoint, Stopwatch};
 
 /// The candidates that are kept for one server until it has refused them. The true code is lost if
@@ -142,6 +142,11 @@ impl State {
             token_count: self
                 .list_servers(|_, server| server.has_token && !server.is_rejected)
                 .len(),
+            notice_work_percent: self
+                .attempt
+                .pending_notice
+                .as_ref()
+                .map(PendingNotice::estimate_work_percent),
             is_notice_saved: self.attempt.notice.is_some(),
             valid_share_count: self.valid_share_count,
             rejected_servers: self.list_servers(|_, server| server.is_rejected),

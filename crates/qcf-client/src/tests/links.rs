@@ -109,7 +109,8 @@ async fn no_server_is_asked_for_links_after_a_false_or_a_true_new_epoch() {
     simulation.set_behavior(1, Behavior::FalseEpoch);
     for _ in 0..10 {
         let operation = simulation.create_core().start_operation();
-        let submission = operation.get_fresh_checkpoint().await.unwrap().create_cover(0);
+        operation.get_fresh_checkpoint().await.unwrap();
+        let submission = simulation.create_paid_cover(0);
         let change_epoch = async {
             sleep(ROUND_TRIP).await;
             add_epochs(&simulation, 1);

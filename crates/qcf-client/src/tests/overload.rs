@@ -50,7 +50,8 @@ async fn queueing_that_the_relay_reports_causes_no_hedging_after_the_first_answe
     let (simulation, _) = create_simulation(40, 0);
     simulation.set_all(Behavior::Queued);
     let operation = simulation.create_core().start_operation();
-    let submission = operation.get_fresh_checkpoint().await.unwrap().create_cover(0);
+    operation.get_fresh_checkpoint().await.unwrap();
+    let submission = simulation.create_paid_cover(0);
     simulation.take_calls();
     operation.submit(&submission).await;
     assert_eq!(simulation.take_calls().len(), Timing::default().hedge_width);
@@ -88,7 +89,8 @@ async fn second_hedge_round_of_a_send_is_wider_unless_there_is_congestion() {
     for (is_congested, round_trip_count, expected_count) in [(false, 8, 2 + 3), (true, 24, 2 + 2)] {
         let (simulation, _) = create_simulation(40, 0);
         let operation = simulation.create_core().start_operation();
-        let submission = operation.get_fresh_checkpoint().await.unwrap().create_cover(0);
+        operation.get_fresh_checkpoint().await.unwrap();
+        let submission = simulation.create_paid_cover(0);
         if is_congested {
             operation.record_congestion();
         }

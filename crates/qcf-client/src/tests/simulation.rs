@@ -1,12 +1,14 @@
 //! A transport whose servers answer from one in-memory log, honestly or not.
 
 use std::{
+    ops::ControlFlow,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use async_trait::async_trait;
 use parking_lot::{Mutex, MutexGuard};
+use qcf_crypto::work::Work;
 use qcf_crypto::{ed25519::PublicKey, ibe::Ephemeral};
 use qcf_protocol::{
     Descriptor, EpochRange, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
@@ -82,7 +84,7 @@ pub const LIES: [Behavior; 17] = [
     Behavior::Reject(Rejection::NoQuorum),
     Behavior::Reject(Rejection::Expired),
     Behavior::Reject(Rejection::Invalid),
-    Behavior::Reject(Rejection::WorkRequired),
+    Behavior::Reject(Rejection::Unavailable),
     Behavior::Reject(Rejection::Overloaded),
     Behavior::FalseEpoch,
     Behavior::WithholdPages,
@@ -113,7 +115,6 @@ pub struct State {
     pub ledger: TestNetwork,
     pub mixes: Mixes,
     pub behaviors: Vec<Behavior>,
-    pub needs_work: bool,
     /// The client's downlink, on which responses queue in order.
     pub bytes_per_s: Option<u64>,
     /// What the client's link adds to each call, and twice to each connection.
@@ -137,17 +138,13 @@ impl Simulation {
     pub fn with_mixes(server_count: usize, mix_count: usize, slot_s: u32) -> Arc<Self> {
         let schedule = *TestNetwork::new(4, 0, 0).network.get_schedule();
         let settings = SlotSettings { slot_s, record_difficulty: 8, ..SlotSettings::LOCAL };
-        let parameters = match mix_count {
-            0 => Parameters::new(1),
-            _ => Parameters::new(1).with_mixes(create_mixes(mix_count), settings),
-        };
+        let parameters = Parameters::new(1).with_mixes(create_mixes(mix_count), settings);
         let ledger = TestNetwork::with_parameters(server_count, parameters, schedule, 1);
         let initial_network = ledger.network.clone();
         let state = State {
             ledger,
             mixes: Mixes::default(),
             behaviors: vec![Behavior::Honest; server_count],
-            needs_work: false,
             bytes_per_s: None,
             link_delay: Duration::ZERO,
             is_relay_trickling: false,
@@ -188,6 +185,15 @@ impl Simulation {
 
     pub fn advance_time(&self, duration_ms: u64) {
         self.lock().ledger.time_ms += duration_ms;
+    }
+
+    /// Returns a record with work that a server takes now.
+    pub fn create_paid_cover(&self, mailbox: u32) -> Submission {
+        let ledger = &self.lock().ledger;
+        let terms = ledger.network.get_work_terms_at(ledger.time_ms).unwrap();
+        let cover = terms.create_cover(mailbox, &mut rand::rng());
+        let work = Work::solve(&cover.compute_id(), terms.difficulty, || ControlFlow::Continue(()));
+        Submission { work, ..cover }
     }
 
     pub fn add_cover(&self, log: LogId, count: usize) {
@@ -426,13 +432,12 @@ impl State {
 
     fn commit(&mut self, submission: &Submission) -> Result<Box<ReceiptProof>, Rejection> {
         let Submission { log, record, work } = *submission;
-        let difficulty = self.ledger.network.get_config().parameters.record_difficulty;
         if record.is_expired(self.ledger.time_ms) {
             return Err(Rejection::Expired);
-        } else if self.needs_work
-            && !work.is_some_and(|work| work.verify(&submission.compute_id(), difficulty))
-        {
-            return Err(Rejection::WorkRequired);
+        }
+        let terms = submission.find_terms(&self.ledger.network).map_err(|_| Rejection::Invalid)?;
+        if !work.is_some_and(|work| work.verify(&submission.compute_id(), terms.difficulty)) {
+            return Err(Rejection::Invalid);
         }
         let records = self.ledger.logs.entry(log).or_default();
         if !records.contains(&record) {

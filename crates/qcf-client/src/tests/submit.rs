@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qcf_protocol::{LogId, Rejection, Request, Submission};
+use qcf_protocol::{LogId, Rejection, Submission};
 
 use super::{
     simulation::{Behavior, LIES, Simulation},
@@ -17,8 +17,13 @@ const LOG: LogId = LogId { period: 0, mailbox: 1 };
 
 async fn prepare_submission(simulation: &Arc<Simulation>) -> (Operation, Submission) {
     let operation = simulation.create_core().start_operation();
-    let submission = operation.get_fresh_checkpoint().await.unwrap().create_cover(LOG.mailbox);
+    operation.get_fresh_checkpoint().await.unwrap();
+    let submission = simulation.create_paid_cover(LOG.mailbox);
     (operation, submission)
+}
+
+async fn search_log(operation: &Operation, submission: &Submission) -> Outcome {
+    operation.search_log(submission, Default::default(), drop).await.unwrap().unwrap()
 }
 
 #[track_caller]
@@ -44,21 +49,6 @@ async fn no_lie_prevents_a_receipt_or_saves_a_record_twice() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn work_is_done_only_when_a_server_asks() {
-    let simulation = Simulation::new(4);
-    for needs_work in [false, true] {
-        simulation.lock().needs_work = needs_work;
-        let (operation, submission) = prepare_submission(&simulation).await;
-        expect_position(operation.submit(&submission).await);
-        let mut calls = simulation.take_calls().into_iter();
-        assert_eq!(
-            calls.any(|call| matches!(call.request, Request::Submit(sent) if sent.work.is_some())),
-            needs_work
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn word_of_every_server_is_no_refusal() {
     let simulation = Simulation::new(4);
     let (operation, submission) = prepare_submission(&simulation).await;
@@ -71,12 +61,11 @@ async fn word_of_every_server_is_no_refusal() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_first_submission_is_refused_for_never_leaving() {
+async fn submission_that_never_left_is_refused() {
     let simulation = Simulation::new(4);
     let (operation, submission) = prepare_submission(&simulation).await;
     simulation.set_all(Behavior::Offline);
     assert!(matches!(operation.submit(&submission).await, Outcome::Refused(Refusal::NeverSent(_))));
-    assert!(matches!(operation.resolve(&submission).await, Outcome::Unknown(_)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -104,9 +93,9 @@ async fn expired_record_resolves_from_the_part_of_the_log_that_can_hold_it() {
     simulation.add_cover(LOG, 20_000);
 
     simulation.set_behavior(1, Behavior::Forge);
-    assert_eq!(expect_position(operation.resolve(&saved).await), 20_300);
+    assert_eq!(expect_position(search_log(&operation, &saved).await), 20_300);
     let operation = simulation.create_core().start_operation();
-    assert!(matches!(operation.resolve(&lost).await, Outcome::Refused(Refusal::Expired(_))));
+    assert!(matches!(search_log(&operation, &lost).await, Outcome::Refused(Refusal::Expired(_))));
     assert!(operation.get_traffic().bytes_received < 3_000_000, "the log has 13 MB");
 }
 
@@ -117,5 +106,5 @@ async fn record_that_expires_in_flight_is_refused_by_the_log() {
     simulation.advance_time(DAY_MS);
     assert!(matches!(operation.submit(&submission).await, Outcome::Refused(Refusal::Expired(_))));
     simulation.advance_time(3 * PERIOD_MS);
-    assert!(matches!(operation.resolve(&submission).await, Outcome::Unresolvable));
+    assert!(matches!(search_log(&operation, &submission).await, Outcome::Unresolvable));
 }

@@ -1,9 +1,11 @@
-//! Proposes on time, but omits every nonce and the records of the even mailboxes, and ignores
-//! registrations. A notice looks like any record, so no leader can single those out in a block.
+//! Proposes on time, but omits every nonce and the records of the even mailboxes with their groups,
+//! and ignores registrations.
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use qcf_protocol::{
-    ReadRequest, Request, Response, Submission,
+    ReadRequest, RecordGroup, Request, Response, Submission,
     registration::{RegistrationResponse, Step},
 };
 
@@ -25,7 +27,9 @@ impl Behavior for Censor {
                 server.record_lie();
                 Response::Registration(RegistrationResponse::Accepted)
             }
-            Request::Registration(_) | Request::Fresh(..) => server.withhold_response().await,
+            Request::SubmitGroup(_) | Request::Registration(_) | Request::Fresh(..) => {
+                server.withhold_response().await
+            }
             Request::Submit(record) if is_censored(record) => server.withhold_response().await,
             _ => server.handler.handle(request).await,
         }
@@ -36,6 +40,13 @@ impl Behavior for Censor {
             server.record_lie();
         }
         !is_censored(submission)
+    }
+
+    fn admits_group(&self, server: &Server, group: &Arc<RecordGroup>) -> bool {
+        let mut records = group.records.iter();
+        records.all(|&(log, record)| {
+            self.admits_submission(server, &Submission { log, record, work: None })
+        })
     }
 
     fn admits_nonces(&self, server: &Server) -> bool {

@@ -52,6 +52,12 @@ impl Server {
         self.get_leader(view) == self.replica.get_status().index.map(usize::from)
     }
 
+    pub fn find_leader_key(&self, view: u64) -> Option<PeerKey> {
+        let tip = self.replica.get_tip()?;
+        let member = tip.network.get_config().roster.members.get(self.get_leader(view)?)?;
+        Some(member.descriptor.identity_key)
+    }
+
     pub fn has_byzantine_leader(&self, view: u64) -> bool {
         let settings = self.control.get_settings();
         self.get_leader(view).is_some_and(|leader| settings.byzantine_servers.contains(&leader))

@@ -304,9 +304,10 @@ impl State {
     /// voter that looks for the records from the end finds every other one.
     fn send_own_proposal(&mut self, builder: &MessageBuilder, peers: &[PeerKey]) {
         let MessageBuilder { server, epoch, view, .. } = *builder;
-        let resident = self.resident_record.get_or_insert_with(|| builder.factory.create_unpaid(0));
-        // The other records use up the mailbox's allowance, so that this one stays pending.
-        let submissions = vec![builder.factory.create_unpaid(0), resident.clone()];
+        let resident =
+            self.resident_record.get_or_insert_with(|| builder.factory.create_submission(0));
+        // The other records use up this server's quota, so that this one waits for many blocks.
+        let submissions = vec![builder.factory.create_submission(0), resident.clone()];
         let pending = encode_message(&PendingMessage { submissions, ..PendingMessage::default() });
         server.send_lie(Channel::Pending, peers, pending);
         let is_new = |view: &u64| (epoch, *view) > self.last_proposal && server.is_own_view(*view);
@@ -367,7 +368,7 @@ impl<'a> MessageBuilder<'a> {
             }
             Small::EmptyPending => encode_message(&PendingMessage::default()),
             Small::OneRecord => {
-                let submissions = vec![self.factory.create_unpaid(0)];
+                let submissions = vec![self.factory.create_submission(0)];
                 encode_message(&PendingMessage { submissions, ..PendingMessage::default() })
             }
             Small::PaidRecords if !self.factory.is_work_free() => return None,
@@ -427,7 +428,7 @@ impl<'a> MessageBuilder<'a> {
                 encode_message(&PendingMessage { change, ..PendingMessage::default() })
             }
             Large::PendingRecords => {
-                let submissions = self.factory.create_unpaid_batch(MAX_PENDING_RECORD_COUNT);
+                let submissions = self.factory.create_batch(MAX_PENDING_RECORD_COUNT);
                 encode_message(&PendingMessage { submissions, ..PendingMessage::default() })
             }
             _ => {
@@ -456,12 +457,12 @@ impl<'a> MessageBuilder<'a> {
                 QueryResponse::Status(status.into())
             }
             Large::PagesResponse => {
-                let records = vec![self.factory.create_unpaid(0).record; 8];
+                let records = vec![self.factory.create_submission(0).record; 8];
                 let page = Page { proof: vec![Digest(rand::random()); 64], records };
                 QueryResponse::Pages(vec![page; MAX_BATCH_PAGE_COUNT])
             }
             Large::RecordsResponse => QueryResponse::Records(
-                self.factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT),
+                self.factory.create_batch(MAX_BLOCK_RECORD_COUNT),
                 Vec::new(),
             ),
             Large::ExtentResponse => QueryResponse::Extent(vec![0; MAX_COPY_SIZE]),
@@ -487,7 +488,7 @@ impl<'a> MessageBuilder<'a> {
 
     fn create_block(&self, view: u64) -> Block {
         let body = Body {
-            submissions: self.factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT),
+            submissions: self.factory.create_batch(MAX_BLOCK_RECORD_COUNT),
             groups: Vec::new(),
             nonce_roots: Vec::new(),
             change: Some(self.create_change().into()),

@@ -34,10 +34,10 @@ impl Behavior for FalseRefusal {
     }
 
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
-        if !matches!(request, Request::Submit(_) | Request::Fresh(..)) {
+        if !matches!(request, Request::Submit(_) | Request::SubmitGroup(_) | Request::Fresh(..)) {
             return server.handler.handle(request).await;
         }
-        if matches!(request, Request::Submit(_))
+        if matches!(request, Request::Submit(_) | Request::SubmitGroup(_))
             && let Ok(permit) = self.kept_records.clone().try_acquire_owned()
         {
             let handler = server.handler.clone();

@@ -17,7 +17,7 @@ use super::{
 
 /// 20 a tick are 800 messages a second, which is above the quota of every channel.
 const REPEAT_COUNT: usize = 20;
-/// 5,120 new records a second are five times the default free allowance.
+/// 5,120 new records a second are far above a server's quota.
 const RECORD_COUNT: usize = 128;
 const MAX_VIEW_LEAD: u64 = 1 << 20;
 
@@ -46,7 +46,7 @@ impl Behavior for Flood {
 
 fn create_messages(tip: &Tip) -> Vec<(Channel, Bytes)> {
     let (header, mut rng) = (&tip.checkpoint.header, rand::rng());
-    let submissions = RecordFactory::new(tip).create_unpaid_batch(RECORD_COUNT);
+    let submissions = RecordFactory::new(tip).create_batch(RECORD_COUNT);
     let view = header.view + rng.random_range(1..8);
     let block = Block {
         header: Header { view, parent: Digest(rng.random()), ..header.clone() },

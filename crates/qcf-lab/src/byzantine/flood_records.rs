@@ -1,15 +1,17 @@
 //! Gossips valid records far faster than blocks take them, and gives each peer each record after
-//! another delay. The voters then lack, or have evicted, records that an honest leader proposes.
+//! another delay. An exit's group goes to one of the next leaders alone. The voters then lack what
+//! an honest leader proposes.
 
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
 };
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, PeerKey};
-use qcf_protocol::Submission;
+use qcf_protocol::{Request, Response, Submission};
 use qcf_server::replica::messages::{MAX_PENDING_RECORD_COUNT, PendingMessage, encode_message};
 use rand::RngExt;
 
@@ -19,52 +21,40 @@ use super::{
     records::RecordFactory,
 };
 
-/// To each peer: four times the default overall allowance. It fills the sender's share of a mempool
-/// in a second.
-const UNPAID_RECORDS_PER_S: f64 = 4000.0;
-/// To all peers together: what 64 cores solve at the default difficulty. Sent only while work is free.
-const PAID_RECORDS_PER_S: f64 = 250.0;
-/// Few enough that the flood uses up their allowances, and leaves the overall one.
-const MAX_HOT_MAILBOX_COUNT: u32 = 10;
+/// To each peer. It fills the sender's queue in a mempool at once.
+const RECORDS_PER_S: f64 = 4000.0;
 const MAX_DELAY_ROUND_TRIPS: u32 = 3;
+/// By then a block has taken a group that its leader alone holds.
+const GROUP_DELAY_ROUND_TRIPS: u32 = 5;
+/// In every other phase, each peer gets records of its own, so no voter holds those that it proposes.
 const PHASE_DURATION: Duration = Duration::from_secs(5);
-const PHASES: [Phase; 4] = [
-    Phase { mailboxes: Mailboxes::Hot, recipients: Recipients::All, has_paid_records: false },
-    Phase { mailboxes: Mailboxes::All, recipients: Recipients::One, has_paid_records: true },
-    Phase { mailboxes: Mailboxes::All, recipients: Recipients::All, has_paid_records: true },
-    Phase { mailboxes: Mailboxes::Hot, recipients: Recipients::One, has_paid_records: false },
-];
 
 #[derive(Default)]
 pub struct FloodRecords(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    unpaid_pacer: Pacer,
-    paid_pacer: Pacer,
+    pacer: Pacer,
     /// By due time and index in the list of peers.
     queue: BTreeMap<(Instant, usize), Vec<Submission>>,
 }
 
-struct Phase {
-    mailboxes: Mailboxes,
-    recipients: Recipients,
-    has_paid_records: bool,
-}
-
-#[derive(PartialEq)]
-enum Recipients {
-    All,
-    /// Each peer gets records of its own, so that no voter holds those that it proposes.
-    One,
-}
-
-enum Mailboxes {
-    Hot,
-    All,
-}
-
+#[async_trait]
 impl Behavior for FloodRecords {
+    async fn answer_request(&self, server: &Server, request: Request) -> Response {
+        if let Request::SubmitGroup(submission) = &request {
+            let message = PendingMessage {
+                groups: vec![submission.group.clone().into()],
+                ..PendingMessage::default()
+            };
+            let leader = server
+                .find_leader_key(server.replica.get_status().view + rand::random_range(1..=3));
+            server.send_lie(Channel::Pending, leader.as_slice(), encode_message(&message));
+            tokio::time::sleep(server.replica.get_round_trip() * GROUP_DELAY_ROUND_TRIPS).await;
+        }
+        server.handler.handle(request).await
+    }
+
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
         if server.is_vote_for_honest_leader(channel, &bytes) {
             server.send_heartbeat(peers);
@@ -76,12 +66,13 @@ impl Behavior for FloodRecords {
     fn send_unsolicited(&self, server: &Server) {
         let Some(tip) = server.replica.get_tip() else { return };
         let (peers, now, mut rng) = (server.list_peers(), Instant::now(), rand::rng());
-        let phase = &PHASES[server.count_phases(PHASE_DURATION) % PHASES.len()];
+        let is_selective = server.count_phases(PHASE_DURATION) % 2 == 1;
         let max_delay = server.replica.get_round_trip() * MAX_DELAY_ROUND_TRIPS;
         let max_tick_count = max_delay.div_duration_f64(TICK_INTERVAL) as u32;
         let mut state = self.0.lock();
-        let stream_count = if phase.recipients == Recipients::One { peers.len() } else { 1 };
-        for submission in state.create_submissions(&RecordFactory::new(&tip), phase, stream_count) {
+        let stream_count = if is_selective { peers.len() } else { 1 };
+        let record_count = state.pacer.take_count(RECORDS_PER_S * stream_count as f64);
+        for submission in RecordFactory::new(&tip).create_batch(record_count) {
             server.record_lie();
             let index = rng.random_range(0..peers.len());
             for peer_index in if stream_count > 1 { index..index + 1 } else { 0..peers.len() } {
@@ -101,25 +92,5 @@ impl Behavior for FloodRecords {
                 server.peer_sender.send(Channel::Pending, peer, encode_message(&message));
             }
         }
-    }
-}
-
-impl State {
-    fn create_submissions(
-        &mut self,
-        factory: &RecordFactory,
-        phase: &Phase,
-        stream_count: usize,
-    ) -> Vec<Submission> {
-        let mailbox_count = match phase.mailboxes {
-            Mailboxes::Hot => (factory.mailbox_count / 4).clamp(1, MAX_HOT_MAILBOX_COUNT),
-            Mailboxes::All => factory.mailbox_count,
-        };
-        let is_paying = phase.has_paid_records && factory.is_work_free();
-        let paid_count =
-            self.paid_pacer.take_count(if is_paying { PAID_RECORDS_PER_S } else { 0.0 });
-        let unpaid = (0..self.unpaid_pacer.take_count(UNPAID_RECORDS_PER_S * stream_count as f64))
-            .map(|_| factory.create_unpaid(rand::rng().random_range(0..mailbox_count)));
-        (0..paid_count).map(|_| factory.create_paid()).chain(unpaid).collect()
     }
 }

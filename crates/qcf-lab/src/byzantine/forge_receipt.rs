@@ -1,5 +1,5 @@
 //! Drops the record, and answers at once with a receipt whose Merkle proofs are right and whose
-//! certificate is not. Or saves the record, and reports a wrong position.
+//! certificate is not, or the reverse. Saves a group, and reports a wrong position.
 
 use async_trait::async_trait;
 use qcf_crypto::multisig;
@@ -24,6 +24,7 @@ enum Forgery {
     SingleSigner,
     /// The real certificate of another header.
     ForeignCertificate,
+    /// The real checkpoint and head, under which the record is not at its position.
     WrongPosition,
 }
 
@@ -38,22 +39,23 @@ const FORGERIES: [Forgery; 4] = [
 impl Behavior for ForgeReceipt {
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
         let Request::Submit(submission) = &request else {
-            return server.handler.handle(request).await;
+            let mut response = server.handler.handle(request).await;
+            if let Response::GroupReceipts(receipts) = &mut response
+                && let Some(proof) = receipts.proofs.last_mut()
+            {
+                server.record_lie();
+                proof.position ^= 1;
+            }
+            return response;
         };
         let forgery = self.variants.select_variant(&FORGERIES);
-        if forgery != Forgery::WrongPosition
-            && let Some(tip) = server.replica.get_tip()
+        if let Some(tip) = server.replica.get_tip()
             && let Some(receipt) = forge_receipt(&tip, submission, forgery)
         {
             server.record_lie();
             return Response::Receipt(Box::new(receipt));
         }
-        let mut response = server.handler.handle(request).await;
-        if let Response::Receipt(receipt) = &mut response {
-            server.record_lie();
-            receipt.position ^= 1;
-        }
-        response
+        server.handler.handle(request).await
     }
 }
 
@@ -66,6 +68,9 @@ fn forge_receipt(tip: &Tip, submission: &Submission, forgery: Forgery) -> Option
     let period_index = periods.position(|period| period == log.period)?;
     let mut head =
         tip.prove_heads(&MailboxQuery(vec![log])).proofs.into_iter().nth(period_index)?;
+    if forgery == Forgery::WrongPosition {
+        return Some(ReceiptProof { checkpoint, log, head, position: 0, record, path: Vec::new() });
+    }
     head.head = Head { length: 1, root: record.hash_leaf(), ..head.head };
     let mailbox_count = network.get_config().parameters.get_layout(log.period).get_mailbox_count();
     let leaves = [head.head.hash_leaf()];

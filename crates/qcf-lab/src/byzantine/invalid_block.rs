@@ -11,14 +11,13 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, Inbound, PeerKey, votes::decode_vote};
-use qcf_crypto::work::Work;
+use qcf_crypto::{ed25519::SigningKey, work::Work};
 use qcf_protocol::{
-    Block, Body, Change, Digest, Header, LogId, Network, PageRequest, Proposal, Record, Submission,
-    VoteSubject,
-    constants::{ALLOWANCE_BURST_S, MAX_BLOCK_RECORD_COUNT},
+    Block, Body, Change, Digest, Header, LogId, Network, PageRequest, Proposal, Record,
+    RecordGroup, Submission, VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
 };
 use qcf_server::{
-    Executor, Ledger, Tip,
+    Executor, Ledger, Tip, hash_group,
     replica::messages::{
         ProposalMessage, Query, QueryResponse, RecoveryMessage, decode_message, encode_message,
         to_record_key,
@@ -36,7 +35,7 @@ use crate::history::{BlockDefect, InvalidBlockEntry};
 const INVALID_WORK: Work = Work([0; 4]);
 /// A voter waits for a block's time, so this one must lie beyond the end of any trace.
 const FUTURE_LEAD_MS: u64 = 24 * 3600 * 1000;
-/// Unless work is free, solving takes a quarter of a core at the default difficulty.
+/// Unless work is free, solving takes up to one core.
 const SOLVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A stored record is replaced when it has less time than this left.
 const MIN_RECORD_LIFETIME_MS: u64 = 5000;
@@ -212,7 +211,7 @@ impl Template<'_> {
     /// Returns `None` if no block can have `defect` now.
     fn create_twin(&self, defect: BlockDefect, stock: &Stock) -> Option<Block> {
         let Self { network, parent, view, time_ms, factory } = *self;
-        let (config, record) = (network.get_config(), factory.create_unpaid(0));
+        let (config, record) = (network.get_config(), factory.create_submission(0));
         let submissions = match defect {
             BlockDefect::ReplayedRecord => vec![stock.committed_record.clone()?],
             BlockDefect::DuplicateRecord => vec![record; 2],
@@ -222,19 +221,10 @@ impl Template<'_> {
                 let expired = Record::create_cover(&point, 0, &mut rand::rng());
                 vec![Submission { record: expired, ..record }]
             }
-            BlockDefect::UnknownMailbox => vec![factory.create_unpaid(u32::MAX)],
-            BlockDefect::ExceededAllowance => {
-                let burst =
-                    u64::from(config.parameters.mailbox_allowance_per_s) * ALLOWANCE_BURST_S;
-                // The bucket rounds each token down to microseconds, which 1% covers.
-                let count = Some(burst + burst / 100 + 1);
-                let count = count.filter(|count| *count <= MAX_BLOCK_RECORD_COUNT as u64)?;
-                (0..count).map(|_| factory.create_unpaid(0)).collect()
-            }
-            BlockDefect::TooManyRecords if factory.is_work_free() => {
-                (0..=MAX_BLOCK_RECORD_COUNT).map(|_| factory.create_paid()).collect()
-            }
-            BlockDefect::TooManyRecords => factory.create_unpaid_batch(MAX_BLOCK_RECORD_COUNT + 1),
+            BlockDefect::UnknownMailbox => vec![factory.create_submission(u32::MAX)],
+            BlockDefect::MissingWork => vec![Submission { work: None, ..record }],
+            BlockDefect::ForgedPass => return self.forge_pass(),
+            BlockDefect::TooManyRecords => factory.create_batch(MAX_BLOCK_RECORD_COUNT + 1),
             BlockDefect::InvalidLastWork => {
                 let last = Submission { work: Some(INVALID_WORK), ..record };
                 stock.paid_records.iter().cloned().chain([last]).collect()
@@ -270,13 +260,30 @@ impl Template<'_> {
         Some(Block { header, body })
     }
 
+    /// Returns a block with a group of the slot that ended last, which no mix has signed.
+    fn forge_pass(&self) -> Option<Block> {
+        let Self { network, parent, view, time_ms, .. } = *self;
+        let slot =
+            network.get_slot(network.get_slot_at(time_ms).ok()?.number.checked_sub(1)?).ok()?;
+        let Submission { log, record, .. } =
+            RecordFactory::at_time(network, slot.start_ms).create_submission(0);
+        let key = SigningKey::generate(&mut rand::rng());
+        let group = RecordGroup::sign(network, slot.number, vec![(log, record)], &key);
+        let (mut executor, (id, hashes)) =
+            (Executor::new(network, parent, view, time_ms).ok()?, hash_group(&group));
+        executor.add_group(&group, to_record_key(&id), &hashes, |_, _| false).ok()?;
+        let executed = executor.build_block(Body { groups: vec![group.into()], ..Body::default() });
+        Some(Arc::unwrap_or_clone(executed.ok()?.block))
+    }
+
     /// Returns the block of `submissions`, with the state that appending all of them gives.
     fn execute_unchecked(&self, submissions: Vec<Submission>) -> Option<Block> {
         let mut executor =
             Executor::new(self.network, self.parent, self.view, self.time_ms).ok()?;
         // The executor checks a submission and a key, and appends a leaf. So an admissible
         // submission under a new key appends the leaf of an inadmissible one.
-        let admissible = Submission { work: Some(INVALID_WORK), ..self.factory.create_unpaid(0) };
+        let admissible =
+            Submission { work: Some(INVALID_WORK), ..self.factory.create_submission(0) };
         for submission in &submissions {
             let (key, leaf) =
                 (to_record_key(&submission.compute_id()), submission.record.hash_leaf());
@@ -325,8 +332,8 @@ fn find_committed_record(server: &Server, tip: &Tip, time_ms: u64) -> Option<Sub
 #[cfg(test)]
 mod tests {
     use qcf_protocol::{
-        Parameters, Schedule,
-        testing::{START_MS, TestNetwork},
+        Parameters, Schedule, SlotSettings,
+        testing::{START_MS, TestNetwork, create_mixes},
     };
     use qcf_server::execute_block;
 
@@ -336,13 +343,14 @@ mod tests {
     /// If another rule refused a twin first, a voter that lacks the twin's rule would pass unseen.
     #[test]
     fn each_twin_breaks_its_own_rule_and_no_earlier_one() {
-        let parameters =
-            Parameters { record_difficulty: FREE_RECORD_DIFFICULTY, ..Parameters::new(6) };
+        let settings =
+            SlotSettings { record_difficulty: FREE_RECORD_DIFFICULTY, ..SlotSettings::LOCAL };
+        let parameters = Parameters::new(6).with_mixes(create_mixes(1), settings);
         let schedule = Schedule { start_ms: START_MS, period_ms: 3_600_000 };
         let network = &TestNetwork::with_parameters(4, parameters, schedule, 1).network;
-        let (factory, time_ms) = (&RecordFactory::at_time(network, START_MS), START_MS + 10);
+        let (factory, time_ms) = (&RecordFactory::at_time(network, START_MS), START_MS + 1000);
         let (genesis, committed) =
-            (Arc::new(Ledger::create_genesis(network)), factory.create_unpaid(0));
+            (Arc::new(Ledger::create_genesis(network)), factory.create_submission(0));
         let first = Template { network, parent: &genesis, view: 1, time_ms, factory };
         let block = Arc::new(first.execute_unchecked(vec![committed.clone()]).unwrap());
         let parent = execute_block(network, &genesis, &block, |_, _| false).unwrap().ledger;
@@ -371,6 +379,14 @@ mod tests {
                 Ok(_) if header.view != template.view => "view".into(),
                 Ok(_) if header.parent != parent.digest => "parent".into(),
                 Ok(_) if header.time_ms > template.time_ms => "clock".into(),
+                Ok(_)
+                    if body
+                        .groups
+                        .iter()
+                        .any(|group| group.verify_pass(network, &group.compute_id()).is_err()) =>
+                {
+                    "forged pass".into()
+                }
                 Ok(_) => match body.submissions.iter().position(|record| !is_work_valid(record)) {
                     Some(index) => format!("work of record {index}"),
                     None => "nothing".into(),
@@ -384,7 +400,8 @@ mod tests {
                 BlockDefect::InvalidLastWork => "work of record 2",
                 BlockDefect::DuplicateRecord => "twice",
                 BlockDefect::ExpiredRecord => "expiry",
-                BlockDefect::ExceededAllowance => "allowance",
+                BlockDefect::MissingWork => "neither work nor a pass",
+                BlockDefect::ForgedPass => "forged pass",
                 BlockDefect::FutureTime => "clock",
                 BlockDefect::PastTime => "time does not increase",
                 BlockDefect::UnapprovedChange => "fewer than",

@@ -6,7 +6,7 @@ use qcf_crypto::{
     ibe::{Ephemeral, G1Bytes},
     work::Work,
 };
-use qcf_protocol::{LogId, Network, Record, Submission};
+use qcf_protocol::{LogId, Network, Record, Submission, WorkTerms};
 use qcf_server::Tip;
 use rand::RngExt;
 
@@ -31,14 +31,11 @@ impl RecordFactory {
     }
 
     pub fn at_time(network: &Network, time_ms: u64) -> Self {
-        let (schedule, parameters) = (network.get_schedule(), &network.get_config().parameters);
-        let period = schedule.get_period(time_ms);
-        Self {
-            period,
-            expiry_s: schedule.choose_expiry_s(time_ms),
-            mailbox_count: parameters.get_layout(period).get_mailbox_count(),
-            difficulty: parameters.record_difficulty,
-        }
+        let terms =
+            network.get_work_terms_at(time_ms).expect("the lab founds its networks with slots");
+        let WorkTerms { period, expiry_s, difficulty, .. } = terms;
+        let mailbox_count = network.get_config().parameters.get_layout(period).get_mailbox_count();
+        Self { period, expiry_s, mailbox_count, difficulty }
     }
 
     /// Returns whether every counter solves a record's puzzle, so that solving takes no time.
@@ -46,24 +43,29 @@ impl RecordFactory {
         self.difficulty <= FREE_RECORD_DIFFICULTY
     }
 
-    pub fn create_unpaid(&self, mailbox: u32) -> Submission {
+    /// Its work is valid if [`Self::is_work_free`].
+    pub fn create_submission(&self, mailbox: u32) -> Submission {
         let record = Record::create_cover(&POINT, self.expiry_s, &mut rand::rng());
-        Submission { log: LogId { period: self.period, mailbox }, record, work: None }
+        Submission {
+            log: LogId { period: self.period, mailbox },
+            record,
+            work: Some(Work([0, 1, 2, 3])),
+        }
     }
 
-    /// Returns `record_count` records without work, for random mailboxes.
-    pub fn create_unpaid_batch(&self, record_count: usize) -> Vec<Submission> {
-        let create = |_| self.create_unpaid(rand::rng().random_range(0..self.mailbox_count));
+    /// Returns `record_count` records for random mailboxes.
+    pub fn create_batch(&self, record_count: usize) -> Vec<Submission> {
+        let create = |_| self.create_submission(rand::rng().random_range(0..self.mailbox_count));
         (0..record_count).map(create).collect()
     }
 
     /// Returns a record with valid work for the desk mailbox, which no phone of a trace reads. It
     /// blocks while it solves, unless [`Self::is_work_free`].
     pub fn create_paid(&self) -> Submission {
-        let submission = self.create_unpaid(self.mailbox_count - 1);
+        let submission = self.create_submission(self.mailbox_count - 1);
         let solve =
             || Work::solve(&submission.compute_id(), self.difficulty, || ControlFlow::Continue(()));
-        let work = if self.is_work_free() { Some(Work([0, 1, 2, 3])) } else { solve() };
+        let work = if self.is_work_free() { submission.work } else { solve() };
         Submission { work, ..submission }
     }
 }

@@ -46,7 +46,9 @@ pub enum BlockDefect {
     InvalidWork,
     DuplicateRecord,
     ExpiredRecord,
-    ExceededAllowance,
+    #[serde(alias = "exceeded_allowance")]
+    MissingWork,
+    ForgedPass,
     FutureTime,
     PastTime,
     UnapprovedChange,
@@ -71,14 +73,15 @@ impl SignedVote {
 }
 
 impl BlockDefect {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::ReplayedRecord,
         Self::WrongView,
         Self::WrongParent,
         Self::InvalidWork,
         Self::DuplicateRecord,
         Self::ExpiredRecord,
-        Self::ExceededAllowance,
+        Self::MissingWork,
+        Self::ForgedPass,
         Self::FutureTime,
         Self::PastTime,
         Self::UnapprovedChange,

@@ -96,6 +96,7 @@ fn list_calls(replayed: &Replayed) -> impl Iterator<Item = &Call> {
     replayed.entries.iter().filter_map(|entry| match entry {
         Entry::Send(send) => Some(&send.call),
         Entry::Fetch(fetch) => Some(&fetch.call),
+        Entry::Register(register) => Some(&register.call),
         _ => None,
     })
 }
@@ -181,7 +182,9 @@ fn truncated_page_is_discarded() {
 
 #[test]
 fn forged_receipt_is_discarded() {
-    let replayed = replay_with_mode(Mode::ForgeReceipt, 4, create_traffic());
+    // A notice goes to every server, and a group only to one.
+    let events = [create_traffic(), create_registrations(8)].concat();
+    let replayed = replay_with_mode(Mode::ForgeReceipt, 4, events);
     expect_caught(&replayed, &["signature", "signers", "proof"]);
 }
 

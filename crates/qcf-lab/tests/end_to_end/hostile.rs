@@ -62,7 +62,7 @@ fn service_resumes_after_a_restart_of_all_while_two_peers_forge_certificates() {
     );
 }
 
-/// The three phases flood hot mailboxes, each peer with records of its own, and all mailboxes.
+/// In the second of the three phases, each peer gets records of its own.
 #[test]
 fn service_continues_while_two_peers_flood_valid_records() {
     let replayed = replay_mode(Mode::FloodRecords, (&[5, 6], 7), 13, Vec::new());

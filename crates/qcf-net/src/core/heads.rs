@@ -2,22 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Record,
-    Request, Response, ServerIndex, Submission, VerifiedCheckpoint, VerifiedHead, VerifyError,
-    mailbox::verify_heads,
+    Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Request,
+    Response, ServerIndex, VerifiedCheckpoint, VerifiedHead, VerifyError, mailbox::verify_heads,
 };
 use rand::RngExt;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::{Fault, Operation, TimeoutError, hedge::COMMIT_DELAY};
-use crate::retry::draw_poisson_interval;
-
-/// Exceeds the usual time to encrypt a record and sync it to the outbox.
-const MIN_SUBMIT_DELAY: Duration = Duration::from_millis(100);
-/// The mean of the exponential delay after that, which blurs a slower preparation.
-const SUBMIT_JITTER: Duration = Duration::from_millis(100);
 
 /// A verified checkpoint, and the heads of one mailbox under it.
 #[derive(Clone, Debug)]
@@ -81,33 +73,9 @@ impl FreshCheckpoint {
         self.network.get_schedule().get_period(self.get_time_ms())
     }
 
-    /// Returns the expiry of a record that is created now.
-    pub fn choose_expiry_s(&self) -> u32 {
-        self.network.get_schedule().choose_expiry_s(self.get_time_ms())
-    }
-
     /// Returns how addresses map to mailboxes in the current period.
     pub fn get_layout(&self) -> &Layout {
         self.network.get_config().parameters.get_layout(self.get_period())
-    }
-
-    /// Waits until a random time after this checkpoint's arrival. Call it before submitting: a
-    /// request takes longer to prepare than cover, so the time between the two calls would
-    /// reveal the kind.
-    pub async fn wait_for_submit_time(&self) {
-        let jitter = draw_poisson_interval(SUBMIT_JITTER, &mut rand::rng());
-        sleep_until(self.arrival_time + MIN_SUBMIT_DELAY + jitter).await;
-    }
-
-    /// Creates a record for `mailbox` that nobody can decrypt.
-    pub fn create_cover(&self, mailbox: u32) -> Submission {
-        let mut rng = rand::rng();
-        let record = Record::create_cover(
-            &Ephemeral::generate(&mut rng).get_point(),
-            self.choose_expiry_s(),
-            &mut rng,
-        );
-        Submission { log: LogId { period: self.get_period(), mailbox }, record, work: None }
     }
 
     /// Returns the log for a record to `selector` that is created now.

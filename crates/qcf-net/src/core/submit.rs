@@ -1,4 +1,4 @@
-//! Submitting a record, and learning its outcome.
+//! Submitting a notice or a server's cover, and learning its outcome.
 
 use std::{
     collections::BTreeSet,
@@ -6,18 +6,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_crypto::work::Work;
 use qcf_protocol::{
     Receipt, Rejection, Request, Response, ServerIndex, Submission, error::require,
 };
-use tokio::sync::OnceCell;
 
-use super::{Fault, Operation, Outcome, PositionSearch, Refusal, hedge::COMMIT_DELAY, solve_work};
+use super::{Fault, Operation, Outcome, Refusal, hedge::COMMIT_DELAY};
 
 /// What the attempts at one submission share.
 struct Attempts<'a> {
     submission: &'a Submission,
-    work: OnceCell<Option<Work>>,
     /// The calls that may have carried the record off the device.
     exposure_count: AtomicUsize,
     /// The servers that claim that the record has expired.
@@ -25,13 +22,11 @@ struct Attempts<'a> {
 }
 
 impl Operation {
-    /// Submits a record for the first time, with proof of work if a server asks for it.
-    ///
-    /// For a record that an earlier call may have sent, use [`Self::resolve`].
+    /// Submits a record with its work straight to the servers. [`Refusal::NeverSent`] speaks only of
+    /// this call.
     pub async fn submit(&self, submission: &Submission) -> Outcome {
         let attempts = Attempts {
             submission,
-            work: OnceCell::new_with(submission.work.map(Some)),
             exposure_count: AtomicUsize::new(0),
             expiry_witnesses: Mutex::default(),
         };
@@ -50,42 +45,14 @@ impl Operation {
         }
     }
 
-    /// Resolves an unknown outcome: from the verified log once the record has expired, and by
-    /// submitting it again until then.
-    pub async fn resolve(&self, submission: &Submission) -> Outcome {
-        match self.search_log(submission, PositionSearch::default(), drop).await {
-            Ok(Some(outcome)) => outcome,
-            Ok(None) => match self.submit(submission).await {
-                // Only this call sent nothing.
-                Outcome::Refused(Refusal::NeverSent(unanswered)) => {
-                    Outcome::Unknown(unanswered.into())
-                }
-                outcome => outcome,
-            },
-            Err(unanswered) => Outcome::Unknown(unanswered.into()),
-        }
-    }
-
     /// Returns `None` once more servers than can lie have claimed that the record has expired.
     async fn request_receipt(
         &self,
         server: ServerIndex,
         attempts: &Attempts<'_>,
     ) -> Result<Option<Receipt>, Fault> {
-        let mut submission = attempts.submission.clone();
-        submission.work = attempts.work.get().copied().flatten();
-        let mut result = self.call_submit(server, &submission, attempts).await;
-        if submission.work.is_none()
-            && matches!(result, Err(Fault::Rejected(Rejection::WorkRequired)))
-        {
-            // The claim may be a lie, so the other attempts and the hedging continue meanwhile.
-            let difficulty = self.get_network().get_config().parameters.record_difficulty;
-            submission.work = *attempts
-                .work
-                .get_or_init(|| solve_work(submission.compute_id(), difficulty))
-                .await;
-            result = self.call_submit(server, &submission, attempts).await;
-        }
+        let submission = attempts.submission;
+        let result = self.call_submit(server, submission, attempts).await;
         if matches!(result, Err(Fault::Rejected(Rejection::Expired))) {
             let mut witnesses = attempts.expiry_witnesses.lock();
             witnesses.insert(server);

@@ -48,8 +48,7 @@ pub(super) struct TextFields {
 
 impl BorshSerialize for Parameters {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.is_legacy() {
-            let allowances = (self.overall_allowance_per_s, self.mailbox_allowance_per_s);
+        if let Some(allowances) = self.legacy_allowances {
             borsh::to_writer(&mut *writer, &(allowances, self.record_difficulty))?;
         } else {
             let prefix = (VERSION_MARKER, VERSION, self.get_slot_settings(), &self.mixes);
@@ -82,11 +81,11 @@ impl BorshDeserialize for Parameters {
 
 impl From<Parameters> for TextFields {
     fn from(parameters: Parameters) -> Self {
-        let is_legacy = parameters.is_legacy();
+        let (is_legacy, allowances) = (parameters.is_legacy(), parameters.legacy_allowances);
         Self {
             version: (!is_legacy).then_some(VERSION),
-            overall_allowance_per_s: is_legacy.then_some(parameters.overall_allowance_per_s),
-            mailbox_allowance_per_s: is_legacy.then_some(parameters.mailbox_allowance_per_s),
+            overall_allowance_per_s: allowances.map(|allowances| allowances.overall_per_s),
+            mailbox_allowance_per_s: allowances.map(|allowances| allowances.mailbox_per_s),
             slot_s: (!is_legacy).then_some(parameters.slot_s),
             record_difficulty: parameters.record_difficulty,
             pass_limit_per_s: (!is_legacy).then_some(parameters.pass_limit_per_s),

@@ -17,13 +17,6 @@ use crate::{
     roster::are_distinct,
 };
 
-/// Twice the reference peak of 500 requests a second.
-const DEFAULT_OVERALL_ALLOWANCE_PER_S: u32 = 1000;
-/// The busiest reporter gets 26 requests a second at the reference peak. A flooder gets the same
-/// allowance, so it is little more (`journal/flood-pricing.md`).
-const DEFAULT_MAILBOX_ALLOWANCE_PER_S: u32 = 30;
-/// About a quarter of a second on one server core.
-const DEFAULT_RECORD_DIFFICULTY: u32 = 2048;
 const DEFAULT_CHALLENGE_DIFFICULTY: u32 = 1024;
 /// 16 s of one server core.
 const MAX_DIFFICULTY: u32 = 1 << 17;
@@ -36,12 +29,8 @@ const MIN_SPARE_PASS_COUNT_PER_S: u64 = 64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "encoding::TextFields", try_from = "encoding::TextFields")]
 pub struct Parameters {
-    /// Records a second that need no work, in all mailboxes together. Only version 1 has
-    /// allowances, and it has no slots or mixes.
-    pub overall_allowance_per_s: u32,
-    /// Records a second that need no work, in one mailbox. The desk mailbox has the overall
-    /// allowance.
-    pub mailbox_allowance_per_s: u32,
+    /// Marks version 1, which has no slots: `slot_s` is 0 and `mixes` is empty.
+    pub legacy_allowances: Option<LegacyAllowances>,
     /// The length of a slot.
     pub slot_s: u32,
     /// The mean number of Argon2id evaluations for an envelope or a notice.
@@ -60,6 +49,15 @@ pub struct Parameters {
     pub intake_addresses: Vec<Address>,
     /// In order of `first_period`.
     pub layouts: Vec<Layout>,
+}
+
+/// The records a second that needed no work under parameters of version 1. Servers still execute
+/// the blocks of such an epoch, but add no record to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct LegacyAllowances {
+    /// In all mailboxes together, and in the desk mailbox.
+    pub overall_per_s: u32,
+    pub mailbox_per_s: u32,
 }
 
 /// How addresses map to mailboxes, from `first_period` until the next layout.
@@ -86,16 +84,20 @@ pub fn get_default_mailbox_bits(user_count: u64) -> u8 {
 }
 
 impl Parameters {
-    /// Returns the default parameters for a network of `2^mailbox_bits` mailboxes.
+    /// Returns the default parameters for a network of `2^mailbox_bits` mailboxes and no mix.
     pub fn new(mailbox_bits: u8) -> Self {
-        let even_share_per_s = DEFAULT_OVERALL_ALLOWANCE_PER_S.unbounded_shr(mailbox_bits.into());
+        let SlotSettings {
+            slot_s,
+            record_difficulty,
+            pass_limit_per_s,
+            cover_per_mailbox_per_hour,
+        } = SlotSettings::DEFAULT;
         Self {
-            overall_allowance_per_s: DEFAULT_OVERALL_ALLOWANCE_PER_S,
-            mailbox_allowance_per_s: DEFAULT_MAILBOX_ALLOWANCE_PER_S.max(even_share_per_s),
-            slot_s: 0,
-            record_difficulty: DEFAULT_RECORD_DIFFICULTY,
-            pass_limit_per_s: 0,
-            cover_per_mailbox_per_hour: 0,
+            legacy_allowances: None,
+            slot_s,
+            record_difficulty,
+            pass_limit_per_s,
+            cover_per_mailbox_per_hour,
             mixes: Vec::new(),
             challenge_difficulty: DEFAULT_CHALLENGE_DIFFICULTY,
             dkim_domains: BTreeSet::new(),
@@ -105,12 +107,9 @@ impl Parameters {
     }
 
     /// Returns parameters of version 1 for one hashed mailbox.
-    pub fn create_legacy(
-        overall_allowance_per_s: u32,
-        mailbox_allowance_per_s: u32,
-        record_difficulty: u32,
-    ) -> Self {
-        Self { overall_allowance_per_s, mailbox_allowance_per_s, record_difficulty, ..Self::new(0) }
+    pub fn create_legacy(overall_per_s: u32, mailbox_per_s: u32, record_difficulty: u32) -> Self {
+        let legacy_allowances = Some(LegacyAllowances { overall_per_s, mailbox_per_s });
+        Self { legacy_allowances, slot_s: 0, record_difficulty, ..Self::new(0) }
     }
 
     /// Returns these parameters in the latest version, with `mixes` and `settings`.
@@ -122,8 +121,7 @@ impl Parameters {
             cover_per_mailbox_per_hour,
         } = settings;
         Self {
-            overall_allowance_per_s: 0,
-            mailbox_allowance_per_s: 0,
+            legacy_allowances: None,
             slot_s,
             record_difficulty,
             pass_limit_per_s,
@@ -135,7 +133,7 @@ impl Parameters {
 
     /// Returns whether these parameters have version 1.
     pub fn is_legacy(&self) -> bool {
-        self.overall_allowance_per_s > 0
+        self.legacy_allowances.is_some()
     }
 
     pub fn get_slot_settings(&self) -> SlotSettings {
@@ -168,10 +166,11 @@ impl Parameters {
             self.record_difficulty.max(self.challenge_difficulty) <= MAX_DIFFICULTY,
             "a difficulty exceeds 131072",
         )?;
-        if !self.is_legacy() {
-            return self.validate_slots();
-        }
-        require(self.mailbox_allowance_per_s > 0, "each allowance must be 1 or more")?;
+        let Some(allowances) = self.legacy_allowances else { return self.validate_slots() };
+        require(
+            allowances.overall_per_s.min(allowances.mailbox_per_s) > 0,
+            "each allowance must be 1 or more",
+        )?;
         require(self.mixes.is_empty(), "parameters with allowances list no mix")
     }
 

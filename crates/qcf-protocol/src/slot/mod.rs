@@ -4,13 +4,15 @@ mod history;
 mod table;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::ed25519;
+use qcf_crypto::{ed25519, ibe::Ephemeral};
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::{DrainingMix, SlotHistory};
 pub(crate) use self::table::SlotTable;
 use crate::{
-    LogId, Record, VerifyError, endpoint::is_endpoint, error::require, roster::is_valid_name,
+    LogId, Record, Submission, VerifyError, endpoint::is_endpoint, error::require,
+    roster::is_valid_name,
 };
 
 /// What an operator publishes about a mix.
@@ -63,7 +65,7 @@ pub struct Slot {
 }
 
 /// What a record that goes straight to the servers must have: a notice, or a server's cover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WorkTerms {
     pub period: u32,
     pub expiry_s: u32,
@@ -100,6 +102,15 @@ impl SlotSettings {
     /// For a local cluster: a send takes seconds and a few milliseconds of work, and hides little.
     pub const LOCAL: Self =
         Self { slot_s: 1, record_difficulty: 32, pass_limit_per_s: 100_000, ..Self::DEFAULT };
+}
+
+impl WorkTerms {
+    /// Returns a record for `mailbox` that nobody can decrypt. It still lacks its work.
+    pub fn create_cover(&self, mailbox: u32, rng: &mut impl CryptoRng) -> Submission {
+        let record =
+            Record::create_cover(&Ephemeral::generate(rng).get_point(), self.expiry_s, rng);
+        Submission { log: LogId { period: self.period, mailbox }, record, work: None }
+    }
 }
 
 impl Slot {

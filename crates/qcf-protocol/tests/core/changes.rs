@@ -5,6 +5,7 @@ use qcf_protocol::{
     VerifyError,
     change::readiness::{MemberState, READINESS_LIFETIME_MS, ReadinessSubject},
     codec::{decode, encode},
+    constants::MIN_OFFER_LEAD_MS,
     testing::{START_MS, TestNetwork, TestServer},
 };
 
@@ -166,7 +167,7 @@ fn layout_changes_only_for_a_later_period() {
     assert!(proposal.parameters.get_layout(0).get_mailbox(&selector) < 8);
     assert_eq!(proposal.parameters.get_layout(1).get_mailbox(&selector), 16);
     let start_ms = test.network.get_schedule().get_period_start_ms(1);
-    assert_eq!(proposal.check_time(&test.network, start_ms - 1), Ok(()));
+    assert_eq!(proposal.check_time(&test.network, start_ms - MIN_OFFER_LEAD_MS - 1), Ok(()));
     assert_eq!(
         proposal.check_time(&test.network, start_ms),
         Err(ChangeError::PeriodStarted { period: 1 }.into())

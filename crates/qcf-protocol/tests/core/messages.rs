@@ -54,7 +54,7 @@ fn the_largest_receipt_and_fresh_checkpoint_have_the_size_of_a_rejection() {
     for response in [
         Response::Receipt(Box::new(receipt)),
         Response::Fresh(heads, NonceProof { in_server, in_block }),
-        Response::Rejected(Rejection::WorkRequired),
+        Response::Rejected(Rejection::Expired),
     ] {
         assert_eq!(response.encode().len(), RESPONSE_SIZE);
         assert_eq!(Response::decode(&response.encode()), Ok(response));

@@ -11,11 +11,12 @@ use qcf_protocol::{
     VerifyError,
     constants::{MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, PROTOCOL_VERSION},
     error::require,
+    parameters::LegacyAllowances,
     pass::compute_group_id,
     record::compute_record_id,
 };
 
-use super::{Ledger, Mailbox, PeriodState, RecordKey, get_allowances, to_record_key};
+use super::{Ledger, Mailbox, PeriodState, RecordKey, allowance::take_token, to_record_key};
 
 /// Why a block, or one record of it, is not valid on its parent.
 pub type Invalid = VerifyError;
@@ -169,8 +170,8 @@ impl<'a> Executor<'a> {
         let expiry_s = submission.record.get_expiry_s();
         self.check_capacity(1)?;
         require(!self.keys.contains(&(key, expiry_s)), "the block holds a record twice")?;
-        if self.network.get_config().parameters.is_legacy() {
-            self.charge_legacy_record(submission)?;
+        if let Some(allowances) = self.network.get_config().parameters.legacy_allowances {
+            self.charge_legacy_record(submission, allowances)?;
         } else {
             let is_open = submission.find_terms(self.network)?.start_ms <= time_ms
                 && !submission.record.is_expired(time_ms)
@@ -237,7 +238,11 @@ impl<'a> Executor<'a> {
 
     /// Applies the rules of parameters of version 1: a record without work takes a token from two
     /// buckets.
-    fn charge_legacy_record(&mut self, submission: &Submission) -> Result<(), Invalid> {
+    fn charge_legacy_record(
+        &mut self,
+        submission: &Submission,
+        allowances: LegacyAllowances,
+    ) -> Result<(), Invalid> {
         let (Submission { log, record, work }, time_ms) = (submission, self.ledger.time_ms);
         let is_admitted =
             self.network.get_schedule().admits_record(time_ms, log.period, record.get_expiry_s());
@@ -245,10 +250,13 @@ impl<'a> Executor<'a> {
         let head =
             self.ledger.get_head(*log).ok_or(Invalid::Invalid("the mailbox does not exist"))?;
         if work.is_none() {
-            let (overall, mailbox) = get_allowances(&self.network.get_config().parameters, *log);
-            let states = overall
-                .take_tokens(self.ledger.control.overall_allowance_full_us, time_ms, 1)
-                .zip(mailbox.take_tokens(head.allowance_full_us, time_ms, 1));
+            let layout = self.network.get_config().parameters.get_layout(log.period);
+            let is_desk = log.mailbox == layout.get_desk_mailbox();
+            let mailbox_per_s =
+                if is_desk { allowances.overall_per_s } else { allowances.mailbox_per_s };
+            let overall_full_us = self.ledger.control.overall_allowance_full_us;
+            let states = take_token(allowances.overall_per_s, overall_full_us, time_ms)
+                .zip(take_token(mailbox_per_s, head.allowance_full_us, time_ms));
             let (overall_full_us, mailbox_full_us) =
                 states.ok_or(Invalid::Invalid("the record exceeds the free allowance"))?;
             self.ledger.control.overall_allowance_full_us = overall_full_us;

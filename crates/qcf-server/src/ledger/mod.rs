@@ -7,6 +7,8 @@ mod allowance;
 mod control;
 mod executor;
 mod initial;
+#[cfg(test)]
+mod pass_tests;
 mod record_index;
 mod summary;
 #[cfg(test)]
@@ -14,15 +16,11 @@ mod tests;
 
 use std::sync::Arc;
 
-pub use allowance::Allowance;
 use control::Control;
 pub use executor::{Executed, Executor, Invalid, RecordHashes, execute_block, hash_group};
 pub use initial::InitialLogs;
 use qcf_consensus::leaders::Penalties;
-use qcf_protocol::{
-    Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Parameters, Slot,
-    constants::ALLOWANCE_BURST_S, merkle::Tree,
-};
+use qcf_protocol::{Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Slot, merkle::Tree};
 pub use record_index::{
     IndexChecksum, IndexEntry, IndexUpdate, RecordIndex, RecordKey, to_record_key,
 };
@@ -106,24 +104,6 @@ impl Ledger {
         self.control.get_pass_count(slot.number) + record_count as u64 <= slot.pass_limit
     }
 
-    /// Returns whether, at `time_ms`, the free allowance covers `log_count` more records in `log`
-    /// and `overall_count` more in all.
-    pub fn has_allowance(
-        &self,
-        parameters: &Parameters,
-        log: LogId,
-        time_ms: u64,
-        log_count: u64,
-        overall_count: u64,
-    ) -> bool {
-        let (overall, mailbox) = get_allowances(parameters, log);
-        let mailbox_full_us = self.get_head(log).map_or(0, |head| head.allowance_full_us);
-        overall
-            .take_tokens(self.control.overall_allowance_full_us, time_ms, overall_count)
-            .is_some()
-            && mailbox.take_tokens(mailbox_full_us, time_ms, log_count).is_some()
-    }
-
     fn get_period(&self, period: u32) -> Option<&Arc<PeriodState>> {
         self.periods.iter().find(|state| state.period == period)
     }
@@ -144,19 +124,4 @@ impl PeriodState {
         let empty = Arc::new(Mailbox { frontier, head });
         Self::new(period, vec![empty; layout.get_mailbox_count() as usize])
     }
-}
-
-/// Returns the overall allowance and that of `log`.
-fn get_allowances(parameters: &Parameters, log: LogId) -> (Allowance, Allowance) {
-    let overall =
-        Allowance { rate_per_s: parameters.overall_allowance_per_s, burst_s: ALLOWANCE_BURST_S };
-    let is_desk = log.mailbox == parameters.get_layout(log.period).get_desk_mailbox();
-    (
-        overall,
-        if is_desk {
-            overall
-        } else {
-            Allowance { rate_per_s: parameters.mailbox_allowance_per_s, ..overall }
-        },
-    )
 }

@@ -1,12 +1,13 @@
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use qcf_consensus::leaders::LeaderSchedule;
 use qcf_crypto::{ibe::G1Bytes, work::Work};
 use qcf_protocol::{
     Block, Body, Change, Digest, EpochTransition, LogId, Parameters, Proposal, Record, Schedule,
-    Submission,
+    SlotSettings, Submission,
+    codec::{decode, encode},
     constants::MAX_BLOCK_RECORD_COUNT,
-    testing::{START_MS, TestNetwork},
+    testing::{START_MS, TestNetwork, create_mixes},
 };
 use qcf_store::Store;
 use rand::{SeedableRng, rngs::StdRng};
@@ -14,24 +15,24 @@ use rand::{SeedableRng, rngs::StdRng};
 use super::*;
 
 const PERIOD_MS: u64 = 3_600_000;
-const LOG: LogId = LogId { period: 0, mailbox: 1 };
+pub const LOG: LogId = LogId { period: 0, mailbox: 1 };
 
-/// A chain of blocks in one view each, with a free allowance of 10 records for a mailbox and 20 in
-/// all.
-struct TestChain {
-    test: TestNetwork,
-    ledger: Arc<Ledger>,
+/// A chain of blocks in one view each.
+pub struct TestChain {
+    pub test: TestNetwork,
+    pub ledger: Arc<Ledger>,
+    keys: HashSet<(RecordKey, u32)>,
     rng: StdRng,
 }
 
 impl TestChain {
-    fn new() -> Self {
-        let parameters = Parameters {
-            overall_allowance_per_s: 2,
-            mailbox_allowance_per_s: 1,
-            record_difficulty: 64,
-            ..Parameters::new(2)
-        };
+    /// Has one mix, and slots of 1 s and 100 passes.
+    pub fn new() -> Self {
+        let settings = SlotSettings { pass_limit_per_s: 100, ..SlotSettings::LOCAL };
+        Self::with_parameters(Parameters::new(2).with_mixes(create_mixes(1), settings))
+    }
+
+    pub fn with_parameters(parameters: Parameters) -> Self {
         let test = TestNetwork::with_parameters(
             4,
             parameters,
@@ -41,35 +42,42 @@ impl TestChain {
         Self {
             ledger: Arc::new(Ledger::create_genesis(&test.network)),
             test,
+            keys: HashSet::new(),
             rng: StdRng::seed_from_u64(2),
         }
     }
 
-    fn create_submission(&mut self, log: LogId, time_ms: u64) -> Submission {
-        let expiry_s = self.test.network.get_schedule().choose_expiry_s(time_ms);
+    /// The record has work unless the network has allowances. The executor leaves work to the voter.
+    pub fn create_submission(&mut self, log: LogId, time_ms: u64) -> Submission {
+        let (expiry_s, work) = match self.test.network.get_work_terms_at(time_ms) {
+            Some(terms) => (terms.expiry_s, Some(Work([0; 4]))),
+            None => (self.test.network.get_schedule().choose_expiry_s(time_ms), None),
+        };
         Submission {
             log,
             record: Record::create_cover(&G1Bytes([0; 48]), expiry_s, &mut self.rng),
-            work: None,
+            work,
         }
     }
 
     fn build_block(&self, time_ms: u64, submissions: &[Submission]) -> Result<Executed, Invalid> {
-        let mut executor =
-            Executor::new(&self.test.network, &self.ledger, self.ledger.view + 1, time_ms)?;
-        for submission in submissions {
-            executor.add_record(
-                submission,
-                to_record_key(&submission.compute_id()),
-                submission.record.hash_leaf(),
-            )?;
-        }
-        executor.build_block(Body { submissions: submissions.to_vec(), ..Body::default() })
+        let body = Body { submissions: submissions.to_vec(), ..Body::default() };
+        self.build_from_body(self.ledger.view + 1, time_ms, body)
     }
 
-    /// Builds a block without records.
     fn build_from_body(&self, view: u64, time_ms: u64, body: Body) -> Result<Executed, Invalid> {
-        Executor::new(&self.test.network, &self.ledger, view, time_ms)?.build_block(body)
+        let mut executor = Executor::new(&self.test.network, &self.ledger, view, time_ms)?;
+        for submission in &body.submissions {
+            let hashes = RecordHashes::new(submission.log, &submission.record);
+            executor.add_record(submission, hashes.get_key(), hashes.leaf)?;
+        }
+        for group in &body.groups {
+            let (id, hashes) = hash_group(group);
+            executor.add_group(group, to_record_key(&id), &hashes, |key, expiry_s| {
+                self.keys.contains(&(*key, expiry_s))
+            })?;
+        }
+        executor.build_block(body)
     }
 
     /// Returns a body whose change of the parameters `approver_count` operators have approved.
@@ -88,21 +96,30 @@ impl TestChain {
     }
 
     fn verify_block(&self, block: &Block) -> Result<Executed, Invalid> {
-        execute_block(&self.test.network, &self.ledger, &Arc::new(block.clone()), |_, _| false)
+        let block = decode(&encode(block), usize::MAX).unwrap();
+        execute_block(&self.test.network, &self.ledger, &block, |key, expiry_s| {
+            self.keys.contains(&(*key, expiry_s))
+        })
     }
 
-    fn append_block(
+    pub fn append_block(
         &mut self,
         time_ms: u64,
         submissions: &[Submission],
     ) -> Result<Executed, Invalid> {
-        let executed = self.verify_block(&self.build_block(time_ms, submissions)?.block)?;
+        self.append_body(time_ms, Body { submissions: submissions.to_vec(), ..Body::default() })
+    }
+
+    pub fn append_body(&mut self, time_ms: u64, body: Body) -> Result<Executed, Invalid> {
+        let built = self.build_from_body(self.ledger.view + 1, time_ms, body)?;
+        let executed = self.verify_block(&built.block)?;
         self.ledger = executed.ledger.clone();
+        self.keys.extend(&executed.keys);
         Ok(executed)
     }
 }
 
-fn assert_invalid(result: Result<Executed, Invalid>, expected_reason: &str) {
+pub fn assert_invalid(result: Result<Executed, Invalid>, expected_reason: &str) {
     let reason = result.err().expect("the block is valid").to_string();
     assert!(reason.contains(expected_reason), "{reason}");
 }
@@ -241,27 +258,6 @@ fn a_change_ends_its_epoch_and_the_next_starts_at_view_1_without_penalties() {
 }
 
 #[test]
-fn has_allowance_agrees_with_what_a_block_may_hold() {
-    let (mut chain, time_ms) = (TestChain::new(), START_MS + 1);
-    let submissions: Vec<_> = (0..4).map(|_| chain.create_submission(LOG, time_ms)).collect();
-    chain.append_block(time_ms, &submissions).unwrap();
-    let parameters = &chain.test.network.get_config().parameters;
-    let desk = LogId { period: 0, mailbox: parameters.get_layout(0).get_desk_mailbox() };
-    let cases = [
-        (LOG, time_ms, 6, 16, true),
-        (LOG, time_ms, 7, 16, false),
-        (LOG, time_ms, 6, 17, false),
-        (LOG, time_ms + 1000, 7, 18, true),
-        (desk, time_ms, 20, 16, true),
-        (desk, time_ms, 21, 16, false),
-    ];
-    for case @ (log, time_ms, log_count, overall_count, expected) in cases {
-        let actual = chain.ledger.has_allowance(parameters, log, time_ms, log_count, overall_count);
-        assert_eq!(actual, expected, "{case:?}");
-    }
-}
-
-#[test]
 fn the_index_keeps_each_record_up_to_its_expiry() {
     let (mut index, mut other) = (RecordIndex::default(), RecordIndex::default());
     index.insert([1; 16], 30, 1);
@@ -294,7 +290,8 @@ fn a_summary_is_refused_if_any_part_differs_from_its_certified_header() {
 
     let mut forged_checkpoint = checkpoint.clone();
     forged_checkpoint.header.height += 1;
-    let other_control = Ledger { control: Control::default(), ..Ledger::clone(&chain.ledger) };
+    let mut other_control = Ledger::clone(&chain.ledger);
+    other_control.control.add_passes(0, 1);
     let other_heads =
         Ledger { periods: chain.ledger.periods[1..].to_vec(), ..Ledger::clone(&chain.ledger) };
     let cases = [
@@ -338,28 +335,12 @@ fn a_record_is_held_once_and_only_up_to_its_expiry() {
 }
 
 #[test]
-fn a_leader_pays_past_the_allowance_like_any_sender() {
-    let (mut chain, time_ms) = (TestChain::new(), START_MS + 1);
-    let mut submissions: Vec<_> = (0..11).map(|_| chain.create_submission(LOG, time_ms)).collect();
-    assert_invalid(chain.build_block(time_ms, &submissions), "allowance");
-    submissions[10].work =
-        Work::solve(&submissions[10].compute_id(), 64, || std::ops::ControlFlow::Continue(()));
-    chain.append_block(time_ms, &submissions).unwrap();
-
-    let others: Vec<_> = (0..11)
-        .map(|index| chain.create_submission(LogId { period: 0, mailbox: 2 + index % 2 }, time_ms))
-        .collect();
-    assert_invalid(chain.build_block(time_ms + 1, &others), "allowance");
-    chain.append_block(time_ms + 1000, &others).unwrap();
-}
-
-#[test]
 fn a_log_takes_records_in_flight_and_stays_a_whole_period_after_it_closes() {
     let (mut chain, boundary_ms) = (TestChain::new(), START_MS + PERIOD_MS);
     let in_flight = chain.create_submission(LOG, boundary_ms - 1);
     chain.append_block(boundary_ms + 60_000, &[in_flight]).unwrap();
     let late = chain.create_submission(LOG, boundary_ms + 90_000);
-    assert_invalid(chain.build_block(boundary_ms + 90_000, &[late]), "not open");
+    assert_invalid(chain.build_block(boundary_ms + 90_000, &[late]), "no slot has");
 
     let closing_ms = chain.test.network.get_schedule().get_closing_time_ms(0);
     chain.append_block(closing_ms + PERIOD_MS, &[]).unwrap();

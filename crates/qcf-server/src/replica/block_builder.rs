@@ -130,20 +130,14 @@ impl BlockBuilder {
         let committed_view = if committed.epoch == epoch.number { committed.view } else { 0 };
         let share = BlockShare::new(epoch.get_server_count(), view.saturating_sub(committed_view));
         let is_included = |key: &_, expiry_s| chain.is_included(parent, key, expiry_s);
-        let unpaid_share =
-            BlockShare { origin_quota: 128 * share.origin_quota, size: 128 * share.size };
-        for (share, is_paid) in [(share, true), (unpaid_share, false)] {
-            body.submissions.extend(share.select_payloads(&pending.mempool, |candidate| {
-                let Payload::Record(submission) = &candidate.payload else { return None };
-                let is_added = submission.work.is_some() == is_paid
-                    && !is_included(&candidate.get_key(), submission.record.get_expiry_s())
-                    && self.hooks.admits_submission(submission)
-                    && executor
-                        .add_record(submission, candidate.get_key(), candidate.hashes[0].leaf)
-                        .is_ok();
-                is_added.then(|| (**submission).clone())
-            }));
-        }
+        body.submissions = share.select_payloads(&pending.mempool, |candidate| {
+            let Payload::Record(submission) = &candidate.payload else { return None };
+            let (key, leaf) = (candidate.get_key(), candidate.hashes[0].leaf);
+            let is_added = !is_included(&key, submission.record.get_expiry_s())
+                && self.hooks.admits_submission(submission)
+                && executor.add_record(submission, key, leaf).is_ok();
+            is_added.then(|| (**submission).clone())
+        });
         body.groups = share.select_payloads(&pending.mempool, |candidate| {
             let Payload::Group(group) = &candidate.payload else { return None };
             costs::record_table_accesses(group.records.len());

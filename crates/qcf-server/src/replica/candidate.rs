@@ -16,14 +16,8 @@ pub enum Payload {
 /// What the work or the pass of a payload is verified against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProofRule {
-    /// The free allowance of parameters of version 1 covers the record.
-    Unpaid,
-    Work {
-        difficulty: u32,
-    },
-    Pass {
-        exit: ed25519::PublicKey,
-    },
+    Work { difficulty: u32 },
+    Pass { exit: ed25519::PublicKey },
 }
 
 /// A payload with its hashes.
@@ -82,12 +76,7 @@ impl Payload {
 
     /// Returns `None` if no proof makes this payload valid in the latest epoch of `network`.
     fn find_rule(&self, network: &Network) -> Option<ProofRule> {
-        let parameters = &network.get_config().parameters;
         Some(match self {
-            Self::Record(submission) if parameters.is_legacy() => match submission.work {
-                None => ProofRule::Unpaid,
-                Some(_) => ProofRule::Work { difficulty: parameters.record_difficulty },
-            },
             Self::Record(submission) => {
                 ProofRule::Work { difficulty: submission.find_terms(network).ok()?.difficulty }
             }
@@ -128,7 +117,7 @@ impl Candidate {
             (Payload::Record(submission), ProofRule::Work { difficulty }) => {
                 submission.work.is_some_and(|work| work.verify(&self.id, difficulty))
             }
-            (Payload::Record(_), rule) => rule == ProofRule::Unpaid,
+            (Payload::Record(_), ProofRule::Pass { .. }) => false,
             (Payload::Group(group), _) => group.verify_pass(network, &self.id).is_ok(),
         };
         self.verified_rule = self.payload.find_rule(network).filter(is_met);

@@ -45,7 +45,6 @@ pub struct Entry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QueueKind {
-    Unpaid,
     Work,
     Pass { exit: ed25519::PublicKey },
 }
@@ -120,7 +119,6 @@ impl Mempool {
 
     pub fn has_capacity(&self, origin: Option<PeerKey>, kind: QueueKind) -> bool {
         let own_capacity = match kind {
-            QueueKind::Unpaid => 1024,
             QueueKind::Work => WORK_QUEUE_BLOCK_COUNT * get_block_quota(self.server_count),
             QueueKind::Pass { .. } => get_group_window(self.server_count),
         };
@@ -134,15 +132,9 @@ impl Mempool {
         let key = candidate.get_key();
         let kind =
             match candidate.get_verified_rule().expect("an unverified proof entered the mempool") {
-                ProofRule::Unpaid => QueueKind::Unpaid,
                 ProofRule::Work { .. } => QueueKind::Work,
                 ProofRule::Pass { exit } => QueueKind::Pass { exit },
             };
-        if kind == QueueKind::Work
-            && self.get_entry(&key).is_some_and(|entry| entry.kind == QueueKind::Unpaid)
-        {
-            self.resolve_entry(&key, |_| Err(Rejection::WorkRequired));
-        }
         if !self.entry_numbers.contains_key(&key) && self.has_capacity(origin, kind) {
             let (origins, waiters) = (Vec::new(), Vec::new());
             self.entry_numbers.insert(key, self.next_sequence);

@@ -91,12 +91,7 @@ impl PendingPool {
         view: ChainView,
     ) -> bool {
         let key = candidate.get_key();
-        let is_unpaid = |candidate: &Candidate| matches!(&candidate.payload, Payload::Record(submission) if submission.work.is_none());
-        if self
-            .mempool
-            .get_entry(&key)
-            .is_some_and(|entry| is_unpaid(candidate) || !is_unpaid(&entry.candidate))
-        {
+        if self.mempool.get_entry(&key).is_some() {
             self.mempool.enqueue_entry(&key, Some(peer), view.time.now_ms);
             return false;
         }
@@ -172,8 +167,6 @@ impl PendingPool {
                 return None;
             }
             let rejection = view.check_payload(&candidate.payload, MAX_CLOCK_LEAD_MS).err();
-            let rejection = rejection
-                .or(view.lacks_allowance(&candidate.payload).then_some(Rejection::WorkRequired));
             view.find_positions(candidate).or(rejection.map(Err))
         });
         self.nonces.remove_abandoned(view.time.subtract(MAX_NONCE_ROOT_AGE));
@@ -186,9 +179,7 @@ impl PendingPool {
     ) -> Result<(), Rejection> {
         let entry = self.mempool.get_entry(&candidate.get_key());
         if entry.is_some_and(|entry| {
-            entry.is_own()
-                && entry.candidate.get_verified_rule() == candidate.get_verified_rule()
-                && entry.arrival_ms > view.time.subtract(RESEND_AGE)
+            entry.is_own() && entry.arrival_ms > view.time.subtract(RESEND_AGE)
         }) {
             return Ok(());
         }
@@ -197,9 +188,6 @@ impl PendingPool {
         // The proof was verified under the tip, which may be of the epoch before.
         if !candidate.is_verified(&view.epoch.network) {
             return Err(Rejection::Unavailable);
-        }
-        if view.lacks_allowance(&candidate.payload) {
-            return Err(Rejection::WorkRequired);
         }
         self.mempool
             .insert(candidate, None, view.time.now_ms)
@@ -225,27 +213,6 @@ impl ChainView<'_> {
             return Err(Rejection::Expired);
         }
         let (kind, start_ms) = match payload {
-            Payload::Record(submission) if network.get_config().parameters.is_legacy() => {
-                let (log, expiry_s) = (submission.log, submission.record.get_expiry_s());
-                let times_ms =
-                    [ledger.time_ms, self.time.wall_ms, self.time.wall_ms + MAX_CLOCK_LEAD_MS];
-                let start_ms = (times_ms.into_iter())
-                    .find(|&time_ms| {
-                        network.get_schedule().admits_record(time_ms, log.period, expiry_s)
-                    })
-                    .filter(|_| {
-                        log.mailbox
-                            < network
-                                .get_config()
-                                .parameters
-                                .get_layout(log.period)
-                                .get_mailbox_count()
-                    });
-                (
-                    submission.work.map_or(QueueKind::Unpaid, |_| QueueKind::Work),
-                    start_ms.ok_or(Rejection::Invalid)?,
-                )
-            }
             Payload::Record(submission) => {
                 let terms = submission.find_terms(network).map_err(|_| Rejection::Invalid)?;
                 (QueueKind::Work, terms.start_ms)
@@ -259,13 +226,6 @@ impl ChainView<'_> {
         };
         let is_open = start_ms <= ledger.time_ms.max(self.time.wall_ms + lead_ms);
         is_open.then_some(kind).ok_or(Rejection::Unavailable)
-    }
-
-    fn lacks_allowance(&self, payload: &Payload) -> bool {
-        let (ledger, parameters) =
-            (self.chain.get_committed(), &self.epoch.network.get_config().parameters);
-        matches!(payload, Payload::Record(submission) if submission.work.is_none()
-            && !ledger.has_allowance(parameters, submission.log, ledger.time_ms, 1, 1))
     }
 }
 

@@ -188,9 +188,7 @@ impl ExecutedProposal {
         while let Some(payload) = Payload::from_body(&block.body, self.next_index) {
             costs::record_table_accesses(1);
             let entry = mempool.get_entry(&payload_keys[self.next_index]);
-            let is_unpaid =
-                matches!(&payload, Payload::Record(submission) if submission.work.is_none());
-            if !is_unpaid && entry.is_none_or(|entry| entry.candidate.payload != payload) {
+            if entry.is_none_or(|entry| entry.candidate.payload != payload) {
                 return true;
             }
             self.next_index += 1;

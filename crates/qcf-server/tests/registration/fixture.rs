@@ -31,7 +31,7 @@ use qcf_protocol::{
 };
 use qcf_server::registration::{Context, IntakeConfig, MailConfig, Registrar};
 use tempfile::TempDir;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::mpsc::UnboundedSender};
 
 pub const INTAKE_COUNT: usize = 2;
 /// The provider signs mail to this address too, and it ends in a Maildir.
@@ -48,6 +48,8 @@ pub struct Fixture {
     pub ledger: Mutex<TestNetwork>,
     pub registrars: Vec<Registrar>,
     pub lies: Mutex<BTreeMap<ServerIndex, Lie>>,
+    /// If set, it gets every submitted record, and no server answers.
+    pub submission_sink: Mutex<Option<UnboundedSender<Submission>>>,
     pub sink_address: SocketAddr,
     pub directory: TempDir,
 }
@@ -75,6 +77,7 @@ impl Fixture {
     pub async fn start(server_count: usize) -> Arc<Self> {
         let parameters = Parameters {
             challenge_difficulty: 64,
+            record_difficulty: 64,
             dkim_domains: ["news.example".to_owned()].into(),
             intake_addresses: list_intakes(),
             ..Parameters::new(2)
@@ -138,6 +141,7 @@ impl Fixture {
             ledger: Mutex::new(ledger),
             registrars,
             lies: Mutex::default(),
+            submission_sink: Mutex::default(),
             sink_address,
             directory,
         })
@@ -316,6 +320,13 @@ impl Transport for Fixture {
                 Response::Fresh(heads, proof)
             }
             Request::Submit(submission) => {
+                let difficulty = submission.find_terms(&self.get_network()).unwrap().difficulty;
+                assert!(submission.work.unwrap().verify(&submission.compute_id(), difficulty));
+                let sink = self.submission_sink.lock().clone();
+                if let Some(sink) = sink {
+                    sink.send(*submission).unwrap();
+                    return pending().await;
+                }
                 Response::Receipt(Box::new(self.append_record(&submission)))
             }
             Request::Registration(request) => self.answer_registration(index, &request).await,

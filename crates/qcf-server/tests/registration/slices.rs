@@ -11,10 +11,13 @@ use std::{
 use async_trait::async_trait;
 use qcf_client::{
     Client, Core, Profile, Timing,
-    register::{Event, Proof, RegisterOptions},
+    register::{Event, Proof, RegisterError, RegisterOptions},
     transport::{OperationContext, Transport, TransportError, TransportResponse},
 };
-use qcf_protocol::{Descriptor, EpochRange, Request, Response, registration::RegistrationResponse};
+use qcf_protocol::{
+    Descriptor, EpochRange, Parameters, Request, Response, registration::RegistrationResponse,
+    testing::TestNetwork,
+};
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{
@@ -114,4 +117,51 @@ async fn each_slice_continues_at_the_step_that_the_last_did_not_reach() {
         }
         fixture.assert_keys(&registered.expect("the slices repeat a step"));
     }
+}
+
+/// Each call is cancelled once its notice has left, and so once its work is complete.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancelled_call_loses_no_work_of_its_notice_until_that_expires() {
+    let fixture = Fixture::start(4).await;
+    let (sender, mut submissions) = tokio::sync::mpsc::unbounded_channel();
+    *fixture.submission_sink.lock() = Some(sender);
+    let mut submit_notice = async || {
+        let (client, mut codes) = (open_client(&fixture), fixture.watch_maildir());
+        let (address, options) = (get_reporter(), RegisterOptions::default());
+        let register = client.register(&address, Proof::Challenge(&mut codes), &options, drop);
+        let receive_submission = async {
+            let submission = submissions.recv().await.unwrap();
+            sleep(SLICE_END_DELAY).await;
+            submission
+        };
+        let submission = tokio::select! {
+            result = register => panic!("the call ended: {:?}", result.err()),
+            submission = receive_submission => submission,
+        };
+        while submissions.try_recv().is_ok() {}
+        submission
+    };
+    let first = submit_notice().await;
+    fixture.advance_time(3600);
+    assert_eq!(submit_notice().await, first);
+    fixture.advance_time(601);
+    assert_ne!(submit_notice().await.record.get_expiry_s(), first.record.get_expiry_s());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_without_slots_refuses_before_any_server_mails_a_code() {
+    let fixture = Fixture::start(4).await;
+    let (legacy, schedule) =
+        (Parameters::create_legacy(1, 1, 1), *fixture.get_network().get_schedule());
+    *fixture.ledger.lock() = TestNetwork::with_parameters(4, legacy, schedule, 1);
+    let (address, options) = (get_reporter(), RegisterOptions::default());
+    let (client, mut codes) = (open_client(&fixture), fixture.watch_maildir());
+    let result = client.register(&address, Proof::Challenge(&mut codes), &options, drop).await;
+    assert_eq!(result.err().unwrap().to_string(), RegisterError::LegacyNetwork.to_string());
+    assert_eq!(fixture.count_mails(0).await, 0);
+}
+
+fn open_client(fixture: &Arc<Fixture>) -> Client {
+    let profile = Profile::open(fixture.directory.path().join("profile"), None).unwrap();
+    Client::new(fixture.create_core(Duration::from_secs(60)), profile).unwrap()
 }

@@ -127,7 +127,8 @@ fn describe_lateness(network: &Network, error: &VerifyError) -> String {
             format!("the proposal expired at {}; propose it again", format_time(*expiry_ms))
         }
         VerifyError::Change(ChangeError::PeriodStarted { period }) => format!(
-            "it changes mailbox_bits or desks of period {period}, which started at {}; \
+            "it changes mailbox_bits or desks of period {period}, which started at {} or has slots \
+            that mixes have offered; \
             propose it again for a later period",
             format_time(network.get_schedule().get_period_start_ms(*period))
         ),

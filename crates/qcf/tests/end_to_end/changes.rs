@@ -202,11 +202,11 @@ fn removed_server_erases_its_keys_and_the_others_move_down() {
 
 #[test]
 fn mailbox_bits_change_at_a_period_boundary() {
-    let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 10_000);
+    let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 6000);
     let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
     let old_mailbox = source.run(&["address", ADDRESS]).expect_json(0)["mailbox"].as_u64().unwrap();
-    // A whole period is left for the change, however late in this one the send is.
-    let first_period = source.send("other@news.example", "")["period"].as_u64().unwrap() as u32 + 2;
+    // Mixes offer two periods ahead. A whole period is left for the change beyond them.
+    let first_period = source.send("other@news.example", "")["period"].as_u64().unwrap() as u32 + 4;
     let layout = Layout { first_period, mailbox_bits: 0, desks: Default::default() };
     cluster.change_parameters(|parameters| parameters.layouts.push(layout)).unwrap();
     reporter.register(ADDRESS);
@@ -217,6 +217,37 @@ fn mailbox_bits_change_at_a_period_boundary() {
         assert_eq!(reporter.fetch_notes(), ["note"]);
         has_started
     });
+}
+
+/// With periods of 4 s, mixes offer only 8 s ahead.
+#[test]
+fn every_send_is_saved_while_operators_drain_a_mix_and_add_its_successor() {
+    let cluster = TestCluster::create_with_mixes(4, 2, |spec| spec.period_ms = 4000);
+    cluster.start_all();
+    let source = cluster.create_client("source");
+    let change_mixes = |options: &str| {
+        let propose = format!("change propose --output proposal.toml {options}");
+        approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
+        run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
+        let send_note = || source.send(ADDRESS, options)["period"].as_u64().unwrap();
+        let last_period = send_note() + 2;
+        wait_until("the change applies to the slots of sends", || send_note() > last_period);
+    };
+    run_in_cluster(&cluster, "change propose --remove-mix mix-2").expect_error(2, "mix-1");
+    change_mixes("--remove-mix mix-1 --record-difficulty 64");
+
+    let config = cluster.load_mix_config(1).unwrap();
+    cluster.list_mixes()[1].kill().unwrap();
+    fs::remove_dir_all(config.key_directory).unwrap();
+    fs::remove_dir_all(config.data_directory).unwrap();
+    let root = cluster.get_layout().get_root();
+    let output = build_command(root, "mix --config mix-1/config.toml --init").0.output().unwrap();
+    let descriptor = String::from_utf8(output.stdout).unwrap().replace('\n', "\r\n");
+    fs::write(root.join("successor.toml"), format!("\u{feff}{descriptor}")).unwrap();
+    cluster.start_mix(1).unwrap();
+    change_mixes("--remove-mix mix-0 --mix successor.toml");
+    cluster.list_mixes()[0].kill().unwrap();
+    source.send(ADDRESS, "through the successor alone");
 }
 
 #[test]
@@ -298,7 +329,8 @@ fn late_changes_are_refused_with_the_cause() {
     let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 5000);
     let source = cluster.create_client("source");
     let get_period = || source.send(ADDRESS, "note")["period"].as_u64().unwrap();
-    let first_period = get_period() + 2;
+    // Mixes offer two periods ahead.
+    let first_period = get_period() + 4;
     let propose_approved = |options: &str, file_name: &str| {
         let propose = format!("change propose --output proposal.toml {options}");
         approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);

@@ -42,7 +42,7 @@ fn cover_fills_a_mailbox_and_decrypts_to_nothing() {
     for index in 0..cluster.get_server_count() {
         cluster
             .edit_server_config(index, |config| {
-                config.cover.records_per_mailbox_per_hour = 5 * 3600
+                config.cover.records_per_mailbox_per_day = 5 * 86_400
             })
             .unwrap();
     }

@@ -43,7 +43,7 @@ impl Operation {
             return Ok(Some(Outcome::Unresolvable));
         }
 
-        let lifetime_ms = self.get_network().get_schedule().get_max_lifetime_ms();
+        let lifetime_ms = self.get_network().get_max_record_lifetime_ms();
         let expiry_ms = u64::from(record.get_expiry_s()) * 1000;
         let cursor = (search.step == Some(0)).then_some((log.period, search.position));
         let plan = FetchPlan {

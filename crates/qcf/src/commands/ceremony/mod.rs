@@ -19,7 +19,9 @@ use serde_json::json;
 
 use self::{
     member::{MemberArguments, classify_error},
-    parameters::{ParameterArguments, describe_parameters},
+    parameters::{
+        ParameterArguments, describe_mix_shortage, describe_parameters, get_default_slot_settings,
+    },
 };
 use crate::{
     outcome::{CommandError, CommandResult, OrBadInput, Report},
@@ -111,16 +113,15 @@ fn assemble_founding(arguments: AssembleArguments) -> CommandResult {
     let servers = arguments.descriptors.iter().map(|path| SignedDescriptor::load(path));
     let mailbox_bits = (arguments.parameters.get_mailbox_bits())
         .unwrap_or_else(|| get_default_mailbox_bits(arguments.users.unwrap_or_default()));
-    let mut parameters = Parameters::new(mailbox_bits);
+    let period_ms = u64::from(arguments.period_s) * 1000;
+    let mut parameters =
+        Parameters::new(mailbox_bits).with_mixes(Vec::new(), get_default_slot_settings(period_ms));
     arguments.parameters.apply(&mut parameters, 0).or_bad_input()?;
     let default_limit =
         mailbox_bits.saturating_add(DEFAULT_SPARE_MAILBOX_BITS).min(MAX_MAILBOX_BITS);
     let founding = Founding {
         max_mailbox_bits: arguments.max_mailbox_bits.unwrap_or(default_limit),
-        schedule: Schedule {
-            start_ms: get_unix_time_ms(),
-            period_ms: u64::from(arguments.period_s) * 1000,
-        },
+        schedule: Schedule { start_ms: get_unix_time_ms(), period_ms },
         parameters,
         relays: arguments.relay,
         servers: servers.collect::<Result<_, _>>().or_bad_input()?,
@@ -139,6 +140,7 @@ fn describe_founding(founding: &Founding) -> Report {
         .collect();
     lines.extend(relays.iter().map(|relay| format!("relay: {} key {}", relay.address, relay.key)));
     lines.extend(describe_parameters(parameters));
+    lines.extend(describe_mix_shortage(parameters));
     lines.extend([
         format!("maximum mailbox bits: {max_mailbox_bits}"),
         format!(

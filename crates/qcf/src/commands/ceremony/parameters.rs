@@ -1,10 +1,16 @@
 //! The options that set network parameters, at the founding and in a change.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use qcf_protocol::{Address, Layout, MixDescriptor, Parameters, address::canonicalize_domain};
+use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
+use qcf_protocol::{
+    Address, Layout, MixDescriptor, Parameters, SlotSettings, address::canonicalize_domain,
+};
 
 #[derive(Args)]
 #[command(next_help_heading = "Parameters")]
@@ -30,13 +36,22 @@ pub struct ParameterArguments {
     /// Remove an intake address
     #[arg(long, value_name = "ADDRESS")]
     remove_intake_address: Vec<Address>,
-    /// Records a second that need no proof of work, in all mailboxes together
+    /// List the mix whose descriptor `qcf mix --init` printed, or update its name and address
+    #[arg(long, value_name = "DESCRIPTOR")]
+    mix: Vec<PathBuf>,
+    /// Give a mix no more slots; it stays reachable while it holds answers
+    #[arg(long, value_name = "NAME")]
+    remove_mix: Vec<String>,
+    /// The length of a slot [default at the founding: 600]
+    #[arg(long, value_name = "SECONDS")]
+    slot_s: Option<u32>,
+    /// The records that an exit may release for each second of a slot, cover included
     #[arg(long, value_name = "N")]
-    overall_allowance_per_s: Option<u32>,
-    /// Records a second that need no proof of work, in one mailbox
+    pass_limit_per_s: Option<u32>,
+    /// The cover that the entry adds to each mailbox, and the exit again
     #[arg(long, value_name = "N")]
-    mailbox_allowance_per_s: Option<u32>,
-    /// The mean number of hash evaluations for a record past the allowance
+    cover_per_mailbox_per_hour: Option<u32>,
+    /// The mean number of hash evaluations for a request, a reply or a notice
     #[arg(long, value_name = "N")]
     record_difficulty: Option<u32>,
     /// The mean number of hash evaluations for the challenge mails of one registration
@@ -52,8 +67,9 @@ impl ParameterArguments {
     /// Edits `parameters`. Mailbox bits and desks change in `first_period` and all later periods.
     pub fn apply(&self, parameters: &mut Parameters, first_period: u32) -> Result<()> {
         for (field, value) in [
-            (&mut parameters.overall_allowance_per_s, self.overall_allowance_per_s),
-            (&mut parameters.mailbox_allowance_per_s, self.mailbox_allowance_per_s),
+            (&mut parameters.slot_s, self.slot_s),
+            (&mut parameters.pass_limit_per_s, self.pass_limit_per_s),
+            (&mut parameters.cover_per_mailbox_per_hour, self.cover_per_mailbox_per_hour),
             (&mut parameters.record_difficulty, self.record_difficulty),
             (&mut parameters.challenge_difficulty, self.challenge_difficulty),
         ] {
@@ -69,6 +85,26 @@ impl ParameterArguments {
         }
         if self.mailbox_bits.is_some() || !self.desk.is_empty() || !self.remove_desk.is_empty() {
             self.edit_layouts(parameters, first_period)?;
+        }
+        self.edit_mixes(&mut parameters.mixes)
+    }
+
+    fn edit_mixes(&self, mixes: &mut Vec<MixDescriptor>) -> Result<()> {
+        for name in &self.remove_mix {
+            let names = Vec::from_iter(mixes.iter().map(|mix| &mix.name));
+            let index = names.iter().position(|listed| *listed == name);
+            let index = index.with_context(|| {
+                format!("cannot remove mix {name:?}: the listed mixes are {names:?}")
+            })?;
+            mixes.remove(index);
+        }
+        for path in &self.mix {
+            let descriptor = load_mix_descriptor(path)
+                .with_context(|| format!("cannot load the mix descriptor {}", path.display()))?;
+            match mixes.iter_mut().find(|mix| mix.identity_key == descriptor.identity_key) {
+                Some(mix) => *mix = descriptor,
+                None => mixes.push(descriptor),
+            }
         }
         Ok(())
     }
@@ -86,11 +122,16 @@ impl ParameterArguments {
     }
 }
 
+/// Returns the default slot settings, with a slot that fits in a period of `period_ms`.
+pub fn get_default_slot_settings(period_ms: u64) -> SlotSettings {
+    let slot_s = (period_ms / 1000).min(SlotSettings::DEFAULT.slot_s.into()) as u32;
+    SlotSettings { slot_s, ..SlotSettings::DEFAULT }
+}
+
 /// Returns one line for each setting and each list entry, so that two lists can be compared.
 pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
     let Parameters {
-        overall_allowance_per_s,
-        mailbox_allowance_per_s,
+        legacy_allowances,
         slot_s,
         record_difficulty,
         pass_limit_per_s,
@@ -101,12 +142,12 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
         intake_addresses,
         layouts,
     } = parameters;
-    let mut lines = match parameters.is_legacy() {
-        true => vec![
-            format!("overall allowance: {overall_allowance_per_s} records/s"),
-            format!("mailbox allowance: {mailbox_allowance_per_s} records/s"),
+    let mut lines = match legacy_allowances {
+        Some(allowances) => vec![
+            format!("overall allowance: {} records/s", allowances.overall_per_s),
+            format!("mailbox allowance: {} records/s", allowances.mailbox_per_s),
         ],
-        false => vec![
+        None => vec![
             format!("slot: {slot_s} s"),
             format!("pass limit: {pass_limit_per_s} records/s"),
             format!("cover of each mix: {cover_per_mailbox_per_hour} records/h in each mailbox"),
@@ -129,6 +170,21 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
         lines.extend(desks.iter().map(|desk| format!("{prefix}, desk: {}", desk.as_str())));
     }
     lines
+}
+
+/// Returns what operators must know before they accept a network with fewer than two mixes.
+pub fn describe_mix_shortage(parameters: &Parameters) -> Option<String> {
+    match parameters.mixes.len() {
+        0 => Some("No mix is listed: requests and replies are refused until a change adds one with --mix.".into()),
+        1 => Some("Only one mix is listed: it alone can link a sender to a mailbox. List four.".into()),
+        _ => None,
+    }
+}
+
+fn load_mix_descriptor(path: &Path) -> Result<MixDescriptor> {
+    let descriptor: MixDescriptor = toml::from_str(&read_text_file(path, MAX_SETTINGS_FILE_SIZE)?)?;
+    descriptor.validate()?;
+    Ok(descriptor)
 }
 
 fn edit_set<T: Ord + Clone>(

@@ -5,7 +5,10 @@ use qcf_protocol::{Descriptor, Network};
 use serde_json::json;
 
 use crate::{
-    commands::ceremony::{describe_server, parameters::describe_parameters},
+    commands::ceremony::{
+        describe_server,
+        parameters::{describe_mix_shortage, describe_parameters},
+    },
     describe::format_time,
     outcome::{CommandResult, OrBadInput, Report},
 };
@@ -44,6 +47,7 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
         vec![format!("Proposal for epoch {} of network {}", proposal.epoch, network.get_id())];
     lines.extend(removed.iter().map(|line| format!("- {line}")));
     lines.extend(added.iter().map(|line| format!("+ {line}")));
+    lines.extend(describe_mix_shortage(&proposal.parameters));
     if let Some(servers) = &proposal.descriptors {
         lines.push(format!("A ceremony reshares the master key to {} servers.", servers.len()));
     }

@@ -24,6 +24,7 @@ use super::{
     proxy::ProxyArguments,
 };
 use crate::{
+    describe::format_time,
     operator::{SubmitError, connect_to_network, submit_change},
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
     progress::Progress,
@@ -232,6 +233,17 @@ fn submit_file(
     let submission = submit_change(&core, change, observe);
     let config = block_on(async { submission.await.map_err(classify_error) })?;
     let (epoch, version) = (config.epoch, config.roster.version);
-    let text = format!("Epoch {epoch} has started, with roster version {version}.");
-    Ok(Report::new(json!({ "epoch": epoch, "roster_version": version }), text))
+    let mut lines = vec![format!("Epoch {epoch} has started, with roster version {version}.")];
+    let history = &config.slot_history;
+    if history.first_slot != network.get_config().slot_history.first_slot {
+        let time = format_time(network.get_schedule().start_ms + history.offset_ms);
+        lines.push(format!(
+            "Its mixes and slot settings apply from slot {}, at {time}.",
+            history.first_slot
+        ));
+    }
+    lines.extend(history.draining_mixes.iter().map(|mix| {
+        format!("Keep mix {} running until {}.", mix.descriptor.name, format_time(mix.end_ms))
+    }));
+    Ok(Report::new(json!({ "epoch": epoch, "roster_version": version }), lines.join("\n")))
 }

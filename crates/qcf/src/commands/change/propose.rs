@@ -11,7 +11,7 @@ use qcf_protocol::{Descriptor, Network, Parameters};
 
 use super::{ConnectionArguments, describe_change};
 use crate::{
-    commands::ceremony::parameters::ParameterArguments,
+    commands::ceremony::parameters::{ParameterArguments, get_default_slot_settings},
     outcome::{CommandResult, OrBadInput},
     progress::Progress,
     runtime::block_on,
@@ -36,7 +36,7 @@ pub struct Arguments {
     /// Renew every share and signing key, and repair lost ones, even if no server changes
     #[arg(long)]
     reshare: bool,
-    /// The first period with the new mailbox bits and desks [default: the next one]
+    /// The first period with the new mailbox bits and desks [default: the first possible one]
     #[arg(long, value_name = "PERIOD")]
     from_period: Option<u32>,
     /// The time from now in which the change must be approved and submitted, 30 days at most
@@ -75,8 +75,13 @@ impl Arguments {
         let retained_periods = network.get_schedule().get_retained_periods(time_ms);
         let current = &network.get_config().parameters;
         let mut parameters = current.clone();
-        self.parameters
-            .apply(&mut parameters, self.from_period.unwrap_or(retained_periods.end() + 1))?;
+        let schedule = network.get_schedule();
+        if parameters.is_legacy() {
+            parameters =
+                parameters.with_mixes(Vec::new(), get_default_slot_settings(schedule.period_ms));
+        }
+        let first_period = schedule.get_period(network.get_offer_horizon_ms(time_ms)) + 1;
+        self.parameters.apply(&mut parameters, self.from_period.unwrap_or(first_period))?;
         let descriptors = self.edit_roster(network, &new_servers)?;
         ensure!(descriptors.is_some() || parameters != *current, "the options change nothing");
         remove_expired_layouts(&mut parameters, *retained_periods.start());

@@ -125,6 +125,9 @@ fn add_advice(error: Error) -> CommandError {
         Error::Register(error @ RegisterError::CodesMissing(_)) => {
             (error, Exit::Failed, MORE_CODES_ADVICE)
         }
+        Error::Register(error @ RegisterError::LegacyNetwork) => {
+            (error, Exit::Failed, "No server has seen the address.")
+        }
         Error::Register(error) => (error, Exit::Failed, "Run the command again to continue."),
         error => return convert_error(error),
     };
