@@ -68,9 +68,9 @@ mod tests {
         let truncated = &spans[..spans.len() - 10];
         assert_eq!(summarize_ramp(&ramp, truncated, truncated).recovery_s, None);
 
-        // A first step of 1.2 s takes the sends of the second rate past their limit of 2 s.
+        // A first step of 3.2 s takes the sends of the second rate past their limit of 4 s.
         let sends = Vec::from_iter(
-            spans.iter().map(|span| Span { end_us: span.end_us + 1_200_000, ..*span }),
+            spans.iter().map(|span| Span { end_us: span.end_us + 3_200_000, ..*span }),
         );
         assert_eq!(summarize_ramp(&ramp, &spans, &sends).sustained_sends_per_s, 10.0);
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use qcf_channel::{Connection, ConnectionOptions, StatusCode, connect_tcp};
 use qcf_crypto::ed25519::PublicKey;
@@ -35,19 +35,34 @@ impl Gateways {
         request: &Request,
     ) -> Result<Response> {
         let cell = self.0.lock().entry((*identity_key, connection_index)).or_default().clone();
-        let session = timeout(CONNECT_TIMEOUT, connect(&cell, identity_key, address)).await;
-        let (connection, key) = &*session.context("the handshake timed out")??;
-        let (sealed, opener) = key.seal_request(request)?;
-        let response = tokio::select! {
-            response = connection.post(REQUEST_PATH, sealed.into()) => response?,
-            () = connection.wait_until_silent() => bail!("the connection is silent"),
-        };
-        if response.status == StatusCode::UNPROCESSABLE_ENTITY {
-            // The gateway has replaced its key, and greets a new connection with the next one.
-            cell.lock().await.take();
+        if let Some(response) = call_once(&cell, identity_key, address, request).await? {
+            return Ok(response);
         }
-        ensure!(response.status == StatusCode::OK, "status {}", response.status);
-        Ok(opener.open_response(&response.body)?)
+        // The gateway has replaced its key, and greets a new connection with the next one.
+        cell.lock().await.take();
+        let response = call_once(&cell, identity_key, address, request).await?;
+        response.context("the gateway does not open a request to its own key")
+    }
+}
+
+/// Returns `None` if the gateway cannot open the request.
+async fn call_once(
+    cell: &SessionCell,
+    identity_key: &PublicKey,
+    address: &str,
+    request: &Request,
+) -> Result<Option<Response>> {
+    let session = timeout(CONNECT_TIMEOUT, connect(cell, identity_key, address)).await;
+    let (connection, key) = &*session.context("the handshake timed out")??;
+    let (sealed, opener) = key.seal_request(request)?;
+    let response = tokio::select! {
+        response = connection.post(REQUEST_PATH, sealed.into()) => response?,
+        () = connection.wait_until_silent() => bail!("the connection is silent"),
+    };
+    match response.status {
+        StatusCode::OK => Ok(Some(opener.open_response(&response.body)?)),
+        StatusCode::UNPROCESSABLE_ENTITY => Ok(None),
+        status => bail!("the gateway answered with status {status}"),
     }
 }
 

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use qcf::cluster::{ClusterSpec, kill_processes};
 use qcf_client::core::{Collection, Core, solve_work};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_gateway::Handler;
@@ -33,7 +34,14 @@ struct Upload {
 struct DroppingEntry(Arc<dyn Handler>);
 
 fn launch_cluster(mix_count: usize) -> (TestCluster, Sender) {
-    let cluster = TestCluster::create_with_mixes(4, mix_count, |_| {});
+    launch_cluster_with(mix_count, |_| {})
+}
+
+fn launch_cluster_with(
+    mix_count: usize,
+    edit_spec: impl FnOnce(&mut ClusterSpec),
+) -> (TestCluster, Sender) {
+    let cluster = TestCluster::create_with_mixes(4, mix_count, edit_spec);
     cluster.start_all();
     let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file()).unwrap();
     let core = Core::with_standard_transport(network, None, None);
@@ -116,7 +124,7 @@ fn acknowledged_envelope_outlasts_a_killed_entry_and_a_paused_and_killed_exit() 
     let batch_file =
         mixes[entry].get_directory().join(format!("data/entry/batch-{}", upload.slot.number));
     wait_until("the entry has fixed its batch", || batch_file.exists());
-    qcf::cluster::kill_processes(&mixes).unwrap();
+    kill_processes(&mixes).unwrap();
 
     let status = cluster.run_cluster_command(&["status"]).expect_json(0);
     assert_eq!(list_fields(&status["mixes"], "pid"), json!([null, null]));
@@ -152,6 +160,23 @@ fn senders_pass_over_a_dead_mix_and_its_lost_disk_costs_only_its_open_slots() {
     let mut uploads = std::iter::repeat_with(|| sender.upload_record(false)).take(100);
     let through_exit = uploads.find(|upload| sender.get_route(&upload.slot)[1] == exit).unwrap();
     assert!(sender.collect_receipt(&through_exit));
+}
+
+#[test]
+fn removed_mix_serves_its_offered_slots_and_keeps_its_answers() {
+    // A change applies two periods later.
+    let (cluster, sender) = launch_cluster_with(2, |spec| spec.period_ms = 6000);
+    let removed_key = sender.core.get_network().get_mixes()[1].identity_key;
+    let config = cluster.change_parameters(|parameters| parameters.mixes.truncate(1)).unwrap();
+    let mut uploads = vec![sender.upload_record(false)];
+    while uploads.last().unwrap().slot.number < config.slot_history.first_slot {
+        uploads.push(sender.upload_record(false));
+    }
+    assert_eq!(sender.get_route(&uploads.last().unwrap().slot), [0, 0]);
+    assert!(uploads.iter().any(|upload| upload.slot.entry == removed_key));
+    assert!(uploads.iter().all(|upload| sender.collect_receipt(upload)));
+    let status = cluster.create_client("operator").run(&["status"]).expect_json(0);
+    assert_eq!(list_fields(&status["mixes"], "is_draining"), json!([false, true]));
 }
 
 #[test]
