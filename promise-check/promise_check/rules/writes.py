@@ -19,10 +19,12 @@ def check_outboxes(history: History, verdict: Verdict) -> None:
     outboxes = {item.profile: item for item in history.list_results("outbox")}
     outcomes, id_prefixes = {}, collect_logged_id_prefixes(history)
     for outbox in outboxes.values():
+        first_period = history.run.get_first_retained_period(outbox.end_s)
         for entry in outbox.output["entries"]:
             outcomes[entry["id"]] = entry["outcome"]
             verdict.expect(
                 entry["outcome"] != "unknown"
+                or (entry["final"] and entry["period"] < first_period)
                 or (entry["final"] and may_stay_unknown(history, entry, id_prefixes)),
                 outbox.end_s,
                 f"the outbox of {outbox.profile} leaves {entry['id'][:8]} unknown",

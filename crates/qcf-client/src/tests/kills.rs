@@ -215,6 +215,12 @@ impl Scenario {
         self.records.push(SavedRecord { id, mailbox, period, time_ms: self.get_time_ms() });
     }
 
+    fn save_request(&mut self) {
+        self.save_record(Mailbox::Own, |builder| {
+            Some(builder.create_request(&get_ada(), &create_note("request")).0)
+        });
+    }
+
     /// Ada's process may be killed before it stores the receipt.
     async fn send_request(&mut self, reader: &Reader) {
         let (client, note) = (reader.user.reopen(), create_note("request"));
@@ -302,12 +308,7 @@ async fn run_scenario(seed: u64, coverage: &mut Coverage) {
     for _ in 0..STEP_COUNT {
         scenario.simulation.set_all(Behavior::Honest);
         match scenario.rng.random_range(0..24) {
-            0..4 => {
-                let create = |builder: RecordBuilder| {
-                    Some(builder.create_request(&get_ada(), &create_note("request")).0)
-                };
-                scenario.save_record(Mailbox::Own, create)
-            }
+            0..4 => scenario.save_request(),
             4..7 => scenario.send_request(&reader).await,
             7..11 => scenario.send_reply(),
             11..16 => scenario.advance_time(),
@@ -322,6 +323,9 @@ async fn run_scenario(seed: u64, coverage: &mut Coverage) {
         }
         reader.check_claims(&scenario);
     }
+    // Few of the random kills meet an unread message, without which a fetch queues no page.
+    scenario.save_request();
+    reader = scenario.kill_fetch(&reader, coverage).await;
     reader.catch_up(&scenario).await;
     for record in &scenario.records {
         *match (reader.reported_ids.contains(&record.id), record.mailbox) {

@@ -20,7 +20,7 @@ CALLBACK_DELAY_S = 0.2
 
 
 class SlowWakeLoop(asyncio.SelectorEventLoop):
-    def call_soon_threadsafe(self, *arguments: Any, **options: Any) -> asyncio.Handle:
+    def call_soon_threadsafe(self, *arguments: Any, **options: Any) -> asyncio.Handle:  # type: ignore[override]
         handle = super().call_soon_threadsafe(*arguments, **options)
         time.sleep(CALLBACK_DELAY_S)
         return handle
