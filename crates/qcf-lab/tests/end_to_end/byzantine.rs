@@ -182,8 +182,9 @@ fn truncated_page_is_discarded() {
 
 #[test]
 fn forged_receipt_is_discarded() {
-    // A notice goes to every server, and a group only to one.
-    let events = [create_traffic(), create_registrations(8)].concat();
+    // Only a notice's receipt comes straight from a server. A notice goes to f + 1 of the 4 at first,
+    // so fewer than 4 of 40, one for each forgery, reach the Byzantine one with probability 1e-8.
+    let events = [create_traffic(), create_registrations(40)].concat();
     let replayed = replay_with_mode(Mode::ForgeReceipt, 4, events);
     expect_caught(&replayed, &["signature", "signers", "proof"]);
 }
