@@ -51,7 +51,7 @@ def main() -> None:
         "ceremony_message": [bytes(210), b"\x02" + bytes(36), b"\x05" + bytes(64)],
         "mail": [MULTIPART_MAIL],
         "message": messages,
-        "network_file": read_files("vectors/network.toml", "fixtures/*/network.toml"),
+        "network_file": read_files("vectors/*.toml", "fixtures/*/network.toml"),
         "oblivious": [bytes(97), bytes(4000)],
         "peer_message": peer_messages,
         "receipt_file": read_files("vectors/receipt.bin"),

@@ -23,10 +23,7 @@ use qcf_crypto::ed25519;
 use qcf_protocol::{
     ReadChunk, ReadRequest, Rejection, Request, Response, codec,
     constants::REGISTRATION_REQUEST_SIZE,
-    oblivious::{
-        GatewaySecret, KEY_PATH, MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH,
-        STREAM_PATH,
-    },
+    oblivious::{KEY_PATH, MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH, STREAM_PATH},
 };
 use slow_lane::SlowLane;
 use tokio::net::TcpListener;
@@ -36,7 +33,7 @@ pub const KEY_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// Fewer if the limit of open files requires it.
 pub const MAX_CONNECTION_COUNT: usize = 4096;
-/// Only emails and changes are longer. Decoding this much takes under a millisecond.
+/// Of a request on the stream path. Decoding this much takes under a millisecond.
 const MAX_FAST_REQUEST_SIZE: usize = 2 * REGISTRATION_REQUEST_SIZE;
 /// After this much, the congestion window lets a read of 800 records leave in one round trip.
 static PADDING: LazyLock<Bytes> = LazyLock::new(|| vec![0; MAX_SEALED_SIZE].into());
@@ -113,30 +110,13 @@ struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// Returns the sealed response. A change runs on `slow_lane`, unless this already does.
-    async fn respond(
-        self,
-        secret: Arc<GatewaySecret>,
-        sealed: Bytes,
-        slow_lane: Option<&SlowLane>,
-    ) -> Result<Vec<u8>, StatusCode> {
-        let (request, sealer) =
-            secret.open_request(&sealed).map_err(|_| StatusCode::UNPROCESSABLE_ENTITY)?;
-        // A waiting request must not delay the erasure of a replaced key.
-        drop(secret);
-        let response = match (request, slow_lane) {
-            (Ok(request @ Request::SubmitChange(_)), Some(slow_lane)) => {
-                let response =
-                    slow_lane.run(async move { self.handler.handle(request).await }).await;
-                response.unwrap_or(Response::Rejected(Rejection::Overloaded))
-            }
-            (Ok(request), _) => {
-                let _waiting = request.is_send().then(|| self.sends.track_request());
-                self.handler.handle(request).await
-            }
-            (Err(_), _) => Response::Rejected(Rejection::Invalid),
+    async fn dispatch_request(self, content: impl AsRef<[u8]>) -> Response {
+        let Ok(request) = Request::decode(content.as_ref()) else {
+            return Response::Rejected(Rejection::Invalid);
         };
-        sealer.seal_response(&response).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+        drop(content);
+        let _waiting = request.is_send().then(|| self.sends.track_request());
+        self.handler.handle(request).await
     }
 }
 
@@ -147,13 +127,22 @@ impl Gateway {
         reservation: &mut Reservation,
     ) -> Result<HttpResponse, StatusCode> {
         let secret = self.keys.find_secret(&sealed).ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
-        let dispatcher = self.dispatcher.clone();
-        let sealed = if sealed.len() <= MAX_FAST_REQUEST_SIZE {
-            dispatcher.respond(secret, sealed, Some(&self.slow_lane)).await?
-        } else {
-            let response = self.slow_lane.run(dispatcher.respond(secret, sealed, None)).await;
-            response.ok_or(StatusCode::TOO_MANY_REQUESTS)??
+        let (content, sealer) =
+            secret.open_content(&sealed).map_err(|_| StatusCode::UNPROCESSABLE_ENTITY)?;
+        // A waiting request must not delay the erasure of a replaced key.
+        drop((secret, sealed));
+        let is_costly = Request::is_costly(&content);
+        let response = self.dispatcher.clone().dispatch_request(content);
+        let response = match is_costly {
+            true => self
+                .slow_lane
+                .run(response)
+                .await
+                .unwrap_or(Response::Rejected(Rejection::Overloaded)),
+            false => response.await,
         };
+        let sealed =
+            sealer.seal_response(&response).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
         reservation.reserve_bytes(sealed.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
         Ok(HttpResponse::from_body(sealed))
     }

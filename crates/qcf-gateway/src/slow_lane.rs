@@ -1,6 +1,6 @@
-//! One thread for the requests that can take tens of milliseconds: long ones, whose addresses and
-//! emails must be parsed, and changes, whose signatures must be verified. A flood of them takes one
-//! core at most, and delays no send or fetch.
+//! One thread for the requests that can take tens of milliseconds: emails, which must be parsed,
+//! and changes, whose addresses and signatures must be checked. A flood of them takes one core at
+//! most, and delays no send, fetch or release.
 
 use std::{io, sync::Arc};
 

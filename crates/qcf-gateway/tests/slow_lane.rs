@@ -9,8 +9,11 @@ use qcf_channel::{Connection, ConnectionOptions, StatusCode, bind_listener};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_gateway::Handler;
 use qcf_protocol::{
-    Address, Change, Digest, MailboxQuery, Parameters, Proposal, Rejection, Request, Response,
+    Address, Change, Digest, GroupSubmission, LogId, MailboxQuery, Parameters, Proposal, Record,
+    RecordGroup, Rejection, Request, Response,
+    constants::MAX_GROUP_RECORD_COUNT,
     oblivious::{REQUEST_PATH, VerifiedGatewayKey},
+    testing::TestNetwork,
 };
 use tokio::net::TcpStream;
 
@@ -67,9 +70,17 @@ async fn flood_of_changes_is_shed_and_delays_no_other_request() {
             (0..100).map(|_| post(create_change(address_count))).collect();
         assert_eq!(changes.next().await, Some(Response::Rejected(Rejection::Overloaded)));
         assert_eq!(post(Request::Head(MailboxQuery(Vec::new()))).await, HANDLER_RESPONSE);
+        assert_eq!(post(create_group()).await, HANDLER_RESPONSE);
         drop(release);
         assert!(changes.collect::<Vec<_>>().await.contains(&HANDLER_RESPONSE));
     }
+}
+
+fn create_group() -> Request {
+    let (network, key) = (TestNetwork::new(4, 0, 1).network, SigningKey::from_bytes(&[2; 32]));
+    let records = vec![(LogId { period: 0, mailbox: 0 }, Record([0; _])); MAX_GROUP_RECORD_COUNT];
+    let group = RecordGroup::sign(&network, 0, records, &key);
+    Request::SubmitGroup(GroupSubmission::new(&network, group, &key.get_public_key(), &key).into())
 }
 
 fn create_change(address_count: usize) -> Request {

@@ -82,6 +82,17 @@ pub enum Rejection {
 }
 
 impl Request {
+    /// Returns whether the encoded request `bytes` can take tens of milliseconds: a change, or a
+    /// registration step with an email. It reads only the variant's number.
+    pub fn is_costly(bytes: &[u8]) -> bool {
+        const REGISTRATION_TAG: u8 = 5;
+        const SUBMIT_CHANGE_TAG: u8 = 6;
+        match bytes.get(1) {
+            Some(&REGISTRATION_TAG) => bytes.len() > REGISTRATION_REQUEST_SIZE,
+            tag => tag == Some(&SUBMIT_CHANGE_TAG),
+        }
+    }
+
     /// Returns whether this is a step of a send: a fresh checkpoint without a mailbox, or a record.
     pub fn is_send(&self) -> bool {
         match self {

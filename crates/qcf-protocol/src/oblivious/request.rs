@@ -75,6 +75,15 @@ impl GatewaySecret {
         &self,
         sealed_request: &[u8],
     ) -> Result<(Result<Request, FormatError>, ResponseSealer), SealError> {
+        let (content, sealer) = self.open_content(sealed_request)?;
+        Ok((Request::decode(&content), sealer))
+    }
+
+    /// Like [`Self::open_request`], but leaves the request encoded. It is empty if its framing is wrong.
+    pub fn open_content(
+        &self,
+        sealed_request: &[u8],
+    ) -> Result<(Zeroizing<Vec<u8>>, ResponseSealer), SealError> {
         let header = encode_header(self.signed_key.key.key_id);
         let body = sealed_request.strip_prefix(&header).ok_or(SealError::Decryption)?;
         let (encapsulated_key, chunks) = body.split_first_chunk().ok_or(SealError::Truncated)?;
@@ -94,10 +103,10 @@ impl GatewaySecret {
         if !opened.is_final {
             return Err(SealError::Truncated);
         }
-        let request = extract_content(REQUEST_PREFIX, &plaintext).and_then(Request::decode);
+        let content = extract_content(REQUEST_PREFIX, &plaintext).unwrap_or_default();
         let secret =
             ResponseSecret::export(encapsulated_key, |label, output| context.export(label, output));
-        Ok((request, ResponseSealer::new(&secret)))
+        Ok((Zeroizing::new(content.to_vec()), ResponseSealer::new(&secret)))
     }
 }
 

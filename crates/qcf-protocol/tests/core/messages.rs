@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use qcf_crypto::work::Work;
+use qcf_crypto::{ed25519::PublicKey, work::Work};
 use qcf_protocol::{
     Digest, Heads, LogId, MailboxQuery, Nonce, NonceProof, Rejection, Request, Response,
     Submission,
@@ -10,12 +10,24 @@ use qcf_protocol::{
     },
     merkle::LeafProof,
     read::{MailboxRequest, Origin, RangeRequest, ReadRequest},
+    registration::{Claim, RegistrationRequest, Step},
 };
 
-use crate::create_receipt;
+use crate::{create_receipt, get_address};
 
 fn create_path(length: usize) -> Vec<Digest> {
     vec![Digest([1; 32]); length]
+}
+
+#[test]
+fn a_registration_step_is_costly_only_with_a_long_email() {
+    let is_costly = |size| {
+        let claim = Claim { address: get_address(), device_key: PublicKey([0; 32]), time_s: 0 };
+        let request =
+            RegistrationRequest { epoch: 0, claim, step: Step::RedeemEmail(vec![0; size]) };
+        Request::is_costly(&Request::Registration(request.into()).encode())
+    };
+    assert_eq!([1000, 5000].map(is_costly), [false, true]);
 }
 
 #[test]
