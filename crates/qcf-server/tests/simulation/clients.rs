@@ -11,7 +11,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use crate::{cluster::Cluster, handover::set_readiness, history::History};
 
 const SEND_INTERVAL_MS: u64 = 200;
-pub const REQUEST_TIMEOUT_MS: u64 = 1500;
+const REQUEST_TIMEOUT_MS: u64 = 1500;
 
 #[derive(Default)]
 pub struct Clients {

@@ -1,33 +1,34 @@
 //! A simulated exit, which submits each of its groups to random servers until it has the receipts.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use futures::{FutureExt, future::BoxFuture};
 use qcf_crypto::ibe::G1Bytes;
 use qcf_protocol::{
-    GroupReceipts, GroupSubmission, LogId, Record, RecordGroup, Rejection, Slot,
+    Digest, GroupReceipts, GroupSubmission, LogId, Record, RecordGroup, Rejection, Slot,
     constants::MAX_GROUP_RECORD_COUNT, pass::get_group_window, testing::find_mix_key,
 };
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::{
-    clients::REQUEST_TIMEOUT_MS,
-    cluster::{Cluster, USED_MAILBOX_COUNT},
-};
+use crate::cluster::{Cluster, USED_MAILBOX_COUNT};
+
+/// A group without receipts then goes to one more server.
+const HEDGE_DELAY_MS: u64 = 1500;
+const ATTEMPT_TIMEOUT_MS: u64 = 6000;
 
 #[derive(Default)]
 pub struct Exit {
     queue: VecDeque<RecordGroup>,
     requests: Vec<GroupRequest>,
-    /// A server that let a request time out gets none for two timeouts.
-    excluded_until_ms: BTreeMap<usize, u64>,
+    saved_group_ids: BTreeSet<Digest>,
     pub saved_record_count: usize,
 }
 
 struct GroupRequest {
     group: RecordGroup,
     server: usize,
-    deadline_ms: u64,
+    start_ms: u64,
+    is_hedged: bool,
     response: BoxFuture<'static, Result<GroupReceipts, Rejection>>,
 }
 
@@ -77,22 +78,23 @@ impl Cluster {
                 GroupSubmission::new(&self.network, group.clone(), &recipient, &exit_key);
             let replica = self.get_replica(server).unwrap().clone();
             let response = async move { replica.submit_group(submission).await }.boxed();
-            let deadline_ms = self.get_time_ms() + REQUEST_TIMEOUT_MS;
-            self.exit.requests.push(GroupRequest { group, server, deadline_ms, response });
+            let (start_ms, is_hedged) = (self.get_time_ms(), false);
+            self.exit.requests.push(GroupRequest { group, server, start_ms, is_hedged, response });
         }
         for mut request in std::mem::take(&mut self.exit.requests) {
             match (&mut request.response).now_or_never() {
                 Some(Ok(receipts)) => self.check_group_receipts(&request.group, receipts),
                 Some(Err(Rejection::Expired)) => {}
-                None if self.get_time_ms() < request.deadline_ms => {
+                None if self.get_time_ms() < request.start_ms + ATTEMPT_TIMEOUT_MS => {
+                    if !request.is_hedged && self.get_time_ms() >= request.start_ms + HEDGE_DELAY_MS
+                    {
+                        request.is_hedged = true;
+                        self.exit.queue.push_back(request.group.clone());
+                    }
                     self.exit.requests.push(request)
                 }
-                None => {
-                    let end_ms = self.get_time_ms() + 2 * REQUEST_TIMEOUT_MS;
-                    self.exit.excluded_until_ms.insert(request.server, end_ms);
-                    self.exit.queue.push_front(request.group);
-                }
-                Some(Err(_)) => self.exit.queue.push_front(request.group),
+                _ if request.is_hedged => {}
+                _ => self.exit.queue.push_front(request.group),
             }
         }
     }
@@ -103,7 +105,6 @@ impl Cluster {
         let window = get_group_window(servers.len());
         servers.retain(|&server| {
             self.exit.requests.iter().filter(|request| request.server == server).count() < window
-                && self.exit.excluded_until_ms.get(&server) < Some(&self.get_time_ms())
                 && self.get_replica(server).is_some_and(|replica| replica.get_serving_tip().is_ok())
         });
         servers.choose(&mut self.rng).copied()
@@ -114,6 +115,9 @@ impl Cluster {
         let checkpoint = receipts.checkpoint.clone().verify(&self.network).unwrap();
         let receipts = receipts.verify_under(&self.network, checkpoint, group).unwrap();
         receipts.iter().take(8).for_each(|receipt| self.history.record_receipt(receipt));
-        self.exit.saved_record_count += receipts.len();
+        self.exit.queue.retain(|queued| queued.pass != group.pass);
+        if self.exit.saved_group_ids.insert(group.compute_id()) {
+            self.exit.saved_record_count += receipts.len();
+        }
     }
 }
