@@ -1,5 +1,7 @@
 # Pricing floods
 
+The allowances of this entry were later replaced by [one price and passes](passes.md).
+
 Writes are anonymous, so nothing identifies a flooder, and a cap on a mailbox would let one silence a
 reporter. The goals: ordinary load pays nothing; a real hot spot of 250 sends/s is saved at no more
 than 1 s of work for each sender; an 8-core flood adds under 1% of what it would add unpriced, keeps

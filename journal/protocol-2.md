@@ -1,6 +1,6 @@
 # Protocol version 2: syncs, slots, prices and notices
 
-Status: designed, and revised after an independent paper review by a model (last section). Not built.
+Status: dropped after a second review, except for threads, codenames and notices. [designs-set-aside.md](designs-set-aside.md) says why.
 Figures marked [C] are computed; none is measured.
 
 ## The problem
