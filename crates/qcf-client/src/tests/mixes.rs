@@ -245,3 +245,23 @@ async fn network_without_a_working_mix_refuses_and_weak_mixes_cause_a_warning() 
         assert_eq!(send_without_waiting(&user).await.privacy_warning, Some(expected));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_fails_for_seconds_costs_no_slot_and_a_dead_route_costs_one() {
+    for (outage_s, skipped_slot_count) in [(4, 0), (9, 1), (15, 2)] {
+        let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+        let user = User::new(&simulation);
+        simulation.set_mix_behavior(MixBehavior::Dead);
+        let recover = async {
+            sleep(Duration::from_secs(outage_s)).await;
+            simulation.set_mix_behavior(MixBehavior::Honest);
+        };
+        assert!(tokio::join!(send_without_waiting(&user), recover).0.is_accepted);
+        let requests = take_mix_requests(&simulation);
+        let [MixRequest::Offer { slot }, .., MixRequest::Upload(envelope)] = &requests[..] else {
+            panic!("{requests:?}")
+        };
+        assert_eq!(envelope.slot - slot, skipped_slot_count, "an outage of {outage_s} s");
+        assert!(!requests.contains(&MixRequest::Offer { slot: envelope.slot + 1 }));
+    }
+}

@@ -102,14 +102,8 @@ impl Entry {
         rng: &mut impl CryptoRng,
     ) -> Result<Offer> {
         let slot = self.check_offer(time, number)?;
-        let closed_end_ms = self.closed_end_ms.lock();
-        require(slot.end_ms > *closed_end_ms, MixRejection::Closed)?;
         if !self.is_unanswered(number) {
-            let secret = SlotSecret::generate(rng);
-            let offer = self.sign_offer(&time.network, &slot, &secret, exit_key)?;
-            self.files.write(OFFER, number, &(&secret, exit_key))?;
-            let stage = Stage::Open(self.load_open_slot(offer, &secret)?);
-            self.slots.lock().insert(number, (slot, stage));
+            self.create_slot(&time.network, &slot, exit_key, rng)?;
         }
         let offer = *self.get_open_slot(number)?.offer.get_offer();
         require(offer.exit_key.key == exit_key.key, MixRejection::ExitUnavailable).map(|()| offer)
@@ -239,6 +233,26 @@ impl Entry {
             Some((_, Stage::Open(open_slot))) => Ok(open_slot.clone()),
             _ => Err(MixRejection::Closed.into()),
         }
+    }
+
+    /// Does nothing if another thread has just created `slot`.
+    fn create_slot(
+        &self,
+        network: &Network,
+        slot: &Slot,
+        exit_key: SignedSlotKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<()> {
+        let closed_end_ms = self.closed_end_ms.lock();
+        require(slot.end_ms > *closed_end_ms, MixRejection::Closed)?;
+        if !self.is_unanswered(slot.number) {
+            let secret = SlotSecret::generate(rng);
+            let offer = self.sign_offer(network, slot, &secret, exit_key)?;
+            self.files.write(OFFER, slot.number, &(&secret, exit_key))?;
+            let stage = Stage::Open(self.load_open_slot(offer, &secret)?);
+            self.slots.lock().insert(slot.number, (*slot, stage));
+        }
+        Ok(())
     }
 
     fn sign_offer(

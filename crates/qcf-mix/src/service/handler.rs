@@ -99,8 +99,10 @@ impl Service {
         let slot = self.entry.check_offer(&time, number)?;
         let key = self.fetch_exit_key(&time, &slot).await.ok_or(MixRejection::ExitUnavailable)?;
         let time = self.get_time().await?;
-        self.run_in_lane(&self.limits.writing, move |service| {
-            let is_new = !service.entry.is_unanswered(number);
+        // The offer of an open slot does not wait behind the uploads' syncs.
+        let is_new = !self.entry.is_unanswered(number);
+        let lane = if is_new { &self.limits.writing } else { &self.limits.reading };
+        self.run_in_lane(lane, move |service| {
             let offer = service.entry.open_slot(&time, number, key, &mut rand::rng())?;
             if is_new {
                 service.new_slot.notify_one();

@@ -22,6 +22,10 @@ const CALL_TIMEOUT: RoundTrips = RoundTrips(30);
 const LINK_ROUND_TRIP_COUNT: u32 = 8;
 /// And this many of `Timing::round_trip` for the way from the relay to the mixes.
 const BACKBONE_ROUND_TRIP_COUNT: u32 = 4;
+/// Passing over a slot delays the receipt by a whole slot. So its entry is asked again for one part
+/// in this many of its length, up to [`MAX_RETRY_DURATION`].
+const RETRY_DURATION_DIVISOR: u32 = 20;
+const MAX_RETRY_DURATION: Duration = Duration::from_secs(7);
 
 /// Why a call to a mix had no result. None of them shows that an envelope will not be released.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -110,18 +114,22 @@ impl Operation {
         loop {
             let slots = self.list_usable_slots(checkpoint, &estimate_work);
             let mut failures: Vec<(Slot, MixError)> = Vec::new();
-            for slot in slots.map_err(|error| last_error.take().unwrap_or(error))? {
-                if failures.iter().any(|(failed, cause)| cause.applies_to(failed, &slot)) {
+            for (slot, last_start) in slots.map_err(|error| last_error.take().unwrap_or(error))? {
+                if Instant::now() > last_start
+                    || failures.iter().any(|(failed, cause)| cause.applies_to(failed, &slot))
+                {
                     continue;
                 }
-                let cause = match self.request_offer(&slot).await {
+                let cause = match self.retry_offer(&slot, last_start).await {
                     Ok(offer) => return Ok(offer),
                     Err(cause) => cause,
                 };
                 failures.push((slot, cause.clone()));
+                // A dead mix is on the routes of two slots in a row.
+                let timeout = self.get_timeout() + 2 * get_retry_duration(&slot);
                 let (elapsed, slot) = (stopwatch.get_elapsed_time(), slot.number);
                 let error = OfferError::Unavailable { elapsed, slot, cause: Box::new(cause) };
-                if self.has_expired(stopwatch, self.get_timeout()) {
+                if self.has_expired(stopwatch, timeout) {
                     return Err(error);
                 }
                 last_error = Some(error);
@@ -218,18 +226,43 @@ impl Operation {
         }
     }
 
+    /// Asks again after a failure that may pass, but not after `last_start`.
+    async fn retry_offer(
+        &self,
+        slot: &Slot,
+        last_start: Instant,
+    ) -> Result<VerifiedOffer, MixError> {
+        use MixRejection::{Closed, DiskFull, SlotFull};
+        let deadline = last_start.min(Instant::now() + get_retry_duration(slot));
+        let (mut backoff, mut rng) = (create_retry_backoff(self), None);
+        loop {
+            let error = match self.request_offer(slot).await {
+                result @ (Ok(_) | Err(MixError::Rejected(Closed | DiskFull | SlotFull))) => {
+                    return result;
+                }
+                Err(error) => error,
+            };
+            let rng = rng.get_or_insert_with(|| self.core.create_schedule_rng());
+            let retry_time = Instant::now() + backoff.draw_delay(rng);
+            if retry_time > deadline {
+                return Err(error);
+            }
+            sleep_until(retry_time).await;
+        }
+    }
+
     async fn connect_for_slot(&self, number: u64) -> Result<Slot, MixError> {
         self.connect("a connection to a mix", self.start_stopwatch()).await?;
         Ok(self.get_network().get_slot(number)?)
     }
 
     /// Returns the slots that end late enough, up to the last that no change since `checkpoint` can
-    /// have altered. The list is not empty.
+    /// have altered, each with the last time at which to ask for its offer. The list is not empty.
     fn list_usable_slots(
         &self,
         checkpoint: &FreshCheckpoint,
         estimate_work: impl Fn(u32) -> Duration,
-    ) -> Result<Vec<Slot>, OfferError> {
+    ) -> Result<Vec<(Slot, Instant)>, OfferError> {
         let network = checkpoint.get_network();
         let first = network.get_slot_at(checkpoint.get_time_ms()).map_err(|_| OfferError::NoMix)?;
         let link_time = LINK_ROUND_TRIP_COUNT * self.get_context().get_meter().get_round_trip()
@@ -239,8 +272,10 @@ impl Operation {
         let slots: Vec<_> =
             std::iter::successors(Some(first), |slot| network.get_slot(slot.number + 1).ok())
                 .take_while(|slot| slot.end_ms <= horizon_ms)
-                .filter(|slot| {
-                    checkpoint.to_instant(slot.end_ms) >= Instant::now() + get_lead(slot)
+                .filter_map(|slot| {
+                    let last_start =
+                        checkpoint.to_instant(slot.end_ms).checked_sub(get_lead(&slot))?;
+                    (last_start >= Instant::now()).then_some((slot, last_start))
                 })
                 .collect();
         if slots.is_empty() {
@@ -249,4 +284,9 @@ impl Operation {
             Ok(slots)
         }
     }
+}
+
+fn get_retry_duration(slot: &Slot) -> Duration {
+    (Duration::from_millis(slot.end_ms - slot.start_ms) / RETRY_DURATION_DIVISOR)
+        .min(MAX_RETRY_DURATION)
 }
