@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use qcf_files::DocumentError;
 use qcf_protocol::VerifyError;
 
 use crate::progress::Progress;
@@ -48,5 +49,14 @@ impl Error {
 impl From<VerifyError> for Error {
     fn from(error: VerifyError) -> Self {
         Self::Invalid(error.to_string())
+    }
+}
+
+impl From<DocumentError> for Error {
+    fn from(error: DocumentError) -> Self {
+        match error {
+            DocumentError::Io { path, source } => Self::Io { path, source },
+            DocumentError::Invalid { path, reason } => Self::InvalidFile { path, reason },
+        }
     }
 }

@@ -9,8 +9,10 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ed25519;
-use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, read_text_file};
-use qcf_protocol::{EpochTransition, Network, NetworkFile, constants::MAX_FILE_SIZE};
+use qcf_files::{
+    MAX_SETTINGS_FILE_SIZE, read_bytes, read_document, read_network_file, verify_network_file,
+};
+use qcf_protocol::Network;
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -38,7 +40,7 @@ pub trait Document: Serialize + DeserializeOwned {
     fn load(path: &Path) -> Result<Self, Error> {
         let invalid = |reason: String| Error::InvalidFile { path: path.into(), reason };
         let mut table: toml::Table =
-            toml::from_str(&read_text(path)?).map_err(|error| invalid(error.to_string()))?;
+            toml::from_str(&read_document(path)?).map_err(|error| invalid(error.to_string()))?;
         let format = table.remove("format");
         let require_format = |expected: &str| {
             if format.as_ref().and_then(toml::Value::as_str) == Some(expected) {
@@ -64,22 +66,7 @@ pub trait Document: Serialize + DeserializeOwned {
 }
 
 pub fn load_network(path: &Path) -> Result<Network, Error> {
-    verify_network_file(path, read_network_file(path)?, Vec::new())
-}
-
-pub fn read_network_file(path: &Path) -> Result<NetworkFile, Error> {
-    NetworkFile::parse(&read_text(path)?)
-        .map_err(|error| Error::InvalidFile { path: path.into(), reason: error.to_string() })
-}
-
-/// Calls [`NetworkFile::verify`], and names `path` in its error.
-pub fn verify_network_file(
-    path: &Path,
-    file: NetworkFile,
-    trusted_links: Vec<EpochTransition>,
-) -> Result<Network, Error> {
-    file.verify(trusted_links)
-        .map_err(|error| Error::InvalidFile { path: path.into(), reason: error.to_string() })
+    Ok(verify_network_file(path, read_network_file(path)?, Vec::new())?)
 }
 
 /// Writes the network file durably and atomically.
@@ -165,15 +152,6 @@ fn erase_existing_path(path: &Path) -> io::Result<()> {
         fs::remove_file(path)?;
     }
     sync_parent(path)
-}
-
-fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
-    read_text_file(path, MAX_FILE_SIZE).map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData | io::ErrorKind::FileTooLarge => {
-            Error::InvalidFile { path: path.into(), reason: error.to_string() }
-        }
-        _ => Error::wrap_io(path)(error),
-    })
 }
 
 pub(crate) fn write_atomically(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {

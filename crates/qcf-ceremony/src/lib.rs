@@ -27,7 +27,7 @@ pub use descriptor::{Addresses, OperatorKey, SignedDescriptor};
 pub use digest::ShortDigest;
 pub use driver::{JoinOptions, Linger};
 pub use error::Error;
-pub use files::{Document, load_network, read_network_file, save_network, verify_network_file};
+pub use files::{Document, load_network, save_network};
 pub use founding::{Founding, found_network};
 pub use key_directory::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 pub use message::Step;

@@ -1,5 +1,7 @@
 //! Bounded reads of the files that people hand to qcf. Any of them may hold a secret.
 
+mod network;
+
 use std::{
     fs::File,
     io::{self, Read},
@@ -7,6 +9,8 @@ use std::{
 };
 
 use zeroize::Zeroizing;
+
+pub use self::network::{DocumentError, read_document, read_network_file, verify_network_file};
 
 /// The limit of a configuration, key, password or certificate file, in bytes.
 pub const MAX_SETTINGS_FILE_SIZE: usize = 1024 * 1024;

@@ -53,7 +53,9 @@ pub struct ClientArguments {
 
 impl ProfileArguments {
     pub fn load_network(&self) -> Result<Network, CommandError> {
-        qcf_ceremony::load_network(self.get_network_file()?)
+        let path = self.get_network_file()?;
+        qcf_files::read_network_file(path)
+            .and_then(|file| qcf_files::verify_network_file(path, file, Vec::new()))
             .context(NETWORK_FILE_ERROR)
             .or_bad_input()
     }
@@ -61,11 +63,10 @@ impl ProfileArguments {
     /// Verifies only those links of the network file that are new to the profile.
     fn open_network_and_profile(&self) -> Result<(Network, Profile), CommandError> {
         let path = self.get_network_file()?;
-        let file =
-            qcf_ceremony::read_network_file(path).context(NETWORK_FILE_ERROR).or_bad_input()?;
+        let file = qcf_files::read_network_file(path).context(NETWORK_FILE_ERROR).or_bad_input()?;
         let profile = self.open_profile()?;
         let links = profile.list_verified_links(file.get_claimed_id()).map_err(convert_error)?;
-        let network = qcf_ceremony::verify_network_file(path, file, links);
+        let network = qcf_files::verify_network_file(path, file, links);
         Ok((network.context(NETWORK_FILE_ERROR).or_bad_input()?, profile))
     }
 
