@@ -1,6 +1,9 @@
 //! Errors, by whose fault they are.
 
-use qcf_protocol::{AddressError, Digest, constants::MAX_NOTE_SIZE, registration::NoteTooLong};
+use qcf_protocol::{
+    AddressError, Digest, constants::MAX_NOTE_SIZE, registration::NoteTooLong,
+    thread::MAX_FOLLOW_UP_NOTE_SIZE,
+};
 
 use crate::{core::TimeoutError, profile::ProfileError, register::RegisterError};
 
@@ -59,8 +62,12 @@ pub enum InputError {
     AmbiguousId,
     #[error("the profile is not waiting for a reply to a request with this id")]
     NotPolled,
-    #[error("only a request can be answered, not a reply or a notice")]
+    #[error("only a request or a reply can be answered, not a notice")]
     NotARequest,
+    #[error("the note has {size} bytes, and a follow-up holds {MAX_FOLLOW_UP_NOTE_SIZE} at most")]
+    FollowUpTooLong { size: usize },
+    #[error("the profile no longer has the request that this reply answers; send a new request")]
+    RequestDeleted,
     #[error("the request is over 30 days old, and its sender no longer looks for replies")]
     ReplyTooLate,
 }

@@ -45,8 +45,8 @@ pub use self::{
     core::{Core, Freshness, Outcome, Timing},
     error::{Error, InputError},
     profile::{
-        Credential, Message, MessageKind, Profile, ProfileError, ProfileErrorKind, Warning,
-        WarningCause,
+        Credential, DeviceLabel, Message, MessageKind, Profile, ProfileError, ProfileErrorKind,
+        SentNote, ThreadEntry, Warning, WarningCause,
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,

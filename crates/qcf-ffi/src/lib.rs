@@ -14,5 +14,6 @@ mod receipt;
 mod register;
 mod send;
 mod tasks;
+mod thread;
 
 uniffi::setup_scaffolding!("qcf");

@@ -18,6 +18,12 @@ pub struct Message {
     /// Text from a stranger: show it as text, never as markup. Empty for a notice.
     pub note: String,
     pub kind: MessageKind,
+    /// The agreed time at which it was sent, to its slot, in Unix milliseconds.
+    pub time_ms: Option<u64>,
+    /// The same for a request, its replies and its follow-ups. Absent for a notice.
+    pub thread_id: Option<String>,
+    /// Whether this request is from the sender of its thread's other requests.
+    pub is_follow_up: bool,
 }
 
 /// What a message is, with the facts that were verified about it.
@@ -62,15 +68,23 @@ impl Client {
 }
 
 pub(crate) fn convert_messages(messages: Vec<qcf_client::Message>) -> Vec<Message> {
-    let convert_message = |message: qcf_client::Message| Message {
-        id: message.id.to_string(),
-        period: message.log.period,
-        mailbox: message.log.mailbox,
-        position: message.position,
-        note: message.note,
-        kind: message.kind.into(),
-    };
-    messages.into_iter().map(convert_message).collect()
+    messages.into_iter().map(Into::into).collect()
+}
+
+impl From<qcf_client::Message> for Message {
+    fn from(message: qcf_client::Message) -> Self {
+        Self {
+            id: message.id.to_string(),
+            period: message.log.period,
+            mailbox: message.log.mailbox,
+            position: message.position,
+            note: message.note,
+            kind: message.kind.into(),
+            time_ms: message.time_ms,
+            thread_id: message.thread_id.map(|id| id.to_string()),
+            is_follow_up: message.is_follow_up,
+        }
+    }
 }
 
 impl From<qcf_client::MessageKind> for MessageKind {

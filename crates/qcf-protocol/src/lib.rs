@@ -27,6 +27,7 @@ pub mod schedule;
 pub mod slot;
 #[cfg(feature = "testing")]
 pub mod testing;
+pub mod thread;
 pub mod version;
 
 pub use address::{Address, AddressError};

@@ -53,6 +53,7 @@ pub enum RecordKind {
     NamedRequest = 2,
     Reply = 3,
     Notice = 4,
+    FollowUp = 5,
 }
 
 /// The content of a record: a kind and a body of at most [`MAX_NOTE_SIZE`] bytes.
@@ -158,6 +159,17 @@ impl Record {
     /// record.
     pub fn is_expired(&self, time_ms: u64) -> bool {
         time_ms > u64::from(self.get_expiry_s()) * 1000
+    }
+
+    /// Returns the start of the record's slot in `period`, in Unix milliseconds. The slots of a
+    /// period's last hour share one expiry, and so get the start of the first of them.
+    pub fn estimate_time_ms(&self, network: &Network, period: u32) -> u64 {
+        let expiry_s = self.get_expiry_s();
+        match network.find_work_terms(period, expiry_s) {
+            Some(terms) => terms.start_ms,
+            None => (u64::from(expiry_s) * 1000)
+                .saturating_sub(network.get_schedule().get_max_lifetime_ms()),
+        }
     }
 
     /// Returns U.

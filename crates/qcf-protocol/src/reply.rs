@@ -18,6 +18,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use crate::{
     LogId, MailboxSelector, Plaintext, Record, RecordKind,
     constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS},
+    thread::ThreadToken,
 };
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -71,6 +72,12 @@ impl ReplyTicket {
     pub fn select_mailbox(&self) -> MailboxSelector {
         let hash = Digest(*derive_key("qcf-v1-reply-mailbox", &self.secret, &[]));
         MailboxSelector { hash, address: None }
+    }
+
+    /// Returns the token of the thread that this request starts.
+    pub fn derive_thread_token(&self) -> ThreadToken {
+        let key = derive_key("qcf-v1-thread-token", &self.secret, &[]);
+        ThreadToken(std::array::from_fn(|index| key[index]))
     }
 
     /// Returns the agreed times, in Unix milliseconds, in which the source looks for replies. Both

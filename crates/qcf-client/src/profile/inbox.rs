@@ -1,6 +1,6 @@
 //! Fetched messages.
 
-use std::{collections::BTreeSet, fmt};
+use std::{collections::BTreeSet, fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
@@ -9,7 +9,7 @@ use qcf_protocol::{
     reply::{ReplyTicket, SessionKey},
 };
 
-use super::{Entry, Profile, ProfileError, StorageResult, Transaction};
+use super::{Entry, Profile, ProfileError, SentRequest, StorageResult, Transaction};
 use crate::Content;
 
 /// A record that this profile has decrypted.
@@ -23,6 +23,28 @@ pub struct Message {
     /// Text from a stranger: show it as text, never as markup. Empty for a notice.
     pub note: String,
     pub kind: MessageKind,
+    /// The agreed time at which it was sent, to its slot, in Unix milliseconds. `None` for a request
+    /// or reply that an earlier release fetched.
+    #[borsh(skip)]
+    pub time_ms: Option<u64>,
+    /// The same for a request, its replies and its follow-ups, on both sides. `None` for a notice.
+    #[borsh(skip)]
+    pub thread_id: Option<Digest>,
+    /// Whether this request continues its thread. It is from the sender of the thread's other requests.
+    #[borsh(skip)]
+    pub is_follow_up: bool,
+    /// The subject of a notice.
+    #[borsh(skip)]
+    pub device: Option<DeviceLabel>,
+}
+
+/// Identifies one registration of the profile's address.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[non_exhaustive]
+pub struct DeviceLabel {
+    pub id: Digest,
+    /// Chosen by whoever registered, so it proves nothing. Show it as text. It may be empty.
+    pub name: String,
 }
 
 /// What a [`Message`] is, with the facts that were verified about it.
@@ -37,11 +59,37 @@ pub enum MessageKind {
     Notice { is_own_device: bool, time_s: u32, first_period: u32, last_period: u32 },
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+/// The skipped fields of `message` follow `ticket`. Rows of format version 2 lack them, and are not
+/// rewritten, which would need as much free disk as the inbox takes.
 pub(crate) struct InboxEntry {
     pub message: Message,
     /// Present for a request.
     pub ticket: Option<ReplyTicket>,
+}
+
+impl BorshSerialize for InboxEntry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Message { time_ms, thread_id, is_follow_up, device, .. } = &self.message;
+        (&self.message, &self.ticket, time_ms, thread_id, is_follow_up, device).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for InboxEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut message, ticket) = <(Message, Option<ReplyTicket>)>::deserialize_reader(reader)?;
+        let mut extension = Vec::new();
+        reader.read_to_end(&mut extension)?;
+        if !extension.is_empty() {
+            (message.time_ms, message.thread_id, message.is_follow_up, message.device) =
+                borsh::from_slice(&extension)?;
+        } else if let MessageKind::Notice { time_s, .. } = message.kind {
+            message.time_ms = Some(u64::from(time_s) * 1000);
+        } else {
+            let token = ticket.as_ref().map(ReplyTicket::derive_thread_token);
+            message.thread_id = token.map(|it| it.compute_thread_id()).or(message.get_request_id());
+        }
+        Ok(Self { message, ticket })
+    }
 }
 
 impl Entry for InboxEntry {
@@ -156,12 +204,25 @@ impl Transaction<'_> {
         position: u64,
         record: &Record,
         content: Content,
+        time_ms: u64,
     ) -> StorageResult<Option<InboxEntry>> {
         let id = compute_record_id(log, &record.hash_leaf());
         if self.get::<InboxEntry>(&id)?.is_some() {
             return Ok(None);
         }
+        let thread_id = match &content {
+            Content::Request { ticket, .. } => {
+                Some(ticket.derive_thread_token().compute_thread_id())
+            }
+            Content::FollowUp { thread_id, .. } => Some(*thread_id),
+            Content::Reply { request_id, .. } => Some(self.get_reply_thread_id(request_id)?),
+            Content::Notice(_) => None,
+        };
+        let is_follow_up = matches!(content, Content::FollowUp { .. });
         let (note, kind, ticket) = match content {
+            Content::FollowUp { note, ticket, .. } => {
+                (note, MessageKind::Request { sender: None }, Some(ticket))
+            }
             Content::Request { note, sender, ticket } => {
                 (note, MessageKind::Request { sender }, Some(ticket))
             }
@@ -184,7 +245,24 @@ impl Transaction<'_> {
                 )
             }
         };
-        Ok(Some(InboxEntry { message: Message { id, log, position, note, kind }, ticket }))
+        let time_ms = Some(time_ms);
+        let message = Message {
+            id,
+            log,
+            position,
+            note,
+            kind,
+            time_ms,
+            thread_id,
+            is_follow_up,
+            device: None,
+        };
+        Ok(Some(InboxEntry { message, ticket }))
+    }
+
+    pub(super) fn get_reply_thread_id(&self, request_id: &Digest) -> StorageResult<Digest> {
+        let request = self.get::<SentRequest>(request_id)?;
+        Ok(request.map_or(*request_id, |request| request.token.compute_thread_id()))
     }
 
     pub(crate) fn add_message(&self, entry: &InboxEntry) -> StorageResult<()> {

@@ -8,8 +8,13 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Entry, Mailbox, StorageResult, Subscription, Transaction};
-use crate::read::{AgreedTime, QueueCounts, QueuedPage};
+use super::{
+    Entry, InboxEntry, Mailbox, OpenRequest, SentRequest, StorageResult, Subscription, Transaction,
+};
+use crate::{
+    OutboxEntry,
+    read::{AgreedTime, QueueCounts, QueuedPage},
+};
 
 type Step = fn(&Transaction) -> StorageResult<()>;
 
@@ -99,7 +104,30 @@ fn upgrade_version_1(transaction: &Transaction) -> StorageResult<()> {
 }
 
 fn upgrade_version_2(transaction: &Transaction) -> StorageResult<()> {
-    remove_rotation(transaction)
+    remove_rotation(transaction)?;
+    add_threads(transaction)
+}
+
+/// Lets each open request have follow-ups, and moves its replies to its thread.
+fn add_threads(transaction: &Transaction) -> StorageResult<()> {
+    for OpenRequest { id, key, .. } in transaction.list()? {
+        if let Some(address) = transaction.get::<OutboxEntry>(&id)?.and_then(|entry| entry.address)
+        {
+            transaction.put(&SentRequest {
+                id,
+                address,
+                token: key.get_ticket().derive_thread_token(),
+            })?;
+        }
+    }
+    let select_reply = |entry: InboxEntry| Some((entry.message.get_request_id()?, Box::new(entry)));
+    for (request_id, mut entry) in
+        transaction.scan_table(select_reply, || Ok(()))?.into_iter().flatten()
+    {
+        entry.message.thread_id = Some(transaction.get_reply_thread_id(&request_id)?);
+        transaction.put(&*entry)?;
+    }
+    Ok(())
 }
 
 /// Keeps the cursors and the agreed time. A check of the last round keeps its 30 minutes.

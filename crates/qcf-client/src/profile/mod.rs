@@ -16,6 +16,7 @@ mod outbox;
 mod proxy;
 #[cfg(test)]
 mod tests;
+mod thread;
 mod warning;
 
 use std::{
@@ -30,7 +31,8 @@ use self::database::Database;
 pub use self::{
     credential::Credential,
     error::{ProfileError, ProfileErrorKind},
-    inbox::{Message, MessageKind},
+    inbox::{DeviceLabel, Message, MessageKind},
+    thread::{SentNote, ThreadEntry},
     warning::{Warning, WarningCause},
 };
 pub(crate) use self::{
@@ -38,6 +40,7 @@ pub(crate) use self::{
     database::{Entry, StorageResult, Transaction},
     inbox::InboxEntry,
     outbox::OpenRequest,
+    thread::SentRequest,
 };
 use crate::read::{Mailbox, Subscription};
 

@@ -62,8 +62,8 @@ pub(super) struct TriedPage {
     /// Present if the page came from a download's update, and not from the page queue.
     pub update_index: Option<u64>,
     keys: Option<Arc<MailboxKeys>>,
-    /// By index in `page`.
-    contents: BTreeMap<usize, Content>,
+    /// Each with its agreed time, by index in `page`.
+    contents: BTreeMap<usize, (Content, u64)>,
 }
 
 impl Client {
@@ -140,9 +140,12 @@ impl Trial {
 
     /// Blocks until every record has been tried.
     pub fn wait_for_result(self) -> TriedPage {
-        let contents = self.contents.iter().collect();
+        let TrialTask { page, keys, network, .. } = &*self.task;
+        let add_time = |(index, content): (usize, Content)| {
+            (index, (content, page.records[index].estimate_time_ms(network, page.log.period)))
+        };
+        let contents = self.contents.iter().map(add_time).collect();
         assert!(self.is_finished(), "a decryption thread has panicked");
-        let TrialTask { page, keys, .. } = &*self.task;
         TriedPage {
             page: page.clone(),
             update_index: self.update_index,
@@ -183,7 +186,7 @@ impl TriedPage {
         start: u64,
     ) -> StorageResult<Vec<InboxEntry>> {
         let mut entries = Vec::new();
-        for (&index, content) in &self.contents {
+        for (&index, (content, time_ms)) in &self.contents {
             let (position, record) = (self.page.start + index as u64, &self.page.records[index]);
             if position >= start {
                 let log = self.page.log;
@@ -192,6 +195,7 @@ impl TriedPage {
                     position,
                     record,
                     content.clone(),
+                    *time_ms,
                 )?);
             }
         }

@@ -7,6 +7,7 @@ use qcf_protocol::{
     Address, Digest, LogId, Network, Record, RecordKind,
     registration::{NamedRequest, VerifiedOwnership, verify_notice},
     reply::{ReplyKey, ReplyTicket, SessionKey},
+    thread::ThreadToken,
 };
 use rayon::prelude::*;
 
@@ -25,6 +26,12 @@ pub enum Content {
     Request {
         note: String,
         sender: Option<Address>,
+        ticket: ReplyTicket,
+    },
+    /// A further request by whoever knows the secret of the thread.
+    FollowUp {
+        note: String,
+        thread_id: Digest,
         ticket: ReplyTicket,
     },
     Reply {
@@ -94,6 +101,12 @@ impl Keyring {
                 let request =
                     NamedRequest::verify(network, address, log, &record.get_point(), body).ok()?;
                 (request.get_note(), Some(request.get_sender().clone()))
+            }
+            RecordKind::FollowUp => {
+                let (token, note) = ThreadToken::parse_follow_up(body)?;
+                let (thread_id, ticket) =
+                    (token.compute_thread_id(), ReplyTicket::new(record, &secret));
+                return Some(Content::FollowUp { note: decode_note(note), thread_id, ticket });
             }
             RecordKind::Notice => {
                 return verify_notice(network, address, body).ok().map(Content::Notice);

@@ -3,19 +3,24 @@
 use qcf_protocol::{
     Address, Submission,
     registration::NamedSender,
-    reply::{ReplyTicket, SessionKey},
+    reply::{ReplyKey, ReplyTicket, SessionKey},
+    thread::ThreadToken,
 };
 
 use super::{Draft, Note, Recipient, RecordBuilder};
 use crate::{
     InputError, Mailbox, MessageKind,
-    profile::{Identity, InboxEntry, OpenRequest, StorageResult, Transaction},
+    profile::{Identity, InboxEntry, OpenRequest, SentRequest, StorageResult, Transaction},
 };
 
 pub(super) enum CheckedDraft {
     Request {
         recipient: Address,
         sender: Option<Box<Identity>>,
+        note: Note,
+    },
+    FollowUp {
+        request: SentRequest,
         note: Note,
     },
     /// `recipient` is the sender of a named request.
@@ -29,7 +34,7 @@ pub(super) enum CheckedDraft {
 /// A record, with the secrets that the profile keeps for it.
 pub(super) struct SealedDraft {
     pub submission: Submission,
-    pub request: Option<OpenRequest>,
+    pub request: Option<(OpenRequest, SentRequest)>,
     pub session_key: Option<SessionKey>,
 }
 
@@ -45,8 +50,16 @@ impl Transaction<'_> {
                 note.and_then(|note| check_request(address, *is_named, identity, note))
             }
             Recipient::SenderOf { request_id } => {
-                let request = self.get::<InboxEntry>(request_id)?;
-                note.and_then(|note| check_reply(request.ok_or(InputError::UnknownId)?, note))
+                let entry = self.get::<InboxEntry>(request_id)?;
+                match entry.as_ref().and_then(|entry| entry.message.get_request_id()) {
+                    Some(answered_id) => {
+                        let request = self.get::<SentRequest>(&answered_id)?;
+                        note.and_then(|note| check_follow_up(request, note))
+                    }
+                    None => {
+                        note.and_then(|note| check_reply(entry.ok_or(InputError::UnknownId)?, note))
+                    }
+                }
             }
         })
     }
@@ -56,6 +69,7 @@ impl CheckedDraft {
     pub fn get_recipient(&self) -> Option<&Address> {
         match self {
             Self::Request { recipient, .. } => Some(recipient),
+            Self::FollowUp { request, .. } => Some(&request.address),
             Self::Reply { recipient, .. } => recipient.as_ref(),
         }
     }
@@ -69,10 +83,12 @@ impl CheckedDraft {
                     })?,
                     None => builder.create_request(recipient, note),
                 };
-                let id = submission.compute_id();
-                let mailbox = if sender.is_some() { Mailbox::Own } else { Mailbox::Reply(id) };
-                let request = Some(OpenRequest { id, mailbox, key });
-                Ok(SealedDraft { submission, request, session_key: None })
+                let token = key.get_ticket().derive_thread_token();
+                Ok(SealedDraft::from_request((submission, key), recipient, token, sender.is_some()))
+            }
+            Self::FollowUp { request: SentRequest { address, token, .. }, note } => {
+                let record = builder.create_follow_up(address, token, note)?;
+                Ok(SealedDraft::from_request(record, address, token.clone(), false))
             }
             Self::Reply { recipient, ticket, note } => {
                 let (submission, session_key) =
@@ -81,6 +97,30 @@ impl CheckedDraft {
             }
         }
     }
+}
+
+impl SealedDraft {
+    fn from_request(
+        (submission, key): (Submission, ReplyKey),
+        recipient: &Address,
+        token: ThreadToken,
+        is_named: bool,
+    ) -> Self {
+        let id = submission.compute_id();
+        let mailbox = if is_named { Mailbox::Own } else { Mailbox::Reply(id) };
+        let sent_request = SentRequest { id, address: recipient.clone(), token };
+        Self {
+            submission,
+            request: Some((OpenRequest { id, mailbox, key }, sent_request)),
+            session_key: None,
+        }
+    }
+}
+
+fn check_follow_up(request: Option<SentRequest>, note: Note) -> Result<CheckedDraft, InputError> {
+    let request = request.ok_or(InputError::RequestDeleted)?;
+    note.to_follow_up(&request.token)?;
+    Ok(CheckedDraft::FollowUp { request, note })
 }
 
 fn check_request(

@@ -7,7 +7,7 @@ use qcf_protocol::Digest;
 use super::{Draft, DraftStatus, OutboxEntry, Recipient, SendStatus, drafts::SentDraft};
 use crate::{
     Error, InputError, Profile,
-    profile::{InboxEntry, StorageResult, Transaction},
+    profile::{InboxEntry, SentRequest, StorageResult, Transaction},
 };
 
 /// What a deletion did.
@@ -83,7 +83,12 @@ impl Transaction<'_> {
         for SentDraft { record_id, draft } in &sent_drafts {
             let is_latest_record_selected = ids.contains(record_id)
                 && self.get_latest_record_id(&draft.id)? == Some(*record_id);
-            if is_latest_record_selected || is_selected(draft) {
+            // A sent follow-up has replies of its own, so it outlasts the reply that it answers.
+            let is_request = self.get::<SentRequest>(record_id)?.is_some();
+            if is_latest_record_selected
+                || ids.contains(&draft.id)
+                || (!is_request && is_selected(draft))
+            {
                 draft_ids.insert(draft.id);
             }
         }

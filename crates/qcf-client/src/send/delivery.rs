@@ -211,7 +211,8 @@ impl Delivery<'_> {
                     return Ok(Err(error));
                 }
                 transaction.store_network(&network)?;
-                if let Some(request) = &request {
+                if let Some((request, sent_request)) = &request {
+                    transaction.put(sent_request)?;
                     transaction.open_request(request, log.period)?;
                 }
                 transaction.put_outbox_entry(&entry).map(Ok)

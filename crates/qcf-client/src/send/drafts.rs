@@ -49,7 +49,7 @@ pub enum DraftStatus {
 
 /// The draft from which an outbox entry was created.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct SentDraft {
+pub(crate) struct SentDraft {
     pub record_id: Digest,
     pub draft: Draft,
 }
@@ -251,9 +251,14 @@ impl Transaction<'_> {
     }
 
     /// Includes those whose notes have been erased.
-    pub(super) fn list_sent_drafts(&self) -> StorageResult<Vec<SentDraft>> {
+    pub(crate) fn list_sent_drafts(&self) -> StorageResult<Vec<SentDraft>> {
         let expired_drafts = self.list::<ExpiredDraft>()?.into_iter().map(|expired| expired.0);
         Ok(expired_drafts.chain(self.list()?).collect())
+    }
+
+    /// Like one entry of [`Self::list_sent_drafts`].
+    pub(crate) fn get_sent_draft(&self, record_id: &Digest) -> StorageResult<Option<SentDraft>> {
+        Ok(self.get(record_id)?.or(self.get::<ExpiredDraft>(record_id)?.map(|expired| expired.0)))
     }
 
     pub(super) fn get_latest_record_id(&self, draft_id: &Digest) -> StorageResult<Option<Digest>> {

@@ -18,6 +18,7 @@ use std::future::pending;
 
 use qcf_protocol::{Address, Digest, LogId, reply::SessionKey};
 
+pub(crate) use self::drafts::SentDraft;
 pub use self::{
     deletion::Deletion,
     drafts::{Draft, DraftStatus, Recipient},
@@ -72,7 +73,8 @@ impl Client {
     }
 
     /// Answers the fetched request `id`. This tells its sender that the address is registered, so
-    /// call it only at the user's command.
+    /// call it only at the user's command. If `id` is a reply, sends a follow-up of at most 240 bytes,
+    /// which is a request in the same thread.
     pub async fn reply(&self, id: &Digest, note: &Note) -> Result<SendReport, Error> {
         self.send_draft(&Draft::new(Recipient::SenderOf { request_id: *id }, note.as_str())).await
     }

@@ -10,7 +10,7 @@ use super::log_search::OutcomeSearch;
 use crate::{
     Client, Profile, ProfileError,
     core::{Outcome, PendingReceipt},
-    profile::{Entry, StorageResult, Transaction},
+    profile::{Entry, SentRequest, StorageResult, Transaction},
 };
 
 /// A record that this profile has sent. [`Profile::get_sent_draft`] returns its note.
@@ -223,6 +223,7 @@ impl Transaction<'_> {
         let entry = self.get(id)?;
         self.close_request(id)?;
         self.delete::<OutboxEntry>(id)?;
+        self.delete::<SentRequest>(id)?;
         self.delete::<OutcomeSearch>(id)?;
         self.delete::<PendingId>(id)?;
         self.delete_sent_draft(id)?;

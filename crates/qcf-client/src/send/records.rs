@@ -8,6 +8,7 @@ use qcf_protocol::{
     constants::MAX_NOTE_SIZE,
     registration::NamedSender,
     reply::{ReplyKey, ReplyTicket, SessionKey},
+    thread::ThreadToken,
 };
 use zeroize::Zeroizing;
 
@@ -29,6 +30,11 @@ impl Note {
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    pub(super) fn to_follow_up(&self, token: &ThreadToken) -> Result<Plaintext, InputError> {
+        let plaintext = token.create_follow_up(self.0.as_bytes());
+        plaintext.map_err(|_| InputError::FollowUpTooLong { size: self.0.len() })
     }
 
     fn to_plaintext(&self, kind: RecordKind) -> Plaintext {
@@ -58,6 +64,17 @@ impl<'a> RecordBuilder<'a> {
     pub fn create_request(&self, recipient: &Address, note: &Note) -> (Submission, ReplyKey) {
         let ephemeral = Ephemeral::generate(&mut rand::rng());
         self.encrypt_request(recipient, &ephemeral, &note.to_plaintext(RecordKind::Request))
+    }
+
+    /// Encrypts a request that continues the thread of `token`.
+    pub fn create_follow_up(
+        &self,
+        recipient: &Address,
+        token: &ThreadToken,
+        note: &Note,
+    ) -> Result<(Submission, ReplyKey), InputError> {
+        let ephemeral = Ephemeral::generate(&mut rand::rng());
+        Ok(self.encrypt_request(recipient, &ephemeral, &note.to_follow_up(token)?))
     }
 
     /// Encrypts a request that proves the address of `sender`.

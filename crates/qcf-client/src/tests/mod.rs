@@ -23,4 +23,5 @@ mod simulated_stream;
 mod simulation;
 mod submit;
 mod suspension;
+mod threads;
 mod user;

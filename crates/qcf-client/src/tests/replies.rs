@@ -33,10 +33,6 @@ async fn anonymous_source_reads_the_reply_and_shares_its_session_key() {
         report.messages[0].kind,
         MessageKind::Reply { request_id, session_key: reply.session_key.unwrap() }
     );
-    assert_eq!(
-        expect_input_error(source.reply(&report.messages[0].id, &create_note("")).await),
-        InputError::NotARequest
-    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,6 +105,8 @@ async fn only_the_notice_of_another_device_is_a_warning() {
         messages.iter().map(|message| message.is_foreign_registration()).collect::<Vec<_>>(),
         [false, true, false]
     );
+    let result = reporter.reply(&messages[0].id, &create_note("")).await;
+    assert_eq!(expect_input_error(result), InputError::NotARequest);
 }
 
 #[tokio::test(start_paused = true)]

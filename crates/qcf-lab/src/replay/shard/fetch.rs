@@ -100,7 +100,9 @@ impl Shard {
             let records = &page.get_records()[(start - positions.start) as usize..];
             for (index, content) in decryptor.decrypt_records(&keyring, log, records) {
                 let (is_notice, note) = match content {
-                    Content::Request { note, .. } | Content::Reply { note, .. } => (false, note),
+                    Content::Request { note, .. }
+                    | Content::FollowUp { note, .. }
+                    | Content::Reply { note, .. } => (false, note),
                     Content::Notice(_) => (true, String::new()),
                 };
                 let (position, note_digest) = (start + index as u64, digest_note(note.as_bytes()));

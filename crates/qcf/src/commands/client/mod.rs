@@ -14,6 +14,7 @@ mod receipt;
 mod register;
 mod render;
 mod send;
+mod thread;
 mod ui;
 mod watch;
 
@@ -37,7 +38,9 @@ pub enum Command {
     Ui(ui::Arguments),
     /// List the fetched messages (offline)
     Inbox(inbox::ListArguments),
-    /// Answer a request, and print the session key that both sides get
+    /// Show a request with its replies and follow-ups, and the notes that you sent (offline)
+    Thread(thread::Arguments),
+    /// Answer a request, which gives both sides a session key; or follow up on a reply
     Reply(send::ReplyArguments),
     /// List the sent records and the drafts, and collect the receipts that are due
     Outbox(outbox::Arguments),
@@ -66,6 +69,7 @@ impl Command {
             Self::Watch(arguments) => watch::run(arguments, format),
             Self::Ui(arguments) => ui::run(arguments, format),
             Self::Inbox(arguments) => inbox::run_list(arguments, format),
+            Self::Thread(arguments) => thread::run(arguments),
             Self::Reply(arguments) => send::run_reply(arguments),
             Self::Outbox(arguments) => outbox::run(arguments),
             Self::Delete(arguments) => delete::run(arguments),

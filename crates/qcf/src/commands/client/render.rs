@@ -4,7 +4,10 @@ use qcf_client::{Address, Digest, Message, MessageKind};
 use serde::Serialize;
 
 use crate::{
-    describe::{describe_foreign_registration, describe_notice, encode_session_key},
+    describe::{
+        describe_foreign_registration, describe_notice, encode_session_key, format_short_id,
+        format_time,
+    },
     outcome::Format,
     terminal::quote_text,
 };
@@ -17,6 +20,9 @@ pub struct MessageJson<'a> {
     period: u32,
     mailbox: u32,
     position: u64,
+    time_ms: Option<u64>,
+    thread_id: Option<Digest>,
+    is_follow_up: bool,
     note: &'a str,
     sender: Option<&'a Address>,
     session_key: Option<String>,
@@ -33,6 +39,9 @@ impl<'a> MessageJson<'a> {
             period: message.log.period,
             mailbox: message.log.mailbox,
             position: message.position,
+            time_ms: message.time_ms,
+            thread_id: message.thread_id,
+            is_follow_up: message.is_follow_up,
             note: &message.note,
             sender: None,
             session_key: None,
@@ -69,6 +78,10 @@ pub fn render_messages(messages: &[Message], format: Format) -> (Vec<MessageJson
 pub fn format_message(message: &Message) -> String {
     let note = || quote_text(&message.note, "  | ");
     let (title, body) = match &message.kind {
+        MessageKind::Request { .. } if message.is_follow_up => (
+            format!("Follow-up (`qcf thread {}` shows to what)", format_short_id(&message.id)),
+            note(),
+        ),
         MessageKind::Request { sender: None } => ("Anonymous request".to_owned(), note()),
         MessageKind::Request { sender: Some(sender) } => {
             (format!("Request from {} (verified)", sender.as_str()), note())
@@ -86,8 +99,9 @@ pub fn format_message(message: &Message) -> String {
         }
     };
     let Message { id, log, position, .. } = message;
+    let time = message.time_ms.map(|time_ms| format_time(time_ms) + ", ").unwrap_or_default();
     format!(
-        "{title}\n  id {id}\n  period {}, mailbox {}, position {position}\n{body}",
+        "{title}\n  id {id}\n  {time}period {}, mailbox {}, position {position}\n{body}",
         log.period, log.mailbox
     )
 }

@@ -50,7 +50,7 @@ pub struct SendArguments {
 
 #[derive(Args)]
 pub struct ReplyArguments {
-    /// The id of a fetched request, or its first 8 digits or more
+    /// The id of a fetched request or reply, or its first 8 digits or more
     id: String,
     #[command(flatten)]
     common: CommonArguments,

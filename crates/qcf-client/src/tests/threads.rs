@@ -1,0 +1,72 @@
+//! Follow-ups, and the thread that each side sees.
+
+use super::{
+    pair::Pair,
+    user::{DAY_MS, User, create_note, get_bob},
+};
+use crate::{Digest, Error, InputError, Message, MessageKind, ThreadEntry};
+
+/// Marks each sent note with `>`.
+pub fn list_thread_notes(user: &User, id: &Digest) -> Vec<String> {
+    let thread_id = user.get_profile().get_thread_id(id).unwrap().unwrap();
+    let get_note = |entry| match entry {
+        ThreadEntry::Received(message) => message.note,
+        ThreadEntry::Sent(sent) => format!(">{}", sent.note),
+    };
+    user.get_profile().list_thread(&thread_id).unwrap().into_iter().map(get_note).collect()
+}
+
+/// Answers the message `id` of `sender`, and returns what `recipient` then fetches.
+pub async fn exchange_note(sender: &User, id: &Digest, note: &str, recipient: &User) -> Message {
+    let _ = sender.reply(id, &create_note(note)).await.unwrap();
+    let [message] = recipient.fetch_fresh().await.messages.try_into().unwrap();
+    message
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_sides_see_one_thread_that_outlasts_the_first_request() {
+    let Pair { simulation, bob, .. } = Pair::new();
+    let source = User::new(&simulation);
+    let send_time_ms = simulation.lock().ledger.time_ms;
+    let id = source.send_saved(&get_bob(), "tip").await.id.unwrap();
+    let other_id = source.send_saved(&get_bob(), "unrelated").await.id.unwrap();
+    let request = bob.fetch_fresh().await.messages.remove(0);
+    assert!(request.time_ms.unwrap().abs_diff(send_time_ms) <= 600_000 && !request.is_follow_up);
+
+    let reply = exchange_note(&bob, &id, "who?", &source).await;
+    simulation.advance_time(40 * DAY_MS);
+    source.fetch_fresh().await;
+    let follow_up = exchange_note(&source, &reply.id, "an insider", &bob).await;
+    assert_eq!(
+        (&follow_up.kind, follow_up.is_follow_up),
+        (&MessageKind::Request { sender: None }, true)
+    );
+    let last_reply = exchange_note(&bob, &follow_up.id, "go on", &source).await;
+    for message in [&reply, &follow_up, &last_reply] {
+        assert_eq!(message.thread_id, request.thread_id);
+    }
+    // Sent notes are erased after a month.
+    assert_eq!(list_thread_notes(&source, &id), [">", "who?", ">an insider", "go on"]);
+    assert_eq!(list_thread_notes(&bob, &last_reply.id), ["tip", ">", "an insider", ">go on"]);
+    assert_eq!(list_thread_notes(&bob, &other_id), ["unrelated"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follow_up_has_240_bytes_and_needs_its_request_but_not_its_reply() {
+    let Pair { simulation, ada, bob } = Pair::new();
+    let id = ada.send_named(&get_bob(), &create_note("named")).await.unwrap().id.unwrap();
+    bob.fetch_fresh().await;
+    let replies =
+        [exchange_note(&bob, &id, "a", &ada).await, exchange_note(&bob, &id, "b", &ada).await];
+    simulation.take_calls();
+    let result = ada.reply(&replies[0].id, &create_note(&"x".repeat(241))).await;
+    assert!(matches!(result, Err(Error::Input(InputError::FollowUpTooLong { size: 241 }))));
+    assert!(simulation.take_calls().is_empty());
+
+    let follow_up = exchange_note(&ada, &replies[0].id, &"x".repeat(240), &bob).await;
+    assert_eq!(follow_up.note.len(), 240);
+    ada.get_profile().delete_all(&[replies[0].id, id]).unwrap();
+    assert_eq!(exchange_note(&bob, &follow_up.id, "c", &ada).await.thread_id, replies[1].thread_id);
+    let result = ada.reply(&replies[1].id, &create_note("late")).await;
+    assert!(matches!(result, Err(Error::Input(InputError::RequestDeleted))));
+}

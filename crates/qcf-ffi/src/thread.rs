@@ -1,0 +1,62 @@
+//! Threads.
+
+use qcf_client::SendStatus;
+
+use crate::{
+    client::Client,
+    convert::{format_address, parse_id},
+    error::Result,
+    message::Message,
+    send::Outcome,
+};
+
+/// One step of a thread.
+#[derive(uniffi::Enum)]
+pub enum ThreadEntry {
+    Received { message: Message },
+    Sent { sent: SentNote },
+}
+
+/// A request, follow-up or reply of this profile.
+#[derive(uniffi::Record)]
+pub struct SentNote {
+    pub id: String,
+    /// Absent for the reply to an anonymous source.
+    pub address: Option<String>,
+    /// Empty once the profile has erased it.
+    pub note: String,
+    /// Agreed time in Unix milliseconds.
+    pub time_ms: Option<u64>,
+    /// Absent for a request that was restored from a codename.
+    pub outcome: Option<Outcome>,
+}
+
+#[uniffi::export]
+impl Client {
+    /// Returns what the profile holds of the thread, oldest first. Uses no network.
+    pub async fn list_thread(&self, thread_id: String) -> Result<Vec<ThreadEntry>> {
+        let thread_id = parse_id(&thread_id)?;
+        let entries = self.run_offline(move |profile| Ok(profile.list_thread(&thread_id)?)).await?;
+        let convert_entry = |entry| match entry {
+            qcf_client::ThreadEntry::Received(it) => ThreadEntry::Received { message: it.into() },
+            qcf_client::ThreadEntry::Sent(it) => ThreadEntry::Sent { sent: it.into() },
+        };
+        Ok(entries.into_iter().map(convert_entry).collect())
+    }
+}
+
+impl From<qcf_client::SentNote> for SentNote {
+    fn from(sent: qcf_client::SentNote) -> Self {
+        Self {
+            id: sent.id.to_string(),
+            address: sent.address.as_ref().map(format_address),
+            note: sent.note,
+            time_ms: sent.time_ms,
+            outcome: sent.status.map(|status| match status {
+                SendStatus::Saved(_) => Outcome::Saved,
+                SendStatus::Refused => Outcome::Refused,
+                _ => Outcome::Unknown,
+            }),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! `qcf thread`.
+
+use clap::Args;
+use qcf_client::{Address, InputError, SendStatus, SentNote, ThreadEntry};
+use serde_json::{Value, json};
+
+use super::{
+    context::{ProfileArguments, convert_error},
+    render::{MessageJson, format_message},
+};
+use crate::{
+    describe::format_time,
+    outcome::{CommandResult, Report},
+    terminal::quote_text,
+};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The id of any message or sent record of the thread, or its first 8 digits or more
+    id: String,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let profile = arguments.profile.open_profile()?;
+    let id = profile.find_id(&arguments.id).map_err(convert_error)?;
+    let thread_id = profile.get_thread_id(&id).map_err(convert_error)?.unwrap_or(id);
+    let entries = profile.list_thread(&thread_id).map_err(convert_error)?;
+    if entries.is_empty() {
+        return Err(convert_error(InputError::UnknownId));
+    }
+    let render_entry = |entry: &ThreadEntry| match entry {
+        ThreadEntry::Received(message) => {
+            (json!(MessageJson::new(message)), format_message(message))
+        }
+        ThreadEntry::Sent(sent) => (encode_sent_note(sent), format_sent_note(sent)),
+    };
+    let (entries, texts): (Vec<_>, Vec<_>) = entries.iter().map(render_entry).unzip();
+    Ok(Report::new(json!({ "thread_id": thread_id, "entries": entries }), texts.join("\n\n")))
+}
+
+pub fn encode_sent_note(sent: &SentNote) -> Value {
+    json!({
+        "id": sent.id,
+        "kind": "sent",
+        "address": sent.address,
+        "note": sent.note,
+        "time_ms": sent.time_ms,
+        "outcome": get_outcome_name(sent),
+    })
+}
+
+pub fn format_sent_note(sent: &SentNote) -> String {
+    let recipient = sent.address.as_ref().map_or("the anonymous source", Address::as_str);
+    let time = sent.time_ms.map(|time_ms| format!("\n  {}", format_time(time_ms)));
+    format!(
+        "You wrote to {recipient} ({})\n  id {}{}\n{}",
+        get_outcome_name(sent),
+        sent.id,
+        time.unwrap_or_default(),
+        quote_text(&sent.note, "  | ")
+    )
+}
+
+fn get_outcome_name(sent: &SentNote) -> &'static str {
+    match sent.status {
+        Some(SendStatus::Saved(_)) => "saved",
+        Some(SendStatus::Refused) => "refused",
+        Some(_) => "unknown",
+        None => "restored",
+    }
+}
