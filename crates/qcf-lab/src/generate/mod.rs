@@ -89,9 +89,9 @@ pub struct Variant {
     /// The length of the backlog, for which a storm's phones were offline [default: 1]
     #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u64).range(1..=24))]
     offline_hours: Option<u64>,
-    /// Multiplies the phones of a storm, and nothing else [default: 1]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=6))]
-    phone_factor: Option<u8>,
+    /// Scales the phones of a storm, and nothing else [default: 100]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u16).range(1..=600))]
+    phone_percent: Option<u16>,
     /// The slot length of `slots` and `hot-spot` [default: 600 times the scale, from 30 to 600]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(10..=i64::from(MAX_SLOT_S)))]
     slot_s: Option<u32>,
@@ -229,7 +229,7 @@ impl Generator {
         // The desks are the first users, and have no phones.
         let (desk_count, offline_s) = (header.desks.len(), header.history_s);
         let user_count = header.users as usize - desk_count;
-        let factor = f64::from(self.variant.phone_factor.unwrap_or(1));
+        let factor = f64::from(self.variant.phone_percent.unwrap_or(100)) / 100.0;
         let phone_count = (STORM_PHONE_COUNT * self.scale * factor).round() as usize;
         for user in rand::seq::index::sample(&mut self.rng, user_count, phone_count) {
             let address = format_user_address((desk_count + user) as u64);
