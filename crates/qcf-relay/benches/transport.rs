@@ -21,7 +21,7 @@ use delay::forward_with_delay;
 use futures::{StreamExt, stream};
 use harness::{Cluster, SERVER_COUNT, read_records};
 use node::Node;
-use qcf_net::transport::Pooling;
+use qcf_net::transport::{ErrorKind, Pooling};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -61,7 +61,15 @@ async fn main() {
         let (start, cpu_before) = (Instant::now(), measure_cpu_times(&cluster).await);
         let byte_count: u64 = stream::iter(servers.iter().cycle().take(call_count))
             .map(async |server| {
-                read_records(&transport, server, &cluster.create_context(), record_count).await
+                loop {
+                    match read_records(&transport, server, &cluster.create_context(), record_count)
+                        .await
+                    {
+                        // A pause of this thread backs up the pooled connections.
+                        Err(error) if error.kind == ErrorKind::RelayOverloaded => {}
+                        result => return result,
+                    }
+                }
             })
             .buffer_unordered(calls_in_flight)
             .fold(0, async |sum, reply| sum + reply.unwrap().bytes_received)

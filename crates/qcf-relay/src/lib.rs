@@ -71,7 +71,8 @@ impl Relay {
             let listener = qcf_channel::bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
             tracing::info!(version = RELEASE, wire_version = WIRE_VERSION, %address, key = %self.key.get_public_key(), delay_ms = self.config.delay_ms, "relay started");
             tokio::select! {
-                result = self.serve(listener) => match result? {},
+                // On a worker thread, a new connection wakes no other thread.
+                result = tokio::spawn(self.serve(listener)) => match result?? {},
                 _ = interrupt.recv() => Ok(()),
                 _ = terminate.recv() => Ok(()),
             }

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -13,7 +14,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Listener, accept_pacer::AcceptPacer};
+use super::{Listener, accept_pacer::AcceptPacer, repoll::repoll_on_wake};
 use crate::{ChannelError, socket::select_bbr};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -36,7 +37,10 @@ impl Listener {
             let accepted = socket.accept().await.map(|(stream, _)| stream);
             match accepted {
                 Ok(stream) if connections.evict_idle_connection_if_full(&self).await => {
-                    let task = connections.tasks.spawn(self.clone().serve_connection(stream));
+                    let listener = self.clone();
+                    let task = connections.tasks.spawn(async move {
+                        repoll_on_wake(pin!(listener.serve_connection(stream))).await
+                    });
                     connections.handles.insert(task.id(), task);
                 }
                 Ok(_) => {

@@ -3,6 +3,7 @@
 mod accept;
 mod accept_pacer;
 mod batched_stream;
+mod repoll;
 mod responder;
 mod send_queue;
 
