@@ -1,5 +1,7 @@
 # The channel between clients, relays and gateways
 
+The frame size and the sealing library changed later; see [stream-transport.md](stream-transport.md).
+
 ## Problem
 
 The storm is about 30,000 requests a second and 1.5 GB/s of 84 kB pages, through about 8 relays to 27

@@ -1,0 +1,51 @@
+# Carrying a read as one stream
+
+## Problem
+A cold fetch of 560 records took 1.96 s on the emulated reference phone, whose link was busy for 0.3 s of it. The
+relay held each response whole. The prototypes had shown the other costs: slow start on both hops, and AWS-LC's
+seeding.
+
+## Design
+| Question | Options | Choice |
+|---|---|---|
+| Back-pressure | Pass HTTP/2's flow control through the relay; or bound a stream and read it eagerly | Eagerly. Window updates would show a server each client's bandwidth and round trip, and slow phones would hold the pooled connection's window |
+| Slow server or slow link | A "more follows" flag from the relay; empty DATA frames; TLS record boundaries | Record boundaries. The relay hands 190 kB to the kernel before it knows what follows, so a flag would often be wrong. `h2` accepts 100 empty frames on a connection |
+| Frame size | 128 KiB, as before; one frame for each chunk | One for each chunk: `h2` delivers only whole frames, and 128 KiB take a phone 210 ms. `h2` flushes after each frame, so the listener defers the flush |
+| A failure in mid-stream | RST_STREAM; a marker in the body | A marker. A reset discards the chunks that are queued before it |
+| Sealing | The `ohttp` crate's streams; our own HPKE; the `hpke` crate with AWS-LC's X25519 | The last. `ohttp` has no AWS-LC backend, and rustls's HPKE has no exporter. `ohttp` is the peer in the tests, in both roles |
+| Jitter entropy | A build variable; seeding on another thread; never calling AWS-LC's generator | Never calling it. `cargo install` and apps' builds would lose the variable, and a thread still spends the CPU time |
+| First flight | `initcwnd 44` on the route; padding | Padding, which needs no root. Only a fetch that a person waits for asks for it: on every `sync` it would cost 1.7 MB a day |
+
+## Each change by itself
+Release builds on an idle 32-core AMD EPYC, 7 servers, 560 records, 1 ms for each fsync, 9 runs of each variant in
+turn. The client did not yet decrypt from memory, which came later. Times are ms: lowest, median, highest.
+
+| Build, with the relay's random delays | Time |
+|---|---|
+| Pages (5aedfdb) | 1752, 1955, 2096 |
+| One stream | 1194, 1226, 1372 |
+| With everything below and 24 KiB of padding | 932, 960, 1102 |
+| The same with 40 KiB | 967, 1026, 1127 |
+
+The random delays hide differences of this size, so the rest fixed both at their mean. One build had a switch for
+each row.
+
+| Variant | Time | Gain of the change |
+|---|---|---|
+| Everything, 40 KiB of padding | 964, 979, 989 | |
+| No padding | 1053, 1071, 1091 | 92 |
+| 24 KiB; **32 KiB**; 56 KiB | 1008; **987**; 998 (medians) | 63; **84**; 73 |
+| No padding, `initcwnd 44` | 942, 968, 980 | 103 |
+| AWS-LC's generator is seeded | 1076, 1106, 1159 | 127 |
+| CUBIC on the relay | 963, 975, 984 | None |
+| 1% loss: BBR; CUBIC on the relay | 995, 1057, 1220; 1044, 1377, 2332 | 320, and 1,100 in the slowest run |
+| An idle backbone with default windows: everything | 963, 984, 1002 | |
+| The same without the relay's warm-up | 1031, 1040, 1045 | 56 |
+| The same with CUBIC on the gateway | 1054, 1102, 1125 | 118 |
+
+32 KiB gets most of the gain, and less of it is still on the link when the relay's delays happen to be short.
+
+## What did not help
+Padding in the handshake's own flight, which the client cannot ask for, on a loaded machine with a development
+build and an unthrottled client: 12 kB gained 51 ms by itself, but 12 + 28 kB gained less than 40 KiB on request (81
+against 109 ms). The greeting needed no change: 40 servers and 4 mixes take 4.6 kB of the first flight's 14.
