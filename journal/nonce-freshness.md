@@ -14,3 +14,5 @@
 A block holds one Merkle root for each server, so 5,000 nonces a second add at most 1.3 kB to it. Each root covers all of that server's waiting nonces. A leader therefore needs only the latest root, and a nonce that was censored, or whose block got no certificate of its own, is simply in the next one.
 
 The wait is hidden: logs only grow, so the client downloads and decrypts under any server's latest checkpoint meanwhile, and needs no consistency proof between the two checkpoints.
+
+Reads now also take a quorum's signature on a batch of nonces, which waits for no leader: see `attested-freshness.md`.

@@ -142,7 +142,10 @@ impl Reporter for Application {
             }
             Activity::Notarize(vote) => Vote::Notarize(vote),
             Activity::Nullify(vote) => Vote::Nullify(vote),
-            Activity::Finalize(vote) => Vote::Finalize(vote),
+            Activity::Finalize(vote) => {
+                self.scheme.get_finalize_bound().include_view(vote.view().get());
+                Vote::Finalize(vote)
+            }
             _ => return Feedback::Ok,
         };
         if self.scheme.me().is_some_and(|me| me.index() == get_attestation(&vote).signer) {

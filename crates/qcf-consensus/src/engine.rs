@@ -158,8 +158,16 @@ impl Engine {
         let heartbeat_interval = timeouts.get_heartbeat_interval();
         let timeouts = Timeouts { round_trip: timeouts.round_trip * timeout_factor };
         let own_index = signer.as_ref().map(|(index, _)| *index);
-        let scheme = Scheme::new(network, signer, first_signable_view);
-        let epoch = scheme.get_epoch();
+        let epoch = network.get_config().epoch;
+        let earlier_engine =
+            predecessor.as_ref().filter(|engine| engine.scheme.get_epoch() == epoch);
+        let finalize_bound = earlier_engine
+            .map(|engine| engine.scheme.get_finalize_bound().clone())
+            .unwrap_or_default();
+        // The replay skips the votes up to the floor, and the journal may lack those below the fence.
+        finalize_bound.include_view(floor.1.as_ref().map_or(0, |certificate| certificate.view));
+        finalize_bound.include_view(first_signable_view.map_or(0, |view| view.saturating_sub(1)));
+        let scheme = Scheme::new(network, signer, first_signable_view, finalize_bound);
         let mut router = Router::new(
             scheme.clone(),
             own_index,
@@ -171,8 +179,6 @@ impl Engine {
         );
         router.penalties = penalties;
         disconnected_peers.into_iter().for_each(|peer| router.record_disconnection(peer));
-        let earlier_engine =
-            predecessor.as_ref().filter(|engine| engine.scheme.get_epoch() == epoch);
         if let Some(engine) = earlier_engine.filter(|engine| engine.scheme.is_fenced()) {
             router.announce_view(&engine.router.lock(), context.current());
         }
@@ -201,6 +207,9 @@ impl Engine {
             }
             (block, None) => Floor::Genesis(sha256::Digest(block.0)),
         };
+        // A fenced engine's timeout only shows that it has replayed its journal, which should be
+        // known by the time that the fence is lifted.
+        let timeout_divisor = if scheme.is_fenced() { 2 } else { 1 };
         let config = simplex::Config {
             scheme: scheme.clone(),
             elector: application.clone(),
@@ -217,8 +226,8 @@ impl Engine {
             replay_buffer: NZUsize!(64 * 1024),
             write_buffer: NZUsize!(16 * 1024),
             page_cache: CacheRef::new(NZU16!(PAGE_PAYLOAD_SIZE as u16), NZUsize!(16)),
-            leader_timeout: timeouts.get_leader_timeout(),
-            certification_timeout: timeouts.get_certification_timeout(),
+            leader_timeout: timeouts.get_leader_timeout() / timeout_divisor,
+            certification_timeout: timeouts.get_certification_timeout() / timeout_divisor,
             timeout_retry: timeouts.get_retry_interval(),
             view_retention: ViewDelta::new(RETAINED_VIEW_COUNT),
             skip: SkipPolicy::Enabled {
@@ -349,6 +358,12 @@ impl Engine {
     /// Returns whether the engine would skip a view of `peer` at `now`, since it is silent.
     pub fn is_peer_down(&self, peer: ServerIndex, now: SystemTime) -> bool {
         self.router.lock().is_peer_down(peer, now)
+    }
+
+    /// Returns a view above which this server has cast no finalize vote in the epoch. Returns `None`
+    /// behind the fence, and until the journal is replayed.
+    pub fn get_finalize_bound(&self) -> Option<u64> {
+        self.scheme.get_finalize_bound().get_view().filter(|_| !self.scheme.is_fenced())
     }
 
     /// Returns the latest votes that `server` sent here.

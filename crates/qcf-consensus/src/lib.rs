@@ -9,6 +9,7 @@ mod certificates;
 mod context;
 mod engine;
 mod failure_detector;
+mod finalize_bound;
 mod held_votes;
 mod inbox;
 pub mod leaders;

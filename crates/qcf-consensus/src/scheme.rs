@@ -21,6 +21,7 @@ use rand::CryptoRng;
 use crate::{
     PeerKey,
     certificates::CertificateCache,
+    finalize_bound::FinalizeBound,
     p2p::{to_engine_key, to_peer_key},
 };
 
@@ -41,6 +42,7 @@ struct Inner {
     first_signable_view: Option<u64>,
     /// The views whose votes a damaged journal may have lost. None is signed in them either.
     lost_views: Mutex<BTreeSet<u64>>,
+    finalize_bound: FinalizeBound,
     certificates: Mutex<CertificateCache>,
     /// The signers of votes that failed verification, until they are blocked.
     forgers: Mutex<BTreeSet<ServerIndex>>,
@@ -51,6 +53,7 @@ impl Scheme {
         network: Arc<Network>,
         signer: Option<(ServerIndex, SigningKey)>,
         first_signable_view: Option<u64>,
+        finalize_bound: FinalizeBound,
     ) -> Self {
         let roster = &network.get_config().roster;
         let keys = roster
@@ -67,6 +70,7 @@ impl Scheme {
             signer,
             first_signable_view,
             lost_views: Mutex::default(),
+            finalize_bound,
             certificates: Mutex::default(),
             forgers: Mutex::default(),
         }))
@@ -82,7 +86,12 @@ impl Scheme {
     }
 
     pub(crate) fn set_lost_views(&self, views: BTreeSet<u64>) {
+        self.0.finalize_bound.include_view(views.last().copied().unwrap_or(0));
         *self.0.lost_views.lock() = views;
+    }
+
+    pub(crate) fn get_finalize_bound(&self) -> &FinalizeBound {
+        &self.0.finalize_bound
     }
 
     pub(crate) fn get_network(&self) -> &Network {
@@ -259,9 +268,14 @@ impl certificate::Scheme for Scheme {
     }
 
     fn sign<D: EngineDigest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
+        // The engine asks for no vote until it has replayed its journal.
+        self.0.finalize_bound.mark_journal_replayed();
         let (index, key) = self.0.signer.as_ref()?;
         let (view, subject) =
             self.convert_subject(subject).filter(|(view, _)| self.can_sign(*view))?;
+        if matches!(subject, VoteSubject::Finalize { .. }) {
+            self.0.finalize_bound.include_view(view);
+        }
         Some(Attestation {
             signer: self.get_participant(*index),
             signature: FixedBytes::new(key.sign(&self.encode_message(view, subject)).0).into(),

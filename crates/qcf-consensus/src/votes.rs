@@ -75,7 +75,7 @@ pub fn encode_vote(
     view: u64,
     subject: VoteSubject,
 ) -> Bytes {
-    let scheme = Scheme::new(network, Some((index, key.clone())), Some(0));
+    let scheme = Scheme::new(network, Some((index, key.clone())), Some(0), Default::default());
     let epoch = scheme.get_epoch();
     let vote = match subject {
         VoteSubject::Notarize { parent_view, block } => {

@@ -1,6 +1,7 @@
 //! Formats, limits and verification rules of qcf, without I/O or a clock.
 
 pub mod address;
+pub mod attestation;
 pub mod block;
 pub mod change;
 pub mod checkpoint;
@@ -31,6 +32,7 @@ pub mod thread;
 pub mod version;
 
 pub use address::{Address, AddressError};
+pub use attestation::{AttestationProof, FreshnessProof};
 pub use block::{Block, Body, Nonce, NonceProof};
 pub use change::{Change, ChangeError, Handover, Proposal};
 pub use checkpoint::{Certificate, Checkpoint, Header, VerifiedCheckpoint, VoteSubject};

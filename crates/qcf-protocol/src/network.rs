@@ -317,16 +317,34 @@ impl Network {
         message: &[u8],
         signature: &multisig::Signature,
     ) -> Result<(), VerifyError> {
+        self.check_quorum(epoch, signers)?;
+        self.verify_signers(epoch, signers, message, signature)
+    }
+
+    /// Verifies that `signers` are in the roster of `epoch` and all signed `message`.
+    pub fn verify_signers(
+        &self,
+        epoch: u64,
+        signers: Signers,
+        message: &[u8],
+        signature: &multisig::Signature,
+    ) -> Result<(), VerifyError> {
         let keys = self.get_signing_keys(epoch)?;
         let signer_keys: Option<Vec<_>> =
             signers.iter().map(|index| keys.get(usize::from(index))).collect();
         let signer_keys =
             signer_keys.ok_or(VerifyError::Invalid("a signer is not in the roster"))?;
-        let (count, required) = (signer_keys.len(), self.get_config_at(epoch)?.roster.get_quorum());
+        Ok(multisig::verify(signer_keys, message, signature)?)
+    }
+
+    /// Checks only the number of `signers`.
+    pub(crate) fn check_quorum(&self, epoch: u64, signers: Signers) -> Result<(), VerifyError> {
+        let (count, required) =
+            (signers.get_count(), self.get_config_at(epoch)?.roster.get_quorum());
         if count < required {
             return Err(VerifyError::TooFewSigners { count, required });
         }
-        Ok(multisig::verify(signer_keys, message, signature)?)
+        Ok(())
     }
 
     /// Checks what a client checks of the configuration that follows the latest known one.

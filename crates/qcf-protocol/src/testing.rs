@@ -13,10 +13,11 @@ use qcf_crypto::{
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
-    Address, Certificate, Change, Checkpoint, Config, Descriptor, EpochTransition, Genesis,
-    GroupReceipts, Head, HeadProof, Header, Heads, InclusionProof, LogId, MailboxQuery, Member,
-    MixDescriptor, Network, Nonce, NonceProof, Page, Parameters, Proposal, Record, RecordGroup,
-    Roster, Schedule, SlotSettings, VerifyError, VoteSubject,
+    Address, AttestationProof, Certificate, Change, Checkpoint, Config, Descriptor,
+    EpochTransition, Genesis, GroupReceipts, Head, HeadProof, Header, Heads, InclusionProof, LogId,
+    MailboxQuery, Member, MixDescriptor, Network, Nonce, NonceProof, Page, Parameters, Proposal,
+    Record, RecordGroup, Roster, Schedule, SlotSettings, VerifyError, VoteSubject,
+    attestation::{Attestation, AttestationPart, Statement},
     constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS, PROTOCOL_VERSION},
     merkle::{Tree, compute_root, hash_leaf, list_proof_subtrees},
     read::{CHUNK_RECORD_COUNT, Index, RangeRequest, ReadChunk},
@@ -187,6 +188,30 @@ impl TestNetwork {
             Heads { checkpoint, proofs },
             NonceProof { in_server: server_tree.prove_leaf(0), in_block: block_tree.prove_leaf(0) },
         )
+    }
+
+    /// Signs with the first quorum of servers: the last with `view_bound`, and the others with the
+    /// view before.
+    pub fn attest_nonce(&self, nonce: &Nonce, view_bound: u64) -> AttestationProof {
+        let tree = Tree::new(vec![hash_leaf(&nonce.0)]);
+        let (epoch, nonce_root) = (self.network.get_config().epoch, tree.get_root());
+        let sign_part = |signers: Range<u16>, view_bound| {
+            let message =
+                Statement { epoch, nonce_root, view_bound }.encode_message(self.network.get_id());
+            let sign_message = |index| self.servers[usize::from(index)].signing_key.sign(&message);
+            let signature = multisig::aggregate(&Vec::from_iter(signers.clone().map(sign_message)));
+            let signature = signature.expect("the signatures are valid points");
+            AttestationPart { view_bound, signers: signers.collect(), signature }
+        };
+        let quorum = get_quorum(self.servers.len()) as u16;
+        let parts = vec![
+            sign_part(0..quorum - 1, view_bound - 1),
+            sign_part(quorum - 1..quorum, view_bound),
+        ];
+        AttestationProof {
+            in_root: tree.prove_leaf(0),
+            attestation: Attestation { epoch, nonce_root, parts },
+        }
     }
 
     /// Returns the records at `positions` with their proof in the first `length` records of `log`.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use qcf_protocol::{
-    Heads, LogId, ReadChunk, ReadRequest, Rejection, Request, Response,
+    FreshnessProof, Heads, LogId, ReadChunk, ReadRequest, Rejection, Request, Response,
     read::{CHUNK_RECORD_COUNT, MailboxRequest, RangeRequest, StreamProgress, find_start},
 };
 use tokio::time::{Instant, sleep, sleep_until};
@@ -107,6 +107,7 @@ impl SimulatedStream {
             return None;
         };
         let ranges = state.create_ranges(self.behavior, &request, &heads, &mut progress);
+        let proof = FreshnessProof::Block(proof);
         self.ready_chunks.extend([ReadChunk::Fresh(heads, proof)].into_iter().chain(ranges));
         Some(())
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey, votes::decode_vote};
+use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
 
 use super::behavior::Server;
 use crate::serve::get_leader_schedule;
@@ -63,11 +64,19 @@ impl Server {
         self.get_leader(view).is_some_and(|leader| settings.byzantine_servers.contains(&leader))
     }
 
-    /// Returns whether `bytes` is a vote in the view of an honest leader. When f servers withhold
-    /// those, one slow honest server stalls the network.
-    pub fn is_vote_for_honest_leader(&self, channel: Channel, bytes: &Bytes) -> bool {
-        channel == Channel::Votes
-            && decode_vote(bytes).is_some_and(|vote| !self.has_byzantine_leader(vote.view))
+    /// Returns whether `bytes` is a vote in the view of an honest leader, or signs a root of nonces.
+    /// When f servers withhold those, one slow honest server stalls the network.
+    pub fn is_signature_for_honest_server(&self, channel: Channel, bytes: &Bytes) -> bool {
+        match channel {
+            Channel::Votes => {
+                decode_vote(bytes).is_some_and(|vote| !self.has_byzantine_leader(vote.view))
+            }
+            Channel::Recovery => matches!(
+                decode_message(bytes),
+                Some(RecoveryMessage::Response(_, Some(QueryResponse::Attestation { .. })))
+            ),
+            _ => false,
+        }
     }
 
     /// Shows `peers` that this server is up, so that they wait for its turns.

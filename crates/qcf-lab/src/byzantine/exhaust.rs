@@ -18,6 +18,7 @@ use qcf_crypto::{ed25519::Signature, hash::hash_labeled};
 use qcf_protocol::{
     Address, Block, Body, Certificate, Change, Digest, EpochTransition, Header, LogId, Page,
     PageRequest, Parameters, Submission, VoteSubject,
+    attestation::Statement,
     change::readiness::{MemberState, Readiness},
     constants::{MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE},
 };
@@ -95,6 +96,7 @@ const WORKLOADS: [Workload; 6] = {
                 StatusQuery,
                 RecordsQuery,
                 ExtentQuery,
+                AttestationQuery,
                 OldEpochEnd,
                 ReadinessStatement,
                 EmptyResponse,
@@ -172,6 +174,7 @@ enum Small {
     StatusQuery,
     RecordsQuery,
     ExtentQuery,
+    AttestationQuery,
     OldEpochEnd,
     ReadinessStatement,
     EmptyResponse,
@@ -229,6 +232,8 @@ impl Behavior for Exhaust {
                     *response = builder.create_response(Large::ExtentResponse)
                 }
                 QueryResponse::Blocks(_) | QueryResponse::Summary(_) => return false,
+                // No checkpoint reaches this bound, so the signature is never verified.
+                QueryResponse::Attestation { view_bound, .. } => *view_bound = u64::MAX,
             }
             true
         });
@@ -394,6 +399,11 @@ impl<'a> MessageBuilder<'a> {
                 let extent = ExtentId { log, index: (start / EXTENT_RECORD_COUNT) as u32 };
                 encode_query(Query::Extent { extent, length })
             }
+            Small::AttestationQuery => encode_query(Query::Attestation(Statement {
+                epoch: self.epoch,
+                nonce_root: digest,
+                view_bound: 0,
+            })),
             Small::OldEpochEnd => {
                 encode_message(&RecoveryMessage::EpochEnd(checkpoint.clone().into()))
             }

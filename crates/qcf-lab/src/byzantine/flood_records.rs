@@ -56,7 +56,7 @@ impl Behavior for FloodRecords {
     }
 
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
-        if server.is_vote_for_honest_leader(channel, &bytes) {
+        if server.is_signature_for_honest_server(channel, &bytes) {
             server.send_heartbeat(peers);
         } else {
             server.peer_sender.send(channel, peers, bytes);

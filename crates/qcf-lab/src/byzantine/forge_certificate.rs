@@ -29,9 +29,9 @@ pub struct ForgeCertificate {
 impl Behavior for ForgeCertificate {
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
         let Some(tip) = server.replica.get_tip() else { return };
-        if server.is_vote_for_honest_leader(channel, &bytes) {
-            // A vote ends with its signature. A wrong one spoils the aggregate of its view, so the
-            // receiver verifies the other votes one by one.
+        if server.is_signature_for_honest_server(channel, &bytes) {
+            // The message ends with its signature. A wrong one spoils the aggregate, so the
+            // receiver verifies the others one by one.
             let signature = tip.checkpoint.certificate.signature.0;
             let forged = [&bytes[..bytes.len() - signature.len()], &signature].concat();
             return server.send_lie(channel, peers, forged.into());

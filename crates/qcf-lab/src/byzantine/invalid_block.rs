@@ -126,7 +126,7 @@ impl Behavior for InvalidBlock {
     }
 
     fn send_message(&self, server: &Server, channel: Channel, peers: &[PeerKey], bytes: Bytes) {
-        if server.is_vote_for_honest_leader(channel, &bytes) {
+        if server.is_signature_for_honest_server(channel, &bytes) {
             return server.send_heartbeat(peers);
         }
         let deceived = match channel {

@@ -12,7 +12,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, PeerKey};
 use qcf_protocol::{
-    MailboxQuery, Nonce, NonceProof, ReadChunk, ReadRequest, Rejection, Request, Response,
+    FreshnessProof, MailboxQuery, Nonce, NonceProof, ReadChunk, ReadRequest, Rejection, Request,
+    Response,
     merkle::LeafProof,
     read::{MailboxRequest, RangeRequest, StreamProgress},
 };
@@ -153,8 +154,13 @@ fn answer_mailbox(
     let heads = ReadChunk::Heads { heads: old_tip.prove_heads(&query), start: 0 };
     server.record_lie();
     let fresh = async move {
+        if let Disguise::RealProof = disguise
+            && let Ok((_, proof)) = server.replica.prove_freshness(nonce).await
+        {
+            return ReadChunk::Fresh(old_tip.prove_heads(&query), proof);
+        }
         match answer_nonce(&server, &old_tip, disguise, nonce, query).await {
-            Response::Fresh(heads, proof) => ReadChunk::Fresh(heads, proof),
+            Response::Fresh(heads, proof) => ReadChunk::Fresh(heads, FreshnessProof::Block(proof)),
             _ => ReadChunk::Rejected(Rejection::NoQuorum),
         }
     };

@@ -3,7 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use qcf_protocol::{Digest, LogId, mailbox::verify_heads};
+use qcf_protocol::{
+    Digest, LogId, VerifyError, attestation::VerifiedAttestation, codec, mailbox::verify_heads,
+};
 use rayon::prelude::*;
 
 use super::{
@@ -24,11 +26,19 @@ struct Validator<'a> {
     /// The digest of each distinct range of an agreed log. Phones of one mailbox share most
     /// ranges.
     digests: HashMap<(LogId, u64, u64), Digest>,
+    attestations: AttestationVerdicts,
 }
 
+/// By the encoding of each distinct attestation.
+type AttestationVerdicts = HashMap<Vec<u8>, Result<VerifiedAttestation, VerifyError>>;
+
 pub fn check_reads(evidence: &Evidence) -> Findings {
-    let validator =
-        Validator { evidence, heights: index_heights(evidence), digests: digest_ranges(evidence) };
+    let validator = Validator {
+        evidence,
+        heights: index_heights(evidence),
+        digests: digest_ranges(evidence),
+        attestations: verify_attestations(evidence),
+    };
     let mut findings = Findings::default();
     let answered =
         evidence.fetches.iter().filter(|line| line.entry.outcome != FetchOutcome::Failed);
@@ -37,7 +47,9 @@ pub fn check_reads(evidence: &Evidence) -> Findings {
 
     let mut nonces = HashSet::new();
     for line @ Line { entry, .. } in &evidence.fetches {
-        if entry.nonce.as_ref().is_some_and(|Encoded((nonce, _))| !nonces.insert(*nonce)) {
+        let nonce = entry.nonce.as_ref().map(|Encoded((nonce, _))| nonce);
+        let nonce = nonce.or(entry.attested_nonce.as_ref().map(|Encoded((nonce, _))| nonce));
+        if nonce.is_some_and(|nonce| !nonces.insert(*nonce)) {
             findings.add_result(line.add_context(Err(anyhow::anyhow!("the nonce is reused"))));
         }
     }
@@ -62,14 +74,23 @@ impl Validator<'_> {
             return Ok(());
         }
 
-        let Encoded((nonce, proof)) =
-            fetch.nonce.as_ref().context("it is fresh without a nonce")?;
-        proof.verify(nonce, checkpoint).context("the nonce proof is invalid")?;
+        match (&fetch.nonce, &fetch.attested_nonce) {
+            (Some(Encoded((nonce, proof))), _) => {
+                proof.verify(nonce, checkpoint).context("the nonce proof is invalid")?
+            }
+            (None, Some(Encoded((nonce, proof)))) => self.attestations
+                [&codec::encode(&proof.attestation)]
+                .clone()
+                .and_then(|verified| verified.verify_nonce(nonce, &proof.in_root, checkpoint))
+                .context("the attestation is invalid")?,
+            (None, None) => anyhow::bail!("it is fresh without a nonce"),
+        }
         let height = checkpoint.get_header().height;
         let earlier_height = (self.heights.get(&fetch.call.shard))
             .map_or(0, |heights| heights.get_value_before(fetch.call.start_us));
+        // A block that holds the nonce is new, and an attested checkpoint need only be the latest.
         ensure!(
-            height > earlier_height,
+            height >= earlier_height + u64::from(fetch.nonce.is_some()),
             "it is fresh at height {height}, but a client held height {earlier_height} before it began"
         );
         for range in &fetch.ranges {
@@ -124,4 +145,15 @@ fn digest_ranges(evidence: &Evidence) -> HashMap<(LogId, u64, u64), Digest> {
         Some(((log, start, end), digest_leaves(evidence.logs.get_leaves(log, start..end).ok()?)))
     };
     distinct.into_par_iter().filter_map(digest_range).collect()
+}
+
+fn verify_attestations(evidence: &Evidence) -> AttestationVerdicts {
+    let proofs = evidence.fetches.iter().filter_map(|line| line.entry.attested_nonce.as_ref());
+    let distinct: HashMap<_, _> = proofs
+        .map(|Encoded((_, proof))| (codec::encode(&proof.attestation), &proof.attestation))
+        .collect();
+    distinct
+        .into_par_iter()
+        .map(|(encoding, attestation)| (encoding, attestation.clone().verify(&evidence.network)))
+        .collect()
 }

@@ -2,7 +2,8 @@
 
 use qcf_crypto::hash::hash_parts;
 use qcf_protocol::{
-    Checkpoint, Digest, HeadProof, LogId, Nonce, NonceProof, ReceiptProof, Record, ServerIndex,
+    AttestationProof, Checkpoint, Digest, HeadProof, LogId, Nonce, NonceProof, ReceiptProof,
+    Record, ServerIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +111,9 @@ pub struct FetchEntry {
     pub checkpoint: Option<CheckpointId>,
     /// Present exactly if `outcome` is `fresh`.
     pub nonce: Option<Encoded<(Nonce, NonceProof)>>,
+    /// Replaces `nonce` if an attestation made the fetch fresh.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attested_nonce: Option<Encoded<(Nonce, AttestationProof)>>,
     /// One for each period that the checkpoint retains.
     pub ranges: Vec<FetchedRange>,
     pub bytes_received: u64,

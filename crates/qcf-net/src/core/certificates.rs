@@ -1,16 +1,22 @@
-//! Remembers recently verified checkpoints, so that each certificate costs one pairing check.
+//! Remembers recently verified checkpoints and attestations, so that each is verified once.
 
 use std::collections::VecDeque;
 
 use parking_lot::RwLock;
-use qcf_protocol::{Checkpoint, Network, VerifiedCheckpoint, VerifyError};
+use qcf_protocol::{
+    Checkpoint, Network, VerifiedCheckpoint, VerifyError,
+    attestation::{Attestation, VerifiedAttestation},
+};
 
 /// Servers may aggregate different votes for one block, so 40 servers yield up to 40 certificates
-/// for each of the few blocks that are current at once.
+/// for each of the few blocks that are current at once, and about as many attestations.
 const CAPACITY: usize = 512;
 
 #[derive(Default)]
-pub(super) struct CertificateCache(RwLock<VecDeque<VerifiedCheckpoint>>);
+pub(super) struct CertificateCache {
+    checkpoints: RwLock<VecDeque<VerifiedCheckpoint>>,
+    attestations: RwLock<VecDeque<VerifiedAttestation>>,
+}
 
 impl CertificateCache {
     pub fn verify(
@@ -18,14 +24,31 @@ impl CertificateCache {
         network: &Network,
         checkpoint: &Checkpoint,
     ) -> Result<VerifiedCheckpoint, VerifyError> {
-        if let Some(known) = self.0.read().iter().find(|known| known.get_checkpoint() == checkpoint)
-        {
-            return Ok(known.clone());
-        }
-        let verified = checkpoint.clone().verify(network)?;
-        let mut recent = self.0.write();
-        recent.truncate(CAPACITY - 1);
-        recent.push_front(verified.clone());
-        Ok(verified)
+        let is_same = |known: &VerifiedCheckpoint| known.get_checkpoint() == checkpoint;
+        find_or_verify(&self.checkpoints, is_same, || checkpoint.clone().verify(network))
     }
+
+    pub fn verify_attestation(
+        &self,
+        network: &Network,
+        attestation: &Attestation,
+    ) -> Result<VerifiedAttestation, VerifyError> {
+        let is_same = |known: &VerifiedAttestation| known.get_attestation() == attestation;
+        find_or_verify(&self.attestations, is_same, || attestation.clone().verify(network))
+    }
+}
+
+fn find_or_verify<T: Clone>(
+    recent: &RwLock<VecDeque<T>>,
+    is_same: impl Fn(&T) -> bool,
+    verify: impl FnOnce() -> Result<T, VerifyError>,
+) -> Result<T, VerifyError> {
+    if let Some(known) = recent.read().iter().find(|known| is_same(known)) {
+        return Ok(known.clone());
+    }
+    let verified = verify()?;
+    let mut recent = recent.write();
+    recent.truncate(CAPACITY - 1);
+    recent.push_front(verified.clone());
+    Ok(verified)
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use qcf_protocol::{
-    Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, NonceProof, Request,
+    FreshnessProof, Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, Request,
     Response, ServerIndex, VerifiedCheckpoint, VerifiedHead, VerifyError, mailbox::verify_heads,
 };
 use rand::RngExt;
@@ -18,7 +18,7 @@ pub struct MailboxHeads {
     /// One for each retained period, oldest first. Empty if no mailbox was asked for.
     pub heads: Vec<VerifiedHead>,
     /// The client's nonce and its verified proof, if the checkpoint is fresh.
-    pub nonce: Option<(Nonce, NonceProof)>,
+    pub nonce: Option<(Nonce, FreshnessProof)>,
 }
 
 /// A checkpoint that is provably newer than the call that asked for it. It is good for creating
@@ -34,12 +34,6 @@ impl MailboxHeads {
     /// Returns the agreed time in Unix milliseconds.
     pub fn get_time_ms(&self) -> u64 {
         self.checkpoint.get_header().time_ms
-    }
-
-    /// Marks the checkpoint as fresh if `proof` shows `nonce` in it.
-    pub(super) fn verify_nonce(self, nonce: Nonce, proof: NonceProof) -> Result<Self, VerifyError> {
-        proof.verify(&nonce, &self.checkpoint)?;
-        Ok(Self { nonce: Some((nonce, proof)), ..self })
     }
 }
 
@@ -123,7 +117,11 @@ impl Operation {
             if let Some(mailbox_heads) =
                 self.verify_mailbox_heads(server, selector, &query, heads).await?
             {
-                return Ok(mailbox_heads.verify_nonce(nonce, proof)?);
+                return Ok(self.verify_freshness(
+                    mailbox_heads,
+                    nonce,
+                    FreshnessProof::Block(proof),
+                )?);
             }
         }
     }
@@ -166,6 +164,27 @@ impl Operation {
             None => Vec::new(),
         };
         Ok(Some(MailboxHeads { checkpoint, heads, nonce: None }))
+    }
+
+    /// Marks the checkpoint of `heads` as fresh if `proof` shows that for `nonce`.
+    pub(super) fn verify_freshness(
+        &self,
+        heads: MailboxHeads,
+        nonce: Nonce,
+        proof: FreshnessProof,
+    ) -> Result<MailboxHeads, VerifyError> {
+        match &proof {
+            FreshnessProof::Block(proof) => proof.verify(&nonce, &heads.checkpoint)?,
+            FreshnessProof::Attested(proof) => {
+                let verified = self
+                    .core
+                    .0
+                    .certificates
+                    .verify_attestation(&self.get_network(), &proof.attestation)?;
+                verified.verify_nonce(&nonce, &proof.in_root, &heads.checkpoint)?
+            }
+        }
+        Ok(MailboxHeads { nonce: Some((nonce, proof)), ..heads })
     }
 
     pub(super) fn create_query(&self, selector: Option<&MailboxSelector>) -> MailboxQuery {

@@ -15,7 +15,7 @@ pub use self::{
     progress::{StreamProgress, find_start},
 };
 use crate::{
-    FormatError, Heads, LogId, MailboxQuery, Nonce, NonceProof, Record, Rejection,
+    FormatError, FreshnessProof, Heads, LogId, MailboxQuery, Nonce, Record, Rejection,
     constants::{CURSOR_ALIGNMENT, RECORD_SIZE, RESPONSE_SIZE},
     message::{decode_padded, encode_padded},
 };
@@ -45,7 +45,7 @@ pub enum ReadRequest {
     Range(RangeRequest),
 }
 
-/// Asks for a mailbox from its cursors up to a checkpoint that holds `nonce`.
+/// Asks for a mailbox from its cursors up to a checkpoint that is fresh for `nonce`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MailboxRequest {
     pub nonce: Nonce,
@@ -81,8 +81,8 @@ pub enum ReadChunk {
         heads: Heads,
         start: u64,
     },
-    /// The first checkpoint that holds the nonce.
-    Fresh(Heads, NonceProof),
+    /// A checkpoint that covers every receipt that is older than the nonce.
+    Fresh(Heads, FreshnessProof),
     Index(Index),
     Records(Vec<Record>),
     /// Ends the stream early.

@@ -5,14 +5,16 @@ use std::{sync::Arc, time::Duration};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
-    Change, Checkpoint, Digest, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
-    NonceProof, Page, PageRequest, Rejection, ServerIndex, change::readiness::ReadinessMap,
+    AttestationProof, Change, Checkpoint, Digest, EpochTransition, FreshnessProof, Heads, LogId,
+    MailboxQuery, Network, Nonce, NonceProof, Page, PageRequest, Rejection, ServerIndex,
+    change::readiness::ReadinessMap,
 };
 use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
-    Status, candidate::Candidate, disk::read_page, mempool::OutcomeReply, nonces::NonceReply,
+    Status, attester::AttestationReply, candidate::Candidate, disk::read_page,
+    mempool::OutcomeReply, nonces::NonceReply,
 };
 use crate::ledger::{Ledger, Summary};
 
@@ -43,6 +45,7 @@ pub struct ReplicaHandle {
 pub(super) enum Command {
     Submit(Box<Candidate>, OutcomeReply),
     CommitNonce(Nonce, NonceReply),
+    AttestNonce(Nonce, AttestationReply),
     /// A verified change.
     ProposeChange(Box<Change>),
     ListReadiness(Digest, oneshot::Sender<ReadinessMap>),
@@ -113,6 +116,35 @@ impl ReplicaHandle {
         // A full queue drops `reply`.
         let _ = self.send_command(Command::CommitNonce(nonce, reply));
         async { receiver.await.map_err(|_| Rejection::Overloaded) }
+    }
+
+    /// Returns a checkpoint that covers every receipt that is older than `nonce`, by an attestation
+    /// or a block, whichever comes first. Both start before the future is polled.
+    pub fn prove_freshness(
+        &self,
+        nonce: Nonce,
+    ) -> impl Future<Output = Result<(Arc<Tip>, FreshnessProof), Rejection>> + use<> {
+        let (commit, replica) = (self.commit_nonce(nonce), self.clone());
+        let (reply, receiver) = oneshot::channel();
+        let _ = self.send_command(Command::AttestNonce(nonce, reply));
+        let attest_nonce = async move {
+            let (in_root, verified) = receiver.await.ok()?;
+            let tip =
+                replica.wait_for_tip(|tip| verified.is_covered_by(&tip.checkpoint)).await.ok()?;
+            Some((
+                tip,
+                AttestationProof { in_root, attestation: verified.get_attestation().clone() },
+            ))
+        };
+        async move {
+            tokio::select! {
+                // A block's proof costs the client no pairing check of its own.
+                biased;
+                Ok((tip, proof)) = commit => Ok((tip, FreshnessProof::Block(proof))),
+                Some((tip, proof)) = attest_nonce => Ok((tip, FreshnessProof::Attested(proof))),
+                else => Err(Rejection::Overloaded),
+            }
+        }
     }
 
     /// Waits until the log has the requested length, since the client's checkpoint may be a block

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use qcf_consensus::{Engine, Inbound, PeerKey, PeerSender, Runtime};
 use qcf_crypto::meter::{self, Meter};
-use qcf_protocol::{Block, ServerIndex};
+use qcf_protocol::{Block, ServerIndex, attestation::Statement};
 
 use super::{
     Completion, Replica,
@@ -255,6 +255,11 @@ impl<E: Runtime> Replica<E> {
         let (id, query) = decode_query(&bytes)?;
         let kind = query.get_kind();
         let response = match query {
+            Query::Attestation(requested) => {
+                self.sign_statement(requested).map(|(statement, signature)| {
+                    QueryResponse::Attestation { view_bound: statement.view_bound, signature }
+                })
+            }
             _ if !self.admission.has_response_capacity(&peer, kind, &self.time) => None,
             Query::Status { epoch } => {
                 Some(QueryResponse::Status(self.create_status(&peer, epoch)))
@@ -349,6 +354,21 @@ impl<E: Runtime> Replica<E> {
                     self.block_peer(peer, Violation::ForgedBlock);
                 }
             }
+            (
+                _,
+                Query::Attestation(requested),
+                Some(QueryResponse::Attestation { view_bound, signature }),
+            ) => {
+                if requested.epoch == self.epoch.number
+                    && let Some(signer) = self.epoch.find_index(&peer)
+                {
+                    self.attester.add_signature(
+                        signer,
+                        &Statement { view_bound, ..requested },
+                        signature,
+                    );
+                }
+            }
             (_, Query::Extent { extent, length }, response) => {
                 let copy = match response {
                     Some(QueryResponse::Extent(copy)) => Some(copy),
@@ -375,7 +395,7 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    fn block_peer(&mut self, peer: PeerKey, violation: Violation) {
+    pub(super) fn block_peer(&mut self, peer: PeerKey, violation: Violation) {
         tracing::warn!(index = self.epoch.find_index(&peer), %violation, "blocking a peer");
         self.peers.block_peer(&peer);
         self.apply_blocked_peers();

@@ -11,10 +11,11 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
-use qcf_crypto::{ed25519::Signature, work::Work};
+use qcf_crypto::{ed25519::Signature, multisig, work::Work};
 use qcf_protocol::{
     Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, Page, PageRequest,
     RecordGroup, Submission,
+    attestation::Statement,
     change::readiness::Readiness,
     codec::{self, read_length, read_limited, read_list},
     constants::{
@@ -95,6 +96,7 @@ pub enum QueryKind {
     Pages,
     Records,
     Extent,
+    Attestation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -124,6 +126,8 @@ pub enum Query {
         extent: ExtentId,
         length: u64,
     },
+    /// A signature on this statement, or on the same with a higher bound.
+    Attestation(Statement),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -138,6 +142,10 @@ pub enum QueryResponse {
         Vec<Arc<RecordGroup>>,
     ),
     Extent(#[borsh(deserialize_with = "read_list::<_, _, MAX_COPY_SIZE>")] Vec<u8>),
+    Attestation {
+        view_bound: u64,
+        signature: multisig::Signature,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -164,6 +172,7 @@ impl Query {
             Self::Pages(_) => QueryKind::Pages,
             Self::Records { .. } => QueryKind::Records,
             Self::Extent { .. } => QueryKind::Extent,
+            Self::Attestation(_) => QueryKind::Attestation,
         }
     }
 }

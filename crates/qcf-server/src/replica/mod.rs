@@ -1,15 +1,16 @@
 //! The replica: one event loop that connects the engine, the peers, the disk and the clients.
 //!
 //! Each decision belongs to a component that owns its state, takes the [`Time`] from its caller and
-//! returns an action. The loop, here and in `inbound`, `agreement`, `recovery` and `membership`,
-//! passes events to the components and runs their actions. It takes timers, randomness and tasks
-//! only from its runtime, so a simulation runs the same code.
+//! returns an action. The loop, here and in `inbound`, `agreement`, `freshness`, `recovery` and
+//! `membership`, passes events to the components and runs their actions. It takes timers, randomness
+//! and tasks only from its runtime, so a simulation runs the same code.
 //!
 //! A failed assertion ends the process. None depends on what a peer sends.
 
 mod admission;
 mod agreement;
 mod assembler;
+mod attester;
 mod block_builder;
 mod block_fetcher;
 mod candidate;
@@ -22,6 +23,7 @@ mod engine_supervisor;
 mod epoch;
 mod fence;
 mod finalizer;
+mod freshness;
 mod gossip;
 mod handle;
 mod handover;
@@ -78,6 +80,7 @@ use tokio::sync::{mpsc, watch};
 use self::{
     admission::Admission,
     assembler::ProposalAssembler,
+    attester::{AttestationCheckResult, Attester},
     block_builder::BlockBuilder,
     block_fetcher::BlockFetcher,
     chain::Chain,
@@ -162,6 +165,7 @@ pub struct Replica<E: Runtime> {
     builder: BlockBuilder,
     assembler: ProposalAssembler,
     voter: Voter,
+    attester: Attester,
     finalizer: Finalizer,
     fetcher: BlockFetcher,
     status_poller: StatusPoller,
@@ -185,6 +189,7 @@ enum Event {
 enum Completion {
     Nothing,
     BlockSaved(Digest),
+    AttestationChecked(AttestationCheckResult),
     ProofChecked(ProofCheckResult),
     Job { lane: Lane, peer: PeerKey, checked: Checked, cost: Duration },
     Transferred(Option<Box<Transferred>>),
@@ -281,6 +286,7 @@ impl<E: Runtime> Replica<E> {
             builder: BlockBuilder::new(hooks.clone()),
             assembler: ProposalAssembler::default(),
             voter: Voter::default(),
+            attester: Attester::default(),
             finalizer: Finalizer::new(&time),
             fetcher: BlockFetcher::default(),
             status_poller: StatusPoller::default(),
@@ -426,6 +432,7 @@ impl<E: Runtime> Replica<E> {
                 self.pending.accept_client_payload(*candidate, reply, view);
             }
             Command::CommitNonce(nonce, reply) => self.pending.nonces.insert(nonce, reply),
+            Command::AttestNonce(nonce, reply) => self.attester.insert_nonce(nonce, reply),
             Command::ProposeChange(change) => self.propose_change(change),
             Command::ListReadiness(digest, reply) => {
                 let _ = reply.send(self.handover.list_statements(&digest));
@@ -438,6 +445,7 @@ impl<E: Runtime> Replica<E> {
     fn handle_completion(&mut self, completion: Completion) -> anyhow::Result<()> {
         match completion {
             Completion::Nothing => {}
+            Completion::AttestationChecked(result) => self.finish_attestation_check(result),
             Completion::BlockSaved(digest) => self.chain.mark_saved(digest),
             Completion::ProofChecked(result) => self.voter.finish_proof_check(result),
             Completion::Job { lane, peer, checked, cost } => {
@@ -462,6 +470,7 @@ impl<E: Runtime> Replica<E> {
         let deadlines_ms = [
             self.poll_block_builder(),
             self.poll_gossip(),
+            self.poll_attester(),
             self.poll_block_fetcher(),
             self.supervisor.flush_deferred(&self.time),
         ];
@@ -473,6 +482,7 @@ impl<E: Runtime> Replica<E> {
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
         self.pending.evict_stale_items(view);
         self.assembler.remove_old_views(self.supervisor.get_view());
+        self.attester.remove_abandoned(&self.time);
         self.peers.remove_expired_queries(&self.time);
         self.admission.adjust_rates(self.supervisor.get_failed_view_count(), &self.time);
         self.poll_peer_status();
@@ -514,6 +524,7 @@ impl<E: Runtime> Replica<E> {
         self.supervisor.enter_epoch();
         self.gossip = Gossip::new(self.tuning.dissemination, &epoch);
         self.assembler = ProposalAssembler::default();
+        self.attester = Attester::default();
         self.finalizer.enter_epoch(&epoch);
         self.fence.enter_epoch();
         self.stall_reports.enter_epoch();

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use super::Tip;
 
 /// Half a second of the reconnect storm, were every phone to pick this server.
-const MAX_NONCE_COUNT: usize = 4096;
+pub const MAX_NONCE_COUNT: usize = 4096;
 /// At one tree each 20 ms, a block may take 2.5 s from the root's dispatch to its commit.
 const MAX_TREE_COUNT: usize = 128;
 

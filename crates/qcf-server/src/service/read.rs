@@ -50,14 +50,14 @@ fn answer_mailbox(
     request: MailboxRequest,
 ) -> Result<Chunks, Rejection> {
     let MailboxRequest { nonce, query, origin } = request;
-    let commit = service.replica.commit_nonce(nonce);
+    let freshness = service.replica.prove_freshness(nonce);
     let (heads, lengths) = (tip.prove_heads(&query), tip.list_lengths(&query));
     let start = locate_origin(&service.replica, &origin, &lengths)?;
     let mut progress = StreamProgress::new(&origin, start);
     let first_chunks =
         read_ranges(&service.replica, ReadChunk::Heads { heads, start }, lengths, &mut progress);
     let later_chunks = stream::once(async move {
-        let (tip, proof) = service.wait_for_commit(commit).await?;
+        let (tip, proof) = service.wait_for_commit(freshness).await?;
         let (heads, lengths) = (tip.prove_heads(&query), tip.list_lengths(&query));
         Ok(read_ranges(&service.replica, ReadChunk::Fresh(heads, proof), lengths, &mut progress))
     });

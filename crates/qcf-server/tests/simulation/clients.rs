@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use qcf_crypto::work::Work;
-use qcf_protocol::{Change, Digest, Nonce, NonceProof, Proposal, ReceiptProof, Submission};
+use qcf_protocol::{Change, Digest, FreshnessProof, Nonce, Proposal, ReceiptProof, Submission};
 use qcf_server::{ReplicaHandle, Tip};
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -31,7 +31,7 @@ pub struct Clients {
 
 enum Reply {
     Receipt(Box<ReceiptProof>),
-    Fresh { nonce: Nonce, min_height: u64, tip: Arc<Tip>, proof: NonceProof },
+    Fresh { nonce: Nonce, min_height: u64, tip: Arc<Tip>, proof: FreshnessProof },
 }
 
 impl Clients {
@@ -71,7 +71,12 @@ impl Cluster {
             let (nonce, min_height) =
                 (Nonce(self.rng.random()), self.history.latest_receipt_height);
             self.send_request(async move |replica| {
-                let (tip, proof) = replica.commit_nonce(nonce).await.ok()?;
+                let (tip, proof) = if nonce.0[0].is_multiple_of(4) {
+                    let (tip, proof) = replica.commit_nonce(nonce).await.ok()?;
+                    (tip, FreshnessProof::Block(proof))
+                } else {
+                    replica.prove_freshness(nonce).await.ok()?
+                };
                 Some(Reply::Fresh { nonce, min_height, tip, proof })
             });
         }
@@ -204,9 +209,19 @@ impl Cluster {
             }
             Reply::Fresh { nonce, min_height, tip, proof } => {
                 let checkpoint = tip.checkpoint.clone().verify(&self.network).unwrap();
-                proof.verify(&nonce, &checkpoint).unwrap();
+                let min_height = match proof {
+                    FreshnessProof::Block(proof) => {
+                        proof.verify(&nonce, &checkpoint).map(|()| min_height + 1)
+                    }
+                    FreshnessProof::Attested(proof) => {
+                        let verified = proof.attestation.verify(&self.network).unwrap();
+                        verified
+                            .verify_nonce(&nonce, &proof.in_root, &checkpoint)
+                            .map(|()| min_height)
+                    }
+                };
                 assert!(
-                    checkpoint.get_header().height > min_height,
+                    checkpoint.get_header().height >= min_height.unwrap(),
                     "a fresh checkpoint lacks an earlier receipt"
                 );
             }

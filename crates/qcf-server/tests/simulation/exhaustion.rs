@@ -62,7 +62,7 @@ fn forged_votes_and_changes_stay_within_the_limits() {
 
 #[test]
 fn queries_stay_within_the_limits() {
-    for kind in [SummaryQueries, BlockQueries, StatusQueries] {
+    for kind in [SummaryQueries, BlockQueries, StatusQueries, AttestationQueries] {
         Setup { mailbox_bits: 11, ..Setup::new(get_server_count()) }.run(async |cluster| {
             settle_cluster(cluster).await;
             add_floods(cluster, &[kind]);

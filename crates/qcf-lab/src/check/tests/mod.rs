@@ -181,6 +181,23 @@ fn false_freshness_violates_p2() {
 }
 
 #[test]
+fn false_attested_freshness_violates_p2() {
+    let attest_fetch = |history: &mut History, index: usize, excess_view_count| {
+        let fetch = &mut history.fetches[index];
+        let view = history.checkpoints[&fetch.checkpoint.unwrap()].certificate.view;
+        let Encoded((nonce, _)) = fetch.nonce.take().unwrap();
+        fetch.attested_nonce =
+            Some(Encoded((nonce, history.network.attest_nonce(&nonce, view + excess_view_count))));
+    };
+    expect_no_violation(|history| attest_fetch(history, 2, 0));
+    expect_violation(Promise::P2, "attestation is invalid", |history| attest_fetch(history, 2, 1));
+    expect_violation(Promise::P2, "before it began", |history| {
+        attest_fetch(history, 0, 0);
+        history.fetches[0].call = history.fetches[2].call.clone();
+    });
+}
+
+#[test]
 fn wrong_key_or_failed_registration_violates_p4() {
     expect_violation(Promise::P4, "not the address's key", |history| {
         history.get_credential().keys.0[3].1 = history.issue_key(4).1;

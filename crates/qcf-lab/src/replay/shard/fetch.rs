@@ -9,7 +9,7 @@ use qcf_client::{
     Content, Credential, Decryptor, Keyring,
     core::{FetchEvent, FetchPlan, Fetched, Freshness},
 };
-use qcf_protocol::{Digest, LogId, VerifiedPage};
+use qcf_protocol::{Digest, FreshnessProof, LogId, VerifiedPage};
 
 use super::{PendingCredential, Shard, send::join_blocking, workload::Task};
 use crate::history::{
@@ -34,6 +34,7 @@ impl Shard {
             outcome: FetchOutcome::Failed,
             checkpoint: None,
             nonce: None,
+            attested_nonce: None,
             ranges: Vec::new(),
             bytes_received: 0,
             inbox: None,
@@ -120,10 +121,19 @@ impl Shard {
         entry: &mut FetchEntry,
     ) {
         let Fetched { freshness, mailbox_heads, .. } = fetched;
-        (entry.outcome, entry.nonce) = match freshness {
-            Freshness::Fresh => (FetchOutcome::Fresh, mailbox_heads.nonce.map(Encoded)),
-            Freshness::Stale => (FetchOutcome::Stale, None),
+        entry.outcome = match freshness {
+            Freshness::Fresh => FetchOutcome::Fresh,
+            Freshness::Stale => FetchOutcome::Stale,
         };
+        match mailbox_heads.nonce.filter(|_| freshness == Freshness::Fresh) {
+            Some((nonce, FreshnessProof::Block(proof))) => {
+                entry.nonce = Some(Encoded((nonce, proof)))
+            }
+            Some((nonce, FreshnessProof::Attested(proof))) => {
+                entry.attested_nonce = Some(Encoded((nonce, proof)))
+            }
+            None => {}
+        }
         entry.checkpoint =
             Some(self.writer.write_checkpoint(mailbox_heads.checkpoint.get_checkpoint()));
         for head in &mailbox_heads.heads {

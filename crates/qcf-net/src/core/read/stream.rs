@@ -145,7 +145,7 @@ impl Receiver<'_> {
                     operation.verify_mailbox_heads(server, Some(selector), &request.query, heads);
                 // A new layout has outdated the query, so another call must get the heads.
                 let heads = heads.await?.ok_or(Rejection::Unavailable)?;
-                Ok(StreamItem::Fresh(heads.verify_nonce(request.nonce, proof)?))
+                Ok(StreamItem::Fresh(operation.verify_freshness(heads, request.nonce, proof)?))
             }
             _ => Err(Fault::UNEXPECTED_RESPONSE),
         }

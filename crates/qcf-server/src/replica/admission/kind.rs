@@ -111,7 +111,11 @@ impl MessageKind {
                 Self::PendingChange => MAX_CHANGE_SIZE,
                 Self::Query(QueryKind::Pages) => MAX_BATCH_PAGE_COUNT * 32,
                 Self::Query(QueryKind::Records) => MAX_BLOCK_RECORD_COUNT * 4,
-                Self::EpochEnd | Self::Readiness | Self::Query(_) | Self::Refusal => 0,
+                Self::EpochEnd
+                | Self::Readiness
+                | Self::Query(_)
+                | Self::Response(QueryKind::Attestation)
+                | Self::Refusal => 0,
                 // A link holds the parameters of one change and the roster of another.
                 Self::Response(QueryKind::Status) => 2 * MAX_CHANGE_SIZE + 2 * FRAMING_SIZE,
                 Self::Response(QueryKind::Blocks | QueryKind::Summary) => {
@@ -131,7 +135,9 @@ impl MessageKind {
         Some(match self {
             Self::Engine => return None,
             Self::CompactProposal
-            | Self::Response(QueryKind::Pages | QueryKind::Records | QueryKind::Extent)
+            | Self::Response(
+                QueryKind::Pages | QueryKind::Records | QueryKind::Extent | QueryKind::Attestation,
+            )
             | Self::Refusal => Lane::Blocks,
             Self::CompactProposalWithChange
             | Self::WholeProposal
@@ -140,6 +146,7 @@ impl MessageKind {
             Self::PendingChange => Lane::GossipChecks,
             Self::EpochEnd | Self::Response(QueryKind::Status) => Lane::RecoveryChecks,
             Self::Query(QueryKind::Pages | QueryKind::Summary | QueryKind::Extent) => Lane::Reads,
+            Self::Query(QueryKind::Attestation) => Lane::Attestations,
             Self::Query(_) | Self::Readiness => Lane::Queries,
         })
     }

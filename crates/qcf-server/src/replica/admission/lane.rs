@@ -19,6 +19,8 @@ pub enum Lane {
     Blocks,
     /// Queries that are answered from memory.
     Queries,
+    /// Queries for a signature on a root of nonces.
+    Attestations,
     /// Groups, nonce roots, and records up to the verification of their work.
     Gossip,
     /// Proposals and responses that may be large or hold addresses.
@@ -71,9 +73,10 @@ struct PeerQueue<T> {
 
 impl Lane {
     /// In order of priority.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Blocks,
         Self::Queries,
+        Self::Attestations,
         Self::Gossip,
         Self::BlockDecoding,
         Self::GossipChecks,
@@ -81,11 +84,12 @@ impl Lane {
         Self::Reads,
     ];
 
-    /// A third of the rates' sum is what faulty peers can take: 0.28 of a core.
+    /// A third of the rates' sum is what faulty peers can take: 0.3 of a core.
     pub const fn get_limits(self) -> LaneLimits {
         let (worker_count, cpu_ms_per_s, burst_ms, max_item_count, max_size) = match self {
             Self::Blocks => (0, 1000, None, 64, 12 * MIB),
             Self::Queries => (0, 80, Some(15), 64, MIB / 4),
+            Self::Attestations => (0, 80, Some(5), 16, MIB / 64),
             Self::Gossip => (0, 160, Some(15), 256, 2 * MIB),
             Self::BlockDecoding => (2, 1000, None, 16, 6 * MIB),
             Self::GossipChecks => (1, 120, Some(100), 256, MIB),

@@ -109,6 +109,8 @@ pub enum Violation {
     ForgedCheckpoint,
     #[error("a link is forged")]
     ForgedLink,
+    #[error("a signature on a root of nonces is forged")]
+    ForgedAttestation,
     #[error("a change is forged")]
     ForgedChange,
     #[error("a response holds a block that differs from the requested one")]
@@ -383,7 +385,8 @@ impl Admission {
         for (lane, queue) in Lane::ALL.into_iter().zip(&mut self.lanes) {
             queue.set_part_count(match lane {
                 // A voter that lacks gossip must fetch it, which would make its views longer still.
-                Lane::Gossip => self.server_count,
+                // Reads depend on attestations most while views fail.
+                Lane::Gossip | Lane::Attestations => self.server_count,
                 Lane::Reads => {
                     divisor
                         * self.server_count.min(SHARED_READS_DIVISOR * self.reading_count.max(1))

@@ -13,6 +13,7 @@ use qcf_crypto::ed25519::Signature;
 use qcf_protocol::{
     Address, Block, Body, Change, Checkpoint, Config, Digest, EpochTransition, Header, LogId,
     Nonce, Page, PageRequest, Parameters, RecordGroup, ServerIndex, Submission,
+    attestation::Statement,
     change::readiness::{MemberState, Readiness},
     codec,
     constants::{
@@ -49,6 +50,9 @@ fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
     fixture.advance_time(2 * 3_600_000);
     Harness::run(fixture, async |harness| {
         let committed = commit_largest_blocks(harness).await;
+        // The engine has replayed its journal by its first timeout, and signs attestations after it.
+        commonware_runtime::Clock::sleep(&harness.replica.context, Duration::from_millis(450))
+            .await;
         let leaders: Vec<_> = (3..12).map(|view| harness.get_leader(view)).collect();
         let senders = (1..SERVER_COUNT as u16).filter(|index| !leaders.contains(index)).collect();
         let mut scenario = Scenario { harness, committed, senders, next_view: 3 };
@@ -104,6 +108,7 @@ async fn commit_largest_blocks(harness: &mut Harness) -> Arc<Executed> {
         .fixture
         .build_last_block(Parameters { intake_addresses, ..harness.fixture.get_parameters() });
     harness.commit_block(&executed).await;
+    harness.replica.fence.lift_for_new_epoch();
     harness.replica.reconcile_engine();
     harness.fixture.epoch = harness.fixture.create_next_epoch(&executed);
     for (view, record_count) in [(1, 6500), (2, MAX_BLOCK_RECORD_COUNT)] {
@@ -328,6 +333,9 @@ impl Scenario<'_> {
         match kind {
             QueryKind::Status => Query::Status { epoch: 0 },
             QueryKind::Blocks => Query::Blocks { digest, above_height: 0 },
+            QueryKind::Attestation => {
+                Query::Attestation(Statement { epoch: 1, nonce_root: digest, view_bound: 0 })
+            }
             QueryKind::Summary => Query::Summary,
             QueryKind::Extent => {
                 Query::Extent { extent: ExtentId { log: LOG, index: 0 }, length: 14_335 }
@@ -387,6 +395,13 @@ impl Scenario<'_> {
                     Query::Blocks { digest: block.header.compute_digest(), above_height: 0 };
                 (query, QueryResponse::Blocks(vec![Arc::new(block), Arc::new(parent)]))
             }
+            QueryKind::Attestation => (
+                query,
+                QueryResponse::Attestation {
+                    view_bound: 0,
+                    signature: qcf_crypto::multisig::Signature([0; 48]),
+                },
+            ),
             QueryKind::Extent => (query, QueryResponse::Extent(vec![0; MAX_COPY_SIZE])),
             QueryKind::Summary => {
                 let summary = self.harness.replica.handle.get_tip().unwrap().create_summary();

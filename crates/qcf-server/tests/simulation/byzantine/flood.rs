@@ -5,7 +5,7 @@ use qcf_consensus::{Channel, votes::encode_certificate};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     Address, Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, LogId, PageRequest,
-    Parameters, VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
+    Parameters, VoteSubject, attestation::Statement, constants::MAX_BLOCK_RECORD_COUNT,
 };
 use qcf_server::replica::messages::{
     PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage,
@@ -49,6 +49,7 @@ pub enum FloodKind {
     SummaryQueries,
     BlockQueries,
     StatusQueries,
+    AttestationQueries,
 }
 
 pub struct Flood {
@@ -59,7 +60,7 @@ pub struct Flood {
 }
 
 impl FloodKind {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::AddressesInResponses,
         Self::AddressesInChanges,
         Self::ForgedChanges,
@@ -75,6 +76,7 @@ impl FloodKind {
         Self::SummaryQueries,
         Self::BlockQueries,
         Self::StatusQueries,
+        Self::AttestationQueries,
     ];
 
     fn create_message(self, cluster: &mut Cluster, server: usize) -> Option<(Channel, Bytes)> {
@@ -146,6 +148,11 @@ impl FloodKind {
             Self::BlockQueries => {
                 query(Query::Blocks { digest: header.compute_digest(), above_height: 0 })
             }
+            Self::AttestationQueries => query(Query::Attestation(Statement {
+                epoch: header.epoch,
+                nonce_root: header.parent,
+                view_bound: 0,
+            })),
             Self::StatusQueries => query(Query::Status { epoch: 0 }),
         })
     }
