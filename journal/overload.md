@@ -1,5 +1,7 @@
 # Overload
 
+Reads later got a queue in place of refusals; see [read-queue.md](read-queue.md).
+
 ## Problem
 With saturated relays the storm gave 6.6 / 33 s and 24 to 33 calls for each fetch ([storm.md](storm.md)), and `ramp` took 13 s to recover. `benchmarks/overload.py` reproduces both on 7 local servers, by confining the servers' cores or shaping the relays' link. With the code, it points to three causes:
 

@@ -49,3 +49,19 @@ each row.
 Padding in the handshake's own flight, which the client cannot ask for, on a loaded machine with a development
 build and an unthrottled client: 12 kB gained 51 ms by itself, but 12 + 28 kB gained less than 40 KiB on request (81
 against 109 ms). The greeting needed no change: 40 servers and 4 mixes take 4.6 kB of the first flight's 14.
+
+## CPU
+`cargo bench -p qcf-relay --bench transport`, 970 records on a new connection, each process on one saturated thread
+over loopback, three runs on the same machine. The gateway's figure leaves out the store and the proofs.
+
+| | Relay, ms | Gateway, ms |
+|---|---|---|
+| A write for each chunk | 1.07, 0.94, 0.98 | 0.97, 0.72, 0.72 |
+| Writes of up to 64 KiB | 0.83, 0.75, 0.84 | 0.56, 0.57, 0.54 |
+
+The relay misses its goal of 0.7 ms. In a profile of a development build, the kernel takes 31%, the allocator 12%
+and copies 10%. Another allocator and rustls's unbuffered interface are the next things to try. In a storm on
+virtual machines a fetch cost the relay 3.0 ms, nearly half of it in the kernel and mostly for waking threads. Tokio wakes a
+second thread whenever a task wakes itself, as the deferred flush does, so a connection is now polled again in
+place. At 400 reads a second on two threads, in a development build on a loaded machine, that changed the context
+switches of a read from 5.9, 7.4, 7.0 to 5.9, 3.7, 5.3. Its gain in CPU time was within the noise.

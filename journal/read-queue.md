@@ -1,0 +1,48 @@
+# A queue for reads, and a relay past its CPU capacity
+
+## Problem
+With the stream, `outage-storm` at full size gave 1.31 / 5.7 s on emulated reference phones. The servers answered
+1.2 s after the restart, but every relay limited operations from 1.9 to 9.5 s. Phones that came in the second second
+waited longer than those of the first, and a fetch made 24 calls at p99.
+
+## What failed
+The first design parked each read at the relay until its server or a quorum returned. That released 12,000 reads
+at once onto cold connections. Clients had hedged while parked, and hedged again when the first chunks were late.
+The limit also counted streams that only waited for a block. New phones were then refused, and their random
+backoff of up to 6 s made the tail.
+
+## Options
+| Option | Verdict |
+|---|---|
+| A shorter backoff, or `Retry-After` | On paper: each retry costs a relay CPU time, and the order stays random |
+| Queue the sealed requests | On paper: a client cannot tell the queue from a silent server, so it hedges |
+| **Queue the operation, before it names a server** | Chosen. Its wait is link time, so it neither hedges nor times out. It costs a round trip, only while there is a queue |
+
+A gateway accepts connections before its server serves, so the queue opens on the probes' word and not on the
+connections. A waiting client pinged every 0.4 s, which for a full queue would be 40,000 pings a second; the
+interval now doubles. A phone still makes three handshakes during an outage, because one relay's word that all
+servers are down must not be believed. The relays are idle then.
+
+## Result
+A quarter-size `outage-storm` on separate machines, its first 20 s, one run each. With 138 reference phones their
+p99 is the second slowest, so the simulated phones' figure is the steadier one. The parts were not measured by
+themselves.
+
+| Relays | Reference phones' p99, before; after | Simulated phones' p99 | Calls at p99 |
+|---|---|---|---|
+| 10 | 2.16; 2.73 s | 2.00; 1.61 s | |
+| 6 | 4.05; 3.29 s | 2.88; 2.08 s | 17; 4 |
+| 3, 92% busy | Not run; 5.6 s, none failed | | |
+
+## CPU overload
+A refusal costs a handshake, a third of a whole read. So a saturated listener stops accepting, and the excess waits
+in the kernel. `cargo bench -p qcf-relay --bench overload` offers one relay thread 3,000 reads a second for 5 s,
+twice its capacity. Three runs on an idle 32-core AMD EPYC, before the queue existed:
+
+| | Served a second | Refusals and failures | All served after |
+|---|---|---|---|
+| Accepting everything | 1211, 565, 1103 | 2,771; 150,869; 15,845 | 11.4, 25.0, 13.6 s |
+| Pacing the accepts | 1441, 1363, 1509 | None | 10.2, 11.0, 9.9 s |
+
+At 6,000 a second neither finished within the run's time limit, and the cause was not found. Its 30,000
+connections exceed both the kernel's backlog and the client's range of ports.
