@@ -45,15 +45,16 @@ pub use self::{
     core::{Core, Freshness, Outcome, Timing},
     error::{Error, InputError},
     profile::{
-        Credential, DeviceLabel, Message, MessageKind, Profile, ProfileError, ProfileErrorKind,
-        SentNote, ThreadEntry, Warning, WarningCause,
+        Credential, DeviceLabel, InboxFilter, InboxSummary, Message, MessageKind, Profile,
+        ProfileError, ProfileErrorKind, ProfileSecret, SentNote, ThreadEntry, Warning,
+        WarningCause,
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,
         Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
     send::{
-        Deletion, Draft, DraftStatus, Note, OutboxEntry, PrivacyWarning, Recipient, RecordBuilder,
-        SendOptions, SendProgress, SendReport, SendStatus,
+        AddressHint, Deletion, Draft, DraftStatus, Note, OutboxEntry, PrivacyWarning, Recipient,
+        RecordBuilder, SendOptions, SendProgress, SendReport, SendStatus,
     },
 };

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_client::{Network, NetworkFile, Profile};
+use qcf_client::{Network, NetworkFile, Profile, ProfileSecret};
 use qcf_protocol::endpoint::is_endpoint;
 use zeroize::Zeroizing;
 
@@ -41,6 +41,9 @@ pub struct ClientConfig {
     /// The number of decryption threads; 0 means one for each core.
     #[uniffi(default = 0)]
     pub thread_count: u8,
+    /// 32 random bytes from the platform's keystore, in place of a passphrase.
+    #[uniffi(default = None)]
+    pub profile_key: Option<Vec<u8>>,
 }
 
 #[uniffi::export]
@@ -74,6 +77,12 @@ impl Client {
         self.run_offline(|profile| Ok(profile.set_proxy_address(None)?)).await
     }
 
+    /// Encrypts the profile under a key of 32 random bytes, in place of any passphrase or key.
+    pub async fn set_profile_key(&self, profile_key: Vec<u8>) -> Result<()> {
+        let key = Zeroizing::new(profile_key);
+        self.run_offline(move |profile| Ok(profile.set_secret(Some(parse_key(&key)?))?)).await
+    }
+
     /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
     pub async fn set_passphrase(&self, passphrase: Option<String>) -> Result<()> {
         let passphrase = Zeroizing::new(passphrase);
@@ -103,7 +112,14 @@ impl Client {
 }
 
 fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
-    let passphrase = Zeroizing::new(config.passphrase);
+    let (passphrase, key) = (Zeroizing::new(config.passphrase), Zeroizing::new(config.profile_key));
+    let secret = match (passphrase.as_deref(), key.as_deref()) {
+        (passphrase, None) => passphrase.map(ProfileSecret::Passphrase),
+        (None, Some(key)) => Some(parse_key(key)?),
+        (Some(_), Some(_)) => {
+            return Err(QcfError::from_argument("profile_key", "a passphrase is given too"));
+        }
+    };
     if config.round_trip_ms.is_some_and(|round_trip_ms| !(1..=10_000).contains(&round_trip_ms)) {
         return Err(QcfError::from_argument("round_trip_ms", "expected 1 to 10,000"));
     }
@@ -114,10 +130,16 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
         config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));
     let describe_error = |error| QcfError::from_argument("network_toml", error);
     let file = NetworkFile::parse(&config.network_toml).map_err(describe_error)?;
-    let profile = Profile::open(config.profile_directory, passphrase.as_deref())?;
+    let profile = Profile::open_with_secret(config.profile_directory, secret)?;
     let links = profile.list_verified_links(file.get_claimed_id())?;
     let network = file.verify(links).map_err(describe_error)?;
     let client =
         qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
     Ok(client.with_thread_count(config.thread_count.into()))
+}
+
+fn parse_key(key: &[u8]) -> Result<ProfileSecret<'_>> {
+    let describe_size =
+        |_| QcfError::from_argument("profile_key", format!("expected 32 bytes, got {}", key.len()));
+    key.try_into().map(ProfileSecret::Key).map_err(describe_size)
 }

@@ -22,6 +22,10 @@ pub(crate) fn parse_id(id: &str) -> Result<Digest> {
     id.parse().map_err(|_| QcfError::from_argument("id", "expected 64 hexadecimal digits"))
 }
 
+pub(crate) fn parse_ids(ids: &[String]) -> Result<Vec<Digest>> {
+    ids.iter().map(|id| parse_id(id)).collect()
+}
+
 pub(crate) fn parse_network(network_toml: &str) -> Result<Network> {
     Network::parse(network_toml).map_err(|error| QcfError::from_argument("network_toml", error))
 }

@@ -6,7 +6,7 @@ use qcf_client::{Digest, DraftStatus};
 
 use crate::{
     client::Client,
-    convert::parse_id,
+    convert::{parse_id, parse_ids},
     error::{QcfError, Result},
 };
 
@@ -71,8 +71,13 @@ impl Client {
     /// replies. A draft that is being sent is cancelled; once it has an outbox entry, the call
     /// fails and names that entry.
     pub async fn delete(&self, id: String) -> Result<Deletion> {
+        self.delete_all(vec![id]).await
+    }
+
+    /// Like `delete` for each of `ids`. If one fails, none is deleted.
+    pub async fn delete_all(&self, ids: Vec<String>) -> Result<Deletion> {
         let deletion =
-            self.run_offline(move |profile| Ok(profile.delete(&parse_id(&id)?)?)).await?;
+            self.run_offline(move |profile| Ok(profile.delete_all(&parse_ids(&ids)?)?)).await?;
         let convert_ids = |ids: BTreeSet<Digest>| ids.iter().map(Digest::to_string).collect();
         Ok(Deletion {
             deleted_ids: convert_ids(deletion.deleted_ids),

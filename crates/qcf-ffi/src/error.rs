@@ -13,7 +13,7 @@ pub enum QcfError {
     /// An argument is invalid. No record was sent.
     #[error("{0}")]
     InvalidInput(String),
-    /// The profile is encrypted, and the passphrase is missing or wrong.
+    /// The profile is encrypted, and the passphrase or key is missing or wrong.
     #[error("{0}")]
     Passphrase(String),
     /// The profile cannot be read or written.
@@ -66,9 +66,9 @@ impl From<Error> for QcfError {
 impl From<ProfileError> for QcfError {
     fn from(error: ProfileError) -> Self {
         match error.kind {
-            ProfileErrorKind::PassphraseRequired | ProfileErrorKind::WrongPassphrase => {
-                Self::Passphrase(error.to_string())
-            }
+            ProfileErrorKind::PassphraseRequired
+            | ProfileErrorKind::WrongPassphrase
+            | ProfileErrorKind::WrongKey => Self::Passphrase(error.to_string()),
             ProfileErrorKind::EmptyPassphrase => Self::InvalidInput(error.to_string()),
             _ => Self::Storage(error.to_string()),
         }

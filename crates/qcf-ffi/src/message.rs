@@ -3,7 +3,7 @@
 use crate::{
     client::Client,
     completeness::Completeness,
-    convert::{convert_key, format_address},
+    convert::{convert_key, format_address, parse_ids},
     error::Result,
 };
 
@@ -24,6 +24,11 @@ pub struct Message {
     pub thread_id: Option<String>,
     /// Whether this request is from the sender of its thread's other requests.
     pub is_follow_up: bool,
+    /// For a request, the agreed time until which it can be answered, in Unix milliseconds.
+    pub reply_deadline_ms: Option<u64>,
+    /// Set by `mark_messages`, and by answering the message.
+    pub is_read: bool,
+    pub is_answered: bool,
 }
 
 /// What a message is, with the facts that were verified about it.
@@ -37,13 +42,29 @@ pub enum MessageKind {
     Notice { is_own_device: bool, time_ms: u64, first_period: u32, last_period: u32 },
 }
 
+/// Selects the messages that meet all conditions.
+#[derive(uniffi::Record)]
+pub struct InboxFilter {
+    /// Each word occurs in the note or the sender's address, whatever its case and accents.
+    #[uniffi(default = "")]
+    pub search_text: String,
+    #[uniffi(default = None)]
+    pub is_read: Option<bool>,
+    /// Selects only requests without a reply.
+    #[uniffi(default = false)]
+    pub is_unanswered: bool,
+}
+
 /// A part of the inbox.
 #[derive(uniffi::Record)]
 pub struct InboxPage {
     /// Newest first.
     pub messages: Vec<Message>,
-    /// The number of messages in the whole inbox.
+    /// The number of messages in the whole inbox that the filter selects.
     pub total_count: u32,
+    pub unread_count: u32,
+    /// The unread requests whose reply deadline is within 7 days. Warn the user.
+    pub expiring_count: u32,
     /// Every notice in the whole inbox that another device registered the address. Warn the user.
     pub foreign_registrations: Vec<Message>,
     /// Whether the inbox may lack messages. Show it beside every page.
@@ -53,15 +74,37 @@ pub struct InboxPage {
 #[uniffi::export]
 impl Client {
     /// Returns at most `max_count` messages after the newest `offset`. Uses no network.
-    #[uniffi::method(default(offset = 0, max_count = 50))]
-    pub async fn list_inbox(&self, offset: u32, max_count: u32) -> Result<InboxPage> {
+    #[uniffi::method(default(offset = 0, max_count = 50, filter = None))]
+    pub async fn list_inbox(
+        &self,
+        offset: u32,
+        max_count: u32,
+        filter: Option<InboxFilter>,
+    ) -> Result<InboxPage> {
+        let convert_filter = |InboxFilter { search_text, is_read, is_unanswered }| {
+            qcf_client::InboxFilter { search_text, is_read, is_unanswered }
+        };
+        let filter = filter.map(convert_filter).unwrap_or_default();
         self.run_offline(move |profile| {
+            let (completeness, summary) =
+                (profile.get_completeness()?, profile.get_inbox_summary()?);
+            let (messages, total_count) = profile.search_messages(&filter, offset, max_count)?;
             Ok(InboxPage {
-                completeness: profile.get_completeness()?.into(),
-                messages: convert_messages(profile.list_newest_messages(offset, max_count)?),
-                total_count: profile.count_messages()?,
+                completeness: completeness.into(),
+                messages: convert_messages(messages),
+                total_count,
+                unread_count: summary.unread_count,
+                expiring_count: summary.expiring_count,
                 foreign_registrations: convert_messages(profile.list_foreign_registrations()?),
             })
+        })
+        .await
+    }
+
+    /// Sets or removes the read mark of these messages. Uses no network.
+    pub async fn mark_messages(&self, ids: Vec<String>, is_read: bool) -> Result<()> {
+        self.run_offline(move |profile| {
+            Ok(profile.mark_messages(&parse_ids(&ids)?, is_read).map(drop)?)
         })
         .await
     }
@@ -83,6 +126,9 @@ impl From<qcf_client::Message> for Message {
             time_ms: message.time_ms,
             thread_id: message.thread_id.map(|id| id.to_string()),
             is_follow_up: message.is_follow_up,
+            reply_deadline_ms: message.reply_deadline_ms,
+            is_read: message.is_read,
+            is_answered: message.is_answered,
         }
     }
 }

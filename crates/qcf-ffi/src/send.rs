@@ -147,6 +147,12 @@ impl Client {
         self.run(|client| async move { Ok(client.search_unknown_records().await?) }).await
     }
 
+    /// Returns a sentence if `address` has a likely typo or a look-alike letter. Show it before the
+    /// send, and have the user confirm, as for an empty note. Uses no network.
+    pub fn find_address_hint(&self, address: String) -> Result<Option<String>> {
+        Ok(self.inner.find_address_hint(&parse_address(&address)?).map(|hint| hint.to_string()))
+    }
+
     /// Returns why this network does not hide a recipient from someone who watches the connection,
     /// if it does not. Show it before the user sends.
     pub fn get_privacy_warning(&self) -> Option<String> {

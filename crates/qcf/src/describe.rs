@@ -3,10 +3,14 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use qcf_client::{
-    Completeness, Digest, KeyStatus, Mailbox, Message, MessageKind, SessionKey, Warning,
-    WarningCause, core::NetworkHealth,
+    Completeness, Digest, InboxSummary, KeyStatus, Mailbox, Message, MessageKind, SessionKey,
+    Warning, WarningCause,
+    core::{NetworkHealth, TimeoutError},
 };
 
+pub const LINK_FAILURE_TEXT: &str =
+    "This device cannot reach the network: check its connection, and its proxy if it has one.";
+pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
 const SHORT_ID_LENGTH: usize = 8;
 
 /// Returns one sentence on whether the profile has every message, and if not, why.
@@ -85,6 +89,24 @@ pub fn describe_key_status(status: KeyStatus, action: &str) -> Option<String> {
     }
 }
 
+/// Returns `None` for a message that needs no answer.
+pub fn describe_answer_state(message: &Message) -> Option<String> {
+    match message.is_answered {
+        true => Some("Answered".to_owned()),
+        false => Some(format!("Reply deadline: {}", format_minute(message.reply_deadline_ms?))),
+    }
+}
+
+pub fn describe_expiring_requests(summary: &InboxSummary) -> Option<String> {
+    let time = format_minute(summary.first_deadline_ms?);
+    Some(match summary.expiring_count {
+        1 => format!("An unread request can be answered only until {time}."),
+        count => format!(
+            "{count} unread requests can be answered for less than a week, the first until {time}."
+        ),
+    })
+}
+
 /// Returns `None` for a message that is not a notice.
 pub fn describe_notice(message: &Message) -> Option<String> {
     let MessageKind::Notice { is_own_device, time_s, first_period, last_period } = message.kind
@@ -107,10 +129,21 @@ pub fn describe_foreign_registration(message: &Message) -> Option<String> {
     message.is_foreign_registration().then(|| describe_notice(message)).flatten()
 }
 
+pub fn describe_outage(error: &TimeoutError) -> &'static str {
+    if error.is_link_failure() { LINK_FAILURE_TEXT } else { NO_QUORUM_TEXT }
+}
+
 pub fn describe_health(health: &NetworkHealth) -> String {
     let NetworkHealth { active_count, quorum, servers, .. } = health;
     let consequence = match health.tolerated_failures {
-        None => "No quorum answers: sends are refused and fetches are stale.".to_owned(),
+        None => {
+            let answering_count = servers.iter().filter(|server| server.height.is_some()).count();
+            return format!(
+                "{answering_count} of {} servers answer, and {quorum} must agree. No quorum answers: \
+                 sends are refused and fetches are stale.",
+                servers.len()
+            );
+        }
         Some(0) => "The network can take no more failures.".to_owned(),
         Some(1) => "The network can take 1 more failure.".to_owned(),
         Some(count) => format!("The network can take {count} more failures."),
@@ -127,6 +160,11 @@ pub fn encode_session_key(key: &SessionKey) -> String {
 
 pub fn format_short_id(id: &Digest) -> String {
     id.to_string()[..SHORT_ID_LENGTH].to_owned()
+}
+
+/// Like [`format_time`], without the seconds.
+pub fn format_minute(time_ms: u64) -> String {
+    format!("{} UTC", &format_time(time_ms)[.."2000-01-01 00:00".len()])
 }
 
 /// Formats agreed time, in Unix milliseconds, as UTC.

@@ -1,8 +1,11 @@
 //! What the command line and the local page say about a send.
 
-use qcf_client::SendStatus;
+use qcf_client::{
+    Address, Client, Draft, Recipient, SendStatus,
+    core::{OfferError, Refusal},
+};
 
-use crate::describe::format_time;
+use crate::describe::{LINK_FAILURE_TEXT, describe_outage, format_time};
 
 pub const NAMED_REQUEST_WARNING: &str =
     "A named request is signed: its recipient can prove to anyone that your address sent the note.";
@@ -27,6 +30,36 @@ pub fn describe_status(status: &SendStatus) -> (&'static str, String) {
             "An earlier release sent it and got no receipt. `qcf outbox --search` looks for it in the \
              recipient's mailbox, which can show an observer whom you wrote to.".into(),
         ),
+    }
+}
+
+/// Returns what the user should confirm before `draft` is sent.
+pub fn describe_doubts(client: &Client, draft: &Draft, allows_empty_note: bool) -> Option<String> {
+    let mut sentences = Vec::new();
+    if let Recipient::Address { address, .. } = &draft.recipient
+        && let Ok(address) = Address::parse(address)
+    {
+        sentences.extend(client.find_address_hint(&address).map(|hint| hint.to_string()));
+    }
+    if draft.note.trim().is_empty() && !allows_empty_note {
+        sentences.push("The note is empty.".to_owned());
+    }
+    (!sentences.is_empty()).then(|| sentences.join(" "))
+}
+
+/// Returns the cause of `refusal` without protocol terms, and what the sender can do.
+pub fn describe_refusal(refusal: &Refusal) -> &'static str {
+    match refusal {
+        Refusal::NeverSent(error) => describe_outage(error),
+        Refusal::NotUploaded(_) => LINK_FAILURE_TEXT,
+        Refusal::NoOffer(OfferError::NoMix) => {
+            "The network takes no notes until its operators add a mix."
+        }
+        Refusal::NoOffer(OfferError::TooSlow { .. }) | Refusal::WorkTooSlow { .. } => {
+            "This device or its connection was too slow. Close other programs and try again."
+        }
+        Refusal::NoOffer(_) => "The network's mixes take no notes at the moment. Try again later.",
+        _ => "The send ended before the note left this device.",
     }
 }
 

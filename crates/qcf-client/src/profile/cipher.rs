@@ -19,10 +19,25 @@ const ARGON2_LANE_COUNT: u32 = 4;
 
 const NONCE_SIZE: usize = 16;
 
+/// What unlocks an encrypted profile.
+#[derive(Clone, Copy)]
+pub enum ProfileSecret<'a> {
+    Passphrase(&'a str),
+    /// 32 random bytes, which an app keeps in its platform's keystore.
+    Key(&'a [u8; 32]),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum SecretKind {
+    None,
+    Passphrase,
+    Key,
+}
+
 /// The unencrypted part of a profile.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Header {
-    pub has_passphrase: bool,
+    pub secret_kind: SecretKind,
     salt: [u8; 32],
     key_check: [u8; 32],
     /// Tells a damaged header from a wrong passphrase.
@@ -45,36 +60,48 @@ impl Header {
     fn get_checksum(&self) -> [u8; 32] {
         qcf_crypto::hash::hash_labeled(
             "qcf-v1-profile-header",
-            &(self.has_passphrase, self.salt, self.key_check),
+            &(self.secret_kind, self.salt, self.key_check),
         )
         .0
     }
 }
 
 impl Cipher {
-    pub fn generate(passphrase: Option<&str>) -> Result<Self, ProfileErrorKind> {
-        if passphrase.is_some_and(str::is_empty) {
-            return Err(ProfileErrorKind::EmptyPassphrase);
-        }
+    pub fn generate(secret: Option<ProfileSecret>) -> Result<Self, ProfileErrorKind> {
+        let secret_kind = match secret {
+            None => SecretKind::None,
+            Some(ProfileSecret::Passphrase("")) => return Err(ProfileErrorKind::EmptyPassphrase),
+            Some(ProfileSecret::Passphrase(_)) => SecretKind::Passphrase,
+            Some(ProfileSecret::Key(_)) => SecretKind::Key,
+        };
         let salt = rand::rng().random();
-        let key = derive_profile_key(&salt, passphrase);
+        let key = derive_profile_key(&salt, secret);
         let key_check = derive_key_check(&key);
-        let mut header =
-            Header { has_passphrase: passphrase.is_some(), salt, key_check, checksum: [0; 32] };
+        let mut header = Header { secret_kind, salt, key_check, checksum: [0; 32] };
         header.checksum = header.get_checksum();
         Ok(Self { header, key })
     }
 
-    /// Ignores `passphrase` if the profile has none.
-    pub fn unlock(header: Header, passphrase: Option<&str>) -> Result<Self, ProfileErrorKind> {
-        if header.has_passphrase && passphrase.is_none() {
-            return Err(ProfileErrorKind::PassphraseRequired);
-        }
-        let key = derive_profile_key(&header.salt, passphrase.filter(|_| header.has_passphrase));
+    /// Ignores `secret` if the profile has none.
+    pub fn unlock(header: Header, secret: Option<ProfileSecret>) -> Result<Self, ProfileErrorKind> {
+        let (secret, mismatch) = match (header.secret_kind, secret) {
+            (SecretKind::None, _) => (None, ProfileErrorKind::WrongPassphrase),
+            (SecretKind::Passphrase, Some(ProfileSecret::Passphrase(_))) => {
+                (secret, ProfileErrorKind::WrongPassphrase)
+            }
+            (SecretKind::Key, Some(ProfileSecret::Key(_))) => (secret, ProfileErrorKind::WrongKey),
+            (SecretKind::Passphrase, _) => return Err(ProfileErrorKind::PassphraseRequired),
+            (SecretKind::Key, _) => return Err(ProfileErrorKind::WrongKey),
+        };
+        let key = derive_profile_key(&header.salt, secret);
         if derive_key_check(&key) != header.key_check {
-            return Err(ProfileErrorKind::WrongPassphrase);
+            return Err(mismatch);
         }
         Ok(Self { header, key })
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.header.secret_kind != SecretKind::None
     }
 
     /// Returns the value under which a row is indexed, which reveals nothing about `row_key`.
@@ -107,8 +134,12 @@ impl Cipher {
     }
 }
 
-fn derive_profile_key(salt: &[u8; 32], passphrase: Option<&str>) -> Zeroizing<[u8; 32]> {
-    let Some(passphrase) = passphrase else { return Zeroizing::new(*salt) };
+fn derive_profile_key(salt: &[u8; 32], secret: Option<ProfileSecret>) -> Zeroizing<[u8; 32]> {
+    let passphrase = match secret {
+        None => return Zeroizing::new(*salt),
+        Some(ProfileSecret::Key(key)) => return derive_key("qcf-v1-profile-key", key, &[salt]),
+        Some(ProfileSecret::Passphrase(passphrase)) => passphrase,
+    };
     // Keyboards differ in whether they compose accents.
     let passphrase = Zeroizing::new(passphrase.nfc().collect::<String>());
     let params = Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, ARGON2_LANE_COUNT, Some(32))

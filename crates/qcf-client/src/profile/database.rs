@@ -1,7 +1,8 @@
 //! Typed, authenticated rows in one SQLite file.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Seek, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -13,8 +14,9 @@ use zeroize::Zeroizing;
 
 use super::{
     ProfileErrorKind,
-    cipher::{Cipher, Header},
+    cipher::{Cipher, Header, ProfileSecret},
     migration::{FORMAT_VERSION, upgrade_rows},
+    vault::Vaults,
 };
 
 pub(super) const FILE_NAME: &str = "profile.db";
@@ -28,6 +30,9 @@ const MIN_RELEASED_SIZE: u64 = 1 << 20;
 /// The value of `PRAGMA auto_vacuum` under which free pages can be released without a rewrite.
 const INCREMENTAL_VACUUM: u64 = 2;
 
+/// In earlier format versions, every entry is a row of the file.
+const FIRST_VAULT_VERSION: u32 = 3;
+
 const SCHEMA: &str = "
     CREATE TABLE header (value BLOB NOT NULL);
     CREATE TABLE entry (id INTEGER PRIMARY KEY, kind TEXT NOT NULL, key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
@@ -40,6 +45,8 @@ const SETTINGS: &str = "
     PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON;
     PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON; PRAGMA trusted_schema = OFF;
     PRAGMA cache_size = -16384;";
+
+pub(super) const PUT_STATEMENT: &str = "INSERT INTO entry (kind, key, value) VALUES (?1, ?2, ?3) ON CONFLICT (key) DO UPDATE SET value = ?3";
 
 pub(crate) type StorageResult<T> = Result<T, ProfileErrorKind>;
 
@@ -66,15 +73,16 @@ pub(crate) struct Transaction<'a> {
     inner: rusqlite::Transaction<'a>,
     cipher: &'a Cipher,
     directory: &'a Path,
+    vaults: Vaults<'a>,
 }
 
 impl Database {
-    /// Creates the file if it does not exist, encrypted if there is a `passphrase`.
-    pub fn open(directory: &Path, passphrase: Option<&str>) -> StorageResult<Self> {
+    /// Creates the file if it does not exist, encrypted if there is a `secret`.
+    pub fn open(directory: &Path, secret: Option<ProfileSecret>) -> StorageResult<Self> {
         let path = directory.join(FILE_NAME);
         let mut new_cipher = None;
         if !path.try_exists()? {
-            create_file(directory, &new_cipher.insert(Cipher::generate(passphrase)?).header)?;
+            create_file(directory, new_cipher.insert(Cipher::generate(secret)?))?;
         }
         restrict_to_owner(&path)?;
         let connection = connect(&path)?;
@@ -83,7 +91,7 @@ impl Database {
         // The header differs if a concurrent command created the file first.
         let cipher = match new_cipher.filter(|cipher| cipher.header == header) {
             Some(cipher) => cipher,
-            None => Cipher::unlock(header, passphrase)?,
+            None => Cipher::unlock(header, secret)?,
         };
         let mut database = Self {
             directory: std::path::absolute(directory)?,
@@ -98,8 +106,8 @@ impl Database {
         Ok(database)
     }
 
-    pub fn has_passphrase(&self) -> bool {
-        self.cipher.header.has_passphrase
+    pub fn is_encrypted(&self) -> bool {
+        self.cipher.is_encrypted()
     }
 
     /// Commits if `body` succeeds.
@@ -117,8 +125,14 @@ impl Database {
         if read_header(&inner)? != self.cipher.header {
             return Err(ProfileErrorKind::PassphraseChanged);
         }
-        let transaction = Transaction { inner, cipher: &self.cipher, directory: &self.directory };
+        let transaction = Transaction {
+            inner,
+            cipher: &self.cipher,
+            directory: &self.directory,
+            vaults: Vaults::new(&self.cipher),
+        };
         let result = body(&transaction)?;
+        transaction.vaults.write_changes(&transaction.inner)?;
         transaction.inner.commit()?;
         Ok(result)
     }
@@ -136,8 +150,8 @@ impl Database {
     }
 
     /// Encrypts every row under a new key in one transaction.
-    pub fn set_passphrase(&mut self, passphrase: Option<&str>) -> StorageResult<()> {
-        let cipher = Cipher::generate(passphrase)?;
+    pub fn set_secret(&mut self, secret: Option<ProfileSecret>) -> StorageResult<()> {
+        let cipher = Cipher::generate(secret)?;
         self.run_transaction(TransactionBehavior::Immediate, |transaction| {
             transaction.reencrypt(&cipher)
         })?;
@@ -169,6 +183,11 @@ impl Database {
 
 impl Transaction<'_> {
     pub fn get<E: Entry>(&self, key: &E::Key) -> StorageResult<Option<E>> {
+        if let Some(rows) = self.vaults.get_rows(&self.inner, E::TABLE)? {
+            let rows = rows.borrow();
+            let row = rows.get(&self.get_index::<E>(key));
+            return row.map(|(_, sealed)| decode_entry(self.cipher, sealed)).transpose();
+        }
         let mut statement = self.inner.prepare_cached("SELECT value FROM entry WHERE key = ?")?;
         let sealed: Option<Vec<u8>> =
             statement.query_row([self.get_index::<E>(key)], |row| row.get(0)).optional()?;
@@ -192,6 +211,8 @@ impl Transaction<'_> {
         )?;
         let rows =
             statement.query_map(params![E::TABLE, offset], |row| row.get::<_, Vec<u8>>(0))?;
+        let vault_rows = self.list_vault_rows::<E>()?.into_iter().flatten();
+        let rows = rows.chain(vault_rows.skip(offset as usize).map(Ok));
         let entries = rows.map(|sealed| decode_entry(self.cipher, &sealed?));
         entries.take_while(|entry| entry.as_ref().map_or(true, &mut predicate)).collect()
     }
@@ -224,6 +245,9 @@ impl Transaction<'_> {
     }
 
     pub fn count<E: Entry>(&self) -> StorageResult<u32> {
+        if let Some(rows) = self.list_vault_rows::<E>()? {
+            return Ok(rows.len() as u32);
+        }
         let mut statement =
             self.inner.prepare_cached("SELECT count(*) FROM entry WHERE kind = ?")?;
         Ok(statement.query_row([E::TABLE], |row| row.get(0))?)
@@ -233,21 +257,32 @@ impl Transaction<'_> {
     pub fn put<E: Entry>(&self, entry: &E) -> StorageResult<()> {
         let key = entry.get_key();
         let sealed = self.cipher.seal(E::TABLE, &encode(&(encode(&key).as_slice(), entry)));
-        let mut statement = self.inner.prepare_cached(
-            "INSERT INTO entry (kind, key, value) VALUES (?1, ?2, ?3) ON CONFLICT (key) DO UPDATE SET value = ?3",
-        )?;
+        if let Some(rows) = self.vaults.get_rows(&self.inner, E::TABLE)? {
+            rows.borrow_mut().replace(self.get_index::<E>(&key), (E::TABLE.to_owned(), sealed));
+            self.vaults.mark_changed(E::TABLE);
+            return Ok(());
+        }
+        let mut statement = self.inner.prepare_cached(PUT_STATEMENT)?;
         statement.execute(params![E::TABLE, self.get_index::<E>(&key), sealed])?;
         Ok(())
     }
 
     /// Overwrites the entry in the file, and returns whether it existed.
     pub fn delete<E: Entry>(&self, key: &E::Key) -> StorageResult<bool> {
+        if let Some(rows) = self.vaults.get_rows(&self.inner, E::TABLE)? {
+            let row = rows.borrow_mut().remove(&self.get_index::<E>(key));
+            return Ok(row.inspect(|_| self.vaults.mark_changed(E::TABLE)).is_some());
+        }
         let mut statement = self.inner.prepare_cached("DELETE FROM entry WHERE key = ?")?;
         Ok(statement.execute([self.get_index::<E>(key)])? > 0)
     }
 
     /// Overwrites every entry of the table.
     pub fn clear_table<E: Entry>(&self) -> StorageResult<()> {
+        if let Some(rows) = self.vaults.get_rows(&self.inner, E::TABLE)? {
+            rows.borrow_mut().retain(|_, (table, _)| table != E::TABLE);
+            self.vaults.mark_changed(E::TABLE);
+        }
         self.inner.prepare_cached("DELETE FROM entry WHERE kind = ?")?.execute([E::TABLE])?;
         Ok(())
     }
@@ -285,7 +320,11 @@ impl Transaction<'_> {
 
     fn upgrade_format(&self) -> StorageResult<()> {
         // A concurrent command may have upgraded the file since it was opened.
-        upgrade_rows(self, read_format_version(&self.inner)?)?;
+        let version = read_format_version(&self.inner)?;
+        if version < FIRST_VAULT_VERSION {
+            Vaults::pack_rows(&self.inner, self.cipher)?;
+        }
+        upgrade_rows(self, version)?;
         Ok(self.inner.pragma_update(None, "user_version", FORMAT_VERSION)?)
     }
 
@@ -300,6 +339,12 @@ impl Transaction<'_> {
         offset: u32,
         max_count: u32,
     ) -> StorageResult<Vec<Vec<u8>>> {
+        if let Some(mut rows) = self.list_vault_rows::<E>()? {
+            if order == "DESC" {
+                rows.reverse();
+            }
+            return Ok(rows.into_iter().skip(offset as usize).take(max_count as usize).collect());
+        }
         let mut statement = self.inner.prepare_cached(&format!(
             "SELECT value FROM entry WHERE kind = ? ORDER BY id {order} LIMIT ? OFFSET ?"
         ))?;
@@ -307,7 +352,15 @@ impl Transaction<'_> {
         Ok(rows.collect::<Result<_, _>>()?)
     }
 
+    /// Returns `None` unless a vault holds the table.
+    fn list_vault_rows<E: Entry>(&self) -> StorageResult<Option<Vec<Vec<u8>>>> {
+        let Some(rows) = self.vaults.get_rows(&self.inner, E::TABLE)? else { return Ok(None) };
+        let rows = rows.borrow();
+        Ok(Some(rows.values().filter(|row| row.0 == E::TABLE).map(|row| row.1.clone()).collect()))
+    }
+
     fn reencrypt(&self, cipher: &Cipher) -> StorageResult<()> {
+        self.vaults.unpack_rows(&self.inner)?;
         let mut select = self
             .inner
             .prepare("SELECT id, kind, value FROM entry WHERE id > ? ORDER BY id LIMIT 1")?;
@@ -328,13 +381,13 @@ impl Transaction<'_> {
             last_id = id;
         }
         self.inner.execute("UPDATE header SET value = ?", [encode(&cipher.header).as_slice()])?;
-        Ok(())
+        Vaults::pack_rows(&self.inner, cipher)
     }
 }
 
 /// Builds the file under a temporary name, so that an empty or partial `profile.db` always means
 /// damage.
-fn create_file(directory: &Path, header: &Header) -> StorageResult<()> {
+fn create_file(directory: &Path, cipher: &Cipher) -> StorageResult<()> {
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
@@ -349,9 +402,11 @@ fn create_file(directory: &Path, header: &Header) -> StorageResult<()> {
         "PRAGMA auto_vacuum = INCREMENTAL;
         BEGIN; PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; {SCHEMA}"
     ))?;
-    connection.execute("INSERT INTO header VALUES (?)", [encode(header).as_slice()])?;
+    connection.execute("INSERT INTO header VALUES (?)", [encode(&cipher.header).as_slice()])?;
+    Vaults::create_empty(cipher).write_changes(&connection)?;
     connection.execute_batch("COMMIT")?;
     drop(connection);
+    randomize_change_counter(file.as_file())?;
     match file.persist_noclobber(directory.join(FILE_NAME)) {
         // A concurrent command created the profile first.
         Err(error) if error.error.kind() == io::ErrorKind::AlreadyExists => {}
@@ -360,6 +415,18 @@ fn create_file(directory: &Path, header: &Header) -> StorageResult<()> {
     #[cfg(unix)]
     fs::File::open(directory)?.sync_all()?;
     Ok(())
+}
+
+/// SQLite's header counts the transactions, which would show how much the profile has been used.
+fn randomize_change_counter(mut file: &fs::File) -> io::Result<()> {
+    /// The counter, and its copy that marks the header's page count as valid.
+    const OFFSETS: [u64; 2] = [24, 92];
+    let counter = rand::random::<u32>() / 2;
+    for offset in OFFSETS {
+        file.seek(io::SeekFrom::Start(offset))?;
+        file.write_all(&counter.to_be_bytes())?;
+    }
+    file.sync_data()
 }
 
 fn restrict_to_owner(path: &Path) -> io::Result<()> {
@@ -420,13 +487,13 @@ fn decode_entry<E: Entry>(cipher: &Cipher, sealed: &[u8]) -> StorageResult<E> {
 }
 
 /// Allocates once, so that no reallocation leaves a copy of a secret.
-fn encode(value: &impl BorshSerialize) -> Zeroizing<Vec<u8>> {
+pub(super) fn encode(value: &impl BorshSerialize) -> Zeroizing<Vec<u8>> {
     let mut bytes =
         Zeroizing::new(Vec::with_capacity(borsh::object_length(value).unwrap_or_default()));
     value.serialize(&mut *bytes).expect("encoding into a vector cannot fail");
     bytes
 }
 
-fn describe_damage(table: &str) -> ProfileErrorKind {
+pub(super) fn describe_damage(table: &str) -> ProfileErrorKind {
     ProfileErrorKind::Damaged(format!("an entry of the table {table:?} fails its checksum"))
 }

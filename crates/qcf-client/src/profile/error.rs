@@ -24,6 +24,8 @@ pub enum ProfileErrorKind {
     PassphraseRequired,
     #[error("the passphrase is wrong")]
     WrongPassphrase,
+    #[error("it is encrypted with an app's key, and that key is missing or wrong")]
+    WrongKey,
     #[error("a passphrase must not be empty")]
     EmptyPassphrase,
     #[error("another process changed the passphrase; open the profile again")]

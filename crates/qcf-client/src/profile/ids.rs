@@ -6,7 +6,7 @@ use super::{InboxEntry, Profile, ProfileError};
 use crate::{Error, InputError, OutboxEntry};
 
 /// The shortest abbreviation of an id, in hexadecimal digits.
-const MIN_ID_PREFIX_LENGTH: usize = 8;
+pub(super) const MIN_ID_PREFIX_LENGTH: usize = 8;
 
 impl Profile {
     /// Returns the id of the message, outbox entry or draft that starts with `prefix`: 8 or more

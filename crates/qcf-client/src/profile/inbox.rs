@@ -9,7 +9,10 @@ use qcf_protocol::{
     reply::{ReplyTicket, SessionKey},
 };
 
-use super::{Entry, Profile, ProfileError, SentRequest, StorageResult, Transaction};
+use super::{
+    Entry, Profile, ProfileError, SentRequest, StorageResult, Transaction,
+    triage::{ReadMark, get_reply_deadline_ms},
+};
 use crate::Content;
 
 /// A record that this profile has decrypted.
@@ -36,6 +39,15 @@ pub struct Message {
     /// The subject of a notice.
     #[borsh(skip)]
     pub device: Option<DeviceLabel>,
+    /// For a request, the agreed time until which it can be answered, in Unix milliseconds.
+    #[borsh(skip)]
+    pub reply_deadline_ms: Option<u64>,
+    /// Set by [`Profile::mark_messages`], and by answering the message.
+    #[borsh(skip)]
+    pub is_read: bool,
+    /// Whether the outbox has an answer to it that was not refused.
+    #[borsh(skip)]
+    pub is_answered: bool,
 }
 
 /// Identifies one registration of the profile's address.
@@ -88,6 +100,7 @@ impl BorshDeserialize for InboxEntry {
             let token = ticket.as_ref().map(ReplyTicket::derive_thread_token);
             message.thread_id = token.map(|it| it.compute_thread_id()).or(message.get_request_id());
         }
+        message.reply_deadline_ms = ticket.as_ref().map(get_reply_deadline_ms);
         Ok(Self { message, ticket })
     }
 }
@@ -158,8 +171,12 @@ impl Profile {
     /// Returns every fetched message that has not been deleted, in the order of arrival.
     pub fn list_messages(&self) -> Result<Vec<Message>, ProfileError> {
         self.read(|transaction| {
-            transaction
-                .scan_table(|entry: InboxEntry| entry.message, || transaction.check_structure())
+            transaction.add_marks(
+                transaction.scan_table(
+                    |entry: InboxEntry| entry.message,
+                    || transaction.check_structure(),
+                )?,
+            )
         })
     }
 
@@ -170,9 +187,10 @@ impl Profile {
         offset: u32,
         max_count: u32,
     ) -> Result<Vec<Message>, ProfileError> {
-        let entries =
-            self.read(|transaction| transaction.list_newest::<InboxEntry>(offset, max_count))?;
-        Ok(entries.into_iter().map(|entry| entry.message).collect())
+        self.read(|transaction| {
+            let entries = transaction.list_newest::<InboxEntry>(offset, max_count)?;
+            transaction.add_marks(entries.into_iter().map(|entry| entry.message).collect())
+        })
     }
 
     pub fn count_messages(&self) -> Result<u32, ProfileError> {
@@ -192,7 +210,10 @@ impl Profile {
     }
 
     pub fn get_message(&self, id: &Digest) -> Result<Option<Message>, ProfileError> {
-        Ok(self.read(|transaction| transaction.get::<InboxEntry>(id))?.map(|entry| entry.message))
+        self.read(|transaction| {
+            let message = transaction.get::<InboxEntry>(id)?.map(|entry| entry.message);
+            Ok(transaction.add_marks(Vec::from_iter(message))?.pop())
+        })
     }
 }
 
@@ -255,6 +276,9 @@ impl Transaction<'_> {
             time_ms,
             thread_id,
             is_follow_up,
+            reply_deadline_ms: ticket.as_ref().map(get_reply_deadline_ms),
+            is_read: false,
+            is_answered: false,
             device: None,
         };
         Ok(Some(InboxEntry { message, ticket }))
@@ -282,7 +306,7 @@ impl Transaction<'_> {
         for id in self.list::<UnreportedMessages>()?.iter().flat_map(|batch| &batch.0) {
             messages.extend(self.get::<InboxEntry>(id)?.map(|entry| entry.message));
         }
-        Ok(messages)
+        self.add_marks(messages)
     }
 
     /// Like [`Self::list_unreported_messages`], and marks them as reported.
@@ -296,6 +320,7 @@ impl Transaction<'_> {
     pub(crate) fn delete_messages(&self, ids: &[Digest]) -> StorageResult<()> {
         for id in ids {
             self.delete::<NoticeId>(id)?;
+            self.delete::<ReadMark>(id)?;
             self.delete::<InboxEntry>(id)?;
         }
         let (ids, batches) = (BTreeSet::from_iter(ids), self.list::<UnreportedMessages>()?);

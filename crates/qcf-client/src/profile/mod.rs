@@ -17,6 +17,8 @@ mod proxy;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod triage;
+mod vault;
 mod warning;
 
 use std::{
@@ -29,10 +31,12 @@ use rusqlite::TransactionBehavior;
 
 use self::database::Database;
 pub use self::{
+    cipher::ProfileSecret,
     credential::Credential,
     error::{ProfileError, ProfileErrorKind},
     inbox::{DeviceLabel, Message, MessageKind},
     thread::{SentNote, ThreadEntry},
+    triage::{InboxFilter, InboxSummary},
     warning::{Warning, WarningCause},
 };
 pub(crate) use self::{
@@ -59,8 +63,16 @@ impl Profile {
         directory: impl AsRef<Path>,
         passphrase: Option<&str>,
     ) -> Result<Self, ProfileError> {
+        Self::open_with_secret(directory, passphrase.map(ProfileSecret::Passphrase))
+    }
+
+    /// Like [`Self::open`], with a passphrase or a key.
+    pub fn open_with_secret(
+        directory: impl AsRef<Path>,
+        secret: Option<ProfileSecret>,
+    ) -> Result<Self, ProfileError> {
         let directory = directory.as_ref().to_path_buf();
-        match Database::open(&directory, passphrase) {
+        match Database::open(&directory, secret) {
             Ok(database) => Ok(Self {
                 directory: Arc::new(directory),
                 database: Arc::new(Mutex::new(database)),
@@ -74,13 +86,19 @@ impl Profile {
         directory.as_ref().join(database::FILE_NAME).exists()
     }
 
+    /// Returns whether the profile is encrypted, with a passphrase or a key.
     pub fn has_passphrase(&self) -> bool {
-        self.database.lock().has_passphrase()
+        self.database.lock().is_encrypted()
     }
 
     /// Sets, changes or removes the passphrase, and encrypts everything under a new key.
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<(), ProfileError> {
-        self.database.lock().set_passphrase(passphrase).map_err(|kind| self.describe_error(kind))
+        self.set_secret(passphrase.map(ProfileSecret::Passphrase))
+    }
+
+    /// Like [`Self::set_passphrase`], with a passphrase or a key.
+    pub fn set_secret(&self, secret: Option<ProfileSecret>) -> Result<(), ProfileError> {
+        self.database.lock().set_secret(secret).map_err(|kind| self.describe_error(kind))
     }
 
     /// Checks the whole file for damage that could hide an entry. [`Self::list_messages`] does so

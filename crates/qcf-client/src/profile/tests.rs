@@ -223,3 +223,23 @@ fn version_1_keeps_its_cursors_and_page_queue_and_can_shrink() {
     assert!(fs::metadata(directory.path().join(database::FILE_NAME)).unwrap().len() < 100_000);
     assert_eq!(open().list_mailboxes().unwrap(), [Mailbox::Own]);
 }
+
+#[test]
+fn key_unlocks_a_profile_in_place_of_a_passphrase() {
+    let directory = tempfile::tempdir().unwrap();
+    let profile = create_profile(directory.path(), Some("passphrase"), 3000);
+    profile.write(|transaction| transaction.put(&Row(0, "replaced".into()))).unwrap();
+    let expected_rows = read_rows(directory.path(), Some("passphrase")).unwrap();
+    assert!(expected_rows.iter().map(|row| row.0).eq(0..3000));
+    profile.set_secret(Some(ProfileSecret::Key(&[1; 32]))).unwrap();
+    let open_profile = |secret| Profile::open_with_secret(&directory, secret);
+    for secret in
+        [None, Some(ProfileSecret::Passphrase("passphrase")), Some(ProfileSecret::Key(&[2; 32]))]
+    {
+        assert!(
+            open_profile(secret).is_err_and(|it| matches!(it.kind, ProfileErrorKind::WrongKey))
+        );
+    }
+    let profile = open_profile(Some(ProfileSecret::Key(&[1; 32]))).unwrap();
+    assert_eq!(profile.read(|transaction| transaction.list::<Row>()).unwrap(), expected_rows);
+}

@@ -80,11 +80,12 @@ impl Profile {
                 (message.thread_id == Some(*thread_id)).then(|| Box::new(message))
             };
             let messages = transaction.scan_table(select_message, || Ok(()))?.into_iter().flatten();
-            let received = messages.map(|message| ThreadNode {
+            let messages = transaction.add_marks(messages.map(|message| *message).collect())?;
+            let received = messages.into_iter().map(|message| ThreadNode {
                 id: message.id,
                 parent_id: message.get_request_id(),
                 slot_time_ms: message.time_ms.unwrap_or_default(),
-                entry: ThreadEntry::Received(*message),
+                entry: ThreadEntry::Received(message),
             });
             Ok(Vec::from_iter(received.chain(transaction.list_sent_nodes(thread_id)?)))
         })?;

@@ -22,6 +22,17 @@ const MIN_REMAINING_LIFETIME_S: u32 = 1800;
 /// A device with a roughly correct clock can predict a claim's time at this resolution.
 const TIME_STEP_S: u32 = 60;
 
+/// What the profile holds of a registration that has not finished.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct UnfinishedRegistration {
+    pub address: Address,
+    /// Whether the servers have been asked to mail codes.
+    pub uses_codes: bool,
+    /// The servers whose code is stored.
+    pub code_count: usize,
+}
+
 /// Shares are not kept. The codes are, because they earn tokens under any later roster too.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Attempt {
@@ -137,6 +148,26 @@ impl Attempt {
             transaction.delete::<Self>(&()).map(drop)
         };
         profile.run_blocking(move |profile| profile.write(delete_rows)).await
+    }
+}
+
+impl Profile {
+    /// Returns the registration that [`Client::register`](crate::Client::register) would continue,
+    /// if it began less than a day ago.
+    pub fn get_unfinished_registration(
+        &self,
+    ) -> Result<Option<UnfinishedRegistration>, ProfileError> {
+        let attempt = self.read(|transaction| transaction.get::<Attempt>(&()))?;
+        Ok(attempt.map(|attempt| UnfinishedRegistration {
+            address: attempt.claim.address.clone(),
+            uses_codes: attempt.is_challenged,
+            code_count: attempt.codes.values().filter(|codes| !codes.is_empty()).count(),
+        }))
+    }
+
+    /// Its codes no longer work afterwards.
+    pub async fn discard_registration(&self) -> Result<(), ProfileError> {
+        Attempt::delete(self).await
     }
 }
 

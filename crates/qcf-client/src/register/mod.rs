@@ -26,6 +26,7 @@ use qcf_protocol::{Address, Network, ReceiptProof, ServerIndex};
 
 use self::attempt::Attempt;
 pub use self::{
+    attempt::UnfinishedRegistration,
     error::RegisterError,
     progress::Progress,
     source::{CodeSource, FixedCodes, MaildirCodes, SourceError},

@@ -220,6 +220,9 @@ impl Transaction<'_> {
         }
         self.delete::<Draft>(&draft.id)?;
         self.transfer_attempt(&draft.id, record_id)?;
+        if let Recipient::SenderOf { request_id } = &draft.recipient {
+            self.mark_message(request_id, true)?;
+        }
         self.put(&LatestRecord { draft_id: draft.id, record_id })?;
         self.put(&SentDraft { record_id, draft }).map(Ok)
     }

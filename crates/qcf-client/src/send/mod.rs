@@ -2,6 +2,7 @@
 //!
 //! Nothing that a sender does on her link depends on the recipient, on a receipt or on a decryption.
 
+mod address_hint;
 mod attempt;
 mod collection;
 mod content;
@@ -20,6 +21,7 @@ use qcf_protocol::{Address, Digest, LogId, reply::SessionKey};
 
 pub(crate) use self::drafts::SentDraft;
 pub use self::{
+    address_hint::AddressHint,
     deletion::Deletion,
     drafts::{Draft, DraftStatus, Recipient},
     outbox::{OutboxEntry, SendStatus},

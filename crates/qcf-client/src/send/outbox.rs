@@ -221,6 +221,9 @@ impl Transaction<'_> {
     /// Overwrites entry `id` with its note and keys, ends the call that sends it, and returns it.
     pub(super) fn delete_outbox_entry(&self, id: &Digest) -> StorageResult<Option<OutboxEntry>> {
         let entry = self.get(id)?;
+        if entry.is_none() && self.get::<SentRequest>(id)?.is_none() {
+            return Ok(None);
+        }
         self.close_request(id)?;
         self.delete::<OutboxEntry>(id)?;
         self.delete::<SentRequest>(id)?;

@@ -24,4 +24,5 @@ mod simulation;
 mod submit;
 mod suspension;
 mod threads;
+mod triage;
 mod user;

@@ -120,7 +120,13 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         )
 
         page = await reporter.list_inbox(max_count=1)
+        request.is_read = request.is_answered = True
         self.assertEqual((page.messages, page.total_count), ([request], 2))
+        page = await reporter.list_inbox(filter=qcf.InboxFilter(search_text="SECOND"))
+        self.assertEqual((page.messages, page.unread_count), ([request], 1))
+        await reporter.mark_messages([request.id], False)
+        page = await reporter.list_inbox(filter=qcf.InboxFilter(is_read=True))
+        self.assertEqual(page.total_count, 0)
         await reporter.check_integrity()
         await reporter.delete(request.id)
         self.assertEqual((await reporter.list_inbox()).messages, [notice])
@@ -269,6 +275,16 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         client = await self.open_client("encrypted", passphrase="correct")
         with self.assertRaisesRegex(qcf.QcfError.Passphrase, "wrong"):
             await self.open_client("encrypted", passphrase="incorrect")
+        await client.set_profile_key(bytes(32))
+        config = qcf.ClientConfig(
+            network_toml=NETWORK_TOML,
+            profile_directory=str(self.directory / "encrypted"),
+            profile_key=bytes(32),
+        )
+        client = await qcf.Client.open(config)
+        with self.assertRaisesRegex(qcf.QcfError.Passphrase, "app's key"):
+            await self.open_client("encrypted", passphrase="correct")
+        self.assertIn("gmail.com", client.find_address_hint("ada@gmial.com") or "")
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "socks5_proxy"):
             await self.open_client("source", proxy="9050")
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "257 bytes"):

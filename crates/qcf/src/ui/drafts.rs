@@ -5,11 +5,12 @@ use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_client::{
-    Address, Digest, Draft, DraftStatus, Error, InputError, Outcome, Recipient, SendOptions,
-    SendProgress,
+    Address, Client, Digest, Draft, DraftStatus, Error, InputError, Outcome, Recipient,
+    SendOptions, SendProgress,
 };
 
 use super::{App, form::TRUNCATION_WARNING, layout::PageError};
+use crate::describe_send::{describe_doubts, describe_refusal};
 
 /// A post waits this long for its send to end. After that, the browser gets a page of its progress.
 const RESPONSE_DELAY: Duration = Duration::from_secs(1);
@@ -28,7 +29,8 @@ pub struct Drafts {
 #[derive(Clone, PartialEq, Eq)]
 pub enum Feedback {
     DraftSaved,
-    EmptyNote,
+    /// The writer may send the draft all the same.
+    Doubt(String),
     Problem(String),
 }
 
@@ -36,7 +38,8 @@ pub struct Post {
     pub draft: Draft,
     pub is_truncated: bool,
     pub is_save_only: bool,
-    pub allows_empty_note: bool,
+    /// The [`Feedback::Doubt`] that the writer has seen and overruled.
+    pub confirmed_doubt: String,
 }
 
 impl Drafts {
@@ -62,7 +65,7 @@ impl App {
     /// profile could not store it.
     pub(super) async fn submit_draft(self: Arc<Self>, mut post: Post) -> Result<Digest, PageError> {
         let _post_guard = self.drafts.post_lock.lock().await;
-        let feedback = check_post(&mut post);
+        let feedback = check_post(&self.client, &mut post);
         let (id, draft) = (post.draft.id, post.draft);
         let earlier_draft = match self.save_draft(draft.clone()).await? {
             DraftStatus::Unsent(_) => {
@@ -127,9 +130,10 @@ impl App {
         let result = self.client.send_with_options(draft, &options, pending()).await;
         self.drafts.progress_by_id.lock().remove(&id);
         match result.map(|report| report.outcome) {
-            Ok(Outcome::Refused(cause)) => {
-                Err(format!("Refused: {cause}. Nothing will arrive, so it is safe to send again."))
-            }
+            Ok(Outcome::Refused(cause)) => Err(format!(
+                "Not sent. {} Nothing will arrive, so it is safe to send again.",
+                describe_refusal(&cause)
+            )),
             Ok(_)
             | Err(Error::Input(
                 InputError::DraftAlreadySent { .. }
@@ -149,7 +153,7 @@ impl App {
 }
 
 /// Puts the address into its canonical form, and returns what the writer must see before a send.
-fn check_post(post: &mut Post) -> Option<Feedback> {
+fn check_post(client: &Client, post: &mut Post) -> Option<Feedback> {
     if post.is_truncated {
         return Some(Feedback::Problem(format!("Nothing was sent. {TRUNCATION_WARNING}")));
     }
@@ -170,5 +174,7 @@ fn check_post(post: &mut Post) -> Option<Feedback> {
             return Some(Feedback::Problem(text.to_owned()));
         }
     }
-    (post.draft.note.trim().is_empty() && !post.allows_empty_note).then_some(Feedback::EmptyNote)
+    describe_doubts(client, &post.draft, false)
+        .filter(|text| *text != post.confirmed_doubt)
+        .map(Feedback::Doubt)
 }

@@ -4,6 +4,7 @@ use std::{collections::HashMap, convert::Infallible};
 
 use axum::extract::{FromRequest, Request};
 use futures::StreamExt;
+use qcf_client::Digest;
 
 /// The bytes of a percent-encoded form that are kept. The mails of 100 servers take half of it.
 const MAX_FORM_SIZE: usize = 4 * 1024 * 1024;
@@ -20,6 +21,11 @@ impl PostedForm {
     /// Returns the field `name`, or the empty string. A browser posts each line break as CRLF.
     pub fn get_text(&self, name: &str) -> String {
         self.fields.get(name).map(|text| text.replace("\r\n", "\n")).unwrap_or_default()
+    }
+
+    /// Returns the field names that are ids, as those of checked boxes are.
+    pub fn list_ids(&self) -> Vec<Digest> {
+        self.fields.keys().filter_map(|name| name.parse().ok()).collect()
     }
 
     pub fn has_field(&self, name: &str) -> bool {

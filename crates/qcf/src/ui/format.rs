@@ -4,7 +4,10 @@ use maud::{Markup, html};
 use qcf_client::Address;
 
 pub use crate::describe::format_short_id;
-use crate::terminal::{escape_line, escape_text};
+use crate::{
+    describe::format_minute,
+    terminal::{escape_line, escape_text},
+};
 
 /// Isolates a stranger's text, so that its direction and its combining marks affect nothing around
 /// it.
@@ -20,6 +23,10 @@ pub fn render_note(note: &str) -> Markup {
 
 pub fn render_address(address: &Address) -> Markup {
     render_line(address.as_str())
+}
+
+pub fn render_time(time_ms: u64) -> Markup {
+    html! { small { (format_minute(time_ms)) } }
 }
 
 pub fn render_line(text: &str) -> Markup {

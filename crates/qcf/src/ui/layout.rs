@@ -17,12 +17,13 @@ use crate::{
 
 /// The inbox lists every notice; a banner on each page needs only the latest.
 const MAX_NOTICE_BANNER_COUNT: usize = 3;
-const SECTIONS: [(Section, &str); 5] = [
+const SECTIONS: [(Section, &str); 6] = [
     (Section::Inbox, "./"),
     (Section::Write, "write"),
     (Section::Sent, "sent"),
     (Section::Servers, "servers"),
     (Section::Address, "register"),
+    (Section::Profile, "profile"),
 ];
 
 /// The name and label of each field in which a user types.
@@ -40,6 +41,7 @@ pub enum Section {
     Sent,
     Servers,
     Address,
+    Profile,
 }
 
 /// The colour of a badge or banner. Its text always says the same.
@@ -79,7 +81,7 @@ impl App {
                     (render_action(&format!("dismiss?id={}", warning.get_id()), "Dismiss"))
                 }
             }
-            @if let Some(warning) = completeness.key_status.and_then(|it| describe_key_status(it, "Register")) {
+            @if let Some(warning) = completeness.key_status.filter(|_| section != Section::Address).and_then(|it| describe_key_status(it, "Register")) {
                 (render_banner(Tone::Caution, &warning))
             }
             (content)
@@ -112,8 +114,12 @@ impl Tone {
 }
 
 impl PageError {
+    pub fn new(status: StatusCode, text: &str) -> Self {
+        Self { status, text: text.to_owned() }
+    }
+
     pub fn not_found(text: &str) -> Self {
-        Self { status: StatusCode::NOT_FOUND, text: text.to_owned() }
+        Self::new(StatusCode::NOT_FOUND, text)
     }
 }
 
@@ -140,6 +146,11 @@ impl IntoResponse for PageError {
         (self.status, render_frame(None, None, render_banner(Tone::Caution, &self.text)))
             .into_response()
     }
+}
+
+/// Returns `link` if it is that of a section.
+pub fn find_section_link(link: &str) -> Option<&'static str> {
+    SECTIONS.into_iter().map(|section| section.1).find(|known| *known == link)
 }
 
 /// Makes the browser load the page again after `interval_s`.
@@ -191,6 +202,8 @@ pub fn render_typed_text(status: StatusCode, cause: &str, form: &PostedForm) -> 
 }
 
 fn render_frame(current: Option<Section>, address: Option<&Address>, content: Markup) -> Response {
+    // Users' text cannot contain this, because its quotes are escaped.
+    let has_editor = content.0.contains(r#"id="editor""#);
     let page = html! {
         (DOCTYPE)
         html lang="en" translate="no" {
@@ -202,12 +215,22 @@ fn render_frame(current: Option<Section>, address: Option<&Address>, content: Ma
                 link rel="icon" href="icon.svg";
             }
             body {
+                // Enter in a text field presses the first button of its form, unless that is disabled.
+                @if has_editor { button form="editor" disabled hidden {} }
                 header {
                     a.brand href="./" { img src="icon.svg" alt="" width="24" height="24"; "qcf" }
                     nav {
                         @for (section, link) in SECTIONS {
                             a href=(link) aria-current=[(current == Some(section)).then_some("page")] { (format!("{section:?}")) }
                         }
+                    }
+                    // Without JavaScript, only a button can save the note before leaving its page.
+                    @if has_editor {
+                        noscript { nav {
+                            @for (section, link) in SECTIONS {
+                                button form="editor" name="next" value=(link) formnovalidate aria-current=[(current == Some(section)).then_some("page")] { (format!("{section:?}")) }
+                            }
+                        } }
                     }
                     @if let Some(address) = address { span.identity { (render_address(address)) } }
                 }

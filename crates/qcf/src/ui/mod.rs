@@ -1,4 +1,4 @@
-//! The local page of `qcf ui`: HTML without JavaScript, served on loopback.
+//! The local page of `qcf ui`: HTML that needs no JavaScript, served on loopback.
 //!
 //! Every path is `/TOKEN/NAME`, so links are relative and only the guard and the launch URL know
 //! the token.
@@ -10,18 +10,21 @@ mod guard;
 mod layout;
 mod pages;
 mod polling;
+mod query;
 mod registration;
+mod searches;
 
 use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use axum::{Router, middleware};
+use axum::{Router, http::Uri, middleware, response::Redirect, routing::get};
 use futures::future::try_join_all;
 use qcf_client::{Client, Error, Profile};
 use tokio::net::TcpListener;
 
 use self::{
     drafts::Drafts, guard::Guard, layout::PageError, polling::Polling, registration::Registration,
+    searches::Searches,
 };
 
 /// Bound listeners whose URL is known, and which do not serve yet.
@@ -36,6 +39,7 @@ struct App {
     polling: Polling,
     registration: Registration,
     drafts: Drafts,
+    searches: Searches,
 }
 
 impl Ui {
@@ -78,8 +82,10 @@ impl Ui {
             polling: Polling::new(mean_interval),
             registration: Registration::default(),
             drafts: Drafts::default(),
+            searches: Searches::default(),
         });
         let router = Router::new()
+            .route("/{token}", get(async |uri: Uri| Redirect::to(&format!("{}/", uri.path()))))
             .nest("/{token}/", pages::create_router())
             .fallback(async || PageError::not_found("There is no such page."))
             .with_state(app.clone())

@@ -10,6 +10,9 @@ use qcf_client::{
     Client, Completeness, Error, FetchOptions, Freshness, KeyStatus, MailboxState, WatchEvent,
 };
 
+use crate::describe::describe_outage;
+
+const RETRY_TEXT: &str = "qcf keeps trying, and messages wait on the servers meanwhile.";
 /// The background fetches continue where a requested one stops.
 const REQUESTED_FETCH_BUDGET: Duration = Duration::from_secs(15);
 /// A fetch stops counting as fresh after this many mean intervals, as when the machine has slept.
@@ -76,21 +79,27 @@ impl Polling {
     pub fn decide_label(&self, completeness: &mut Completeness) -> Label {
         let max_age = self.mean_interval.max(Duration::from_secs(5)) * MAX_FRESH_INTERVALS;
         completeness.expire_checks(max_age);
-        let needs_action = completeness.key_status == Some(KeyStatus::Expired)
-            || completeness.mailboxes.iter().any(|it| it.state == MailboxState::Unfinished);
         match &*self.last_fetch.lock() {
             _ if completeness.mailboxes.is_empty() && completeness.is_complete() => {
                 Label::NoMailbox
             }
             LastFetch::Failed(error) => {
-                Label::Stale { cause: Some(format!("The last fetch failed: {error}.")) }
+                Label::Stale { cause: Some(format!("{error} {RETRY_TEXT}")) }
             }
-            _ if needs_action => Label::Stale { cause: None },
+            _ if completeness.key_status == Some(KeyStatus::Expired) => {
+                Label::Stale { cause: None }
+            }
+            _ if completeness.mailboxes.iter().any(|it| it.state == MailboxState::Unfinished) => {
+                let cause = "The last check did not finish: too few servers are working, or the download was cut short.";
+                Label::Stale { cause: Some(format!("{cause} {RETRY_TEXT}")) }
+            }
             _ if completeness.get_freshness() == Freshness::Stale => Label::Checking,
             _ if completeness.mailboxes.is_empty() => Label::Incomplete,
             LastFetch::None => Label::Checking,
             LastFetch::Ended(time) if time.elapsed().is_ok_and(|age| age > max_age) => {
-                Label::Stale { cause: Some("The last fetch is too old.".to_owned()) }
+                Label::Stale {
+                    cause: Some("The last check is too old: press Check now.".to_owned()),
+                }
             }
             LastFetch::Ended(_) if completeness.is_complete() => Label::Fresh,
             LastFetch::Ended(_) => Label::Incomplete,
@@ -103,8 +112,8 @@ impl Polling {
 
     fn record_failure(&self, error: &Error) {
         let cause = match error {
-            Error::Unanswered(_) => "no server answers".to_owned(),
-            error => error.to_string(),
+            Error::Unanswered(error) => describe_outage(error).to_owned(),
+            error => format!("The last check failed: {error}."),
         };
         *self.last_fetch.lock() = LastFetch::Failed(cause);
     }

@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use qcf_client::{
-    Address, Client,
+    Address, Client, Error,
     register::{
-        Code, CodeSource, Event, Progress, Proof, ProofEmail, RegisterOptions, SourceError,
+        Code, CodeSource, Event, Progress, Proof, ProofEmail, RegisterError, RegisterOptions,
+        SourceError,
     },
 };
 use tokio::{
@@ -16,12 +17,19 @@ use tokio::{
     time::timeout,
 };
 
+use crate::describe::{NO_QUORUM_TEXT, describe_outage};
+
+const MAX_KEPT_CODE_COUNT: usize = 10_000;
 const MAX_QUEUED_PASTE_COUNT: usize = 8;
 /// A form's response waits until the registration has been unchanged for this many round trips.
 const SETTLE_ROUND_TRIPS: u32 = 10;
 
 #[derive(Default)]
-pub struct Registration(Mutex<Option<Task>>);
+pub struct Registration {
+    task: Mutex<Option<Task>>,
+    /// Every task gets these, since one that reaches no server stores none.
+    pasted_codes: Mutex<BTreeSet<Code>>,
+}
 
 /// The state of the latest registration.
 #[derive(Clone)]
@@ -52,6 +60,9 @@ impl Registration {
         uses_email: bool,
         options: RegisterOptions,
     ) {
+        if self.get_status().is_some_and(|status| status.result == Some(Ok(()))) {
+            self.pasted_codes.lock().clear();
+        }
         let (sender, status) = watch::channel(Status {
             address: address.clone(),
             uses_email,
@@ -60,6 +71,7 @@ impl Registration {
             result: None,
         });
         let (codes, receiver) = mpsc::channel(MAX_QUEUED_PASTE_COUNT);
+        let _ = codes.try_send(self.pasted_codes.lock().clone());
         let task = tokio::spawn(async move {
             let mut source = PastedCodes(receiver);
             let proof = if uses_email { Proof::Email } else { Proof::Challenge(&mut source) };
@@ -71,31 +83,45 @@ impl Registration {
             };
             let result = client.register(&address, proof, &options, on_event).await;
             sender.send_modify(|status| {
-                status.result = Some(result.map(drop).map_err(|error| error.to_string()))
+                status.result = Some(result.map(drop).map_err(describe_error))
             });
         });
-        *self.0.lock() = Some(Task { status, codes, handle: task.abort_handle() });
+        *self.task.lock() = Some(Task { status, codes, handle: task.abort_handle() });
     }
 
-    /// Returns whether a running registration took the codes.
+    /// Returns whether a running registration took the codes. If not, the next one does.
     pub fn add_codes(&self, codes: BTreeSet<Code>) -> bool {
-        self.0.lock().as_ref().is_some_and(|task| task.codes.try_send(codes).is_ok())
+        let mut pasted_codes = self.pasted_codes.lock();
+        if pasted_codes.len() > MAX_KEPT_CODE_COUNT {
+            pasted_codes.clear();
+        }
+        pasted_codes.extend(codes.iter().cloned());
+        self.task.lock().as_ref().is_some_and(|task| task.codes.try_send(codes).is_ok())
     }
 
     pub fn cancel(&self) {
-        *self.0.lock() = None;
+        self.pasted_codes.lock().clear();
+        *self.task.lock() = None;
     }
 
     pub fn get_status(&self) -> Option<Status> {
-        self.0.lock().as_ref().map(|task| task.status.borrow().clone())
+        self.task.lock().as_ref().map(|task| task.status.borrow().clone())
     }
 
     /// Returns once the registration has ended, or seems to wait for the user.
     pub async fn wait_until_settled(&self, round_trip: Duration) {
-        let Some(mut status) = self.0.lock().as_ref().map(|task| task.status.clone()) else {
+        let Some(mut status) = self.task.lock().as_ref().map(|task| task.status.clone()) else {
             return;
         };
         while let Ok(Ok(())) = timeout(round_trip * SETTLE_ROUND_TRIPS, status.changed()).await {}
+    }
+}
+
+fn describe_error(error: Error) -> String {
+    match error {
+        Error::Register(RegisterError::Unanswered(error)) => describe_outage(&error).to_owned(),
+        Error::Register(RegisterError::NoQuorum { .. }) => NO_QUORUM_TEXT.to_owned(),
+        error => format!("The cause: {error}."),
     }
 }
 

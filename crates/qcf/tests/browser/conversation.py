@@ -1,8 +1,11 @@
-"""Drives two instances of `qcf ui` in Chromium, with JavaScript disabled.
+"""Drives two instances of `qcf ui` in Chromium, by keyboard and without JavaScript.
 
 Arguments: QCF_PROGRAM CLUSTER_DIRECTORY REPORTER_URL SOURCE_URL
+With SCREENSHOT_DIRECTORY set, it saves an image of each page there.
 """
 
+import itertools
+import os
 import shutil
 import subprocess
 import sys
@@ -10,7 +13,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, expect, sync_playwright
 
 QCF_PROGRAM, CLUSTER_DIRECTORY = sys.argv[1], Path(sys.argv[2])
 REPORTER_URL, SOURCE_URL = sys.argv[3:]
@@ -19,6 +22,8 @@ NOTE = '<img src="missing.png"><b>bold</b>\n\u202egnp.exe ' + "W" * 150
 PHONE_WIDTH = 360
 # Only a failing test waits this long.
 TIMEOUT_S = 120
+MAX_TAB_COUNT = 30
+PAGE_NUMBERS = itertools.count()
 
 
 def wait_until(condition: Callable[[], bool]) -> None:
@@ -33,12 +38,31 @@ def run_qcf(*arguments: str | Path) -> None:
     subprocess.run([QCF_PROGRAM, *arguments, "--network", network_file], check=True)
 
 
+def activate(page: Page, element: Locator) -> None:
+    """Reaches `element` with Tab, presses Enter, and checks that the next page fits a phone."""
+    expect(element).to_be_visible()
+    for _ in range(MAX_TAB_COUNT):
+        if element.evaluate("element => element == document.activeElement"):
+            break
+        page.keyboard.press("Tab")
+    else:
+        raise AssertionError(f"{MAX_TAB_COUNT} presses of Tab do not reach {element}")
+    with page.expect_navigation() as navigation:
+        page.keyboard.press("Enter")
+    # The pages of a running send or registration reload themselves.
+    while "refresh" in navigation.value.headers:
+        with page.expect_navigation() as navigation:
+            pass
+    assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_WIDTH, (
+        page.url
+    )
+    if directory := os.environ.get("SCREENSHOT_DIRECTORY"):
+        page.screenshot(path=f"{directory}/{next(PAGE_NUMBERS):02}.png", full_page=True)
+
+
 def click(page: Page, name: str) -> None:
-    """Clicks a link or a button, and checks that the resulting page fits a phone."""
     button = page.get_by_role("button", name=name, exact=True)
-    button.or_(page.get_by_role("link", name=name, exact=True)).click()
-    page.wait_for_load_state()
-    assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_WIDTH, name
+    activate(page, button.or_(page.get_by_role("link", name=name, exact=True)))
 
 
 def reload_until(page: Page, text: str) -> None:
@@ -53,11 +77,11 @@ def open_message(page: Page, title: str) -> None:
     click(page, "Inbox")
     click(page, "Check now")
     reload_until(page, title)
-    page.get_by_text(title).click()
+    activate(page, page.get_by_role("link").filter(has_text=title))
 
 
 def read_session_key(page: Page) -> str:
-    page.get_by_text("Show", exact=True).click()
+    page.get_by_text("Show", exact=True).press("Enter")
     return page.locator("details code").inner_text()
 
 
@@ -100,13 +124,42 @@ def read_and_reply(reporter: Page, source: Page) -> None:
     assert reporter.locator(".note").inner_text() == NOTE.replace("\u202e", r"\u{202e}")
     expect(reporter.locator(".note *")).to_have_count(0)
     click(reporter, "Send reply")
-    expect(reporter.get_by_role("alert")).to_contain_text("the note is empty")
+    expect(reporter.get_by_role("alert")).to_contain_text("The note is empty")
     reporter.get_by_label("Your reply").fill("Go on.")
     click(reporter, "Send reply")
     open_message(source, "Reply to your request")
-    expect(source.locator(".note")).to_have_text("Go on.")
+    expect(source.locator(".note").last).to_have_text("Go on.")
     session_key = read_session_key(source)
     assert len(session_key) == 64 and session_key == read_session_key(reporter)
+
+
+def follow_up_and_triage(reporter: Page, source: Page) -> None:
+    source.get_by_label("Your reply").fill("There is more.")
+    click(source, "Profile")
+    for label in ("Passphrase", "Repeat it"):
+        source.get_by_label(label).fill("open sesame")
+    click(source, "Encrypt the profile")
+    expect(source.get_by_role("status")).to_contain_text("Encrypted")
+    open_message(source, "Reply to your request")
+    expect(source.get_by_label("Your reply")).to_have_value("There is more.")
+    click(source, "Send reply")
+    open_message(reporter, "Follow-up")
+    assert reporter.locator(".note").all_inner_texts()[1:] == [
+        "Go on.",
+        "There is more.",
+    ]
+
+    click(reporter, "Mark unread")
+    click(reporter, "Unanswered")
+    expect(reporter.locator(".list .note")).to_have_text(["There is more."])
+    click(reporter, "Unread (2)")
+    reporter.get_by_label("Words to search for").fill("MORE")
+    click(reporter, "Search")
+    assert "more" not in reporter.url.lower()
+    reporter.get_by_label("Select all 1").press("Space")
+    click(reporter, "Delete")
+    click(reporter, "Delete permanently")
+    expect(reporter.get_by_text("No message matches.")).to_be_visible()
 
 
 def send_named_and_delete(page: Page) -> None:
@@ -118,9 +171,9 @@ def send_named_and_delete(page: Page) -> None:
     page.get_by_label("To", exact=True).press("Enter")
     page.get_by_label("Note", exact=True).fill("")
     click(page, "Send")
-    click(page, "Send without a note")
+    click(page, "Send anyway")
     open_message(page, "Verified sender")
-    page.get_by_text("Delete", exact=True).click()
+    page.get_by_text("Delete", exact=True).press("Enter")
     click(page, "Delete permanently")
     expect(page.get_by_text("Anonymous source")).to_be_visible()
     expect(page.get_by_text("Verified sender")).to_have_count(0)
@@ -155,6 +208,7 @@ def main() -> None:
         register(reporter)
         send_request(source)
         read_and_reply(reporter, source)
+        follow_up_and_triage(reporter, source)
         send_named_and_delete(reporter)
         check_notice_warning(reporter)
 

@@ -77,9 +77,14 @@ def check_origin_is_new(page: Page, options: list[str], line_index: int) -> None
 def check_draft_is_kept_until_its_send_is_cancelled(page: Page) -> None:
     with launch_ui([]) as url:
         page.goto(url + "write")
-        page.get_by_label("Note").fill("Unfinished")
-        page.get_by_role("button", name="Save draft").click()
-        expect(page.get_by_role("alert")).to_contain_text("Nothing was sent")
+        with page.expect_response("**/autosave"):
+            page.get_by_label("Note").fill("Unfinished")
+        page.reload()
+        expect(page.get_by_label("Note")).to_have_value("Unfinished")
+    page.get_by_label("To").fill("ada@news.example")
+    page.get_by_role("button", name="Send", exact=True).click()
+    expect(page.get_by_role("alert")).to_contain_text("Copy the text")
+    expect(page.get_by_label("Note")).to_have_value("Unfinished")
     with launch_ui([]) as url:
         page.goto(url + "write")
         page.get_by_text("Unfinished").click()

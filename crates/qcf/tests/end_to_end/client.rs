@@ -86,7 +86,15 @@ fn request_is_saved_fetched_answered_and_deleted() {
         .run(&["delete", get_id(&sent), &"f".repeat(64)])
         .expect_error(2, "nothing with this id");
     let last_messages = &reporter.run(&["inbox", "--last", "1"]).expect_json(0)["messages"];
-    assert_eq!(last_messages, &json!([request]));
+    let mut answered_request = request.clone();
+    answered_request["is_read"] = true.into();
+    answered_request["is_answered"] = true.into();
+    assert_eq!(last_messages, &json!([answered_request]));
+    let found = reporter.run(&["inbox", "--search", "zurich", "--read"]).expect_json(0);
+    assert_eq!((&found["messages"], &found["unread_count"]), (last_messages, &json!(1)));
+    let notice_ids = reporter.run(&["mark", "read", "--unread"]).expect_json(0)["marked"].take();
+    reporter.run(&["mark", "unread", get_id(&sent)]).expect_json(0);
+    assert_eq!(reporter.run(&["delete", "--read"]).expect_json(0)["deleted"], notice_ids);
     reporter.run(&["delete", get_id(&sent), &get_id(&sent)[..8]]).expect_json(0);
     assert!(list_messages(&reporter.run(&["inbox"]).expect_json(0), "request").is_empty());
     reporter
@@ -238,6 +246,11 @@ fn bad_input_is_named() {
         .with_stdin(b"\xff\xfe")
         .run_json()
         .expect_error(2, "UTF-8");
+    client.run(&["send", "ada@news.exmaple", "--note", "x"]).expect_error(2, "mean news.example?");
+    client.run(&["send", ADA]).expect_error(2, "The note is empty");
+    for arguments in [&["delete"][..], &["delete", "--search", " "]] {
+        assert_eq!(client.run(arguments).exit_code, Some(2));
+    }
     client.run(&["send", ADA, "--named", "--note", "x"]).expect_error(2, "no registered address");
     for path in ["absent/receipt", "absent/", "mail"] {
         let send = client.build_command(&["send", ADA, "--note", "x"]);

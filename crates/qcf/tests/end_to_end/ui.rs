@@ -7,6 +7,7 @@ use std::{
 };
 
 use qcf::cluster::{PortRange, ServerState};
+use qcf_client::Profile;
 use serde_json::json;
 
 use crate::harness::{TestClient, TestCluster, wait_until};
@@ -168,7 +169,8 @@ fn bad_input_is_named_and_keeps_the_draft() {
     truncated.expect(200, ">\nstartzzz");
     ui.submit_draft("address=nobody&note=</textarea>").expect(200, "&lt;/textarea&gt;</textarea>");
     ui.submit_draft("address=Ada@News.Example").expect(200, &format!("value=\"{REPORTER}\""));
-    submit_note("+%0D%0A").expect(200, "the note is empty");
+    submit_note("+%0D%0A").expect(200, "The note is empty");
+    ui.submit_draft("address=ada@gmial.com&note=x").expect(200, "did you mean gmail.com?");
     submit_note("named&is_named=true").expect(200, "no registered");
     let orphan = ui.submit_draft(&format!("request_id={}&note=my+answer", "0".repeat(64)));
     orphan.expect(200, "has been deleted");
@@ -176,8 +178,10 @@ fn bad_input_is_named_and_keeps_the_draft() {
     orphan.expect(200, "Drafts that were not sent");
     ui.post("codes", &format!("text={}", "x".repeat(100_000))).expect(422, "holds no code");
     ui.get(&format!("message?id={}", "0".repeat(64))).expect(404, "no such message");
-    ui.get("message?id=1").expect(400, "id");
-    ui.get("delete-message").expect(405, "POST");
+    ui.get("message?id=1").expect(400, "This link is incomplete");
+    let (path, host) = (format!("/{}", ui.token), format!("Host: {}", ui.host));
+    ui.send_raw("GET", &path, &host, "").expect(303, &format!("location: {path}/"));
+    ui.get("bulk").expect(405, "only through its button");
     ui.get("?page=4294967295").expect(200, "Nothing here yet");
     ui.get("sent").expect(200, "Nothing has been sent");
 }
@@ -203,7 +207,14 @@ fn form_is_sent_once_and_the_label_follows_the_network() {
 
     cluster.kill_servers(&[0, 1, 2, 3]);
     wait_until("the label is stale", || ui.get("").text.contains(">Stale<"));
-    ui.get("servers").expect(200, "0 of 4 servers are active");
+    ui.get("").expect(200, "qcf keeps trying");
+    ui.get("servers").expect(200, "0 of 4 servers answer");
+    ui.post("register", &format!("address={REPORTER}"));
+    wait_until("the registration has stopped", || {
+        let text = ui.get("register").text;
+        assert!(!text.contains("Add codes"), "{text}");
+        text.contains("The registration has stopped")
+    });
 }
 
 #[test]
@@ -314,6 +325,31 @@ fn accepted_request_shows_when_its_receipt_is_due_also_after_a_restart() {
     for expected in ["not saved yet; its receipt is due at", ">waiting<", "refresh: 90"] {
         page.expect(200, expected);
     }
+}
+
+#[test]
+fn registration_keeps_its_codes_across_a_restart() {
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    let ui = TestUi::launch(&reporter);
+    ui.post("register", &format!("address={REPORTER}"));
+    let directory = cluster.get_layout().get_maildir_root().join(REPORTER).join("new");
+    wait_until("4 mails have arrived", || directory.read_dir().is_ok_and(|it| it.count() == 4));
+    let mut forms = directory.read_dir().unwrap().map(|entry| {
+        let mail = std::fs::read(entry.unwrap().path()).unwrap();
+        format!("text={}", String::from_iter(form_urlencoded::byte_serialize(&mail)))
+    });
+    ui.post("codes", &forms.next().unwrap());
+    let profile = Profile::open(&reporter.profile, None).unwrap();
+    wait_until("the code is stored", || {
+        profile.get_unfinished_registration().unwrap().unwrap().code_count == 1
+    });
+    drop(ui);
+
+    let ui = TestUi::launch(&reporter);
+    ui.get("register").expect(200, "Codes stored so far: 1.");
+    forms.take(2).for_each(|form| ui.post("codes", &form).expect(303, "location: register"));
+    wait_until("the address is registered", || ui.get("register").text.contains(">Registered<"));
 }
 
 #[test]

@@ -10,7 +10,10 @@ use clap::Args;
 use qcf_client::{Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind};
 
 use super::{
-    input::{check_new_passphrase, prompt_passphrase, read_passphrase},
+    input::{
+        check_new_passphrase, is_interactive, prompt_new_passphrase, prompt_passphrase,
+        read_passphrase,
+    },
     proxy::describe_proxy,
 };
 use crate::{
@@ -76,8 +79,26 @@ impl ProfileArguments {
     }
 
     pub fn open_profile(&self) -> Result<Profile, CommandError> {
+        self.open_profile_with_offer(is_interactive())
+    }
+
+    /// With `offers_passphrase`, asks for one before it creates an unencrypted profile.
+    pub fn open_profile_with_offer(
+        &self,
+        offers_passphrase: bool,
+    ) -> Result<Profile, CommandError> {
         let directory = self.get_directory()?;
-        let passphrase = read_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_VARIABLE)?;
+        let mut passphrase = read_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_VARIABLE)?;
+        if offers_passphrase && passphrase.is_none() && !Profile::exists(directory) {
+            print_diagnostic(&format!(
+                "Creating the profile {}. A passphrase encrypts its keys and notes.",
+                directory.display()
+            ));
+            passphrase = prompt_new_passphrase(
+                "Passphrase, or Enter for none: ",
+                "cannot ask for a passphrase",
+            )?;
+        }
         if let Some(passphrase) = passphrase.as_ref().filter(|_| !Profile::exists(directory)) {
             check_new_passphrase(passphrase)?;
         }

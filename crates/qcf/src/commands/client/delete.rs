@@ -4,24 +4,31 @@ use clap::Args;
 use qcf_client::{Error, InputError};
 use serde_json::json;
 
-use super::context::{ProfileArguments, convert_error};
+use super::{
+    context::{ProfileArguments, convert_error},
+    filter::FilterArguments,
+};
 use crate::outcome::{CommandError, CommandResult, Report};
 
 #[derive(Args)]
 pub struct Arguments {
     /// The id of a message, outbox entry or draft, or its first 8 digits or more. A sent request
     /// then gets no more replies. A received one takes your replies and reply drafts with it
-    #[arg(required = true, value_name = "ID")]
+    #[arg(
+        value_name = "ID",
+        required_unless_present = "FilterArguments",
+        conflicts_with = "FilterArguments"
+    )]
     ids: Vec<String>,
+    #[command(flatten)]
+    filter: FilterArguments,
     #[command(flatten)]
     profile: ProfileArguments,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let profile = arguments.profile.open_profile()?;
-    let mut ids = profile.find_ids(&arguments.ids).map_err(convert_error)?;
-    ids.sort();
-    ids.dedup();
+    let ids = arguments.filter.select_ids(&profile, &arguments.ids)?;
     let deletion = profile.delete_all(&ids).map_err(|error| match error {
         Error::Input(InputError::DraftAlreadySent { .. }) => CommandError::bad_input(
             anyhow::Error::new(error).context("it is too late to cancel, and nothing was deleted"),

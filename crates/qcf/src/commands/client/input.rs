@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use zeroize::Zeroizing;
 
-use crate::outcome::{CommandError, OrBadInput};
+use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
 
 const MAX_PASSPHRASE_FILE_SIZE: usize = 4096;
 
@@ -44,6 +44,33 @@ pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, 
         return Err(CommandError::bad_input(anyhow!("{hint}")));
     }
     rpassword::prompt_password(prompt).map(Zeroizing::new).context(hint.to_owned()).or_bad_input()
+}
+
+/// Asks twice. Returns `None` if the first answer is empty.
+pub fn prompt_new_passphrase(
+    prompt: &str,
+    hint: &str,
+) -> Result<Option<Zeroizing<String>>, CommandError> {
+    let passphrase = prompt_passphrase(prompt, hint)?;
+    if !passphrase.is_empty() && prompt_passphrase("Repeat it: ", hint)? != passphrase {
+        return Err(CommandError::bad_input(anyhow!("the two passphrases differ")));
+    }
+    Ok(Some(passphrase).filter(|passphrase| !passphrase.is_empty()))
+}
+
+/// Returns whether a person types the input and reads the output.
+pub fn is_interactive() -> bool {
+    io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal()
+}
+
+/// Returns false unless the command is interactive and the user answers yes.
+pub fn ask_confirmation(question: &str) -> io::Result<bool> {
+    let mut answer = String::new();
+    if is_interactive() {
+        print_diagnostic(&format!("{question} [y/N]"));
+        io::stdin().read_line(&mut answer)?;
+    }
+    Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
 /// Reads text without the final line break that an editor or `echo` adds.

@@ -5,6 +5,7 @@ mod completeness;
 pub(super) mod context;
 mod delete;
 mod fetch;
+mod filter;
 mod inbox;
 mod input;
 mod outbox;
@@ -38,6 +39,8 @@ pub enum Command {
     Ui(ui::Arguments),
     /// List the fetched messages (offline)
     Inbox(inbox::ListArguments),
+    /// Mark messages as read or unread (offline)
+    Mark(filter::MarkArguments),
     /// Show a request with its replies and follow-ups, and the notes that you sent (offline)
     Thread(thread::Arguments),
     /// Answer a request, which gives both sides a session key; or follow up on a reply
@@ -68,6 +71,7 @@ impl Command {
             Self::Sync(arguments) => fetch::run_sync(arguments, format),
             Self::Watch(arguments) => watch::run(arguments, format),
             Self::Ui(arguments) => ui::run(arguments, format),
+            Self::Mark(arguments) => filter::run_mark(arguments),
             Self::Inbox(arguments) => inbox::run_list(arguments, format),
             Self::Thread(arguments) => thread::run(arguments),
             Self::Reply(arguments) => send::run_reply(arguments),

@@ -2,14 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::anyhow;
 use clap::Args;
 use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::{
     context::{ProfileArguments, convert_error},
-    input::{check_new_passphrase, prompt_passphrase, read_passphrase},
+    input::{check_new_passphrase, prompt_new_passphrase, read_passphrase},
 };
 use crate::outcome::{CommandError, CommandResult, Report};
 
@@ -28,7 +27,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let profile = arguments.profile.open_profile()?;
+    let profile = arguments.profile.open_profile_with_offer(false)?;
     let passphrase = if arguments.remove { None } else { Some(read_new_passphrase(&arguments)?) };
     profile.set_passphrase(passphrase.as_deref().map(String::as_str)).map_err(convert_error)?;
     let text = match passphrase {
@@ -48,9 +47,5 @@ fn read_new_passphrase(arguments: &Arguments) -> Result<Zeroizing<String>, Comma
     let hint = format!(
         "no new passphrase: pass --new-passphrase-file FILE or set {NEW_PASSPHRASE_VARIABLE}"
     );
-    let passphrase = prompt_passphrase("New passphrase: ", &hint)?;
-    if prompt_passphrase("Repeat it: ", &hint)? != passphrase {
-        return Err(CommandError::bad_input(anyhow!("the two passphrases differ")));
-    }
-    Ok(passphrase)
+    Ok(prompt_new_passphrase("New passphrase: ", &hint)?.unwrap_or_default())
 }

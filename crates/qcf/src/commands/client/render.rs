@@ -5,8 +5,8 @@ use serde::Serialize;
 
 use crate::{
     describe::{
-        describe_foreign_registration, describe_notice, encode_session_key, format_short_id,
-        format_time,
+        describe_answer_state, describe_foreign_registration, describe_notice, encode_session_key,
+        format_short_id, format_time,
     },
     outcome::Format,
     terminal::quote_text,
@@ -23,6 +23,9 @@ pub struct MessageJson<'a> {
     time_ms: Option<u64>,
     thread_id: Option<Digest>,
     is_follow_up: bool,
+    is_read: bool,
+    is_answered: bool,
+    reply_deadline_ms: Option<u64>,
     note: &'a str,
     sender: Option<&'a Address>,
     session_key: Option<String>,
@@ -42,6 +45,9 @@ impl<'a> MessageJson<'a> {
             time_ms: message.time_ms,
             thread_id: message.thread_id,
             is_follow_up: message.is_follow_up,
+            is_read: message.is_read,
+            is_answered: message.is_answered,
+            reply_deadline_ms: message.reply_deadline_ms,
             note: &message.note,
             sender: None,
             session_key: None,
@@ -100,8 +106,11 @@ pub fn format_message(message: &Message) -> String {
     };
     let Message { id, log, position, .. } = message;
     let time = message.time_ms.map(|time_ms| format_time(time_ms) + ", ").unwrap_or_default();
+    let mark = if message.is_read { "" } else { " [unread]" };
+    let answer =
+        describe_answer_state(message).map(|text| format!("\n  {text}")).unwrap_or_default();
     format!(
-        "{title}\n  id {id}\n  {time}period {}, mailbox {}, position {position}\n{body}",
+        "{title}{mark}\n  id {id}\n  {time}period {}, mailbox {}, position {position}{answer}\n{body}",
         log.period, log.mailbox
     )
 }

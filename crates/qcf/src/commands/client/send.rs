@@ -5,23 +5,25 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{
-    Address, Draft, DraftStatus, Error, InputError, Note, Outcome, Profile, Recipient, SendOptions,
-    SendProgress, SendReport, SendStatus, core::UnknownCause,
+    Address, Client, Draft, DraftStatus, Error, InputError, Note, Outcome, Profile, Recipient,
+    SendOptions, SendProgress, SendReport, SendStatus, core::UnknownCause,
 };
 use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
 
 use super::{
     context::{ClientArguments, convert_error, parse_address},
-    input::read_note_text,
+    input::{ask_confirmation, read_note_text},
     receipt::{check_receipt_path, describe_receipt, write_receipt},
 };
 use crate::{
     describe::{encode_session_key, format_short_id},
-    describe_send::{NAMED_REQUEST_WARNING, NO_RECEIPT_TEXT, describe_pending},
+    describe_send::{
+        NAMED_REQUEST_WARNING, NO_RECEIPT_TEXT, describe_doubts, describe_pending, describe_refusal,
+    },
     outcome::{
         CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
     },
@@ -67,6 +69,9 @@ struct CommonArguments {
     /// Exit with code 4 once a mix has accepted the note; `qcf outbox` collects the receipt later
     #[arg(long)]
     no_wait: bool,
+    /// Send without asking, although the address looks mistyped or the note is empty
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -117,6 +122,20 @@ impl CommonArguments {
         })
     }
 
+    /// Keeps the draft unless the user confirms it, so that she need not type the note again.
+    fn confirm_draft(&self, client: &Client, draft: &Draft) -> Result<(), CommandError> {
+        let Some(text) = describe_doubts(client, draft, self.note.is_some()) else { return Ok(()) };
+        if self.yes || ask_confirmation(&format!("{text} Send anyway?"))? {
+            return Ok(());
+        }
+        let mut advice = "Pass --yes to send anyway.";
+        if self.note.is_none() && !draft.note.trim().is_empty() {
+            client.get_profile().save_draft(draft).map_err(convert_error)?;
+            advice = "`qcf outbox` shows the note as a draft; pass --yes to send it anyway.";
+        }
+        Err(CommandError::bad_input(anyhow!("nothing was sent. {text} {advice}")))
+    }
+
     fn run(
         &self,
         get_draft: impl FnOnce(&Profile) -> Result<Draft, CommandError>,
@@ -127,6 +146,7 @@ impl CommonArguments {
         let known_warning = client.get_privacy_warning();
         known_warning.iter().for_each(print_warning);
         let draft = get_draft(client.get_profile())?;
+        self.confirm_draft(&client, &draft)?;
         let report = block_on(async {
             let (options, termination) = (create_options(!self.no_wait), listen_for_termination()?);
             client.send_with_options(&draft, &options, termination).await.map_err(convert_error)
@@ -184,8 +204,9 @@ fn create_report(report: &SendReport) -> Report {
     let mut text = match &report.outcome {
         Outcome::Saved(receipt) => format!("Saved for {recipient}: {}", describe_receipt(receipt)),
         Outcome::Refused(refusal) => format!(
-            "Refused: {refusal}.\nNothing will reach {recipient}, so it is safe to send again: \
+            "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again: \
              `qcf send --draft {}`",
+            describe_refusal(refusal),
             format_short_id(&report.draft_id)
         ),
         Outcome::Unknown(cause) => format!(

@@ -1,66 +1,84 @@
 //! The list of messages, with the fresh or stale label.
 
-use axum::{
-    extract::Query,
-    response::{IntoResponse, Redirect},
-};
+use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
-use qcf_client::{Completeness, Error, InputError};
+use qcf_client::{Completeness, Error, InboxFilter, InputError, Message};
 
 use super::{
-    AppState, IdQuery,
+    AppState, IdQuery, Query,
+    inbox_view::{Category, InboxView},
     message::{render_body, render_title},
     pagination::{PAGE_SIZE, PageQuery, Pagination},
 };
 use crate::{
-    describe::{describe_completeness, describe_deadline},
+    describe::{
+        describe_answer_state, describe_completeness, describe_deadline, describe_expiring_requests,
+    },
     ui::{
-        format::{format_short_id, render_line},
-        layout::{PageResult, Section, Tone, render_action, render_badge},
+        form::PostedForm,
+        format::{format_count, format_short_id, render_line, render_time},
+        layout::{PageResult, Section, Tone, render_action, render_badge, render_banner},
         polling::Label,
     },
 };
 
-pub async fn show_inbox(app: AppState, Query(query): Query<PageQuery>) -> PageResult {
+pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageResult {
+    let filter = view.get_filter(&app)?;
+    let (search_text, is_filtered) = (filter.search_text.clone(), filter != InboxFilter::default());
     let read_page = app.use_profile(move |profile| {
         // In this order, the messages include every record that the label describes.
         let completeness = profile.get_completeness()?;
-        let pagination = Pagination::new(&query, profile.count_messages()?);
-        let messages = profile.list_newest_messages(pagination.get_offset(), PAGE_SIZE)?;
-        Ok((completeness, pagination, messages))
+        let offset = view.page.saturating_sub(1).saturating_mul(PAGE_SIZE);
+        let (mut messages, total_count) = profile.search_messages(&filter, offset, PAGE_SIZE)?;
+        let pagination = Pagination::new(&PageQuery { page: view.page }, total_count);
+        if pagination.get_offset() != offset {
+            messages = profile.search_messages(&filter, pagination.get_offset(), PAGE_SIZE)?.0;
+        }
+        Ok((completeness, profile.get_inbox_summary()?, pagination, messages, total_count))
     });
-    let (mut completeness, pagination, messages) = read_page.await?;
+    let (mut completeness, summary, pagination, messages, total_count) = read_page.await?;
     let label = app.polling.decide_label(&mut completeness);
+    let page_links = pagination.render(&view.format_query_prefix());
     let content = html! {
         .heading {
             h1 { "Inbox" }
             @if !completeness.mailboxes.is_empty() { (render_action("fetch", "Check now")) }
         }
         (render_label(&label, &completeness))
+        @if let Some(warning) = describe_expiring_requests(&summary) { (render_banner(Tone::Caution, &warning)) }
+        @if is_filtered || !messages.is_empty() { (render_filters(view, &search_text, summary.unread_count)) }
         @if !messages.is_empty() {
-            ol.list {
-                @for message in &messages {
-                    li {
-                        a href={ "message?id=" (message.id) } {
-                            .row { span { (render_title(message)) } code.muted { (format_short_id(&message.id)) } }
-                            (render_body(message))
-                        }
-                    }
-                }
+            (page_links)
+            form.stack method="post" action={ "bulk?" (view.format_query()) } autocomplete="off" {
+                (render_bulk_actions(&messages, total_count, pagination.get_offset() == 0))
+                ol.list { @for message in &messages { (render_item(message, view)) } }
             }
         } @else if label == Label::NoMailbox {
             .card.empty {
                 h2 { "Nothing here yet" }
                 p { a href="register" { "Register your email address" } " so that sources can reach you, or "
                     a href="write" { "write to someone" } " without giving yours." }
+                @if !app.client.get_profile().has_passphrase() {
+                    p { "First " a href="profile" { "set a passphrase" } ", or whoever gets this device can read what you write and receive." }
+                }
             }
         } @else {
-            .card.empty { p.muted { "No messages." } }
+            .card.empty { p.muted { @if is_filtered { "No message matches." } @else { "No messages." } } }
         }
-        (pagination.render())
+        (page_links)
         @if let Some(deadline) = describe_deadline(&completeness) { p.muted { (deadline) } }
     };
     app.render_page(Section::Inbox, content).await
+}
+
+pub async fn start_search(
+    app: AppState,
+    Query(view): Query<InboxView>,
+    form: PostedForm,
+) -> Response {
+    let text = form.get_text("words");
+    let search = (!text.trim().is_empty()).then(|| app.searches.add_text(&text));
+    InboxView { search, page: 1, ..view }.redirect_to_inbox()
 }
 
 pub async fn fetch_now(app: AppState) -> PageResult {
@@ -76,6 +94,57 @@ pub async fn dismiss_warning(app: AppState, Query(query): Query<IdQuery>) -> Pag
     })
     .await?;
     Ok(Redirect::to("./").into_response())
+}
+
+fn render_filters(view: InboxView, search_text: &str, unread_count: u32) -> Markup {
+    html! {
+        .toolbar {
+            nav.filters aria-label="Filter" {
+                @for show in [Category::All, Category::Unread, Category::Unanswered] {
+                    a href={ "./?" (InboxView { show, page: 1, ..view }.format_query()) } aria-current=[(show == view.show).then_some("true")] {
+                        (format!("{show:?}"))
+                        @if show == Category::Unread && unread_count > 0 { " (" (format_count(unread_count)) ")" }
+                    }
+                }
+            }
+            form.search role="search" method="post" action={ "search?" (view.format_query()) } autocomplete="off" {
+                input type="text" name="words" value=(search_text) aria-label="Words to search for" spellcheck="false";
+                button.secondary { "Search" }
+            }
+        }
+    }
+}
+
+fn render_bulk_actions(messages: &[Message], total_count: u32, is_first_page: bool) -> Markup {
+    let newest = messages.iter().find(|message| !message.is_foreign_registration());
+    html! {
+        .toolbar.compact {
+            @if let Some(newest) = newest.filter(|_| is_first_page) {
+                label.choice { input type="checkbox" name="all_from" value=(newest.id); "Select all " (format_count(total_count)) }
+            }
+            .toolbar {
+                @for (action, text) in [("read", "Mark read"), ("unread", "Mark unread"), ("delete", "Delete")] {
+                    button.secondary name="action" value=(action) { (text) }
+                }
+            }
+        }
+    }
+}
+
+fn render_item(message: &Message, view: InboxView) -> Markup {
+    html! {
+        li.selectable {
+            label { input type="checkbox" name=(message.id) aria-label={ "Select message " (format_short_id(&message.id)) }; }
+            a href={ "message?id=" (message.id) "&" (view.format_query()) } {
+                .row {
+                    span { (render_title(message)) @if !message.is_read { " " (render_badge(Tone::Good, "Unread")) } }
+                    @if let Some(time_ms) = message.time_ms { (render_time(time_ms)) }
+                }
+                (render_body(message))
+                @if let Some(text) = describe_answer_state(message) { small { (text) } }
+            }
+        }
+    }
 }
 
 fn render_label(label: &Label, completeness: &Completeness) -> Markup {

@@ -1,49 +1,63 @@
-//! One message: reading, answering and deleting it.
+//! One message in its thread: reading, answering and deleting it.
 
-use axum::{
-    extract::Query,
-    response::{IntoResponse, Redirect},
-};
 use maud::{Markup, html};
-use qcf_client::{Draft, Message, MessageKind, Recipient};
+use qcf_client::{Draft, Message, MessageKind, Recipient, ThreadEntry};
 
 use super::{
-    AppState, IdQuery,
-    sent::render_session_key,
+    AppState, IdQuery, Query,
+    inbox_view::InboxView,
+    sent::{render_session_key, render_status_badge},
     write::{render_draft_list, render_form},
 };
 use crate::{
-    describe::describe_notice,
+    describe::{describe_notice, format_minute},
     ui::{
-        format::{format_short_id, render_address, render_note},
-        layout::{PageError, PageResult, Section, Tone, render_badge, render_delete_form},
+        format::{format_short_id, render_address, render_note, render_time},
+        layout::{PageError, PageResult, Section, Tone, render_badge},
     },
 };
 
-pub async fn show_message(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
-    let (message, drafts) = app
-        .use_profile(move |profile| {
-            Ok((profile.get_message(&id)?, profile.list_drafts_with_sending_flag()?))
-        })
-        .await?;
+pub async fn show_message(
+    app: AppState,
+    Query(IdQuery { id }): Query<IdQuery>,
+    Query(view): Query<InboxView>,
+) -> PageResult {
+    let read_thread = app.use_profile(move |profile| {
+        let message = profile.get_message(&id)?;
+        if message.as_ref().is_some_and(|message| !message.is_read) {
+            // A full or locked disk must not hide the message.
+            let _ = profile.mark_messages(&[id], true);
+        }
+        let thread_id = message.as_ref().and_then(|message| message.thread_id);
+        let thread = thread_id.map(|thread_id| profile.list_thread(&thread_id)).transpose()?;
+        Ok((message, thread, profile.list_drafts_with_sending_flag()?))
+    });
+    let (message, thread, drafts) = read_thread.await?;
     let message = message.ok_or_else(|| PageError::not_found("The inbox has no such message."))?;
+    let thread = thread.unwrap_or_else(|| vec![ThreadEntry::Received(message.clone())]);
     let recipient = Recipient::SenderOf { request_id: id };
     let reply_form = match drafts.into_iter().rfind(|(draft, _)| draft.recipient == recipient) {
+        _ if matches!(message.kind, MessageKind::Notice { .. }) => html! {},
         Some((draft, true)) => render_draft_list("Being sent", &[draft]),
-        Some((draft, false)) => render_form(&app, &draft, None),
-        None => render_form(&app, &Draft::new(recipient, ""), None),
+        Some((draft, false)) => render_form(&app, &draft, None, Some(&message)),
+        None => render_form(&app, &Draft::new(recipient, ""), None, Some(&message)),
     };
-    app.render_page(Section::Inbox, render_message(&message, reply_form)).await
-}
-
-pub async fn delete_message(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
-    app.use_profile(move |profile| profile.delete(&id)).await?;
-    Ok(Redirect::to("./").into_response())
+    let content = html! {
+        .heading {
+            h1.compact { (render_title(&message)) }
+            a href={ "./?" (view.format_query()) } { "Back to the inbox" }
+        }
+        @for entry in &thread { (render_thread_entry(entry, &message, view)) }
+        (reply_form)
+        (render_actions(&message, view))
+    };
+    app.render_page(Section::Inbox, content).await
 }
 
 pub fn render_title(message: &Message) -> Markup {
     html! {
         @match &message.kind {
+            MessageKind::Request { .. } if message.is_follow_up => strong { "Follow-up from the same source" },
             MessageKind::Request { sender: None } => strong { "Anonymous source" },
             MessageKind::Request { sender: Some(sender) } => {
                 strong { (render_address(sender)) } " " (render_badge(Tone::Good, "Verified sender"))
@@ -64,7 +78,48 @@ pub fn render_body(message: &Message) -> Markup {
     }
 }
 
-fn render_message(message: &Message, reply_form: Markup) -> Markup {
+fn render_thread_entry(entry: &ThreadEntry, opened: &Message, view: InboxView) -> Markup {
+    match entry {
+        ThreadEntry::Sent(sent) => html! {
+            article.card.own {
+                .row {
+                    span {
+                        strong { "You" } @if let Some(address) = &sent.address { " to " (render_address(address)) } " "
+                        @if let Some(status) = &sent.status { a href={ "record?id=" (sent.id) } { (render_status_badge(status)) } }
+                    }
+                    (sent.time_ms.map(render_time).unwrap_or_default())
+                }
+                (render_note(&sent.note))
+            }
+        },
+        ThreadEntry::Received(message) => html! {
+            article.card.opened[message.id == opened.id] {
+                .row {
+                    @if message.id == opened.id { strong { "Received" } } @else {
+                        a href={ "message?id=" (message.id) "&" (view.format_query()) } { "Received" }
+                    }
+                    (message.time_ms.map(render_time).unwrap_or_default())
+                }
+                (render_body(message))
+                @if message.id == opened.id { (render_details(message)) }
+            }
+        },
+    }
+}
+
+fn render_details(message: &Message) -> Markup {
+    html! {
+        dl {
+            @if let Some(time_ms) = message.reply_deadline_ms { dt { "Reply deadline" } dd { (format_minute(time_ms)) } }
+            @if let MessageKind::Reply { session_key, .. } = &message.kind { (render_session_key(session_key)) }
+            dt { "Stored at" }
+            dd { "Period " (message.log.period) ", mailbox " (message.log.mailbox) ", position " (message.position) }
+            dt { "Id" } dd { code { (message.id) } }
+        }
+    }
+}
+
+fn render_actions(message: &Message, view: InboxView) -> Markup {
     let consequence = match message.kind {
         MessageKind::Request { .. } => {
             "The message is overwritten on this device, with your replies to it, their drafts and their session keys. You can no longer answer it. A reply that has left is not withdrawn."
@@ -77,20 +132,14 @@ fn render_message(message: &Message, reply_form: Markup) -> Markup {
         }
     };
     html! {
-        .heading { h1.compact { (render_title(message)) } }
-        article.card {
-            (render_body(message))
-            dl {
-                @if let MessageKind::Reply { request_id, session_key } = &message.kind {
-                    dt { "Request" } dd { a href={ "record?id=" (request_id) } { code { (format_short_id(request_id)) } } }
-                    (render_session_key(session_key))
-                }
-                dt { "Stored at" }
-                dd { "Period " (message.log.period) ", mailbox " (message.log.mailbox) ", position " (message.position) }
-                dt { "Id" } dd { code { (message.id) } }
+        form.stack method="post" action={ "bulk?" (view.format_query()) } {
+            input type="hidden" name=(message.id);
+            div { button.secondary name="action" value="unread" { "Mark unread" } }
+            details.card {
+                summary { "Delete" }
+                p.muted { (consequence) }
+                button.destructive name="action" value="confirm-delete" { "Delete permanently" }
             }
         }
-        @if matches!(message.kind, MessageKind::Request { .. }) { (reply_form) }
-        (render_delete_form(&format!("delete-message?id={}", message.id), consequence))
     }
 }

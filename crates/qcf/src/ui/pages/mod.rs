@@ -1,8 +1,11 @@
-//! The routes. A GET changes nothing, and a POST that succeeds redirects to a GET.
+//! The routes. A GET changes nothing but a read mark, and a POST that succeeds redirects to a GET.
 
+mod bulk;
 mod inbox;
+mod inbox_view;
 mod message;
 mod pagination;
+mod profile;
 mod register;
 mod sending;
 mod sent;
@@ -13,13 +16,13 @@ use std::sync::Arc;
 
 use axum::{
     Router,
-    http::header::CONTENT_TYPE,
+    http::{StatusCode, header::CONTENT_TYPE},
     routing::{get, post},
 };
 use qcf_client::Digest;
 use serde::Deserialize;
 
-use super::App;
+use super::{App, layout::PageError, query::Query};
 
 type AppState = axum::extract::State<Arc<App>>;
 
@@ -35,10 +38,14 @@ pub fn create_router() -> Router<Arc<App>> {
     };
     Router::new()
         .route("/", get(inbox::show_inbox))
+        .route("/search", post(inbox::start_search))
+        .route("/bulk", post(bulk::apply_action))
+        .route("/autosave", post(write::autosave_form))
+        .route("/profile", get(profile::show_profile))
+        .route("/passphrase", post(profile::set_passphrase))
         .route("/fetch", post(inbox::fetch_now))
         .route("/dismiss", post(inbox::dismiss_warning))
         .route("/message", get(message::show_message))
-        .route("/delete-message", post(message::delete_message))
         .route("/write", get(write::show_form).post(write::send_form))
         .route("/sending", get(sending::show_progress))
         .route("/delete-draft", post(sending::delete_draft))
@@ -54,4 +61,11 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/cancel-registration", post(register::cancel_registration))
         .route("/style.css", serve_asset("text/css; charset=utf-8", include_str!("../style.css")))
         .route("/icon.svg", serve_asset("image/svg+xml", include_str!("../icon.svg")))
+        .route("/editor.js", serve_asset("text/javascript", include_str!("../editor.js")))
+        .method_not_allowed_fallback(async || {
+            PageError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "This link works only through its button, so nothing was done.",
+            )
+        })
 }

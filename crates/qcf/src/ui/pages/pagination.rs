@@ -10,7 +10,7 @@ pub const PAGE_SIZE: u32 = 50;
 #[derive(Deserialize)]
 pub struct PageQuery {
     #[serde(default)]
-    page: u32,
+    pub page: u32,
 }
 
 pub struct Pagination {
@@ -31,7 +31,8 @@ impl Pagination {
         (self.page - 1) * PAGE_SIZE
     }
 
-    pub fn render(&self) -> Markup {
+    /// `query_prefix` holds the other parameters of each link, and is empty or ends in `&`.
+    pub fn render(&self, query_prefix: &str) -> Markup {
         let Self { page, last_page, total_count } = *self;
         let (first, last) =
             (self.get_offset() + 1, total_count.min(page.saturating_mul(PAGE_SIZE)));
@@ -39,8 +40,8 @@ impl Pagination {
             @if last_page > 1 {
                 nav.pagination aria-label="Pages" {
                     span.muted { (format_count(first)) "–" (format_count(last)) " of " (format_count(total_count)) }
-                    @if page > 1 { a href="?page=1" { "Newest" } a href={ "?page=" (page - 1) } { "Newer" } }
-                    @if page < last_page { a href={ "?page=" (page + 1) } { "Older" } a href={ "?page=" (last_page) } { "Oldest" } }
+                    @if page > 1 { a href={ "?" (query_prefix) "page=1" } { "Newest" } a href={ "?" (query_prefix) "page=" (page - 1) } { "Newer" } }
+                    @if page < last_page { a href={ "?" (query_prefix) "page=" (page + 1) } { "Older" } a href={ "?" (query_prefix) "page=" (last_page) } { "Oldest" } }
                 }
             }
         }
@@ -57,7 +58,7 @@ mod tests {
             |page, total_count| Pagination::new(&PageQuery { page }, total_count).get_offset();
         assert_eq!([get_offset(0, 0), get_offset(2, 50), get_offset(2, 51)], [0, 0, 50]);
         assert_eq!(get_offset(u32::MAX, 100_000), 99_950);
-        let links = Pagination::new(&PageQuery { page: 2 }, 51).render().into_string();
+        let links = Pagination::new(&PageQuery { page: 2 }, 51).render("").into_string();
         assert!(
             links.contains("51–51 of 51") && links.contains("Newer") && !links.contains("Older")
         );

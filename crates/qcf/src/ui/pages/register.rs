@@ -3,8 +3,10 @@
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
 use qcf_client::{
-    Address,
-    register::{FixedCodes, ProofEmail, RegisterOptions, is_email_proof_available},
+    Address, KeyStatus,
+    register::{
+        FixedCodes, ProofEmail, RegisterOptions, UnfinishedRegistration, is_email_proof_available,
+    },
 };
 
 use super::AppState;
@@ -63,16 +65,31 @@ pub async fn add_codes(app: AppState, form: PostedForm) -> PageResult {
         "The pasted text holds no code. Copy the whole mails."
     } else if app.registration.add_codes(codes) {
         return redirect_when_settled(&app).await;
+    } else if let Some(unfinished) = load_unfinished_registration(&app).await? {
+        app.registration.start(
+            app.client.clone(),
+            unfinished.address,
+            false,
+            RegisterOptions::default(),
+        );
+        return redirect_when_settled(&app).await;
     } else {
-        "No registration is waiting for codes. Continue it, and then paste them again."
+        "No registration is waiting for codes. Start one, and paste its mails."
     };
     let content = render_status(&app, app.registration.get_status().as_ref()).await?;
     app.render_rejected_form(Section::Address, cause, content).await
 }
 
-pub async fn cancel_registration(app: AppState) -> Redirect {
+pub async fn cancel_registration(app: AppState) -> PageResult {
     app.registration.cancel();
-    Redirect::to("register")
+    app.client.get_profile().discard_registration().await?;
+    Ok(Redirect::to("register").into_response())
+}
+
+async fn load_unfinished_registration(
+    app: &AppState,
+) -> Result<Option<UnfinishedRegistration>, PageError> {
+    app.use_profile(|profile| Ok(profile.get_unfinished_registration()?)).await
 }
 
 async fn redirect_when_settled(app: &AppState) -> PageResult {
@@ -81,29 +98,71 @@ async fn redirect_when_settled(app: &AppState) -> PageResult {
 }
 
 fn is_awaiting_codes(status: &Status) -> bool {
-    !status.uses_email && !status.progress.is_notice_saved
+    !status.uses_email
+        && status.progress.server_count > 0
+        && status.progress.notice_work_percent.is_none()
+        && !status.progress.is_notice_saved
 }
 
 async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup, PageError> {
-    match status {
-        Some(status @ Status { result: None, .. }) => Ok(render_running(status)),
-        Some(Status { address, result: Some(Err(cause)), .. }) => Ok(html! {
-            (render_banner(Tone::Caution, &format!("The registration stopped: {cause}.")))
-            (render_start(app, address.as_str()).await?)
-        }),
-        Some(Status { result: Some(Ok(())), .. }) | None => render_start(app, "").await,
+    let cause = match status.map(|status| (status, &status.result)) {
+        Some((status, None)) => return Ok(render_running(status)),
+        Some((_, Some(Err(cause)))) => Some(cause),
+        Some((_, Some(Ok(())))) | None => None,
+    };
+    let typed_address = status.map_or("", |status| status.address.as_str());
+    let content = match load_unfinished_registration(app).await? {
+        Some(unfinished) => render_unfinished(&unfinished),
+        None => render_start(app, typed_address).await?,
+    };
+    Ok(html! {
+        @if let Some(cause) = cause { (render_banner(Tone::Caution, &format!("The registration has stopped. {cause}"))) }
+        (content)
+    })
+}
+
+fn render_unfinished(unfinished: &UnfinishedRegistration) -> Markup {
+    html! {
+        (render_heading(&unfinished.address))
+        p.status role="status" {
+            (render_badge(Tone::Caution, "Paused")) " It can continue within a day of its start."
+            @if unfinished.code_count > 0 { " Codes stored so far: " (unfinished.code_count) "." }
+        }
+        form method="post" action="register" {
+            input type="hidden" name="address" value=(unfinished.address.as_str());
+            @if unfinished.uses_codes { input type="hidden" name="uses_codes" value="true"; }
+            button { "Continue" }
+        }
+        @if unfinished.uses_codes { (render_code_forms(&unfinished.address)) }
     }
 }
 
+fn render_heading(address: &Address) -> Markup {
+    html! { .heading { h1.compact { "Registering " (render_address(address)) } (render_action("cancel-registration", "Cancel")) } }
+}
+
 async fn render_start(app: &AppState, typed_address: &str) -> Result<Markup, PageError> {
-    let (address, key_periods) =
-        app.use_profile(|profile| Ok((profile.get_address()?, profile.get_key_periods()?))).await?;
+    let read_keys = app.use_profile(|profile| {
+        Ok((
+            profile.get_address()?,
+            profile.get_key_periods()?,
+            profile.get_completeness()?.key_status,
+        ))
+    });
+    let (address, key_periods, key_status) = read_keys.await?;
     let schedule = *app.client.get_core().get_network().get_schedule();
     let keys_end_ms = key_periods.map(|periods| schedule.get_period_end_ms(*periods.end()));
     Ok(html! {
         .heading { h1 { "Your address" } }
         @if let Some(address) = &address {
-            p.status role="status" { (render_badge(Tone::Good, "Registered")) " Sources can reach you at " strong { (render_address(address)) } "." }
+            p.status role="status" {
+                @match key_status {
+                    Some(KeyStatus::Expired) => { (render_badge(Tone::Danger, "Keys expired")) " Until you renew them, you cannot read new requests to " }
+                    Some(KeyStatus::Expiring { .. }) => { (render_badge(Tone::Caution, "Renew soon")) " Sources can reach you at " }
+                    Some(KeyStatus::Valid) | None => { (render_badge(Tone::Good, "Registered")) " Sources can reach you at " }
+                }
+                strong { (render_address(address)) } "."
+            }
         } @else {
             p.status { "Prove that an email address is yours, and this device gets the keys that read its requests." }
         }
@@ -112,7 +171,7 @@ async fn render_start(app: &AppState, typed_address: &str) -> Result<Markup, Pag
                 input type="hidden" name="address" value=(address.as_str());
                 p {
                     @if let Some(end_ms) = keys_end_ms {
-                        "The keys of this device read requests up to " (format_time(end_ms)) ". Renew them before then."
+                        "The keys of this device read requests up to " (format_time(end_ms)) "."
                     } @else { "The keys of this device have run out." }
                 }
             } @else {
@@ -132,7 +191,7 @@ async fn render_start(app: &AppState, typed_address: &str) -> Result<Markup, Pag
 fn render_running(status: &Status) -> Markup {
     let progress = &status.progress;
     html! {
-        .heading { h1.compact { "Registering " (render_address(&status.address)) } (render_action("cancel-registration", "Cancel")) }
+        (render_heading(&status.address))
         p.status role="status" {
             @if progress.server_count == 0 { "Contacting the servers." } @else {
                 progress value=(progress.token_count) max=(progress.quorum) {} (progress) "."
@@ -146,18 +205,22 @@ fn render_running(status: &Status) -> Markup {
             (render_banner(Tone::Caution, "Some of the codes belong to an earlier registration. Paste the newest mails."))
         }
         @if let Some(email) = &status.email { (render_email(email)) }
-        @if is_awaiting_codes(status) {
-            form.card method="post" action="codes" autocomplete="off" {
-                label for="text" { "The mails with your codes" }
-                textarea #text name="text" rows="8" spellcheck="false" required {}
-                p.hint { "Each server mails you one code. Copy the whole thread and paste it here, at once or in parts. Look in the junk folder too." }
-                button { "Add codes" }
-            }
-            form method="post" action="register" {
-                input type="hidden" name="address" value=(status.address.as_str());
-                input type="hidden" name="uses_codes" value="true";
-                button.secondary name="resend" value="true" { "Mail the missing codes again" }
-            }
+        @if is_awaiting_codes(status) { (render_code_forms(&status.address)) }
+    }
+}
+
+fn render_code_forms(address: &Address) -> Markup {
+    html! {
+        form.card method="post" action="codes" autocomplete="off" {
+            label for="text" { "The mails with your codes" }
+            textarea #text name="text" rows="8" spellcheck="false" required {}
+            p.hint { "Each server mails you one code. Copy the whole thread and paste it here, at once or in parts. Look in the junk folder too." }
+            button { "Add codes" }
+        }
+        form method="post" action="register" {
+            input type="hidden" name="address" value=(address.as_str());
+            input type="hidden" name="uses_codes" value="true";
+            button.secondary name="resend" value="true" { "Mail the missing codes again" }
         }
     }
 }

@@ -1,14 +1,11 @@
 //! A draft that is being sent, and what deleting a draft does to its send.
 
-use axum::{
-    extract::Query,
-    response::{IntoResponse, Redirect, Response},
-};
+use axum::response::{IntoResponse, Redirect, Response};
 use maud::html;
 use qcf_client::{Digest, DraftStatus, Error, InputError, SendProgress};
 
 use super::{
-    AppState, IdQuery,
+    AppState, IdQuery, Query,
     sent::redirect_to_entry,
     write::{redirect_to_draft, render_draft_title},
 };

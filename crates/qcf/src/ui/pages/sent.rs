@@ -1,16 +1,15 @@
 //! The outbox and its receipts.
 
 use axum::{
-    extract::Query,
     http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
     response::{IntoResponse, Redirect, Response},
 };
 use maud::{Markup, html};
-use qcf_client::{Digest, DraftStatus, OutboxEntry, Receipt, SendStatus, SessionKey};
+use qcf_client::{Digest, DraftStatus, OutboxEntry, Receipt, Recipient, SendStatus, SessionKey};
 use serde::Deserialize;
 
 use super::{
-    AppState, IdQuery,
+    AppState, IdQuery, Query,
     pagination::{PAGE_SIZE, PageQuery, Pagination},
     write::{filter_drafts, format_draft_link, render_draft_list},
 };
@@ -18,7 +17,7 @@ use crate::{
     describe::{encode_session_key, format_time},
     describe_send::describe_status,
     ui::{
-        format::{format_short_id, render_address, render_note},
+        format::{format_short_id, render_address, render_note, render_time},
         layout::{
             PageError, PageResult, Section, Tone, add_refresh_header, render_action, render_badge,
             render_banner, render_delete_form,
@@ -42,9 +41,11 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
         let pagination = Pagination::new(&query, profile.count_outbox_entries()?);
         let drafts = profile.list_drafts_with_sending_flag()?;
         let entries = profile.list_newest_outbox_entries(pagination.get_offset(), PAGE_SIZE)?;
-        Ok((filter_drafts(&drafts, true), entries, pagination))
+        let sent_drafts = entries.iter().map(|entry| profile.get_sent_draft(&entry.get_id()));
+        let sent_drafts = sent_drafts.collect::<Result<Vec<_>, _>>()?;
+        Ok((filter_drafts(&drafts, true), entries, sent_drafts, pagination))
     });
-    let (sending_drafts, entries, pagination) = read_page.await?;
+    let (sending_drafts, entries, sent_drafts, pagination) = read_page.await?;
     let content = html! {
         .heading {
             h1 { "Sent" }
@@ -55,16 +56,16 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             .card.empty { p.muted { "Nothing has been sent." } }
         } @else if !entries.is_empty() {
             ol.list {
-                @for entry in &entries {
+                @for (entry, draft) in entries.iter().zip(&sent_drafts) {
                     @let id = entry.get_id();
                     li { a href={ "record?id=" (id) } { .row {
                         span { strong { (render_title(entry)) } " " (render_status_badge(&entry.status)) }
-                        code.muted { (format_short_id(&id)) }
-                    } } }
+                        @if let SendStatus::Saved(proof) = &entry.status { (render_time(proof.checkpoint.header.time_ms)) }
+                    } @if let Some(draft) = draft { (render_note(&draft.note)) } } }
                 }
             }
         }
-        (pagination.render())
+        (pagination.render(""))
     };
     Ok(refresh_while_pending(app.render_page(Section::Sent, content).await?, &entries))
 }
@@ -115,6 +116,9 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                 Some(DraftStatus::Deleted) | None => {}
             }
             dl {
+                @if let Some(Recipient::SenderOf { request_id }) = draft.as_ref().map(|draft| &draft.recipient) {
+                    dt { "Answers" } dd { a href={ "message?id=" (request_id) } { "Open the thread" } }
+                }
                 @if let Some(receipt) = &receipt { (render_receipt(receipt)) }
                 @if let Some(session_key) = &entry.session_key { (render_session_key(session_key)) }
                 dt { "Id" } dd { code { (id) } }
@@ -162,7 +166,7 @@ async fn load_entry(
     Ok((entry, receipt))
 }
 
-fn render_status_badge(status: &SendStatus) -> Markup {
+pub fn render_status_badge(status: &SendStatus) -> Markup {
     let tone = match status {
         SendStatus::Saved(_) => Tone::Good,
         SendStatus::Accepted(_) => Tone::Neutral,

@@ -2,17 +2,16 @@
 //! of the text, and never post it again.
 
 use axum::{
-    extract::Query,
     http::StatusCode,
     response::{IntoResponse, Redirect, Response},
 };
 use maud::{Markup, html};
-use qcf_client::{Address, Digest, Draft, DraftStatus, Recipient};
-use qcf_protocol::constants::MAX_NOTE_SIZE;
+use qcf_client::{Address, Digest, Draft, DraftStatus, Message, Recipient};
+use qcf_protocol::{constants::MAX_NOTE_SIZE, thread::MAX_FOLLOW_UP_NOTE_SIZE};
 use serde::Deserialize;
 
 use super::{
-    AppState,
+    AppState, Query,
     message::{render_body, render_title},
     sending::redirect_by_status,
 };
@@ -23,8 +22,8 @@ use crate::{
         form::PostedForm,
         format::{render_address, render_line, render_note},
         layout::{
-            PageError, PageResult, Section, Tone, render_banner, render_delete_form,
-            render_typed_text,
+            PageError, PageResult, Section, Tone, find_section_link, render_banner,
+            render_delete_form, render_typed_text,
         },
     },
 };
@@ -70,24 +69,31 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
     app.render_page(Section::Write, content).await
 }
 
+pub async fn autosave_form(app: AppState, form: PostedForm) -> Result<StatusCode, PageError> {
+    let draft = parse_draft(&form);
+    app.use_profile(move |profile| Ok(profile.save_draft(&draft)?)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 pub async fn send_form(app: AppState, form: PostedForm) -> Response {
-    let recipient = match form.get_text("request_id").parse() {
-        Ok(request_id) => Recipient::SenderOf { request_id },
-        Err(_) => Recipient::Address {
-            address: form.get_text("address"),
-            is_named: form.has_field("is_named"),
-        },
-    };
-    let id = form.get_text("draft_id").parse().unwrap_or_else(|_| Draft::generate_id());
+    let next_link = find_section_link(&form.get_text("next"));
+    if let Some(link) = next_link
+        && ["address", "note"].iter().all(|name| form.get_text(name).trim().is_empty())
+    {
+        return Redirect::to(link).into_response();
+    }
     let post = Post {
-        draft: Draft { id, recipient, note: form.get_text("note") },
+        draft: parse_draft(&form),
         is_truncated: form.is_truncated,
-        is_save_only: form.has_field("is_save_only"),
-        allows_empty_note: form.has_field("allows_empty_note"),
+        is_save_only: form.has_field("is_save_only") || next_link.is_some(),
+        confirmed_doubt: form.get_text("confirmed_doubt"),
     };
     // On a task of its own, so that closing the tab does not cancel the send.
     let result = tokio::spawn(async move {
         let id = app.0.clone().submit_draft(post).await?;
+        if let Some(link) = next_link {
+            return Ok(Redirect::to(link).into_response());
+        }
         Ok(redirect_by_status(&id, app.load_draft_status(id).await?.as_ref()))
     });
     match result.await.map_err(PageError::from).flatten() {
@@ -103,35 +109,48 @@ pub fn format_draft_link(draft_id: &Digest) -> String {
     format!("write?draft={draft_id}")
 }
 
-/// Renders the form of `draft`. A request can prove `own_address`.
-pub fn render_form(app: &AppState, draft: &Draft, own_address: Option<&Address>) -> Markup {
-    let is_note_missing = app.drafts.get_feedback(&draft.id) == Some(Feedback::EmptyNote);
+/// Renders the form of `draft`. A request can prove `own_address`, and a reply is to `answered`.
+pub fn render_form(
+    app: &AppState,
+    draft: &Draft,
+    own_address: Option<&Address>,
+    answered: Option<&Message>,
+) -> Markup {
+    let feedback = app.drafts.get_feedback(&draft.id);
+    let is_follow_up = answered.is_some_and(|message| message.get_request_id().is_some());
     html! {
-        form.card method="post" action="write" autocomplete="off" {
+        form.card #editor method="post" action="write" autocomplete="off" {
             input type="hidden" name="draft_id" value=(draft.id);
             @match &draft.recipient {
                 Recipient::Address { address, is_named } => {
-                    // Enter in a text field presses the first button of its form, unless that is
-                    // disabled.
-                    button disabled hidden {}
                     label for="address" { "To" }
                     input #address type="text" inputmode="email" name="address" value=(address) required
                         spellcheck="false" autocapitalize="none" placeholder="name@example.org";
-                    (render_note_field("Note", &draft.note))
+                    (render_note_field("Note", &draft.note, MAX_NOTE_SIZE))
                     @if let Some(own_address) = own_address { (render_name_choice(own_address, *is_named)) }
                     button { "Send" }
                 }
                 Recipient::SenderOf { request_id } => {
                     input type="hidden" name="request_id" value=(request_id);
-                    (render_note_field("Your reply", &draft.note))
-                    p.hint { "A reply tells the sender that you read this address, and gives you both the same session key." }
+                    @if is_follow_up {
+                        (render_note_field("Your reply", &draft.note, MAX_FOLLOW_UP_NOTE_SIZE))
+                        p.hint { "The recipient sees that it comes from the same source, and learns nothing else about you." }
+                    } @else {
+                        (render_note_field("Your reply", &draft.note, MAX_NOTE_SIZE))
+                        p.hint { "A reply tells the sender that you read this address, and gives you both the same session key." }
+                    }
                     button { "Send reply" }
                 }
             }
-            @if is_note_missing {
-                " " button.secondary name="allows_empty_note" value="true" { "Send without a note" }
+            @if let Some(Feedback::Doubt(text)) = feedback {
+                " " button.secondary name="confirmed_doubt" value=(text) { "Send anyway" }
             }
             " " button.secondary name="is_save_only" value="true" formnovalidate { "Save draft" }
+            noscript { p.hint { "Reloading this page or closing its tab loses what you have not saved or sent." } }
+            p.banner.danger #unsaved role="alert" hidden {
+                "Your text cannot be saved or sent: qcf ui has stopped, or its disk has failed. Copy the text before you leave this page."
+            }
+            script src="editor.js" {}
             @if let Some(warning) = app.client.get_privacy_warning() {
                 p.banner.caution role="note" { "Warning: " (warning) "." }
             }
@@ -143,13 +162,25 @@ pub fn redirect_to_draft(draft_id: &Digest) -> Response {
     Redirect::to(&format_draft_link(draft_id)).into_response()
 }
 
+fn parse_draft(form: &PostedForm) -> Draft {
+    let recipient = match form.get_text("request_id").parse() {
+        Ok(request_id) => Recipient::SenderOf { request_id },
+        Err(_) => Recipient::Address {
+            address: form.get_text("address"),
+            is_named: form.has_field("is_named"),
+        },
+    };
+    let id = form.get_text("draft_id").parse().unwrap_or_else(|_| Draft::generate_id());
+    Draft { id, recipient, note: form.get_text("note") }
+}
+
 async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageError> {
     let Recipient::SenderOf { request_id } = draft.recipient else {
         let own_address = app.use_profile(|profile| Ok(profile.get_address()?)).await?;
         return Ok(html! {
             .heading { h1 { "Write" } }
             p.status { "The servers cannot read the note, and see only a mailbox that the recipient shares with others. You learn that the recipient uses qcf only if they reply." }
-            (render_form(app, draft, own_address.as_ref()))
+            (render_form(app, draft, own_address.as_ref(), None))
         });
     };
     let request = app.use_profile(move |profile| Ok(profile.get_message(&request_id)?)).await?;
@@ -160,7 +191,7 @@ async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageErro
         } @else {
             p.status { "The request has been deleted, so it can no longer be answered. Your text is below." }
         }
-        (render_form(app, draft, None))
+        (render_form(app, draft, None, request.as_ref()))
     })
 }
 
@@ -170,20 +201,20 @@ fn render_feedback(feedback: Option<&Feedback>) -> Markup {
         Some(Feedback::DraftSaved) => {
             render_banner(Tone::Neutral, "The draft is kept on this device. Nothing was sent.")
         }
-        Some(Feedback::EmptyNote) => render_banner(
+        Some(Feedback::Doubt(text)) => render_banner(
             Tone::Caution,
-            "Nothing was sent yet, because the note is empty. Write one, or press Send without a note.",
+            &format!("Nothing was sent yet. {text} Correct it, or press Send anyway."),
         ),
         Some(Feedback::Problem(text)) => render_banner(Tone::Caution, text),
     }
 }
 
-fn render_note_field(label: &str, note: &str) -> Markup {
+fn render_note_field(label: &str, note: &str, max_size: usize) -> Markup {
     html! {
         label for="note" { (label) }
         // A browser drops the first line break of a text area. Some spell checkers upload the text.
         textarea #note name="note" rows="5" dir="auto" spellcheck="false" { "\n" (note) }
-        p.hint { "At most " (MAX_NOTE_SIZE) " bytes: about 40 words of English." }
+        p.hint { "At most " (max_size) " bytes: about 40 words of English." }
     }
 }
 

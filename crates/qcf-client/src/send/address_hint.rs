@@ -1,0 +1,139 @@
+//! Likely mistakes in a recipient's address. A wrong address gets a receipt too, so only a check
+//! before the send can catch them.
+
+use qcf_protocol::{Address, Parameters};
+use unicode_security::{MixedScript, skeleton};
+
+use crate::Client;
+
+/// Widely used mail providers. Those that differ from another by one edit must both be listed.
+const PROVIDER_DOMAINS: &str = "aim.com aol.com comcast.net email.com fastmail.com fastmail.fm gmail.com gmx.at gmx.com \
+    gmx.de gmx.net googlemail.com hotmail.co.uk hotmail.com hotmail.de hotmail.fr icloud.com live.com mac.com \
+    mail.com mail.ru mailbox.org me.com msn.com outlook.com pm.me posteo.de posteo.net proton.me protonmail.ch \
+    protonmail.com riseup.net tuta.com tutanota.com web.de yahoo.co.uk yahoo.com yandex.com yandex.ru ymail.com \
+    zoho.com";
+/// One edit of a shorter name, such as `aol` or `live`, is often another organization's.
+const MIN_PROVIDER_NAME_LENGTH: usize = 5;
+const COMMON_TOP_LEVEL_DOMAINS: [&str; 6] = ["com", "org", "net", "edu", "gov", "example"];
+/// The real top-level domains of three or more letters that are one edit from a common one.
+const SIMILAR_TOP_LEVEL_DOMAINS: &str =
+    "bet bom cam goo gop got mom mov nec new next ntt ong pet vet";
+
+/// Why an address is probably not the one that the user means. `Display` is a sentence for her.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum AddressHint {
+    #[error("The domain may have a typo: did you mean {suggested_domain}?")]
+    DomainTypo { suggested_domain: String },
+    #[error(
+        "The address contains \"{character}\" (U+{:04X}), which is not the Latin letter that it \
+         resembles.",
+        u32::from(*character)
+    )]
+    LookAlikeLetter { character: char },
+}
+
+impl Client {
+    /// Compares `recipient` with well-known domains and those that the network lists. Show the hint
+    /// before the send, and have the user confirm. Uses no network.
+    pub fn find_address_hint(&self, recipient: &Address) -> Option<AddressHint> {
+        find_hint(recipient, &self.core.get_network().get_config().parameters)
+    }
+}
+
+fn find_hint(address: &Address, parameters: &Parameters) -> Option<AddressHint> {
+    let desks = parameters.layouts.iter().flat_map(|layout| &layout.desks);
+    let listed_domains: Vec<_> = parameters
+        .dkim_domains
+        .iter()
+        .map(String::as_str)
+        .chain(desks.map(Address::get_domain))
+        .collect();
+    let look_alike =
+        find_look_alike_letter(address).map(|character| AddressHint::LookAlikeLetter { character });
+    look_alike.or_else(|| {
+        let suggested_domain = suggest_domain(address.get_domain(), &listed_domains)?;
+        Some(AddressHint::DomainTypo { suggested_domain })
+    })
+}
+
+/// Finds a letter that imitates ASCII in a part that mixes scripts, or in a part of another script
+/// that imitates ASCII throughout. Accented Latin letters and ordinary Cyrillic names are neither.
+fn find_look_alike_letter(address: &Address) -> Option<char> {
+    let (local_part, domain) = address.as_str().rsplit_once('@')?;
+    let (domain, _) = idna::domain_to_unicode(domain);
+    let imitates_ascii = |text: &str| skeleton(text).all(|character| character.is_ascii());
+    let is_suspect = |part: &&str| {
+        !part.is_single_script()
+            || (imitates_ascii(part) && !format!("a{part}").as_str().is_single_script())
+    };
+    let suspect_parts = domain.split('.').chain([local_part]).filter(is_suspect);
+    suspect_parts.flat_map(str::chars).find(|it| !it.is_ascii() && imitates_ascii(&it.to_string()))
+}
+
+fn suggest_domain(domain: &str, listed_domains: &[&str]) -> Option<String> {
+    let providers = PROVIDER_DOMAINS.split_whitespace();
+    if providers.clone().any(|known| known == domain) || listed_domains.contains(&domain) {
+        return None;
+    }
+    let is_one_edit = |left: &str, right: &str| strsim::osa_distance(left, right) == 1;
+    let (name, top_level) = domain.rsplit_once('.')?;
+    let is_provider_typo = |known: &&str| {
+        // Providers have the same name under many countries' domains.
+        let is_other_country =
+            top_level.len() == 2 && known.strip_prefix(name).is_some_and(|it| it.len() == 3);
+        known.find('.') >= Some(MIN_PROVIDER_NAME_LENGTH) && !is_other_country
+    };
+    let mut candidates = listed_domains.iter().copied().chain(providers.filter(is_provider_typo));
+    if let Some(known) = candidates.find(|known| is_one_edit(known, domain)) {
+        return Some(known.to_owned());
+    }
+    if top_level.len() == 2 || SIMILAR_TOP_LEVEL_DOMAINS.split(' ').any(|real| real == top_level) {
+        return None;
+    }
+    let common =
+        COMMON_TOP_LEVEL_DOMAINS.into_iter().find(|common| is_one_edit(common, top_level))?;
+    Some(format!("{name}.{common}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_hint_for(address: &str) -> Option<AddressHint> {
+        let parameters =
+            Parameters { dkim_domains: ["paper.example".to_owned()].into(), ..Parameters::new(1) };
+        find_hint(&Address::parse(address).unwrap(), &parameters)
+    }
+
+    #[test]
+    fn typos_and_look_alike_letters_get_a_hint() {
+        for (domain, expected) in [
+            ("news.exmaple", "news.example"),
+            ("gmial.com", "gmail.com"),
+            ("gmail.co", "gmail.com"),
+            ("papper.example", "paper.example"),
+            ("firm.con", "firm.com"),
+        ] {
+            let expected = AddressHint::DomainTypo { suggested_domain: expected.to_owned() };
+            assert_eq!(find_hint_for(&format!("ada@{domain}")), Some(expected));
+        }
+        for address in
+            ["\u{430}da@news.example", "bo@p\u{430}per.example", "bo@\u{430}\u{440}\u{435}.com"]
+        {
+            assert_eq!(
+                find_hint_for(address),
+                Some(AddressHint::LookAlikeLetter { character: '\u{430}' })
+            );
+        }
+    }
+
+    #[test]
+    fn real_addresses_get_no_hint() {
+        let addresses = "ada@news.example ada@ymail.com ada@mail.com ada@hotmail.be ada@love.com ada@firm.co \
+            ada@clinic.vet josé@news.example mıra@news.example ada@bücher.example иван@почта.рф 田中@例え.jp";
+        for address in addresses.split_whitespace() {
+            assert_eq!(find_hint_for(address), None, "{address}");
+        }
+    }
+}
