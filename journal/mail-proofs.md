@@ -24,14 +24,20 @@ defence is the signed subject, recipients and body.
 | Contains the proof | Every responder that quotes passes |
 | Starts with the proof | A ticket system that echoes the request and appends its own text passes |
 | Equals the proof | Fails for the "Sent from my phone" line that phones append by default |
-| Equals the proof, plus a block that starts with `--` or `Sent from` | Chosen. Users with a forced disclaimer use the challenge proof. |
+| Equals the proof, plus a block that starts with `--` or `Sent from` | The first release. It refused most phones' footers and every disclaimer, and stopped no attacker, who ends the text to be echoed with `--`. |
+| Starts with the proof, and the message goes to two intakes | Chosen. A responder answers one address. |
+
+No text can be beyond a perfect echo, because the attacker is the client and knows all of it. Only a
+secret mailed to the address is, and that is the challenge proof. Microsoft 365 does not sign `To`, so
+there the subject and the first words carry the proof alone; refusing that provider would exclude many
+newsrooms. For the same reason a label above the text stays refused: it is a responder's first line too.
 
 `Content-Type` cannot be required to be signed, as RFC 6376 demands only `From`. An added one could
 name a boundary inside quoted text, which would hide the responder's words in the MIME preamble. So
-a preamble must be empty or the customary sentence.
+a preamble must be empty or begin as a mail program's does.
 
-What remains: a list that rewrites `From` to itself, keeps the subject, body and `To`, and signs none
-of its own `List-*`, `Sender` or `Reply-To` headers, proves the list's address to whoever can post to it.
+What remains: a list that rewrites `From` to itself, keeps the subject, body and `To`, and signs no mark
+of its own proves the list's address to its readers, as the challenge proof does.
 
 ## Libraries
 

@@ -8,6 +8,8 @@ pub mod challenge;
 pub mod code;
 #[cfg(feature = "dkim")]
 pub mod dkim;
+#[cfg(feature = "dkim")]
+pub mod dns;
 #[cfg(feature = "inbound")]
 pub mod inbound;
 #[cfg(feature = "outbound")]

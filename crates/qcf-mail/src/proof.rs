@@ -8,10 +8,11 @@ pub use qcf_protocol::registration::ProofError;
 
 use crate::{code::BASE32, format_date};
 
-/// Largest proof message after its unsigned headers are removed.
-pub const MAX_PROOF_BYTES: usize = 32_000;
+/// Largest proof message after its unsigned headers are removed. With its padding, it fits one
+/// request. It leaves about 150 kB for the logos of a footer.
+pub const MAX_PROOF_BYTES: usize = 224_000;
 /// Largest message that an intake server should accept, with the headers added in transit.
-pub const MAX_INTAKE_BYTES: usize = 2 * MAX_PROOF_BYTES;
+pub const MAX_INTAKE_BYTES: usize = MAX_PROOF_BYTES + 32_000;
 
 const SUBJECT_PREFIX: &str = "qcf proof";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'@');

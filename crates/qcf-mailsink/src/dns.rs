@@ -12,6 +12,7 @@ const MAX_QUERY_BYTES: usize = 1232;
 const TIME_TO_LIVE_S: u32 = 300;
 
 /// Serves `records`, whose keys are lower-case fully qualified names, until the future is dropped.
+/// Each line of a value is one record.
 pub async fn serve_text_records(socket: &UdpSocket, records: &HashMap<String, String>) {
     let mut buffer = [0; MAX_QUERY_BYTES];
     loop {
@@ -34,9 +35,11 @@ fn answer_query(bytes: &[u8], records: &HashMap<String, String>) -> Option<Vec<u
     response.add_query(query.clone());
     match records.get(&query.name().to_ascii().to_ascii_lowercase()) {
         Some(text) if query.query_type() == RecordType::TXT => {
-            // One character string holds at most 255 bytes.
-            let data = RData::TXT(TXT::try_new(text.as_bytes().chunks(255)).ok()?);
-            response.add_answer(Record::from_rdata(query.name().clone(), TIME_TO_LIVE_S, data));
+            for line in text.lines() {
+                // One character string holds at most 255 bytes.
+                let data = RData::TXT(TXT::try_new(line.as_bytes().chunks(255)).ok()?);
+                response.add_answer(Record::from_rdata(query.name().clone(), TIME_TO_LIVE_S, data));
+            }
         }
         Some(_) => {}
         None => response.metadata.response_code = ResponseCode::NXDomain,

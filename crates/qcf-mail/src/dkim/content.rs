@@ -1,14 +1,16 @@
 //! Checks that a message is the prefilled proof, sent on purpose by its author.
 //!
 //! Automatic responders and mailing lists sign text that a stranger chose, and not all of them say
-//! so in a header. So the subject and the body must be the proof text with nothing before it.
+//! so in a header. So the subject must be the proof's, the body must begin with the proof text, and
+//! the recipients must be two intakes. `docs/mail.md` gives the argument.
 
-use std::{panic, thread};
+use std::{collections::BTreeSet, panic, thread};
 
-use mail_parser::{HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType};
+use mail_parser::{HeaderValue, Message, MessageParser};
 use qcf_protocol::address::Address;
 
-use crate::proof::{MAX_INTAKE_BYTES, ProofError, ProofText, remove_white_space};
+use super::body::begins_with_proof;
+use crate::proof::{MAX_INTAKE_BYTES, ProofError, ProofText};
 
 /// A verifier and a reader may pick different instances of a repeated header (RFC 6376, 8.15).
 const SINGLE_HEADERS: [&str; 8] = [
@@ -21,10 +23,8 @@ const SINGLE_HEADERS: [&str; 8] = [
     "content-type",
     "content-transfer-encoding",
 ];
-/// Prefixes of the names of headers that mark replies, automatic messages and redistribution.
-const DERIVED_MESSAGE_HEADERS: [&str; 10] = [
-    "in-reply-to",
-    "references",
+/// Prefixes of the names of headers that mark automatic messages and redistribution.
+const DERIVED_MESSAGE_HEADERS: [&str; 8] = [
     "list-",
     "mailing-list",
     "resent-",
@@ -34,10 +34,8 @@ const DERIVED_MESSAGE_HEADERS: [&str; 10] = [
     "x-loop",
     "x-original-from",
 ];
-/// How the signature blocks that mail programs append begin, without white space.
-const SIGNATURE_BLOCK_PREFIXES: [&str; 2] = ["--", "Sentfrom"];
-/// The only preamble of a multipart body that is accepted, in lower case without punctuation.
-const MIME_PREAMBLE: &str = "thisisamultipartmessageinmimeformat";
+/// An automatic response goes to one address (RFC 3834, section 4).
+const MIN_RECIPIENT_COUNT: usize = 2;
 /// The MIME parser recurses once for each attached message, whose header takes over 20 bytes of
 /// the input. This leaves each level 10 kB, and only the pages in use are backed by memory.
 const PARSER_STACK_BYTES: usize = 512 * MAX_INTAKE_BYTES;
@@ -66,8 +64,7 @@ fn check_content(raw_message: &[u8], intakes: &[&str]) -> Result<(Address, Proof
     check_recipients(&message, intakes)?;
     let text = message.subject().and_then(ProofText::parse_subject);
     let text = text.ok_or(ProofError::AlteredText)?;
-    let expected_body = remove_white_space(&text.get_body());
-    if !message.parts.iter().all(|part| is_proof_part(&message, part, &expected_body)) {
+    if !begins_with_proof(&message, &text) {
         return Err(ProofError::AlteredText);
     }
     Ok((author, text))
@@ -110,15 +107,38 @@ fn check_origin(message: &Message, author: &Address) -> Result<(), ProofError> {
     let names_only_author = ["Sender", "Reply-To"].into_iter().all(|name| {
         get_addresses(message, name).is_some_and(|list| list.iter().all(|entry| entry == author))
     });
-    if is_derived || !names_only_author { Err(ProofError::NotOriginal) } else { Ok(()) }
+    if is_derived || !names_only_author || is_reply(message) || has_rewritten_author(message) {
+        return Err(ProofError::NotOriginal);
+    }
+    Ok(())
+}
+
+/// A new message may refer to itself: Delta Chat repeats its Message-ID, and Yahoo adds `.ref`.
+fn is_reply(message: &Message) -> bool {
+    let own_id = message.header_raw("Message-ID").map(str::trim);
+    let is_reference = |name: &str| {
+        name.eq_ignore_ascii_case("In-Reply-To") || name.eq_ignore_ascii_case("References")
+    };
+    let headers = message.headers_raw().filter(|(name, _)| is_reference(name));
+    let mut ids = headers.flat_map(|(_, value)| value.split_whitespace());
+    ids.any(|id| own_id != Some(&id.replacen(".ref@", "@", 1)))
+}
+
+/// A list that puts its own address in From writes "Author via List" as the display name. This is
+/// signed even where the list's other headers are not.
+fn has_rewritten_author(message: &Message) -> bool {
+    let name = message.from().and_then(|from| from.first()?.name()).unwrap_or_default();
+    name.split([' ', '(']).any(|word| word == "via")
 }
 
 fn check_recipients(message: &Message, intakes: &[&str]) -> Result<(), ProofError> {
-    let is_intake = |address: &Address| intakes.contains(&address.as_str());
-    match (get_addresses(message, "To"), get_addresses(message, "Cc")) {
-        (Some(to), Some(cc)) if !to.is_empty() && to.iter().chain(&cc).all(is_intake) => Ok(()),
-        _ => Err(ProofError::WrongRecipient),
-    }
+    let (to, cc) = get_addresses(message, "To")
+        .zip(get_addresses(message, "Cc"))
+        .ok_or(ProofError::WrongRecipient)?;
+    let recipients: BTreeSet<_> = to.iter().chain(&cc).map(Address::as_str).collect();
+    let intakes: BTreeSet<_> = intakes.iter().copied().collect();
+    let has_enough = recipients.len() >= intakes.len().clamp(1, MIN_RECIPIENT_COUNT);
+    (has_enough && recipients.is_subset(&intakes)).then_some(()).ok_or(ProofError::WrongRecipient)
 }
 
 /// Returns the addresses of a header, or `None` if one of them is invalid.
@@ -134,35 +154,4 @@ fn get_addresses(message: &Message, name: &'static str) -> Option<Vec<Address>> 
         (address.as_str().split('@').next()? == local_part).then_some(address)
     };
     list.iter().map(|entry| parse(entry.address()?)).collect()
-}
-
-fn is_proof_part(message: &Message, part: &MessagePart, expected_body: &str) -> bool {
-    let text = match &part.body {
-        PartType::Text(text) => remove_white_space(text),
-        PartType::Html(html) => {
-            remove_white_space(&mail_parser::decoders::html::html_to_text(html))
-        }
-        PartType::Multipart(children) => {
-            return !children.is_empty() && has_standard_preamble(message, part);
-        }
-        _ => return false,
-    };
-    text.strip_prefix(expected_body).is_some_and(|rest| {
-        rest.is_empty() || SIGNATURE_BLOCK_PREFIXES.iter().any(|prefix| rest.starts_with(prefix))
-    })
-}
-
-/// An unsigned Content-Type header could name a boundary inside quoted text, which would turn an
-/// automatic responder's own words into an ignored preamble.
-fn has_standard_preamble(message: &Message, part: &MessagePart) -> bool {
-    let Some(boundary) = part.content_type().and_then(|header| header.attribute("boundary")) else {
-        return false;
-    };
-    let body = message.raw_message().get(part.offset_body as usize..).unwrap_or_default();
-    let body = String::from_utf8_lossy(body);
-    let preamble = body.split(&format!("--{boundary}")).next().unwrap_or_default();
-    let letters =
-        preamble.to_lowercase().replace(|c: char| c.is_whitespace() || "-.".contains(c), "");
-    // A boundary with a space could be a separator such as "-----Original Message-----".
-    (letters.is_empty() || letters == MIME_PREAMBLE) && !boundary.contains(' ')
 }

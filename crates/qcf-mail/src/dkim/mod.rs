@@ -3,39 +3,38 @@
 //! Whoever presents a message can add, change or remove its unsigned headers. Such a header can
 //! therefore cause a refusal here, but no acceptance rests on its absence alone.
 
+mod body;
 mod content;
 
-use std::{net::SocketAddr, time::Duration};
+use std::{borrow::Borrow, hash::Hash, time::Instant};
 
 use mail_auth::{
-    AuthenticatedMessage, DkimResult, DnsError, Error, MessageAuthenticator,
-    common::{crypto::Algorithm, verify::VerifySignature},
+    AuthenticatedMessage, DkimResult, Error, MessageAuthenticator, Parameters, ResolverCache, Txt,
+    common::{
+        crypto::Algorithm,
+        parse::TxtRecordParser,
+        verify::{DomainKey, VerifySignature},
+    },
     dkim::{Canonicalization, DkimError, Signature},
-    hickory_resolver::config::{ConnectionConfig, NameServerConfig, ResolverConfig, ResolverOpts},
 };
 use qcf_protocol::address::{Address, canonicalize_domain};
-use serde::{Deserialize, Serialize};
 
-use crate::proof::{MAX_INTAKE_BYTES, MAX_PROOF_BYTES, ProofError, remove_white_space};
+pub use crate::dns::{ResolverError, ResolverSettings};
+use crate::{
+    dns::Resolver,
+    proof::{MAX_INTAKE_BYTES, MAX_PROOF_BYTES, ProofError, remove_white_space},
+};
 
 /// Signatures of the sender's domain that are tried. Providers add one for each algorithm.
 const MAX_SIGNATURES: usize = 4;
-const DNS_TIMEOUT: Duration = Duration::from_secs(5);
-const REQUIRED_HEADERS: [&str; 3] = ["from", "to", "subject"];
-/// Headers that are kept although unsigned: the body cannot be decoded without them, and some
-/// large providers do not sign them.
-const MIME_HEADERS: [&str; 2] = ["content-type", "content-transfer-encoding"];
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ResolverSettings {
-    /// Recursive DNS servers. If empty, the system's are used.
-    pub name_servers: Vec<SocketAddr>,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("cannot create the DNS resolver: {0}")]
-pub struct ResolverError(String);
+/// Keys of one selector that are tried. RFC 6376 allows one, but a key rotation can leave two.
+const MAX_KEYS: usize = 4;
+/// Microsoft 365 does not sign `To`.
+const REQUIRED_HEADERS: [&str; 2] = ["from", "subject"];
+/// Headers that are kept although unsigned: verification needs them, and some large providers do
+/// not sign them.
+const RETAINED_HEADERS: [&str; 5] =
+    ["to", "cc", "message-id", "content-type", "content-transfer-encoding"];
 
 /// A message that `address` really wrote, and that names `digest`. The caller checks that the
 /// digest binds this address, the presenting device and a recent time.
@@ -49,18 +48,11 @@ pub struct VerifiedProof {
 }
 
 /// Verifies proofs with its own DNS lookups, which it caches in memory for their time to live.
-pub struct Verifier(MessageAuthenticator);
+pub struct Verifier(Resolver);
 
 impl Verifier {
     pub fn new(settings: &ResolverSettings) -> Result<Self, ResolverError> {
-        let authenticator = if settings.name_servers.is_empty() {
-            MessageAuthenticator::new_system_conf()
-        } else {
-            let servers = settings.name_servers.iter().map(describe_name_server).collect();
-            let config = ResolverConfig::from_parts(None, Vec::new(), servers);
-            MessageAuthenticator::new(config, ResolverOpts::default())
-        };
-        authenticator.map(Self).map_err(|error| ResolverError(error.to_string()))
+        Resolver::new(settings).map(Self)
     }
 
     /// Verifies that `raw_message` is a proof from an address in one of the canonical `domains` to
@@ -115,39 +107,66 @@ impl Verifier {
     async fn verify_signature(&self, message: &AuthenticatedMessage<'_>) -> Result<(), ProofError> {
         let signature = &message.dkim_headers[0].header;
         check_coverage(signature)?;
-        let verify = async {
-            let outputs = self.0.verify_dkim(message).await;
-            match outputs.first().map(|output| output.result()) {
-                Some(DkimResult::Pass) => self.check_key_flags(signature).await,
-                Some(
-                    DkimResult::Neutral(error)
-                    | DkimResult::Fail(error)
-                    | DkimResult::PermError(error)
-                    | DkimResult::TempError(error),
-                ) => Err(classify_error(error)),
-                Some(DkimResult::None) | None => Err(ProofError::InvalidSignature),
-            }
-        };
-        tokio::time::timeout(DNS_TIMEOUT, verify).await.unwrap_or(Err(ProofError::DnsFailure))
+        let records = self.0.look_up_text(&signature.domain_key()).await;
+        let records = records.map_err(|_| ProofError::DnsFailure)?;
+        let keys: Vec<_> = records
+            .iter()
+            .filter_map(|record| Some((record, DomainKey::parse(record.as_bytes()).ok()?)))
+            .take(MAX_KEYS)
+            .collect();
+        let authenticator = MessageAuthenticator(self.0.0[0].clone());
+        let mut result = Err(ProofError::MissingKey);
+        for (record, key) in keys {
+            let cache = SingleKeyCache(key.into());
+            let outputs =
+                authenticator.verify_dkim(Parameters::new(message).with_txt_cache(&cache)).await;
+            result = match outputs.first().map(|output| output.result()) {
+                Some(DkimResult::Pass) => return check_key_flags(record),
+                Some(DkimResult::Neutral(Error::Dkim(DkimError::SignatureExpired))) => {
+                    Err(ProofError::ExpiredSignature)
+                }
+                _ => Err(ProofError::InvalidSignature),
+            };
+        }
+        result
+    }
+}
+
+/// Makes the library verify with one key, in place of its own lookup.
+struct SingleKeyCache(Txt);
+
+impl ResolverCache<Box<str>, Txt> for SingleKeyCache {
+    fn get<Q: Hash + Eq + ?Sized>(&self, _: &Q) -> Option<Txt>
+    where
+        Box<str>: Borrow<Q>,
+    {
+        Some(self.0.clone())
     }
 
-    /// Applies the key record's `t=y`, `h=` and `s=` tags (RFC 6376, 3.6.1), which the library
-    /// parses but does not enforce.
-    async fn check_key_flags(&self, signature: &Signature) -> Result<(), ProofError> {
-        let lookup = self.0.txt_raw_lookup(signature.domain_key()).await;
-        let record = lookup.map_err(|error| classify_error(&error))?;
-        let record = remove_white_space(&String::from_utf8_lossy(&record));
-        for (tag, values) in record.split(';').filter_map(|entry| entry.split_once('=')) {
-            let contains = |expected| values.split(':').any(|value| value == expected);
-            match tag {
-                "t" if contains("y") => return Err(ProofError::WeakSignature),
-                "h" if !contains("sha256") => return Err(ProofError::MissingKey),
-                "s" if !contains("*") && !contains("email") => return Err(ProofError::MissingKey),
-                _ => {}
-            }
-        }
-        Ok(())
+    fn remove<Q: Hash + Eq + ?Sized>(&self, _: &Q) -> Option<Txt>
+    where
+        Box<str>: Borrow<Q>,
+    {
+        None
     }
+
+    fn insert(&self, _: Box<str>, _: Txt, _: Instant) {}
+}
+
+/// Applies the key record's `t=y`, `h=` and `s=` tags (RFC 6376, 3.6.1), which the library
+/// parses but does not enforce.
+fn check_key_flags(record: &str) -> Result<(), ProofError> {
+    let record = remove_white_space(record);
+    for (tag, values) in record.split(';').filter_map(|entry| entry.split_once('=')) {
+        let contains = |expected| values.split(':').any(|value| value == expected);
+        match tag {
+            "t" if contains("y") => return Err(ProofError::WeakSignature),
+            "h" if !contains("sha256") => return Err(ProofError::MissingKey),
+            "s" if !contains("*") && !contains("email") => return Err(ProofError::MissingKey),
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// Relaxed canonicalization ignores trailing lines of white space (RFC 6376, 3.4.4), but the
@@ -183,7 +202,7 @@ fn remove_unsigned_headers(message: &AuthenticatedMessage) -> Vec<u8> {
     for &(name, value) in &message.headers {
         let is_signature = std::ptr::eq(value, signature.value);
         let is_signed = contains_name(&signature.header.h, name);
-        if is_signature || is_signed || contains_name(&MIME_HEADERS, name) {
+        if is_signature || is_signed || contains_name(&RETAINED_HEADERS, name) {
             output.extend([name, b":", value].concat());
         }
     }
@@ -194,19 +213,4 @@ fn remove_unsigned_headers(message: &AuthenticatedMessage) -> Vec<u8> {
 
 fn contains_name(names: &[impl AsRef<str>], name: &[u8]) -> bool {
     names.iter().any(|listed| listed.as_ref().as_bytes().eq_ignore_ascii_case(name))
-}
-
-fn classify_error(error: &Error) -> ProofError {
-    match error {
-        Error::Dns(DnsError::Resolver(_)) => ProofError::DnsFailure,
-        Error::Dns(_) | Error::Dkim(DkimError::RevokedPublicKey) => ProofError::MissingKey,
-        Error::Dkim(DkimError::SignatureExpired) => ProofError::ExpiredSignature,
-        _ => ProofError::InvalidSignature,
-    }
-}
-
-fn describe_name_server(address: &SocketAddr) -> NameServerConfig {
-    let mut connections = vec![ConnectionConfig::udp(), ConnectionConfig::tcp()];
-    connections.iter_mut().for_each(|connection| connection.port = address.port());
-    NameServerConfig::new(address.ip(), true, connections)
 }

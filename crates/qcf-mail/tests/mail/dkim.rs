@@ -6,14 +6,26 @@ use mail_auth::{
 use percent_encoding::percent_decode_str;
 use qcf_mail::{
     dkim::{ResolverSettings, Verifier},
-    proof::{ProofError, ProofError::*, ProofText},
+    proof::{MAX_INTAKE_BYTES, ProofError, ProofError::*, ProofText},
 };
+use tokio::net::UdpSocket;
 
 use crate::support::*;
 
 type Signer = DkimSigner<Ed25519Key, Done>;
 
 const HEADERS: [&str; 4] = ["From", "To", "Subject", "Date"];
+/// Microsoft 365 signs neither the recipients nor the headers that mark a reply.
+const MICROSOFT_HEADERS: &str =
+    "From:Date:Subject:Message-ID:Content-Type:MIME-Version:X-MS-Exchange-SenderADCheck";
+/// The `h=` tags of Microsoft 365, Gmail, Yahoo, Proton and iCloud.
+const PROVIDER_HEADERS: [&str; 5] = [
+    MICROSOFT_HEADERS,
+    "to:subject:message-id:date:from:mime-version:from:to:cc:subject:date:message-id:reply-to",
+    "Date:From:To:Subject:References:From:Subject:Reply-To",
+    "Date:To:From:Subject:Message-ID:Feedback-ID:From:To:Cc:Date:Subject:Reply-To:Message-ID",
+    "Content-Type:From:Mime-Version:Date:Subject:Message-Id:To:x-icloud-hme",
+];
 
 struct Fixture {
     key_document: Vec<u8>,
@@ -23,12 +35,16 @@ struct Fixture {
 impl Fixture {
     async fn start() -> Self {
         let key_document = Ed25519Key::generate_pkcs8().unwrap();
-        let key = BASE64.encode(&Ed25519Key::from_pkcs8_der(&key_document).unwrap().public_key());
+        let key = encode_public_key(&key_document);
+        let other_key = encode_public_key(&Ed25519Key::generate_pkcs8().unwrap());
         let records = [
             ("main._domainkey.news.example.", format!("h=sha256; s=email; p={key}")),
             ("main._domainkey.tenant.example.", format!("p={key}")),
             ("test._domainkey.news.example.", format!("t=s:y; p={key}")),
             ("other._domainkey.news.example.", format!("s=tlsrpt; p={key}")),
+            ("first._domainkey.news.example.", format!("p={key};\nk=ed25519; t=y; p={other_key}")),
+            ("second._domainkey.news.example.", format!("p={other_key}\nk=ed25519; p={key}")),
+            ("hidden._domainkey.news.example.", format!("p={key}; t=y\nv=spf1 -all")),
             ("revoked._domainkey.news.example.", "p=".to_owned()),
         ];
         let records =
@@ -45,9 +61,38 @@ impl Fixture {
         sign_with(&self.create_signer("news.example", "main", &HEADERS), message)
     }
 
+    fn sign_as_provider(&self, headers: &str, message: &str) -> String {
+        let headers: Vec<_> = headers.split(':').collect();
+        sign_with(&self.create_signer("news.example", "main", &headers), message)
+    }
+
     async fn get_refusal(&self, message: &str) -> Option<ProofError> {
         verify_proof(&self.verifier, message.as_bytes()).await.err()
     }
+}
+
+fn encode_public_key(key_document: &[u8]) -> String {
+    BASE64.encode(&Ed25519Key::from_pkcs8_der(key_document).unwrap().public_key())
+}
+
+/// Returns a MIME entity, with its header section.
+fn build_multipart(subtype: &str, preamble: &str, parts: &[&str]) -> String {
+    let boundary = format!("_{subtype}_");
+    let parts = parts.join(&format!("\r\n--{boundary}\r\n"));
+    format!(
+        "Content-Type: multipart/{subtype}; boundary=\"{boundary}\"\r\n\r\n\
+         {preamble}\r\n--{boundary}\r\n{parts}\r\n--{boundary}--\r\n"
+    )
+}
+
+fn build_part(content_type: &str, content: &str) -> String {
+    let content = BASE64_MIME.encode(content.as_bytes());
+    format!("Content-Type: {content_type}\r\nContent-Transfer-Encoding: base64\r\n\r\n{content}")
+}
+
+/// Returns the proof's header section, followed by the MIME entity `entity`.
+fn replace_entity(entity: &str) -> String {
+    build_proof_message().replace(&format!("\r\n{}", PROOF.get_body()), entity)
 }
 
 fn sign_with(signer: &Signer, message: &str) -> String {
@@ -93,13 +138,99 @@ async fn proof_verifies_as_mail_programs_send_it_and_after_stripping() {
 }
 
 #[tokio::test]
+async fn proof_verifies_with_what_programs_providers_and_employers_add() {
+    let fixture = Fixture::start().await;
+    let body = PROOF.get_body();
+    let lines = body.replace("\r\n", "<br>");
+    let text = |text: String| build_part("text/plain; charset=utf-8", &text);
+    let html = |html: String| build_part("text/html; charset=utf-8", &html);
+    let plain = text(format!("{body}\r\nSent with Proton Mail secure email."));
+    let word = html(format!(
+        "<html xmlns:o=\"urn:schemas-microsoft-com:office:office\"><head><meta name=Generator>\
+         <!--[if !mso]><style>v\\:* {{behavior:url(#default#VML);}}</style><![endif]-->\
+         <style><!-- p.MsoNormal {{margin:0cm;}} --></style></head><body lang=DE>\
+         <p class=MsoNormal>{lines}<o:p></o:p></p><img src=\"cid:logo\">Vertraulich</body></html>"
+    ));
+    let alternative = build_multipart("alternative", "", &[&plain, &word]);
+    let logo = build_part("image/png", &"x".repeat(150_000));
+    let key = build_part("application/pgp-keys", "key");
+    let entities = [
+        text(format!("{body}\r\nEnvoyé de mon iPhone")),
+        text(format!("{}本邮件含有保密信息。", body.trim_end())),
+        text(format!("-----BEGIN PGP SIGNED MESSAGE-----\r\nHash: SHA256\r\n\r\n{body}-----BEGIN")),
+        html(format!("<body dir=\"auto\">\u{feff}{lines}<div>\u{200f}נשלח מה-iPhone שלי</div>")),
+        html(format!("<style>div > p {{margin:0}}</style><div>{lines}</div>Get Outlook for iOS")),
+        html(format!("<!DOCTYPE html><title>Mail</title><!-- a > b --><p>{lines}</p>")),
+        build_multipart("related", "", &[&alternative, &logo]),
+        build_multipart("mixed", "", &[&plain, &text("Disclaimer".into())]),
+        build_multipart("mixed", "", &[&plain, &build_part("text/vcard", "BEGIN:VCARD")]),
+        build_multipart(
+            "signed",
+            "This is an OpenPGP/MIME signed message (RFC 4880 and 3156)",
+            &[
+                &build_multipart("mixed", "", &[&plain, &key]),
+                &build_part("application/pgp-signature", "signature"),
+            ],
+        ),
+        build_multipart(
+            "signed",
+            "This is a cryptographically signed message in MIME format.",
+            &[&alternative, &build_part("application/pkcs7-signature", "signature")],
+        ),
+        build_multipart("alternative", "> This message is in MIME format. Since", &[&plain, &word]),
+        format!("Message-ID: <1.2@y.example>\r\nReferences: <1.2.ref@y.example>\r\n{plain}"),
+        format!("Message-ID: <1@d>\r\nIn-Reply-To: <1@d>\r\nReferences: <1@d>\r\n{plain}"),
+    ];
+    let mut refusals = Vec::new();
+    for (index, entity) in entities.iter().enumerate() {
+        for headers in PROVIDER_HEADERS {
+            let signed = fixture.sign_as_provider(headers, &replace_entity(entity));
+            let refusal = match verify_proof(&fixture.verifier, signed.as_bytes()).await {
+                Ok(proof) => verify_proof(&fixture.verifier, &proof.message).await.err(),
+                Err(error) => Some(error),
+            };
+            refusals.extend(refusal.map(|refusal| (index, refusal)));
+        }
+    }
+    assert_eq!(refusals, []);
+}
+
+/// Whoever presents these has removed the unsigned headers, and has written the recipients.
+#[tokio::test]
+async fn replies_and_list_copies_prove_nothing_without_their_unsigned_headers() {
+    let fixture = Fixture::start().await;
+    let (message, body) = (build_proof_message(), PROOF.get_body());
+    let (own_text, copy) = (build_part("text/plain", "Away"), build_part("text/plain", &body));
+    let attached = format!("Content-Type: message/rfc822\r\n\r\n{message}");
+    let send_as =
+        |name| message.replace("ada@news.example", &format!("{name} <desk@news.example>"));
+    for (message, expected) in [
+        (message.replace("Subject: ", "Subject: Automatic reply: "), AlteredText),
+        (replace_body("", &format!("Ticket 7\r\n{body}")), AlteredText),
+        (replace_entity(&build_multipart("mixed", "", &[&own_text, &copy])), AlteredText),
+        (replace_entity(&build_multipart("mixed", "", &[&attached])), AlteredText),
+        (replace_entity(&build_part("text/html", &format!("<blockquote>{body}"))), AlteredText),
+        (send_as("\"'Eve' via Desk\""), NotOriginal),
+        (send_as("\"Eve (via desk Mailing List)\""), NotOriginal),
+    ] {
+        let signed = fixture.sign_as_provider(MICROSOFT_HEADERS, &message);
+        assert_eq!(fixture.get_refusal(&signed).await, Some(expected), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn signed_replies_and_list_copies_prove_nothing() {
     let fixture = Fixture::start().await;
     let (message, body) = (build_proof_message(), PROOF.get_body());
     let quoted = format!("> {}", body.replace("\r\n", "\r\n> "));
+    let respond_with = |text| {
+        replace_body("", &format!("{body}{text}")).replace(&format!(",\r\n {}", INTAKES[1]), "")
+    };
     for (message, expected) in [
         (format!("Auto-Submitted: auto-replied\r\n{message}"), NotOriginal),
         (format!("In-Reply-To: <1@other.example>\r\n{message}"), NotOriginal),
+        (format!("References: <1@other.example>\r\n{message}"), NotOriginal),
+        (format!("Message-ID: <2@a>\r\nReferences: <1@a> <2@a>\r\n{message}"), NotOriginal),
         (format!("List-Id: <desk.news.example>\r\n{message}"), NotOriginal),
         (format!("Reply-To: eve@other.example\r\n{message}"), NotOriginal),
         (format!("Sender: bo@news.example\r\n{message}"), NotOriginal),
@@ -110,7 +241,9 @@ async fn signed_replies_and_list_copies_prove_nothing() {
         (replace_body("", "I am away.\r\n"), AlteredText),
         (replace_body("", &format!("{quoted}\r\n")), AlteredText),
         (replace_body("", &format!("You wrote:\r\n{body}")), AlteredText),
-        (replace_body("", &format!("{body}Your ticket is number 7.\r\n")), AlteredText),
+        (respond_with("Your ticket is number 7.\r\n"), WrongRecipient),
+        (respond_with("-- \r\nYour ticket is number 7.\r\n"), WrongRecipient),
+        (respond_with("").replace("To: ", &format!("To: {INTAKE}, ")), WrongRecipient),
         (replace_body("", &ProofText { digest: [8; 32] }.get_body()), AlteredText),
         (
             replace_body(
@@ -141,7 +274,7 @@ async fn altered_proofs_are_refused() {
         (format!("X: y\nFrom: tips@news.example\r\n{signed}"), MalformedMessage),
         (format!("X: y\rFrom: tips@news.example\r\n{signed}"), MalformedMessage),
         (format!("Subject: {}\r\n{signed}", other_device.get_subject()), MalformedMessage),
-        (format!("{signed}{}", "x".repeat(64_000)), TooLarge),
+        (format!("{signed}{}", "x".repeat(MAX_INTAKE_BYTES)), TooLarge),
         (build_proof_message(), MissingSignature),
     ] {
         assert_eq!(fixture.get_refusal(&message).await, Some(expected), "{message}");
@@ -182,6 +315,7 @@ async fn unacceptable_signatures_are_refused_with_their_reason() {
         (fixture.create_signer("tenant.example", "main", &HEADERS), UnalignedSigner),
         (fixture.create_signer("news.example", "main", &["From", "To"]), UnsignedHeader),
         (create_signer("test"), WeakSignature),
+        (create_signer("hidden"), WeakSignature),
         (create_signer("other"), MissingKey),
         (create_signer("revoked"), MissingKey),
         (create_signer("absent"), MissingKey),
@@ -194,6 +328,40 @@ async fn unacceptable_signatures_are_refused_with_their_reason() {
     let expired = fixture.sign(&build_proof_message()).replacen("v=1;", "v=1; x=1000;", 1);
     assert_eq!(fixture.get_refusal(&expired).await, Some(ExpiredSignature));
     assert!(UnalignedSigner.to_string().contains("use the challenge proof"));
+}
+
+#[tokio::test]
+async fn other_records_at_a_selector_do_not_affect_a_key() {
+    let fixture = Fixture::start().await;
+    for selector in ["first", "second"] {
+        let signer = fixture.create_signer("news.example", selector, &HEADERS);
+        let message = sign_with(&signer, &build_proof_message());
+        assert_eq!(fixture.get_refusal(&message).await, None, "{selector}");
+    }
+}
+
+#[tokio::test]
+async fn lookup_succeeds_beside_resolvers_that_refuse() {
+    let fixture = Fixture::start().await;
+    let record = format!("k=ed25519; p={}", encode_public_key(&fixture.key_document));
+    let records = [("main._domainkey.news.example.".to_owned(), record)].into();
+    let mut name_servers = Vec::new();
+    for _ in 0..8 {
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        name_servers.push(socket.local_addr().unwrap());
+        tokio::spawn(async move {
+            let mut packet = [0; 512];
+            while let Ok((length, peer)) = socket.recv_from(&mut packet).await {
+                // The flags of a response with the code REFUSED.
+                packet[2..4].copy_from_slice(&[0x81, 0x05]);
+                socket.send_to(&packet[..length], peer).await.unwrap();
+            }
+        });
+    }
+    name_servers.push(start_name_server(records).await);
+    let verifier = Verifier::new(&ResolverSettings { name_servers }).unwrap();
+    let message = fixture.sign(&build_proof_message());
+    assert_eq!(verify_proof(&verifier, message.as_bytes()).await.err(), None);
 }
 
 #[tokio::test]
@@ -223,8 +391,8 @@ fn mailto_link_holds_the_proof_text() {
 #[tokio::test]
 async fn refuses_deeply_nested_messages() {
     let level = "Content-Type:message/rfc822\n\n";
-    let nested = level.repeat(1500) + "Subject: text\n\ntext";
+    let nested = level.repeat(6000) + "Subject: text\n\ntext";
     let headers = "Content-Type: message/rfc822\r\nContent-Transfer-Encoding: quoted-printable";
-    let message = format!("{headers}\r\n\r\n{}{nested}", level.repeat(700));
+    let message = format!("{headers}\r\n\r\n{}{nested}", level.repeat(2800));
     assert_eq!(Fixture::start().await.get_refusal(&message).await, Some(MalformedMessage));
 }

@@ -42,7 +42,7 @@ async fn commands_get_the_replies_of_rfc_5321() {
         ("helo c", 250),
         ("RCPT TO:<b@s.example>", 503),
         ("MAIL FROM:<> COLOR=red", 555),
-        ("MAIL FROM:<> SIZE=64001", 552),
+        ("MAIL FROM:<> SIZE=256001", 552),
         ("MAIL FR\u{d6}M:<>", 501),
         ("mail from:<> size=10 BODY=8BITMIME SMTPUTF8", 250),
         ("MAIL FROM:<>", 503),
@@ -83,9 +83,9 @@ async fn chunks_form_one_message_and_refused_ones_are_never_read_as_commands() {
     let mut client = RawClient::connect(address, 220).await;
     let envelope = ENVELOPE.strip_suffix("DATA\r\n").unwrap();
     client.exchange("BDAT 6 LAST\r\nQUIT\r\n", &[503]).await;
-    client.exchange(&format!("{envelope}BDAT 64006\r\n"), &[250, 250, 250, 552]).await;
-    client.exchange(&format!("{}QUIT\r\nBDAT 0 LAST\r\n", "x".repeat(64_000)), &[503]).await;
-    let line_feeds = format!("{envelope}BDAT 40000 LAST\r\n{}", "\n".repeat(40_000));
+    client.exchange(&format!("{envelope}BDAT 256006\r\n"), &[250, 250, 250, 552]).await;
+    client.exchange(&format!("{}QUIT\r\nBDAT 0 LAST\r\n", "x".repeat(256_000)), &[503]).await;
+    let line_feeds = format!("{envelope}BDAT 160000 LAST\r\n{}", "\n".repeat(160_000));
     client.exchange(&line_feeds, &[250, 250, 250, 552]).await;
     client.exchange(&format!("{envelope}BDAT 5\r\n.\r\na\r"), &[250; 4]).await;
     client.exchange("DATA\r\nbdat 3 last\r\n\nb\n", &[503, 250]).await;
@@ -101,7 +101,7 @@ async fn oversized_message_is_refused_before_it_ends() {
     let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
     let mut client = RawClient::connect(address, 220).await;
     client.exchange(ENVELOPE, &[250, 250, 250, 354]).await;
-    client.exchange(&"x".repeat(80_000), &[552]).await;
+    client.exchange(&"x".repeat(280_000), &[552]).await;
     client.exchange("\r\n.\r\nQUIT\r\n", &[221]).await;
     assert!(recorder.mails.lock().is_empty());
 }

@@ -23,6 +23,7 @@ use tokio::{
 
 pub const PROOF: ProofText = ProofText { digest: [7; 32] };
 pub const INTAKE: &str = "proof@intake.example";
+pub const INTAKES: [&str; 2] = [INTAKE, "proof@second.example"];
 
 pub fn parse_address(text: &str) -> Address {
     Address::parse(text).unwrap()
@@ -38,20 +39,25 @@ pub fn build_challenge(server_index: u16) -> Vec<u8> {
 }
 
 pub fn build_proof_message() -> String {
-    let (author, intake) = (parse_address("ada@news.example"), parse_address(INTAKE));
-    String::from_utf8(PROOF.build_message(&author, &[intake], SystemTime::now())).unwrap()
+    let (author, intakes) = (parse_address("ada@news.example"), INTAKES.map(parse_address));
+    String::from_utf8(PROOF.build_message(&author, &intakes, SystemTime::now())).unwrap()
+}
+
+pub async fn start_name_server(records: HashMap<String, String>) -> SocketAddr {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap();
+    tokio::spawn(async move { qcf_mailsink::dns::serve_text_records(&socket, &records).await });
+    address
 }
 
 /// Returns a verifier whose resolver is a loopback DNS server that holds `records`.
 pub async fn start_verifier(records: HashMap<String, String>) -> Verifier {
-    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    let name_servers = vec![socket.local_addr().unwrap()];
-    tokio::spawn(async move { qcf_mailsink::dns::serve_text_records(&socket, &records).await });
+    let name_servers = vec![start_name_server(records).await];
     Verifier::new(&ResolverSettings { name_servers }).unwrap()
 }
 
 pub async fn verify_proof(verifier: &Verifier, raw: &[u8]) -> Result<VerifiedProof, ProofError> {
-    verifier.verify(raw, &["news.example"], &[INTAKE]).await
+    verifier.verify(raw, &["news.example"], &INTAKES).await
 }
 
 /// Keeps what it receives. It refuses `unknown@`, and defers `greylisted@` for `greylisting_s`.

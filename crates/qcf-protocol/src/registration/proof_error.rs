@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// so new variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum ProofError {
-    #[error("the message is too large; send it again without attachments or images")]
+    #[error("the message is too large; send it again without attachments or large images")]
     TooLarge,
     #[error(
         "the message has a malformed, missing or repeated header; send it again from another mail program, or use the challenge proof"
@@ -24,7 +24,7 @@ pub enum ProofError {
     UnalignedSigner,
     #[error("the DKIM signature covers only part of the body (l= tag); use the challenge proof")]
     PartialSignature,
-    #[error("the DKIM signature does not cover From, To and Subject; use the challenge proof")]
+    #[error("the DKIM signature does not cover From and Subject; use the challenge proof")]
     UnsignedHeader,
     #[error("the DKIM signature uses SHA-1 or a test key; use the challenge proof")]
     WeakSignature,
@@ -43,11 +43,11 @@ pub enum ProofError {
     )]
     NotOriginal,
     #[error(
-        "the message is addressed to others than the intake servers; send it again with the prefilled recipients only"
+        "the message is not addressed to the intake servers; send it again to all the prefilled recipients and no others"
     )]
     WrongRecipient,
     #[error(
-        "the subject or body differs from the prefilled text; send it again unchanged and without a footer, or use the challenge proof"
+        "the subject or the start of the body differs from the prefilled text; send it again unchanged and with nothing above it, or use the challenge proof"
     )]
     AlteredText,
     #[error(

@@ -7,38 +7,62 @@ use tokio::time::Instant;
 
 /// How long a message waits for its client, which may be a phone that shows its mail app meanwhile.
 const RETENTION: Duration = Duration::from_secs(900);
-/// 40 s of messages at 100 registrations a second: 12 MB at the usual size, and 131 MB at most.
+/// 40 s of messages at 100 registrations a second: 12 MB at the usual size.
 const MAX_ENTRY_COUNT: usize = 4096;
+const MAX_TOTAL_BYTES: usize = 128 << 20;
 
-/// Holds the [`MAX_ENTRY_COUNT`] latest entries, in order of insertion.
-pub(super) struct ExpiringMap<K, V>(LinkedHashMap<K, (Instant, V)>);
+/// Holds the latest entries within [`MAX_ENTRY_COUNT`] and [`MAX_TOTAL_BYTES`], in order of
+/// insertion.
+pub(super) struct ExpiringMap<K, V> {
+    entries: LinkedHashMap<K, Entry<V>>,
+    total_bytes: usize,
+}
+
+struct Entry<V> {
+    insertion_time: Instant,
+    heap_bytes: usize,
+    value: V,
+}
 
 impl<K, V> Default for ExpiringMap<K, V> {
     fn default() -> Self {
-        Self(LinkedHashMap::new())
+        Self { entries: LinkedHashMap::new(), total_bytes: 0 }
     }
 }
 
 impl<K: Eq + Hash, V> ExpiringMap<K, V> {
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.0.get(key).map(|(_, value)| value)
+        self.entries.get(key).map(|entry| &entry.value)
     }
 
-    pub fn insert(&mut self, key: K, value: V) {
-        self.0.insert(key, (Instant::now(), value));
-        if self.0.len() > MAX_ENTRY_COUNT {
-            self.0.pop_front();
+    /// `heap_bytes` is the size of the memory that `value` owns.
+    pub fn insert(&mut self, key: K, value: V, heap_bytes: usize) {
+        self.remove(&key);
+        self.entries.insert(key, Entry { insertion_time: Instant::now(), heap_bytes, value });
+        self.total_bytes += heap_bytes;
+        while self.entries.len() > MAX_ENTRY_COUNT || self.total_bytes > MAX_TOTAL_BYTES {
+            self.remove_oldest();
         }
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.0.remove(key).map(|(_, value)| value)
+        let entry = self.entries.remove(key)?;
+        self.total_bytes -= entry.heap_bytes;
+        Some(entry.value)
     }
 
     pub fn remove_expired(&mut self) {
-        while self.0.front().is_some_and(|(_, (time, _))| time.elapsed() >= RETENTION) {
-            self.0.pop_front();
+        while self
+            .entries
+            .front()
+            .is_some_and(|(_, entry)| entry.insertion_time.elapsed() >= RETENTION)
+        {
+            self.remove_oldest();
         }
+    }
+
+    fn remove_oldest(&mut self) {
+        self.total_bytes -= self.entries.pop_front().map_or(0, |(_, entry)| entry.heap_bytes);
     }
 }
 
@@ -49,17 +73,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn map_is_bounded_in_size_and_time() {
         let mut map = ExpiringMap::default();
-        map.insert(0, ());
-        (0..2 * MAX_ENTRY_COUNT).for_each(|_| map.insert(1, ()));
+        map.insert(0, (), 0);
+        (0..2 * MAX_ENTRY_COUNT).for_each(|_| map.insert(1, (), 0));
         assert!(map.get(&0).is_some(), "one key displaced another");
 
-        (2..=MAX_ENTRY_COUNT).for_each(|key| map.insert(key, ()));
-        assert_eq!((map.get(&0), map.0.len()), (None, MAX_ENTRY_COUNT));
+        (2..=MAX_ENTRY_COUNT).for_each(|key| map.insert(key, (), 0));
+        assert_eq!((map.get(&0), map.entries.len()), (None, MAX_ENTRY_COUNT));
 
         tokio::time::advance(RETENTION / 2).await;
-        map.insert(2, ());
+        map.insert(2, (), 0);
         tokio::time::advance(RETENTION / 2).await;
         map.remove_expired();
-        assert_eq!(map.0.keys().collect::<Vec<_>>(), [&2]);
+        assert_eq!(map.entries.keys().collect::<Vec<_>>(), [&2]);
+
+        [3, 4, 4, 5].into_iter().for_each(|key| map.insert(key, (), MAX_TOTAL_BYTES / 2));
+        assert_eq!(map.entries.keys().collect::<Vec<_>>(), [&4, &5]);
     }
 }

@@ -119,15 +119,16 @@ impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for Intak
             Ok(proof) => {
                 // The digest hides the claimed address. A client that claims another one finds
                 // this.
-                store.refusals.lock().insert(proof.digest, ProofError::OtherSender);
-                store.proofs.lock().insert(proof.address.clone(), proof);
+                store.refusals.lock().insert(proof.digest, ProofError::OtherSender, 0);
+                let heap_bytes = proof.message.capacity();
+                store.proofs.lock().insert(proof.address.clone(), proof, heap_bytes);
                 Ok(())
             }
             Err(error) => {
                 if let Some(text) =
                     ProofText::find_in_subject(&mail.message).filter(|_| !error.is_temporary())
                 {
-                    store.refusals.lock().insert(text.digest, error);
+                    store.refusals.lock().insert(text.digest, error, 0);
                 }
                 Err(error.into())
             }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::SystemTime};
 use qcf_client::register::{Event, Proof};
 use qcf_mail::{
     outbound::{SmtpClient, SmtpConfig},
-    proof::ProofText,
+    proof::{MAX_PROOF_BYTES, ProofText},
 };
 use qcf_protocol::{
     Address,
@@ -18,7 +18,10 @@ use crate::fixture::{COPY_RECIPIENT, Fixture, Lie, get_reporter, list_intakes, p
 pub async fn send_email(fixture: Arc<Fixture>, sender: Address, text: ProofText) {
     let client =
         SmtpClient::new(&SmtpConfig::for_plaintext(fixture.sink_address), "localhost").unwrap();
-    let message = text.build_message(&sender, &list_intakes(), SystemTime::now());
+    let mut message = text.build_message(&sender, &list_intakes(), SystemTime::now());
+    // A disclaimer fills the size limit, apart from 1,000 bytes for the signature.
+    let line = b"Confidential.\r\n";
+    message.extend(line.repeat((MAX_PROOF_BYTES - 1000 - message.len()) / line.len()));
     for recipient in list_intakes().into_iter().chain([parse_address(COPY_RECIPIENT)]) {
         client.send(&sender, &recipient, &message).await.unwrap();
     }
