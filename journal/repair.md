@@ -92,3 +92,12 @@ load average of about 50 on 32 cores. No difference exceeds the noise.
 | Snapshot p50, ms | 113, 101, 114 | 121, 101, 101 |
 | Cold open, ms | 5.1, 3.2, 8.0 | 5.2, 3.3, 2.9 |
 | Warm page and proof p50, µs | 62, 59, 57 | 67, 56, 59 |
+
+## The same damage everywhere
+
+Peers cannot repair a bit that is flipped on all of them, so an extent's frames now get the block log's correction by
+CRC. The Merkle root still decides, so a wrong correction is never written.
+
+A period file that is deleted under a running server stays readable through its descriptor, so the scrub saw nothing.
+Exiting and copying from the peers would have been simplest, and would lose every copy if one script had deleted the
+file everywhere. Linux cannot link a deleted file again. So the scrub copies it, while writes go to both files.

@@ -45,3 +45,30 @@ sends a second; server 1 is killed, wiped and restarted twice in each run. It wa
 The checker counted 9 and 9,486 refused sends as violations of P5. The generator itself ran seconds
 late, so CPU starvation is the likely cause, but these runs cannot separate it from the transfer's
 own effect on sends. That needs a run on an idle machine.
+
+## Filling the link
+
+A copy was capped at 94 MiB/s from 39 peers, and at 62 MiB/s from the 26 honest ones. Cover alone fills 47 GB, which then
+takes 12 minutes. Each limit had been sized for faulty peers, and charged an honest transfer too.
+
+| Limit | At 40 servers (computed) | Change | What faulty peers gain |
+|---|---|---|---|
+| The rate at which one peer is read | 2.4 MiB/s a peer | Pages that were asked for are refunded once they verify | Nothing |
+| A peer's part of the CPU time for reads | 10 ms a second | Few readers share the third that f peers could take together | One can take what 13 could |
+| The response rate for one peer | 2.4 MiB/s; 8 in a small roster | 12 MiB/s for pages, and up to 48 in a small roster | Up to four times the bytes, below 40 servers |
+| 78 batches in flight | 260 MB/s | Up to 156, while answers are timely | Nothing |
+| No query was sent during an append | | They overlap, and a whole extent is not read back to hash it | Nothing |
+
+A larger fixed window was rejected: 156 batches take 17 s at 25 Mbit/s, which is past their timeout. A second
+connection for bulk data would have needed its own admission rules.
+
+`benchmarks/recovery.py wipe --backlog-hours 2`, 7 servers and 1.2 GB, alternately on an idle 32-core VM:
+
+| | Start to voting | Other sends, submit p99 |
+|---|---|---|
+| Before | 27.0, 25.8, 25.7 s | 1.21, 1.30, 1.13 s |
+| After | 8.6, 8.2, 8.1 s | 1.20, 1.09, 1.24 s |
+
+The changes were timed only together, since the lowest limit hides the others. By the limits, 5 s of the 8 are the copy; hashing
+the unexpired records takes about 2 s. With three peers, 4.8 GB took 44.9 s, near the 121 MB/s that 12 batches for each allow.
+That would be 86% of a link of 1 Gbit/s, but the disk wrote 2.1 GB/s. No run had a shaped link, 40 servers or 20 GB.
