@@ -2,10 +2,12 @@
 
 use std::{
     fs,
-    net::UdpSocket,
+    io::{self, Read, Write},
+    net::{TcpListener, UdpSocket},
+    os::unix::{fs::DirBuilderExt, net::UnixStream},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use qcf::cluster::PortRange;
@@ -13,8 +15,8 @@ use qcf_ceremony::load_network;
 
 use crate::harness::{TestCluster, run_program, wait_until};
 
-/// Each is also a relay and an exit, and a circuit needs three.
-const AUTHORITY_COUNT: u16 = 3;
+/// Each is also a relay and an exit, and a circuit of an onion service needs four.
+const AUTHORITY_COUNT: u16 = 5;
 /// Tor treats a destination at the address of one of its relays as an enclave, and then builds no
 /// circuit in so small a network.
 const NODE_HOST: &str = "127.0.0.2";
@@ -24,6 +26,8 @@ const REPORTER: &str = "ada@news.example";
 struct TorNetwork {
     processes: Vec<Child>,
     socks_address: String,
+    /// The settings that every node needs.
+    common_config: String,
     _ports: PortRange,
     /// The exits' name server, which is never asked.
     _name_server: UdpSocket,
@@ -63,7 +67,7 @@ impl TorNetwork {
                  AssumeReachable 1\nAuthoritativeDirectory 1\nV3AuthoritativeDirectory 1\n\
                  TestingV3AuthInitialVotingInterval 5\nTestingV3AuthInitialVoteDelay 2\n\
                  TestingV3AuthInitialDistDelay 2\nV3AuthVotingInterval 10\nV3AuthVoteDelay 2\n\
-                 V3AuthDistDelay 2\nTestingDirAuthVoteExit *\nTestingDirAuthVoteGuard *\n\
+                 V3AuthDistDelay 2\nTestingDirAuthVoteExit *\nTestingDirAuthVoteGuard *\nTestingDirAuthVoteHSDir *\n\
                  ExitRelay 1\nExitPolicy {exit_policy}reject *:*\nServerDNSDetectHijacking 0\n\
                  ServerDNSResolvConfFile {}\n",
                 resolver_file.display()
@@ -79,6 +83,7 @@ impl TorNetwork {
             nodes.iter().map(|(node, config)| start_node(node, &(common.clone() + config)));
         let network = Self {
             processes: processes.collect(),
+            common_config: common.clone(),
             socks_address,
             _ports: ports,
             _name_server: name_server,
@@ -88,6 +93,15 @@ impl TorNetwork {
                 .is_ok_and(|log| log.contains("Bootstrapped 100%"))
         });
         network
+    }
+
+    fn add_node(&mut self, node: &Path, config: &str) {
+        // Vanguards need more relays than this network has.
+        let config = format!(
+            "{}UseMicrodescriptors 0\nVanguardsLiteEnabled 0\n{config}",
+            self.common_config
+        );
+        self.processes.push(start_node(node, &config));
     }
 }
 
@@ -139,6 +153,74 @@ fn get_log_file(node: &Path) -> PathBuf {
     node.join("notice.log")
 }
 
+/// Runs the commands of `docs/next-channel.md` with the reporter's and the source's session keys.
+fn follow_next_channel_guide(
+    tor: &mut TorNetwork,
+    directory: &Path,
+    [reporter_key, source_key]: [&str; 2],
+) {
+    let service_directory = directory.join("onion");
+    let run_block = |index: usize, session_key: &str| {
+        let block = include_str!("../../../../docs/next-channel.md").split("```sh").nth(index + 1);
+        let mut command = Command::new("sh");
+        command.args(["-ec", block.unwrap().split_once("```").unwrap().0]);
+        command.envs([("SESSION_KEY", session_key), ("SAFETY_NUMBER", "12345")]);
+        let output = command.env("SERVICE_DIRECTORY", &service_directory).output().unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    assert_eq!(run_block(0, reporter_key), run_block(0, source_key));
+    assert_ne!(run_block(0, reporter_key), run_block(0, &"0".repeat(64)));
+
+    let (key_directory, socket_directory) = (directory.join("onion-keys"), directory.join("socks"));
+    for path in [&service_directory.join("authorized_clients"), &key_directory, &socket_directory] {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path).unwrap();
+    }
+    run_block(1, reporter_key);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = format!(
+        "SocksPort 0\nHiddenServiceDir {}\nHiddenServicePort 80 {}\n",
+        service_directory.display(),
+        listener.local_addr().unwrap()
+    );
+    tor.add_node(&directory.join("service"), &config);
+    let mut host = String::new();
+    wait_until("the onion service has an address", || {
+        host = fs::read_to_string(service_directory.join("hostname"))
+            .unwrap_or_default()
+            .trim()
+            .into();
+        !host.is_empty()
+    });
+
+    let credential = format!(
+        "{}:descriptor:x25519:{}",
+        host.trim_end_matches(".onion"),
+        run_block(2, source_key)
+    );
+    fs::write(key_directory.join("reporter.auth_private"), credential).unwrap();
+    let socket = socket_directory.join("socket");
+    let config = format!(
+        "SocksPort unix:{}\nClientOnionAuthDir {}\n",
+        socket.display(),
+        key_directory.display()
+    );
+    tor.add_node(&directory.join("source"), &config);
+    wait_until("the source reaches the onion service", || {
+        connect_to_port_80(&socket, &host).unwrap_or(false)
+    });
+}
+
+/// Returns whether the SOCKS4a proxy at `socket` grants a connection to `host`.
+fn connect_to_port_80(socket: &Path, host: &str) -> io::Result<bool> {
+    const GRANTED: u8 = 90;
+    let (mut stream, mut response) = (UnixStream::connect(socket)?, [0; 8]);
+    stream.set_read_timeout(Some(Duration::from_secs(10)))?;
+    stream.write_all(&[&[4, 1, 0, 80, 0, 0, 0, 1, 0], host.as_bytes(), &[0]].concat())?;
+    stream.read_exact(&mut response)?;
+    Ok(response[1] == GRANTED)
+}
+
 #[test]
 fn source_and_reporter_exchange_notes_through_tor_with_an_old_network_file() {
     let cluster = TestCluster::launch(4);
@@ -148,7 +230,7 @@ fn source_and_reporter_exchange_notes_through_tor_with_an_old_network_file() {
     let mut start = Instant::now();
     let mut print_time =
         |step| eprintln!("{step}: {:.1?}", std::mem::replace(&mut start, Instant::now()).elapsed());
-    let tor = TorNetwork::launch(&cluster.get_path("tor"), &relays);
+    let mut tor = TorNetwork::launch(&cluster.get_path("tor"), &relays);
     print_time("bootstrap");
 
     let [reporter, source] = ["reporter", "source"]
@@ -159,8 +241,14 @@ fn source_and_reporter_exchange_notes_through_tor_with_an_old_network_file() {
     print_time("send");
     assert_eq!(reporter.fetch_notes(), ["through Tor"]);
     print_time("fetch");
-    reporter.run(&["reply", request["id"].as_str().unwrap(), "--note", "received"]).expect_json(0);
+    let reply = reporter
+        .run(&["reply", request["id"].as_str().unwrap(), "--note", "received"])
+        .expect_json(0);
     print_time("reply");
     assert_eq!(source.fetch_notes(), ["received"]);
     print_time("fetch of the reply");
+    let inbox = source.run(&["inbox"]).expect_json(0);
+    let keys = [&reply, &inbox["messages"][0]].map(|it| it["session_key"].as_str().unwrap());
+    follow_next_channel_guide(&mut tor, &cluster.get_path("tor"), keys);
+    print_time("onion service");
 }
