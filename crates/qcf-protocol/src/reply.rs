@@ -17,7 +17,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     LogId, MailboxSelector, Plaintext, Record, RecordKind,
-    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS},
+    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS, SLOT_LIFETIME_MS},
     thread::ThreadToken,
 };
 
@@ -83,10 +83,12 @@ impl ReplyTicket {
     /// Returns the agreed times, in Unix milliseconds, in which the source looks for replies. Both
     /// ends are day boundaries, so that polling does not reveal when the request was sent.
     pub fn get_polling_window(&self) -> Range<u64> {
-        let earliest_s =
-            u64::from(self.request_expiry_s).saturating_sub(MAX_EXPIRY_STEPS * MAX_EXPIRY_STEP_S);
-        let day = earliest_s * 1000 / DAY_MS;
-        day * DAY_MS..(day + POLLING_DAY_COUNT) * DAY_MS
+        let expiry_ms = u64::from(self.request_expiry_s) * 1000;
+        // A reply can be saved from the end of the request's slot on.
+        let first_day = expiry_ms.saturating_sub(SLOT_LIFETIME_MS) / DAY_MS;
+        // The end keeps its formula of version 1, by which stored requests were answered.
+        let day = expiry_ms.saturating_sub(MAX_EXPIRY_STEPS * MAX_EXPIRY_STEP_S * 1000) / DAY_MS;
+        first_day * DAY_MS..(day + POLLING_DAY_COUNT) * DAY_MS
     }
 
     /// Seals a [`RecordKind::Reply`] plaintext. Each reply has its own session key.

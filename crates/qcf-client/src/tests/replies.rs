@@ -1,6 +1,6 @@
 //! Replies, named requests and notices.
 
-use qcf_protocol::{LogId, Request};
+use qcf_protocol::{LogId, envelope::MixRequest};
 
 use super::{
     simulation::Simulation,
@@ -130,15 +130,31 @@ async fn polling_starts_at_a_day_boundary_and_lasts_a_fixed_time() {
     source.fetch_fresh().await;
     assert_eq!(source.get_profile().list_mailboxes().unwrap().len(), 1);
     simulation.advance_time(2 * DAY_MS);
-    simulation.take_calls();
+    simulation.lock().mixes.calls.clear();
     assert_eq!(
         expect_input_error(reporter.reply(&request_id, &create_note("late")).await),
         InputError::ReplyTooLate
     );
-    assert!(!simulation.take_calls().iter().any(|call| matches!(call.request, Request::Submit(_))));
+    assert!(
+        !simulation.lock().mixes.calls.iter().any(|call| matches!(call.2, MixRequest::Upload(_)))
+    );
     source.fetch_fresh().await;
     assert!(source.get_profile().list_mailboxes().unwrap().is_empty());
     let open_requests =
         source.get_profile().read(|transaction| transaction.list::<crate::profile::OpenRequest>());
     assert!(open_requests.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_before_midnight_is_read_although_its_request_expires_after_midnight() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let midnight_ms = simulation.lock().ledger.time_ms.next_multiple_of(DAY_MS);
+    simulation.lock().ledger.time_ms = midnight_ms - 50 * 60_000;
+    let request_id = source.send_saved(&get_ada(), "hello").await.id.unwrap();
+    reporter.fetch_fresh().await;
+    let reply = reporter.reply(&request_id, &create_note("answer")).await.unwrap();
+    // They expire before midnight, as those of an earlier slot do that its exit releases late.
+    simulation.add_cover(reply.log.unwrap(), 100);
+    assert_eq!(list_notes(&source.fetch_fresh().await), ["answer"]);
 }
