@@ -24,7 +24,10 @@ use qcf_net::{
     core::{Core, Timing},
     transport::{Pooling, RelayTransport},
 };
-use qcf_protocol::Network;
+use qcf_protocol::{
+    Network,
+    constants::{MAX_MIX_COUNT, MAX_SERVER_COUNT},
+};
 use tokio::{
     sync::{Notify, Semaphore, SetOnce},
     task::JoinSet,
@@ -36,6 +39,9 @@ use self::{clock::Clock, gateways::Gateways, handler::ClientLimits, status::Coun
 use crate::{Entry, Error, Exit, MixConfig, Result, counts::CountLog};
 
 const ERASURE_INTERVAL: Duration = Duration::from_secs(10);
+/// A file is open for each slot that takes envelopes or answers, and for each step on a thread. The
+/// runtime and the listening sockets take the rest.
+const FILE_DESCRIPTOR_COUNT: usize = 512;
 
 /// A mix whose data directory has been read.
 pub struct Mix {
@@ -117,6 +123,7 @@ impl Mix {
         wrap_handler: impl FnOnce(Arc<dyn Handler>) -> Arc<dyn Handler>,
     ) -> anyhow::Result<Infallible> {
         let Self { config, service } = self;
+        let max_connections = get_connection_limit(&service.core.get_network())?;
         let [listener, admin_listener] = [config.listen, config.admin_listen].map(|address| {
             qcf_channel::bind_listener(address)
                 .with_context(|| format!("cannot listen on {address}"))
@@ -128,12 +135,13 @@ impl Mix {
         tracing::info!(%address, %key, version, "mix started");
         let round_trip = service.core.get_timing().round_trip;
         let handler = wrap_handler(Arc::new(service.clone()));
-        let gateway = qcf_gateway::serve(
+        let gateway = qcf_gateway::serve_limited(
             listener,
             identity_key,
             handler,
             round_trip,
             qcf_gateway::KEY_LIFETIME,
+            max_connections,
         );
         let admin = qcf_admin::serve(admin_listener, "qcf_mix", move || status_source.get_status());
         let state_file = config.get_state_file();
@@ -195,6 +203,25 @@ impl Service {
             sleep(ERASURE_INTERVAL).await;
         }
     }
+}
+
+/// Returns how many connections the gateway may accept. A file that cannot be opened ends the
+/// process, so they must leave descriptors for the files and for the mix's own connections.
+fn get_connection_limit(network: &Network) -> anyhow::Result<usize> {
+    let reserved_count = FILE_DESCRIPTOR_COUNT
+        + MAX_SERVER_COUNT
+        + MAX_MIX_COUNT * deliveries::CONNECTION_COUNT as usize
+        + network.get_relays().len()
+        + qcf_admin::MAX_CONNECTION_COUNT;
+    let spare_count = qcf_channel::get_spare_descriptor_count(reserved_count)?;
+    let max_connections = qcf_gateway::MAX_CONNECTION_COUNT.min(spare_count);
+    if max_connections < qcf_gateway::MAX_CONNECTION_COUNT {
+        tracing::warn!(
+            max_connections,
+            "the limit of open files is low; accepting fewer connections"
+        );
+    }
+    Ok(max_connections)
 }
 
 /// Returns the output of the next task to end, and passes on its panic.

@@ -1,4 +1,4 @@
-//! Servers and relays with a damaged vote journal, a failing key disk or few file descriptors.
+//! Servers, relays and mixes with a damaged vote journal, a failing key disk or few file descriptors.
 
 use std::{
     fs,
@@ -96,6 +96,23 @@ fn idle_connections_leave_a_relay_its_servers_and_room_for_clients() {
     (0..4).for_each(|index| cluster.wait_for_server(index, ServerState::Active));
     cluster.create_client("source").send(ADDRESS, "through the full relay");
     assert!(!read_log(&relays[0]).contains("Too many open files"));
+}
+
+#[test]
+fn idle_connections_leave_a_mix_its_files() {
+    let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
+    cluster.start_all();
+    let mix = cluster.list_mixes().remove(0);
+    mix.kill().unwrap();
+    // A slot that was open before the restart would wait for late uploads.
+    let config = cluster.load_mix_config(0).unwrap();
+    fs::remove_dir_all(config.data_directory).unwrap();
+    start_with_few_descriptors(&mix, "mix");
+    let source = cluster.create_client("source");
+    source.send(ADDRESS, "before the connections");
+    let _idle = open_idle_connections(config.listen);
+    source.send(ADDRESS, "through the full mix");
+    assert!(!read_log(&mix).contains("Too many open files"));
 }
 
 fn run_server_command(cluster: &TestCluster, index: usize, command: &str) -> Output {
