@@ -2,11 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_protocol::{
-    Network, Slot,
-    constants::{ANSWER_TRANSFER_DURATION_MS, UPLOAD_GRACE_MS},
-    envelope::MixRejection,
-};
+use qcf_protocol::{Network, Slot, constants::ANSWER_TRANSFER_DURATION_MS, envelope::MixRejection};
 
 use crate::error::{Result, require};
 
@@ -51,22 +47,12 @@ impl AgreedTime {
     }
 }
 
-/// Returns when the entry closes `slot` although offers are unused.
-pub(crate) fn get_upload_deadline_ms(slot: &Slot) -> u64 {
-    slot.end_ms + UPLOAD_GRACE_MS.min(get_lifetime_ms(slot) / 4)
-}
-
 /// Returns the last time at which the exit takes the batch of `slot`.
 pub(crate) fn get_batch_deadline_ms(slot: &Slot) -> u64 {
-    slot.get_expiry_ms() - MIN_RELEASE_DURATION_MS.min(get_lifetime_ms(slot) / 3)
+    slot.get_expiry_ms() - MIN_RELEASE_DURATION_MS.min(slot.get_lifetime_ms() / 3)
 }
 
 /// Returns when both mixes erase everything of `slot` but the answers at the entry.
 pub(crate) fn get_erasure_time_ms(slot: &Slot) -> u64 {
     slot.get_expiry_ms() + ANSWER_TRANSFER_DURATION_MS
-}
-
-/// An hour, or less at the end of a period.
-fn get_lifetime_ms(slot: &Slot) -> u64 {
-    slot.get_expiry_ms().saturating_sub(slot.end_ms)
 }

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use qcf_protocol::{Digest, envelope::Envelope};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{OutboxEntry, SendStatus, delivery::get_upload_deadline, outbox::SendEvent};
+use super::{OutboxEntry, SendStatus, outbox::SendEvent};
 use crate::{
     Client, Error, FetchReport,
     core::{FreshCheckpoint, MAX_CALL_DURATION, get_collection_interval},
@@ -137,7 +137,7 @@ impl Client {
             TurnResult::RetryAt(id, Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL))
         };
         if let Some(checkpoint) = checkpoint {
-            let deadline = get_upload_deadline(checkpoint, &pending.slot);
+            let deadline = checkpoint.to_instant(pending.slot.get_upload_deadline_ms());
             if let SendStatus::Uploading(_, envelope) = &entry.status
                 && Instant::now() < deadline
                 && !self.repeat_upload(id, envelope, deadline).await?

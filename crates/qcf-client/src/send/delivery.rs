@@ -1,16 +1,12 @@
 //! One call that sends a draft: the offer, the work, the upload and the wait for the receipt.
 
-use std::{
-    pin::{Pin, pin},
-    time::Duration,
-};
+use std::pin::{Pin, pin};
 
 use qcf_protocol::{
-    Digest, Slot,
-    constants::UPLOAD_GRACE_MS,
+    Digest,
     envelope::{Envelope, Ticket},
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     Draft, OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress, SendReport,
@@ -23,14 +19,12 @@ use crate::{
     Client, Error, InputError,
     core::{
         FreshCheckpoint, Operation, Outcome, PendingReceipt, Refusal, Traffic, UnknownCause,
-        WorkSpeed, WorkState, get_collection_interval, resume_work,
+        WorkSpeed, WorkState, get_collection_interval, pad_preparation_time, resume_work,
     },
 };
 
 /// A slot leaves time for the p99 of the work, so a steady device misses this many once in a million.
 const MAX_SLOT_COUNT: u32 = 3;
-/// Exceeds the time to encrypt a record, which differs between requests and replies.
-const MIN_PREPARATION_TIME: Duration = Duration::from_millis(128);
 /// A send waits for a late receipt for one slot length, and this long at least.
 const MIN_OVERDUE_WAIT_MS: u64 = 20_000;
 
@@ -173,7 +167,8 @@ impl Delivery<'_> {
                     self.options.report_progress(SendProgress::Working { percent });
                 },
             );
-            let last_start = checkpoint.to_instant(slot.end_ms + get_grace_ms(&slot) / 2);
+            let last_start =
+                checkpoint.to_instant(slot.end_ms.midpoint(slot.get_upload_deadline_ms()));
             let Some(work) = work.await.filter(|_| Instant::now() < last_start) else { continue };
             let (log, record) = (sealed_draft.submission.log, &sealed_draft.submission.record);
             let (envelope, answer_key) = offer.seal(&ticket, work, log, record, &mut rand::rng());
@@ -231,9 +226,8 @@ impl Delivery<'_> {
     async fn upload_envelope(&mut self, operation: Operation, id: Digest, prepared: &PreparedSend) {
         let PreparedSend { checkpoint, envelope, pending, .. } = prepared;
         self.options.report_progress(SendProgress::Uploading { id });
-        let result = operation
-            .upload_envelope(envelope, get_upload_deadline(checkpoint, &pending.slot))
-            .await;
+        let deadline = checkpoint.to_instant(pending.slot.get_upload_deadline_ms());
+        let result = operation.upload_envelope(envelope, deadline).await;
         self.report.traffic = operation.get_traffic();
         drop(operation);
         match result {
@@ -286,27 +280,6 @@ impl Delivery<'_> {
                 Instant::now() + get_collection_interval(slot, checkpoint.estimate_time_ms());
         }
     }
-}
-
-/// Returns when the entry of `slot` stops taking envelopes.
-pub(super) fn get_upload_deadline(checkpoint: &FreshCheckpoint, slot: &Slot) -> Instant {
-    checkpoint.to_instant(slot.end_ms + get_grace_ms(slot))
-}
-
-/// Returns how long after the end of `slot` its entry waits for the envelope of an offer.
-fn get_grace_ms(slot: &Slot) -> u64 {
-    UPLOAD_GRACE_MS.min(slot.get_expiry_ms().saturating_sub(slot.end_ms) / 4)
-}
-
-/// Rounds the time since the offer up to a power of two, with half of the slot's remaining time at
-/// most. The entry knows how many evaluations the work took, and could otherwise recognize a device
-/// by its exact speed.
-async fn pad_preparation_time(offer_time: Instant, slot_end: Instant) {
-    let elapsed = offer_time.elapsed();
-    let padded = Duration::from_millis((elapsed.as_millis() as u64).next_power_of_two())
-        .max(MIN_PREPARATION_TIME);
-    let max_padding = MIN_PREPARATION_TIME.max((slot_end - Instant::now()) / 2);
-    sleep(padded.saturating_sub(elapsed).min(max_padding)).await;
 }
 
 async fn run_until_interrupted<T>(

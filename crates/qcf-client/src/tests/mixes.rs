@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     DraftStatus, FetchOptions, Outcome, PrivacyWarning, SendOptions, SendProgress, SendReport,
-    SendStatus, WatchEvent,
+    SendStatus, WatchEvent, core::list_probe_slots,
 };
 
 const SLOT_S: u32 = 600;
@@ -216,6 +216,38 @@ async fn collection_ends_once_no_answer_can_exist() {
         simulation.advance_time(20_000);
         assert_eq!(resolve_status(&user).await, SendStatus::Unresolvable);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_withholds_the_epoch_of_a_receipt_only_delays_it() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let user = User::new(&simulation);
+    let withhold_epoch = async {
+        sleep(Duration::from_secs(60)).await;
+        simulation.lock().is_relay_withholding_links = true;
+        simulation.change_parameters(|_| {});
+        sleep(Duration::from_secs(660)).await;
+        simulation.lock().is_relay_withholding_links = false;
+    };
+    let (report, ()) =
+        tokio::join!(send_into(&simulation, &user, MixBehavior::Honest), withhold_epoch);
+    assert!(matches!(report.outcome, Outcome::Saved(_)), "{:?}", report.outcome);
+}
+
+#[tokio::test(start_paused = true)]
+async fn probe_takes_as_long_from_its_offer_to_its_upload_as_a_send() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let take_preparation_time = || {
+        let calls = std::mem::take(&mut simulation.lock().mixes.calls);
+        calls[1].0 - calls[0].0
+    };
+    let _ = send_without_waiting(&User::new(&simulation)).await;
+    let expected = take_preparation_time();
+    let core = simulation.create_core();
+    let checkpoint = core.start_operation().get_fresh_checkpoint().await.unwrap();
+    let slots = list_probe_slots(checkpoint.get_network(), checkpoint.get_time_ms());
+    core.probe_routes(&checkpoint, &slots[..1]).await;
+    assert_eq!(take_preparation_time(), expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -121,6 +121,8 @@ pub struct State {
     pub link_delay: Duration,
     /// Whether the relay sends bytes without end that belong to no response.
     pub is_relay_trickling: bool,
+    /// Whether the relay supplies no links.
+    pub is_relay_withholding_links: bool,
     pub calls: Vec<Call>,
     /// Includes responses to calls that the client cancels while they are on the downlink.
     pub response_bytes: u64,
@@ -148,6 +150,7 @@ impl Simulation {
             bytes_per_s: None,
             link_delay: Duration::ZERO,
             is_relay_trickling: false,
+            is_relay_withholding_links: false,
             calls: Vec::new(),
             response_bytes: 0,
             next_seed: std::env::var("QCF_CLIENT_SEED").map_or(0, |seed| seed.parse().unwrap()),
@@ -247,7 +250,9 @@ impl Transport for Simulation {
                 }
             });
         }
-        context.record_relay_epoch(self.lock().ledger.network.get_config().epoch);
+        if !self.lock().is_relay_withholding_links {
+            context.record_relay_epoch(self.lock().ledger.network.get_config().epoch);
+        }
         Ok(())
     }
 
@@ -300,7 +305,10 @@ impl Transport for Simulation {
     ) -> Result<TransportResponse, TransportError> {
         let link_delay = self.lock().link_delay;
         sleep(ROUND_TRIP / 2 + link_delay).await;
-        let links = epochs.collect_links(&self.lock().ledger.network);
+        let mut links = epochs.collect_links(&self.lock().ledger.network);
+        if self.lock().is_relay_withholding_links {
+            links.clear();
+        }
         Ok(self.receive(Response::Transitions(links), context).await)
     }
 }

@@ -6,13 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519::SigningKey};
 use qcf_protocol::{
     Network, Slot,
-    envelope::{InnerEnvelope, OpenedEnvelope, Part, PartItem, SealedAnswer, VerifiedOffer},
+    envelope::{
+        InnerEnvelope, MixRejection, OpenedEnvelope, Part, PartItem, SealedAnswer, VerifiedOffer,
+    },
 };
 use rand::Rng;
 use rayon::prelude::*;
 
 use super::answers::StoredAnswer;
-use crate::{Result, cover::create_cover, table::Table};
+use crate::{Result, cover::create_cover, error::require, table::Table};
 
 /// The clients' envelopes and the entry's cover, fixed on disk.
 pub struct Batch {
@@ -93,6 +95,7 @@ impl AnswerDownload {
     /// Verifies and writes the answers of `part`, whose receipts are of `epoch` at most.
     pub fn add_part(&self, network: &Network, epoch: u64, part: &Part<SealedAnswer>) -> Result<()> {
         let positions = part.verify(network, &self.slot, self.rows.len())?;
+        require(epoch <= network.get_config().epoch, MixRejection::Invalid)?;
         self.epoch.fetch_max(epoch, Relaxed);
         for (row, &answer) in self.rows[positions].iter().zip(&part.items) {
             if let &Some((row, ticket_hash)) = row {

@@ -34,7 +34,7 @@ use crate::{
     cover::get_envelope_limit,
     error::{Result, require},
     files::{ANSWERS, SlotFiles},
-    time::{AgreedTime, get_erasure_time_ms, get_upload_deadline_ms},
+    time::{AgreedTime, get_erasure_time_ms},
 };
 
 const OFFER: &str = "offer-";
@@ -138,7 +138,7 @@ impl Entry {
     /// Returns whether `slot` has ended and waits for no envelope.
     pub fn is_batch_due(&self, time: &AgreedTime, slot: &Slot) -> bool {
         let is_waiting = self.get_open_slot(slot.number).is_ok_and(|open| open.has_unused_offers());
-        time.now_ms >= if is_waiting { get_upload_deadline_ms(slot) } else { slot.end_ms }
+        time.now_ms >= if is_waiting { slot.get_upload_deadline_ms() } else { slot.end_ms }
     }
 
     /// Closes `slot`, adds the cover, and writes the batch. A later call, also after a restart,

@@ -118,12 +118,16 @@ impl Exit {
         let envelope_count = count.count as usize;
         part.verify(&time.network, &slot, envelope_count)?;
         require(envelope_count <= get_batch_limit(&slot), MixRejection::Invalid)?;
-        time.require_recent_checkpoint()?;
-        self.files.require_space(self.count_records() + envelope_count)?;
+        let space_check = self.files.require_space(self.count_records() + envelope_count);
 
         let mut slots = self.slots.lock();
         let (_, stage) = slots.get_mut(&slot.number).ok_or(MixRejection::Closed)?;
+        // The entry asks for the answers only once every part is acknowledged, also after a restart.
         let Stage::Keyed(keyed) = stage else { return Ok(None) };
+        time.require_recent_checkpoint()?;
+        space_check?;
+        // An early release would wait in the window of groups, ahead of the slots of other entries.
+        require(time.now_ms >= slot.end_ms, MixRejection::Pending)?;
         require(time.now_ms <= get_batch_deadline_ms(&slot), MixRejection::Closed)?;
         let is_same_batch = keyed.parts.values().next().is_none_or(|first| first.count == count);
         require(is_same_batch, MixRejection::Invalid)?;

@@ -34,6 +34,10 @@ impl Clock {
         Some(AgreedTime { now_ms: advance_time(time.now_ms, instant), ..time })
     }
 
+    pub fn set_time(&self, time: AgreedTime) {
+        self.0.send_replace(Some(Reading { time, instant: Instant::now() }));
+    }
+
     pub async fn wait_for_time(&self) -> AgreedTime {
         let _ = self.0.subscribe().wait_for(Option::is_some).await;
         self.get_time().expect("a reading is never removed")
@@ -78,8 +82,7 @@ impl Clock {
                 let bounds_ms =
                     samples.iter().map(|&(time_ms, arrival)| advance_time(time_ms, arrival));
                 let now_ms = bounds_ms.fold(checkpoint_ms, u64::max);
-                let time = AgreedTime { network, checkpoint_ms, now_ms };
-                self.0.send_replace(Some(Reading { time, instant: Instant::now() }));
+                self.set_time(AgreedTime { network, checkpoint_ms, now_ms });
                 sleep(CHECKPOINT_INTERVAL.min(period / 4)).await;
             } else {
                 sleep(core.get_timing().round_trip).await;

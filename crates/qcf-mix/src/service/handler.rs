@@ -1,10 +1,17 @@
 //! Answers the requests of clients and of entries.
 
-use std::{collections::BTreeMap, num::NonZero, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    num::NonZero,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use qcf_crypto::ed25519::PublicKey;
 use qcf_gateway::Handler;
 use qcf_protocol::{
     Rejection, Request, Response, Slot,
@@ -31,14 +38,18 @@ const MAX_QUEUE_LENGTH: usize = 4096;
 /// Uploads that wait for the disk together share one sync: 6,400 a second at 10 ms a sync.
 const WRITING_THREAD_COUNT: usize = 128;
 const READING_THREAD_COUNT: usize = 16;
+/// For the keys and the answers that one entry asks for.
+const ENTRY_THREAD_COUNT: usize = 8;
 /// A client waits for an offer for 30.
 const KEY_TIMEOUT_ROUND_TRIP_COUNT: u32 = 20;
 
-/// Bounds what clients' requests take. An entry's requests are signed, and bounded by its slots.
+/// Bounds what the requests of clients and of entries take.
 pub(super) struct ClientLimits {
     verification: Lane,
     writing: Lane,
     reading: Lane,
+    /// By the entry's identity key, so that a lying entry delays no other.
+    entries: Mutex<HashMap<PublicKey, Arc<Lane>>>,
     waiting_clients: Semaphore,
     /// By the slot's end. Each is locked while its exit is asked, so one call serves all offers
     /// that waited for it.
@@ -59,17 +70,21 @@ struct KeyCall {
 
 impl Default for ClientLimits {
     fn default() -> Self {
-        let create_lane = |thread_count| Lane {
-            queue: Semaphore::new(MAX_QUEUE_LENGTH),
-            threads: Arc::new(Semaphore::new(thread_count)),
-        };
         Self {
-            verification: create_lane(std::thread::available_parallelism().map_or(1, NonZero::get)),
-            writing: create_lane(WRITING_THREAD_COUNT),
-            reading: create_lane(READING_THREAD_COUNT),
+            verification: Lane::new(std::thread::available_parallelism().map_or(1, NonZero::get)),
+            writing: Lane::new(WRITING_THREAD_COUNT),
+            reading: Lane::new(READING_THREAD_COUNT),
+            entries: Mutex::default(),
             waiting_clients: Semaphore::new(MAX_WAITING_CLIENT_COUNT),
             exit_keys: Mutex::default(),
         }
+    }
+}
+
+impl Lane {
+    fn new(thread_count: usize) -> Self {
+        let threads = Arc::new(Semaphore::new(thread_count));
+        Self { queue: Semaphore::new(MAX_QUEUE_LENGTH), threads }
     }
 }
 
@@ -140,25 +155,25 @@ impl Service {
                 MixResponse::Answer { epoch, answer: Box::new(answer) }
             }
             MixRequest::ExitKey(credential) => {
-                let time = self.authenticate(&credential).await?;
+                let (time, lane) = self.authenticate(&credential).await?;
                 let issue = move |service: &Self| {
                     service.exit.issue_key(&time, &credential, &mut rand::rng())
                 };
-                MixResponse::ExitKey(self.run_step(issue).await?)
+                MixResponse::ExitKey(self.run_in_lane(&lane, issue).await?)
             }
             MixRequest::Batch(part) => self.accept_part(part).await.map(|()| MixResponse::Done)?,
             MixRequest::Answers { credential, index } => {
-                let time = self.authenticate(&credential).await?;
+                let (time, lane) = self.authenticate(&credential).await?;
                 self.wait_for_answers(|| self.exit.is_releasing(credential.slot)).await;
                 let read =
                     move |service: &Self| service.exit.read_answers(&time, &credential, index);
-                let (epoch, part) = self.run_step(read).await?;
+                let (epoch, part) = self.run_in_lane(&lane, read).await?;
                 MixResponse::Answers { epoch, part }
             }
             MixRequest::Finish(credential) => {
-                let time = self.authenticate(&credential).await?;
-                self.run_step(move |service| service.exit.remove_answers(&time, &credential))
-                    .await?;
+                let (time, lane) = self.authenticate(&credential).await?;
+                let remove = move |service: &Self| service.exit.remove_answers(&time, &credential);
+                self.run_in_lane(&lane, remove).await?;
                 MixResponse::Done
             }
         })
@@ -170,10 +185,12 @@ impl Service {
         Ok(time.map_err(|_| MixRejection::NoCheckpoint)?)
     }
 
-    /// Keeps a client's forged request from taking a blocking thread.
-    async fn authenticate(&self, credential: &EntryCredential) -> Result<AgreedTime> {
+    /// Returns the time, and the lane of the entry that signed `credential`.
+    async fn authenticate(&self, credential: &EntryCredential) -> Result<(AgreedTime, Arc<Lane>)> {
         let time = self.get_time().await?;
-        self.exit.authenticate(&time, credential).map(|_| time)
+        let entry = self.exit.authenticate(&time, credential)?.entry;
+        let create_lane = || Arc::new(Lane::new(ENTRY_THREAD_COUNT));
+        Ok((time, self.limits.entries.lock().entry(entry).or_insert_with(create_lane).clone()))
     }
 
     fn get_key_timeout(&self) -> Duration {
@@ -250,5 +267,43 @@ impl Service {
         let thread = lane.threads.clone().acquire_owned().await;
         // A canceled request holds its thread until the step ends.
         self.run_step(move |service| (step(service), thread).0).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::testing::{TestNetwork, create_mix_key};
+
+    use super::*;
+    use crate::{Mix, MixConfig};
+
+    #[test]
+    fn requests_of_one_entry_fill_only_its_own_queue() {
+        let (test, directory) = (TestNetwork::with_mixes(4, 0, 4, 1), tempfile::tempdir().unwrap());
+        let (network, now_ms) = (Arc::new(test.network.clone()), test.time_ms);
+        let example = toml::from_str(include_str!("../../../../packaging/mix.example.toml"));
+        let config = MixConfig { data_directory: directory.path().into(), ..example.unwrap() };
+        // Mix 2 is the exit of slot 1, whose entry is mix 1, and of slot 4, whose entry is mix 0.
+        let service = Mix::open(config, create_mix_key(2), test.network).unwrap().service;
+        let [flooding, honest] = [(1, 1), (4, 0)].map(|(number, entry_index)| {
+            let slot = network.get_slot(number).unwrap();
+            EntryCredential::sign(&network, &slot, &create_mix_key(entry_index))
+        });
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.max_blocking_threads(1).enable_time().build().unwrap();
+        let _context = runtime.enter();
+        service.clock.set_time(AgreedTime { network, checkpoint_ms: now_ms, now_ms });
+        let (_unblock_sender, unblock_receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || unblock_receiver.recv());
+
+        let mut requests = Vec::new();
+        let mut start_request = |credential| {
+            let request = MixRequest::Answers { credential, index: 0 };
+            requests.push(service.answer_request(request));
+            requests.last_mut().unwrap().now_or_never()
+        };
+        (0..MAX_QUEUE_LENGTH).for_each(|_| assert_eq!(start_request(flooding), None));
+        assert_eq!(start_request(flooding), Some(MixResponse::Rejected(MixRejection::Overloaded)));
+        assert_eq!(start_request(honest), None);
     }
 }

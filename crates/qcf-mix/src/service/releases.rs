@@ -54,8 +54,7 @@ impl Service {
     /// Returns the slot's number.
     async fn release_group(self, release: Arc<Release>, index: usize) -> Result<u64> {
         let slot = *release.get_slot();
-        // An entry whose clock is ahead, or that lies, may deliver early.
-        let time = self.clock.sleep_until(slot.end_ms).await;
+        let time = self.clock.wait_for_time().await;
         let records = release.get_group(index);
         let group = RecordGroup::sign(&time.network, slot.number, records, &self.identity_key);
         let receipts = tokio::select! {
@@ -79,7 +78,7 @@ impl Service {
     /// Returns the slot's number.
     async fn finish_release(self, release: Arc<Release>) -> Result<u64> {
         let slot = *release.get_slot();
-        let time = self.clock.sleep_until(slot.end_ms).await;
+        let time = self.clock.wait_for_time().await;
         self.run_step(move |service| {
             let (count, key) = (release.count_records() as u32, &service.identity_key);
             let own_count = SignedCount::sign(&time.network, &slot, Role::Exit, count, key);

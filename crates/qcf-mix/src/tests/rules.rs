@@ -157,13 +157,14 @@ fn exit_takes_one_batch_from_the_entry_within_the_limit_and_before_the_deadline(
     let late = AgreedTime { checkpoint_ms: late_ms, now_ms: late_ms, ..time.clone() };
     assert_rejected(add_part(&late, 1, 0), MixRejection::Closed);
 
-    let batch = add_part(&time, 1, 0).unwrap().unwrap();
+    fixture.test.time_ms = slot.end_ms;
+    let batch = add_part(&fixture.get_time(), 1, 0).unwrap().unwrap();
     assert!(add_part(&time, 2, 0).unwrap().is_none());
     let release = route.exit.fix_release(&time.network, batch, &mut fixture.rng).unwrap();
     route.exit.finish_release(&release).unwrap();
     assert!(add_part(&time, 2, 0).unwrap().is_none());
 
-    // The exit's clock is still before the slot's end.
+    // The exit's clock has stepped back to before the slot's end.
     let credential = fixture.sign_credential();
     route.exit.remove_answers(&time, &credential).unwrap();
     assert_rejected(
@@ -171,4 +172,49 @@ fn exit_takes_one_batch_from_the_entry_within_the_limit_and_before_the_deadline(
         MixRejection::Closed,
     );
     assert_rejected(add_part(&time, 2, 0), MixRejection::Closed);
+}
+
+/// The groups of an early release would fill the exit's window until the end of their slot, and so
+/// hold up the earlier slots of other entries.
+#[test]
+fn exit_takes_no_batch_before_the_end_of_its_slot() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let senders = fixture.upload_envelopes(&route, 1);
+    let batch = fixture.fix_batch(&route).unwrap();
+    fixture.test.time_ms = fixture.slot.end_ms - 1;
+    assert_rejected(fixture.send_batch(&route, &batch), MixRejection::Pending);
+    assert!(route.exit.list_releases().is_empty());
+    fixture.complete_slot(&route).unwrap();
+    assert!(fixture.collect_receipt(&route, &senders[0]).unwrap());
+}
+
+/// A restarted entry repeats its batch before it asks for the answers.
+#[test]
+fn exit_without_a_recent_checkpoint_acknowledges_only_a_batch_that_it_has() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    fixture.upload_envelopes(&route, 1);
+    let (batch, time) = (fixture.fix_batch(&route).unwrap(), fixture.get_time());
+    let stale = AgreedTime { now_ms: time.now_ms + MAX_CHECKPOINT_AGE_MS + 1, ..time };
+    let part = batch.sign_part(&stale.network, 0, &create_mix_key(0));
+    assert_rejected(route.exit.add_part(&stale, part.clone()), MixRejection::NoCheckpoint);
+    fixture.send_batch(&route, &batch).unwrap();
+    route.exit.finish_release(&route.exit.list_releases()[0]).unwrap();
+    assert!(route.exit.add_part(&stale, part).unwrap().is_none());
+}
+
+/// Clients ask again until they have the epoch of their slot's answers.
+#[test]
+fn entry_takes_no_answers_of_an_unknown_epoch() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    fixture.upload_envelopes(&route, 1);
+    let (batch, time) = (fixture.fix_batch(&route).unwrap(), fixture.get_time());
+    fixture.send_batch(&route, &batch).unwrap();
+    route.exit.finish_release(&route.exit.list_releases()[0]).unwrap();
+    let (epoch, part) = route.exit.read_answers(&time, &fixture.sign_credential(), 0).unwrap();
+    let download = route.entry.start_download(&batch).unwrap();
+    assert_rejected(download.add_part(&time.network, epoch + 1, &part), MixRejection::Invalid);
+    download.add_part(&time.network, epoch, &part).unwrap();
 }

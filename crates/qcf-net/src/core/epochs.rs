@@ -59,11 +59,12 @@ impl Operation {
 
     /// Gets the links up to `epoch`, which a mix says has started. A relay learns of an epoch a
     /// moment after the servers, so it is asked twice.
-    pub(super) async fn follow_claimed_epoch(&self, epoch: u64) {
+    pub(super) async fn follow_claimed_epoch(&self, epoch: u64) -> Result<(), ErrorKind> {
         if self.download_links(epoch, 1).await.is_err() {
             sleep(self.get_delay(super::hedge::COMMIT_DELAY)).await;
-            let _ = self.download_links(epoch, 1).await;
+            self.download_links(epoch, 1).await?;
         }
+        Ok(())
     }
 
     /// Retries until the step timeout has passed on `stopwatch`. An attempt in progress is not cut

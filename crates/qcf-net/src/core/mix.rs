@@ -14,7 +14,7 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{FreshCheckpoint, Operation, RoundTrips, TimeoutError, picker::create_retry_backoff};
-use crate::transport::TransportError;
+use crate::transport::{ErrorKind, TransportError};
 
 /// For an offer or an upload. An entry waits 20 round trips for its exit.
 const CALL_TIMEOUT: RoundTrips = RoundTrips(30);
@@ -26,6 +26,8 @@ const BACKBONE_ROUND_TRIP_COUNT: u32 = 4;
 /// in this many of its length, up to [`MAX_RETRY_DURATION`].
 const RETRY_DURATION_DIVISOR: u32 = 20;
 const MAX_RETRY_DURATION: Duration = Duration::from_secs(7);
+/// Exceeds the time to encrypt a record, which differs between requests and replies.
+const MIN_PREPARATION_TIME: Duration = Duration::from_millis(128);
 
 /// Why a call to a mix had no result. None of them shows that an envelope will not be released.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -42,6 +44,9 @@ pub enum MixError {
     /// The mix misbehaved.
     #[error("invalid response from the mix: {0}")]
     Invalid(#[from] VerifyError),
+    /// The mix lies, or the relay withholds the epoch.
+    #[error("cannot get epoch {epoch}, which the mix names for the slot's receipts: {cause}")]
+    UnknownEpoch { epoch: u64, cause: ErrorKind },
     #[error("the mix did not answer within {0:.1?}")]
     TimedOut(Duration),
 }
@@ -198,7 +203,9 @@ impl Operation {
         let request = MixRequest::Collect { slot: number, ticket: *ticket };
         match self.call_mix(&slot.entry, request, || self.get_timeout()).await {
             Ok(MixResponse::Answer { epoch, answer }) => {
-                self.follow_claimed_epoch(epoch).await;
+                // Without the epoch, a valid receipt would look like a forged one.
+                let result = self.follow_claimed_epoch(epoch).await;
+                result.map_err(|cause| MixError::UnknownEpoch { epoch, cause })?;
                 Ok(Collection::Answer(answer))
             }
             Ok(_) => Err(MixError::UNEXPECTED_RESPONSE),
@@ -284,6 +291,17 @@ impl Operation {
             Ok(slots)
         }
     }
+}
+
+/// Rounds the time since the offer up to a power of two, with half of the slot's remaining time at
+/// most. The entry knows how many evaluations the work took, and could otherwise recognize a device
+/// by its exact speed.
+pub async fn pad_preparation_time(offer_time: Instant, slot_end: Instant) {
+    let elapsed = offer_time.elapsed();
+    let padded = Duration::from_millis((elapsed.as_millis() as u64).next_power_of_two())
+        .max(MIN_PREPARATION_TIME);
+    let max_padding = MIN_PREPARATION_TIME.max((slot_end - Instant::now()) / 2);
+    sleep(padded.saturating_sub(elapsed).min(max_padding)).await;
 }
 
 fn get_retry_duration(slot: &Slot) -> Duration {

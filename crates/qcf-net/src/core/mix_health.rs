@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Core, FreshCheckpoint, MixError, Operation, Outcome, PendingReceipt, UploadError,
-    get_collection_interval, solve_work,
+    get_collection_interval, pad_preparation_time, solve_work,
 };
 
 /// A probe takes every route whose slot ends within this time, and later ones only until each mix
@@ -177,6 +177,7 @@ impl Core {
         let (operation, ticket) = (self.start_operation(), Ticket::generate(&mut rand::rng()));
         let offer = operation.request_offer(slot).await;
         let offer = offer.map_err(|cause| UploadError { was_sent: false, cause })?;
+        let offer_time = Instant::now();
         let work = solve_work(offer.compute_challenge(&ticket), slot.record_difficulty).await;
         let (envelope, pending) = {
             let (work, rng) = (work.expect("a valid difficulty has a solution"), &mut rand::rng());
@@ -187,7 +188,9 @@ impl Core {
             let (envelope, key) = offer.seal(&ticket, work, log, &record, rng);
             (envelope, PendingReceipt::new(*slot, ticket, key, rng))
         };
-        let deadline = checkpoint.to_instant(slot.end_ms + UPLOAD_GRACE_MS);
+        // An entry could otherwise recognize a probe by this time, and drop all other envelopes.
+        pad_preparation_time(offer_time, checkpoint.to_instant(slot.end_ms)).await;
+        let deadline = checkpoint.to_instant(slot.get_upload_deadline_ms());
         operation.upload_envelope(&envelope, deadline).await.map(|()| pending)
     }
 }

@@ -34,7 +34,7 @@ pub use self::{
     collection::{PendingReceipt, draw_first_collection_ms, get_collection_interval},
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
-    mix::{Collection, MixError, OfferError, UploadError},
+    mix::{Collection, MixError, OfferError, UploadError, pad_preparation_time},
     mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
     outcome::{Outcome, Refusal, UnknownCause},

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 pub use self::history::{DrainingMix, SlotHistory};
 pub(crate) use self::table::SlotTable;
 use crate::{
-    LogId, Record, Submission, VerifyError, endpoint::is_endpoint, error::require,
-    roster::is_valid_name,
+    LogId, Record, Submission, VerifyError, constants::UPLOAD_GRACE_MS, endpoint::is_endpoint,
+    error::require, roster::is_valid_name,
 };
 
 /// What an operator publishes about a mix.
@@ -117,6 +117,16 @@ impl Slot {
     /// Returns the latest time of a block that holds a record of this slot.
     pub fn get_expiry_ms(&self) -> u64 {
         u64::from(self.expiry_s) * 1000
+    }
+
+    /// Returns the time from the slot's end to its expiry: an hour, or less at the end of a period.
+    pub fn get_lifetime_ms(&self) -> u64 {
+        self.get_expiry_ms().saturating_sub(self.end_ms)
+    }
+
+    /// Returns when the entry closes the slot although an offer that it served is unused.
+    pub fn get_upload_deadline_ms(&self) -> u64 {
+        self.end_ms + UPLOAD_GRACE_MS.min(self.get_lifetime_ms() / 4)
     }
 
     /// Checks that a pass of this slot may cover `record` in `log`.
