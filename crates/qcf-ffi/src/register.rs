@@ -2,12 +2,15 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use qcf_client::register::{self, CodeSource, Event, FixedCodes, MaildirCodes, RegisterOptions};
+use qcf_client::register::{
+    self, CodeSource, Event, FixedCodes, ImapCodes, ImapConfig, MaildirCodes, RegisterOptions,
+    TlsMode,
+};
 
 use crate::{
     client::Client,
     convert::{format_address, parse_address},
-    error::Result,
+    error::{QcfError, Result},
 };
 
 /// How the user proves that the address is theirs.
@@ -20,6 +23,49 @@ pub enum Proof {
     PastedCodes { text: String },
     /// Each server mails a code, and the library reads them from this Maildir.
     Maildir { directory: String },
+    /// Like `PastedCodes`, with the `.eml`, mbox or text files that the user shares with the app.
+    SharedFiles { contents: Vec<Vec<u8>> },
+    /// Each server mails a code, and the library reads them from this account, through the proxy if
+    /// the client has one.
+    Imap { account: ImapAccount },
+}
+
+/// An IMAP account, which is opened read-only. The library does not store it.
+#[derive(uniffi::Record)]
+pub struct ImapAccount {
+    pub host: String,
+    pub port: u16,
+    pub tls: ImapTls,
+    pub username: String,
+    pub credential: ImapCredential,
+    /// The folders to search. By default, the inbox and the junk folders.
+    #[uniffi(default = [])]
+    pub folders: Vec<String>,
+    /// A file of PEM certificates to trust instead of those in the system's certificate files.
+    #[uniffi(default = None)]
+    pub ca_file: Option<String>,
+}
+
+/// How the connection to an IMAP server is encrypted.
+#[derive(uniffi::Enum)]
+pub enum ImapTls {
+    /// Usually on port 993.
+    Implicit,
+    /// Usually on port 143.
+    Starttls,
+    /// Allowed only on loopback.
+    Plaintext,
+}
+
+#[derive(uniffi::Enum)]
+pub enum ImapCredential {
+    Password {
+        password: String,
+    },
+    /// An OAuth 2.0 access token, which the app obtains from the provider.
+    Token {
+        token: String,
+    },
 }
 
 /// The message that the user must send from the address, unchanged.
@@ -85,7 +131,7 @@ impl Client {
             options.proof_timeout = Duration::from_secs(timeout_s.into());
         }
         self.run(|client| async move {
-            let mut source = open_code_source(proof);
+            let mut source = open_code_source(proof, client.get_core().get_proxy_address()).await?;
             let proof = source.as_mut().map_or(register::Proof::Email, |source| {
                 register::Proof::Challenge(source.as_mut())
             });
@@ -112,11 +158,40 @@ impl Client {
     }
 }
 
-fn open_code_source(proof: Proof) -> Option<Box<dyn CodeSource>> {
-    match proof {
-        Proof::Email => None,
-        Proof::PastedCodes { text } => Some(Box::new(FixedCodes::from_text(&text))),
-        Proof::Maildir { directory } => Some(Box::new(MaildirCodes::new(PathBuf::from(directory)))),
+async fn open_code_source(
+    proof: Proof,
+    proxy_address: Option<&str>,
+) -> Result<Option<Box<dyn CodeSource>>> {
+    Ok(Some(match proof {
+        Proof::Email => return Ok(None),
+        Proof::PastedCodes { text } => Box::new(FixedCodes::from_text(&text)),
+        Proof::Maildir { directory } => Box::new(MaildirCodes::new(PathBuf::from(directory))),
+        Proof::SharedFiles { contents } => Box::new(FixedCodes::from_files(&contents)),
+        Proof::Imap { account } => match ImapCodes::connect(account.into(), proxy_address).await {
+            Ok(source) => Box::new(source),
+            Err(error) if error.is_temporary() => {
+                return Err(QcfError::Registration(error.to_string()));
+            }
+            Err(error) => return Err(QcfError::from_argument("account", error)),
+        },
+    }))
+}
+
+impl From<ImapAccount> for ImapConfig {
+    fn from(account: ImapAccount) -> Self {
+        let ImapAccount { host, port, tls, username, credential, folders, ca_file } = account;
+        let tls = match tls {
+            ImapTls::Implicit => TlsMode::Implicit,
+            ImapTls::Starttls => TlsMode::Starttls,
+            ImapTls::Plaintext => TlsMode::None,
+        };
+        let credential = match credential {
+            ImapCredential::Password { password } => {
+                register::ImapCredential::Password(password.into())
+            }
+            ImapCredential::Token { token } => register::ImapCredential::Token(token.into()),
+        };
+        Self { host, port, tls, username, credential, folders, ca_file: ca_file.map(PathBuf::from) }
     }
 }
 

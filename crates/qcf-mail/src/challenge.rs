@@ -31,7 +31,7 @@ From: qcf server {server_index} <{from}>
 To: <{to}>
 Subject: {SUBJECT_PREFIX} (attempt {attempt_prefix})
 Date: {date}
-Message-ID: <{attempt}.{server_index}@{domain}>
+Message-ID: <{message_id}@{domain}>
 In-Reply-To: <{attempt}@qcf.invalid>
 References: <{attempt}@qcf.invalid>
 Auto-Submitted: auto-generated
@@ -55,6 +55,8 @@ has them can read the contact requests that are sent to you.
 ",
         from = sender.as_str(),
         to = recipient.as_str(),
+        // Providers drop a mail whose ID they have seen, even if the first one was deleted.
+        message_id = BASE32.encode(&rand::random::<[u8; 15]>()),
         attempt_prefix = &attempt[..6],
         date = format_date(time),
         domain = sender.get_domain(),

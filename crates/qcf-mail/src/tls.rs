@@ -6,9 +6,16 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{
     TlsConnector,
     rustls::{
-        ClientConfig, RootCertStore,
+        CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore,
+        SignatureScheme,
+        client::{
+            WebPkiServerVerifier,
+            danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+            verify_server_name,
+        },
         crypto::aws_lc_rs,
-        pki_types::{CertificateDer, ServerName, pem::PemObject},
+        pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
+        server::ParsedCertificate,
     },
 };
 
@@ -25,10 +32,18 @@ pub(crate) struct TlsClient {
 impl TlsClient {
     /// Trusts the PEM certificates in `ca_file`, or else the system's.
     pub fn new(host: &str, ca_file: Option<&Path>) -> io::Result<Self> {
-        let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let (trusted_certificates, mut roots) =
+            (load_certificates(ca_file)?, RootCertStore::empty());
+        roots.add_parsable_certificates(trusted_certificates.clone());
+        let inner = WebPkiServerVerifier::builder_with_provider(Arc::new(roots), provider.clone())
+            .build()
+            .map_err(|_| io::Error::other("no trusted certificate was found"))?;
+        let config = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
-            .with_root_certificates(load_roots(ca_file)?)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Verifier { inner, trusted_certificates }))
             .with_no_client_auth();
         let server_name = ServerName::try_from(host.to_owned())
             .map_err(|_| io::Error::other(format!("{host:?} is not a host name or IP address")))?;
@@ -40,8 +55,60 @@ impl TlsClient {
     }
 }
 
-fn load_roots(ca_file: Option<&Path>) -> io::Result<RootCertStore> {
-    let certificates = match ca_file {
+/// Also accepts a server that presents a trusted CA certificate as its own, as Proton Bridge and
+/// the certificates of `openssl req -x509` do. Its name and its validity period still apply.
+#[derive(Debug)]
+struct Verifier {
+    inner: Arc<WebPkiServerVerifier>,
+    trusted_certificates: Vec<CertificateDer<'static>>,
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        match self.inner.verify_server_cert(certificate, intermediates, name, ocsp_response, now) {
+            // The library reports a CA certificate as `Other`, after it has checked the dates.
+            Err(Error::InvalidCertificate(CertificateError::Other(_)))
+                if self.trusted_certificates.contains(certificate) =>
+            {
+                verify_server_name(&ParsedCertificate::try_from(certificate)?, name)?;
+                Ok(ServerCertVerified::assertion())
+            }
+            result => result,
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.inner.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.inner.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.inner.supported_verify_schemes()
+    }
+}
+
+fn load_certificates(ca_file: Option<&Path>) -> io::Result<Vec<CertificateDer<'static>>> {
+    Ok(match ca_file {
         Some(path) => qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
             .and_then(|text| {
                 CertificateDer::pem_slice_iter(text.as_bytes())
@@ -50,11 +117,5 @@ fn load_roots(ca_file: Option<&Path>) -> io::Result<RootCertStore> {
             })
             .map_err(|error| io::Error::other(format!("{}: {error}", path.display())))?,
         None => rustls_native_certs::load_native_certs().certs,
-    };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    if roots.is_empty() {
-        return Err(io::Error::other("no trusted certificate was found"));
-    }
-    Ok(roots)
+    })
 }

@@ -6,6 +6,7 @@
 mod attempt;
 mod error;
 mod exchange;
+mod imap;
 mod intake;
 mod notice;
 mod progress;
@@ -20,14 +21,19 @@ mod work;
 
 use std::time::Duration;
 
-pub use qcf_mail::code::Code;
 use qcf_mail::proof::ProofText;
+pub use qcf_mail::{
+    TlsMode,
+    code::Code,
+    read::imap::{ImapConfig, ImapCredential, ImapError},
+};
 use qcf_protocol::{Address, Network, ReceiptProof, ServerIndex};
 
 use self::attempt::Attempt;
 pub use self::{
     attempt::UnfinishedRegistration,
     error::RegisterError,
+    imap::ImapCodes,
     progress::Progress,
     source::{CodeSource, FixedCodes, MaildirCodes, SourceError},
 };

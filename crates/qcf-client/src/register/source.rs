@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use qcf_mail::read::{MaildirReader, extract_codes_from_message};
+use qcf_mail::read::{MaildirReader, extract_codes_from_message, read_codes};
 use tokio::time::{Instant, sleep};
 
 use super::Code;
@@ -36,6 +36,13 @@ impl FixedCodes {
     /// Finds the codes in pasted text or in one saved message.
     pub fn from_text(text: &str) -> Self {
         Self(extract_codes_from_message(text.as_bytes()))
+    }
+
+    /// Finds the codes in the contents of `.eml`, mbox or text files.
+    pub fn from_files(contents: &[Vec<u8>]) -> Self {
+        // Reading a slice does not fail.
+        let read = |content: &Vec<u8>| read_codes(content.as_slice()).unwrap_or_default();
+        Self(contents.iter().flat_map(read).collect())
     }
 }
 

@@ -97,6 +97,46 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await client.get_address(), address)
         return client
 
+    async def test_shared_files_register(self) -> None:
+        address, recorder = "fay@news.example", RegisterRecorder()
+        client = await self.open_client(address)
+        with self.assertRaises(qcf.QcfError.CodesMissing):
+            await client.register_address(address, qcf.Proof.SHARED_FILES([]), recorder)
+        directory = CLUSTER_DIRECTORY / "mail" / address / "new"
+        async with asyncio.timeout(TIMEOUT_S):
+            while len(list(directory.glob("*"))) < recorder.events[-1].quorum:
+                await asyncio.sleep(0.05)
+        proof = qcf.Proof.SHARED_FILES(
+            [path.read_bytes() for path in directory.iterdir()]
+        )
+        await client.register_address(address, proof, recorder)
+        self.assertEqual(await client.get_address(), address)
+
+    async def test_imap_login_fails_before_any_mail_is_requested(self) -> None:
+        async def refuse_logins(
+            reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        ) -> None:
+            writer.write(b"* OK ready\r\n")
+            while line := await reader.readline():
+                writer.write(line.split()[0] + b" NO refused\r\n")
+            writer.close()
+
+        address = "gil@news.example"
+        client = await self.open_client(address)
+        async with await asyncio.start_server(refuse_logins, "127.0.0.1") as server:
+            account = qcf.ImapAccount(
+                host="127.0.0.1",
+                port=server.sockets[0].getsockname()[1],
+                tls=qcf.ImapTls.PLAINTEXT,
+                username=address,
+                credential=qcf.ImapCredential.TOKEN("expired"),
+            )
+            with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "OAuth token"):
+                await client.register_address(
+                    address, qcf.Proof.IMAP(account), RegisterRecorder()
+                )
+        self.assertFalse((CLUSTER_DIRECTORY / "mail" / address).exists())
+
     async def test_request_and_reply_share_a_session_key(self) -> None:
         reporter = await self.register_client("ada@news.example")
         source = await self.open_client("source")

@@ -12,6 +12,7 @@ use super::{
 /// A pool of at most `max_connections` connections to one SMTP server, which open on demand.
 pub struct SmtpClient {
     connector: Connector,
+    max_mails_per_connection: usize,
     connection_slots: Semaphore,
     idle_connections: Mutex<Vec<Connection>>,
 }
@@ -23,6 +24,7 @@ impl SmtpClient {
         config.validate()?;
         Ok(Self {
             connector: Connector::new(config, hello_domain)?,
+            max_mails_per_connection: config.max_mails_per_connection,
             connection_slots: Semaphore::new(config.max_connections),
             idle_connections: Mutex::default(),
         })
@@ -38,7 +40,11 @@ impl SmtpClient {
         let _slot = self.connection_slots.acquire().await;
         let send_on = async |connection: Connection| {
             let connection = connection.send(sender, recipient, message).await?;
-            self.idle_connections.lock().push(connection);
+            if connection.mail_count < self.max_mails_per_connection {
+                self.idle_connections.lock().push(connection);
+            } else {
+                connection.close().await;
+            }
             Ok(())
         };
         let idle_connection = self.idle_connections.lock().pop();

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::SmtpConfigError;
 use crate::TlsMode;
 
+const MAX_COUNT: usize = 1 << 24;
+
 /// The operator's SMTP relay, and the queue in front of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,6 +24,9 @@ pub struct SmtpConfig {
     /// The default carries 120 mails a second to a relay 100 ms away that supports no extension,
     /// and 480 with PIPELINING and CHUNKING. Postfix allows a client 50 connections.
     pub max_connections: usize,
+    /// After this many mails, a connection is replaced. Exim holds every mail after the tenth of a
+    /// connection until its next queue run.
+    pub max_mails_per_connection: usize,
     /// Mails that may be waiting or in flight. The default holds ten minutes of greylisting at 100
     /// registrations a second.
     pub queue_capacity: usize,
@@ -42,6 +47,7 @@ impl Default for SmtpConfig {
             username: None,
             password_file: None,
             max_connections: 48,
+            max_mails_per_connection: 10,
             queue_capacity: 65_536,
             first_retry_delay_ms: 1_000,
             max_retry_delay_ms: 120_000,
@@ -54,14 +60,20 @@ impl SmtpConfig {
     /// Returns the configuration for an unencrypted server without authentication: the mail sink.
     pub fn for_plaintext(address: SocketAddr) -> Self {
         let (host, port) = (address.ip().to_string(), address.port());
-        Self { host, port, tls: TlsMode::None, ..Self::default() }
+        Self {
+            host,
+            port,
+            tls: TlsMode::None,
+            max_mails_per_connection: MAX_COUNT,
+            ..Self::default()
+        }
     }
 
     pub(super) fn validate(&self) -> Result<(), SmtpConfigError> {
-        let sizes = [self.max_connections, self.queue_capacity];
-        if sizes.iter().any(|size| !(1..=1 << 24).contains(size)) {
+        let sizes = [self.max_connections, self.max_mails_per_connection, self.queue_capacity];
+        if sizes.iter().any(|size| !(1..=MAX_COUNT).contains(size)) {
             return Err(SmtpConfigError::Invalid(
-                "max_connections and queue_capacity must be from 1 to 16777216",
+                "max_connections, max_mails_per_connection and queue_capacity must be from 1 to 16777216",
             ));
         }
         Ok(())

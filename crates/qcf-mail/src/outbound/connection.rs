@@ -44,6 +44,7 @@ pub(super) struct Connector {
 pub(super) struct Connection {
     session: Session,
     capabilities: EhloResponse<String>,
+    pub mail_count: usize,
 }
 
 impl Connector {
@@ -87,7 +88,7 @@ impl Connector {
             let login = session.authenticate(&credentials, &capabilities).await;
             login.map_err(|_| SendError::Authentication)?;
         }
-        Ok(Connection { session, capabilities })
+        Ok(Connection { session, capabilities, mail_count: 0 })
     }
 }
 
@@ -100,7 +101,14 @@ impl Connection {
         message: &[u8],
     ) -> Result<Self, SendError> {
         limit_duration(self.run_transaction(sender.as_str(), recipient.as_str(), message)).await?;
+        self.mail_count += 1;
         Ok(self)
+    }
+
+    /// Awaits the reply to `QUIT`, so that the relay no longer counts this connection. The mails are
+    /// accepted whatever the reply is.
+    pub async fn close(mut self) {
+        let _ = limit_duration(self.run_commands(&[(b"QUIT\r\n", 2)])).await;
     }
 
     async fn run_transaction(

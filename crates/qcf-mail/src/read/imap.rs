@@ -8,7 +8,12 @@ use std::{
     time::Duration,
 };
 
-use async_imap::{Client, Session, error::Error, types::NameAttribute};
+use async_imap::{
+    Authenticator, Client, Session,
+    error::Error,
+    types::{Name, NameAttribute},
+};
+use data_encoding::BASE64_NOPAD;
 use futures::{StreamExt, TryStreamExt};
 use tokio::{net::TcpStream, time::timeout};
 use zeroize::Zeroizing;
@@ -28,6 +33,17 @@ const MAX_MESSAGES_PER_POLL: usize = 1000;
 /// Bytes fetched of each message. A challenge mail with its transit headers has about 10 kB.
 const MAX_FETCH_BYTES: usize = 65_536;
 const MAX_LISTED_FOLDERS: usize = 10_000;
+/// The names of junk folders at servers that do not mark them (RFC 6154), in lower case.
+const JUNK_FOLDER_NAMES: [&str; 6] =
+    ["junk", "junk email", "junk e-mail", "spam", "bulk", "bulk mail"];
+
+type ImapSession = Session<Box<dyn Stream>>;
+
+pub enum ImapCredential {
+    Password(Zeroizing<String>),
+    /// An OAuth 2.0 access token.
+    Token(Zeroizing<String>),
+}
 
 pub struct ImapConfig {
     pub host: String,
@@ -39,14 +55,16 @@ pub struct ImapConfig {
     /// PEM certificates to trust instead of the system's.
     pub ca_file: Option<PathBuf>,
     pub username: String,
-    pub password: Zeroizing<String>,
-    /// Folders to search. If empty: the inbox, and the folders that the server marks as junk.
+    pub credential: ImapCredential,
+    /// Folders to search. If empty: the inbox and the junk folders.
     pub folders: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImapError {
-    #[error("IMAP without TLS would expose the password, and is allowed only on loopback")]
+    #[error(
+        "IMAP without TLS would expose the password, unless the server and the proxy are on loopback"
+    )]
     TlsRequired,
     #[error("invalid TLS configuration for the IMAP server: {0}")]
     TlsConfig(io::Error),
@@ -54,14 +72,27 @@ pub enum ImapError {
     Tls(io::Error),
     #[error("the connection to the IMAP server failed: {0}")]
     Connection(#[from] io::Error),
-    #[error("the IMAP server refused the user name or password; it may require an app password")]
+    #[error(
+        "the IMAP server refused the user name or password; it may require an app password or an OAuth token"
+    )]
     LoginRefused,
+    #[error("the IMAP server refused the OAuth token; it may have expired or lack the IMAP scope")]
+    TokenRefused,
+    #[error("the IMAP server is temporarily unavailable")]
+    Unavailable,
     #[error("the IMAP server cannot open the folder {0:?}")]
     UnknownFolder(String),
     #[error("the IMAP server refused a command or sent a malformed response")]
     Protocol,
     #[error("the IMAP server did not answer within {} s", OPERATION_TIMEOUT.as_secs())]
     Timeout,
+}
+
+impl ImapError {
+    /// Whether a new connection with the same configuration may succeed.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::Connection(_) | Self::Unavailable | Self::Protocol | Self::Timeout)
+    }
 }
 
 impl From<Error> for ImapError {
@@ -77,10 +108,13 @@ impl From<Error> for ImapError {
 
 /// Reads each challenge mail of an account once. It downloads no other mail and sets no flag.
 pub struct ImapReader {
-    session: Session<Box<dyn Stream>>,
+    session: ImapSession,
+    /// The configured folders, under their encoded names.
     folders: Vec<String>,
-    /// The highest UID read, by folder and UIDVALIDITY.
-    last_uids: HashMap<(String, Option<u32>), u32>,
+    /// By folder and UIDVALIDITY.
+    fetched_uids: HashMap<(String, Option<u32>), BTreeSet<u32>>,
+    /// The error that ended a poll whose codes were returned.
+    pending_error: Option<ImapError>,
 }
 
 impl ImapReader {
@@ -89,18 +123,17 @@ impl ImapReader {
         config: &ImapConfig,
         dial: impl Future<Output = io::Result<TcpStream>>,
     ) -> Result<Self, ImapError> {
-        timeout(OPERATION_TIMEOUT, Self::log_in(config, dial))
-            .await
-            .map_err(|_| ImapError::Timeout)?
+        limit_duration(Self::log_in(config, dial)).await
     }
 
     /// Returns the codes of the challenge mails that arrived since the last call. After an error,
     /// connect again.
     pub async fn read_new_codes(&mut self) -> Result<BTreeSet<Code>, ImapError> {
+        self.pending_error.take().map_or(Ok(()), Err)?;
         let mut codes = BTreeSet::new();
-        for folder in self.folders.clone() {
-            let read = timeout(OPERATION_TIMEOUT, self.read_folder(folder, &mut codes));
-            read.await.map_err(|_| ImapError::Timeout)??;
+        match self.read_folders(&mut codes).await {
+            Err(error) if codes.is_empty() => return Err(error),
+            result => self.pending_error = result.err(),
         }
         Ok(codes)
     }
@@ -113,47 +146,166 @@ impl ImapReader {
             return Err(ImapError::TlsRequired);
         }
         let client = open_connection(config, dial.await?).await?;
-        let mut session =
-            client.login(&config.username, &*config.password).await.map_err(|e| match e.0 {
-                Error::No(_) | Error::Validate(_) => ImapError::LoginRefused,
+        let mut session = authenticate(client, config).await?;
+        // NetEase opens no folder for a client that has not named itself (RFC 2971).
+        if session.capabilities().await?.has_str("ID") {
+            session.id([("name", Some("qcf"))]).await?;
+        }
+        let mut folders = Vec::new();
+        for folder in &config.folders {
+            let name = encode_folder_name(folder);
+            session.examine(&name).await.map_err(|error| match error {
+                Error::No(_) | Error::Validate(_) => ImapError::UnknownFolder(folder.clone()),
                 other => other.into(),
             })?;
-        let mut folders = config.folders.clone();
-        if folders.is_empty() {
-            folders.push("INBOX".to_owned());
-            let mut names = session.list(None, Some("*")).await?.take(MAX_LISTED_FOLDERS);
-            while let Some(name) = names.try_next().await? {
-                if name.attributes().contains(&NameAttribute::Junk) {
-                    folders.push(name.name().to_owned());
-                }
-            }
+            folders.push(name);
         }
-        Ok(Self { session, folders, last_uids: HashMap::new() })
+        Ok(Self { session, folders, fetched_uids: HashMap::new(), pending_error: None })
     }
 
+    async fn read_folders(&mut self, codes: &mut BTreeSet<Code>) -> Result<(), ImapError> {
+        for folder in limit_duration(self.list_folders()).await? {
+            limit_duration(self.read_folder(folder, codes)).await?;
+        }
+        Ok(())
+    }
+
+    /// Each poll lists the folders again, because a server may create the junk folder on first use.
+    async fn list_folders(&mut self) -> Result<Vec<String>, ImapError> {
+        let mut folders = self.folders.clone();
+        if folders.is_empty() {
+            folders.push("INBOX".to_owned());
+            let mut names = self.session.list(None, Some("*")).await?.take(MAX_LISTED_FOLDERS);
+            while let Some(name) = names.try_next().await? {
+                folders.extend(is_junk_folder(&name).then(|| name.name().to_owned()));
+            }
+        }
+        Ok(folders)
+    }
+
+    /// A folder or a message that the server refuses is left for the next poll.
     async fn read_folder(
         &mut self,
         folder: String,
         codes: &mut BTreeSet<Code>,
     ) -> Result<(), ImapError> {
-        let mailbox = self.session.examine(&folder).await.map_err(|error| match error {
-            Error::No(_) | Error::Validate(_) => ImapError::UnknownFolder(folder.clone()),
-            other => other.into(),
-        })?;
-        let last_uid = self.last_uids.entry((folder, mailbox.uid_validity)).or_default();
+        let mailbox = match self.session.examine(&folder).await {
+            Err(Error::No(_)) => return Ok(()),
+            result => result?,
+        };
+        let fetched_uids = self.fetched_uids.entry((folder, mailbox.uid_validity)).or_default();
         let matches = self.session.uid_search(format!("SUBJECT \"{SUBJECT_PREFIX}\"")).await?;
-        let uids: BTreeSet<u32> = matches.into_iter().filter(|uid| uid > last_uid).collect();
-        let Some(&newest_uid) = uids.last() else { return Ok(()) };
-        let uid_set: Vec<_> =
-            uids.iter().rev().take(MAX_MESSAGES_PER_POLL).map(u32::to_string).collect();
-        let query = format!("BODY.PEEK[]<0.{MAX_FETCH_BYTES}>");
-        let mut messages = self.session.uid_fetch(uid_set.join(","), query).await?;
-        while let Some(message) = messages.try_next().await? {
-            codes.extend(extract_codes_from_message(message.body().unwrap_or_default()));
+        let uids: BTreeSet<_> =
+            matches.into_iter().filter(|uid| !fetched_uids.contains(uid)).collect();
+        let uids: Vec<_> = uids.into_iter().rev().take(MAX_MESSAGES_PER_POLL).collect();
+        if !uids.is_empty() {
+            fetched_uids.extend(fetch_codes(&mut self.session, &uids, codes).await?);
         }
-        *last_uid = newest_uid;
+        // A server may end the whole command at a message that it cannot read.
+        for uid in uids {
+            if !fetched_uids.contains(&uid) {
+                fetched_uids.extend(fetch_codes(&mut self.session, &[uid], codes).await?);
+            }
+        }
         Ok(())
     }
+}
+
+/// Returns the UIDs of the messages that arrived. The library does not report a failed `FETCH`.
+async fn fetch_codes(
+    session: &mut ImapSession,
+    uids: &[u32],
+    codes: &mut BTreeSet<Code>,
+) -> Result<Vec<u32>, ImapError> {
+    let uid_set: Vec<_> = uids.iter().map(u32::to_string).collect();
+    let query = format!("BODY.PEEK[]<0.{MAX_FETCH_BYTES}>");
+    let mut messages = session.uid_fetch(uid_set.join(","), query).await?;
+    let mut fetched_uids = Vec::new();
+    while let Some(message) = messages.try_next().await? {
+        if let Some(body) = message.body().filter(|body| !body.is_empty()) {
+            codes.extend(extract_codes_from_message(body));
+            fetched_uids.extend(message.uid);
+        }
+    }
+    Ok(fetched_uids)
+}
+
+fn is_junk_folder(name: &Name) -> bool {
+    let last_component = name.name().rsplit(name.delimiter().unwrap_or("/")).next();
+    name.attributes().contains(&NameAttribute::Junk)
+        || JUNK_FOLDER_NAMES.contains(&last_component.unwrap_or_default().to_lowercase().as_str())
+}
+
+/// Returns `name` in modified UTF-7 (RFC 3501, 5.1.3).
+fn encode_folder_name(name: &str) -> String {
+    let units: Vec<_> = name.encode_utf16().collect();
+    let is_printable = |unit: &u16| (0x20..=0x7e).contains(unit);
+    let encode_run = |run: &[u16]| {
+        if is_printable(&run[0]) {
+            return String::from_utf16_lossy(run).replace('&', "&-");
+        }
+        let bytes: Vec<_> = run.iter().flat_map(|unit| unit.to_be_bytes()).collect();
+        format!("&{}-", BASE64_NOPAD.encode(&bytes).replace('/', ","))
+    };
+    units
+        .chunk_by(|left, right| is_printable(left) == is_printable(right))
+        .map(encode_run)
+        .collect()
+}
+
+/// Sends one SASL response. A further challenge is an error report, which takes an empty response.
+struct SaslResponse(Zeroizing<String>);
+
+impl Authenticator for SaslResponse {
+    type Response = Zeroizing<String>;
+
+    fn process(&mut self, _: &[u8]) -> Self::Response {
+        std::mem::take(&mut self.0)
+    }
+}
+
+async fn authenticate(
+    client: Client<Box<dyn Stream>>,
+    config: &ImapConfig,
+) -> Result<ImapSession, ImapError> {
+    let user = &config.username;
+    let respond = |text: String| SaslResponse(text.into());
+    let (result, refusal) = match &config.credential {
+        // The quoted strings of LOGIN hold only ASCII.
+        ImapCredential::Password(password) if user.is_ascii() && password.is_ascii() => {
+            (client.login(user, &**password).await, ImapError::LoginRefused)
+        }
+        ImapCredential::Password(password) => {
+            let response = respond(format!("\0{user}\0{}", **password));
+            (client.authenticate("PLAIN", response).await, ImapError::LoginRefused)
+        }
+        // Microsoft offers only XOAUTH2, and some other servers only RFC 7628.
+        ImapCredential::Token(token) => {
+            let bearer = Zeroizing::new(format!("\x01auth=Bearer {}\x01\x01", **token));
+            let response = respond(format!("user={user}{}", *bearer));
+            let result = match client.authenticate("XOAUTH2", response).await {
+                Err((error @ (Error::No(_) | Error::Bad(_)), client)) => {
+                    let user = user.replace('=', "=3D").replace(',', "=2C");
+                    let response = respond(format!("n,a={user},{}", *bearer));
+                    let result = client.authenticate("OAUTHBEARER", response).await;
+                    result.map_err(|(_, client)| (error, client))
+                }
+                result => result,
+            };
+            (result, ImapError::TokenRefused)
+        }
+    };
+    result.map_err(|(error, _)| match error {
+        Error::No(text) if text.to_uppercase().contains("UNAVAILABLE") => ImapError::Unavailable,
+        Error::No(_) | Error::Bad(_) | Error::Validate(_) => refusal,
+        other => other.into(),
+    })
+}
+
+async fn limit_duration<T>(
+    operation: impl Future<Output = Result<T, ImapError>>,
+) -> Result<T, ImapError> {
+    timeout(OPERATION_TIMEOUT, operation).await.unwrap_or(Err(ImapError::Timeout))
 }
 
 /// Returns whether `host`, a name or an IP address, is this machine.

@@ -5,7 +5,7 @@ use std::{
 
 use qcf_mail::{
     TlsMode,
-    read::imap::{ImapConfig, ImapError, ImapReader},
+    read::imap::{ImapConfig, ImapCredential, ImapError, ImapReader},
 };
 
 use crate::{
@@ -34,6 +34,8 @@ default_internal_user = {user}
 default_internal_group = {group}
 first_valid_uid = 1
 auth_failure_delay = 0
+mailbox_list_index = no
+auth_mechanisms = plain xoauth2
 ssl_cert = <{root}/certificate.pem
 ssl_key = <{root}/key.pem
 mail_location = maildir:{root}/mail
@@ -55,6 +57,7 @@ service imap-login {{
         &[],
     );
     workspace.run("chown -R", &[user, "mail"]);
+    workspace.run("cp -a mail/.Spam empty", &[]);
 }
 
 #[tokio::test]
@@ -77,7 +80,7 @@ async fn codes_are_read_from_dovecot() {
         tls,
         ca_file: Some(workspace.get_path("certificate.pem")),
         username: "ada".into(),
-        password: "secret".to_owned().into(),
+        credential: ImapCredential::Password("secret".to_owned().into()),
         folders: Vec::new(),
     };
 
@@ -97,12 +100,26 @@ async fn codes_are_read_from_dovecot() {
     assert!(workspace.get_path("mail/new/1.a").exists(), "the message must stay unread");
 
     let build_default = || build_config(TlsMode::Implicit, tls_port);
+    for (directory, server_index) in [(".Junk", 3), (".R&AOk-daction &- tips", 4)] {
+        workspace.run("cp -a empty", &[&format!("mail/{directory}")]);
+        store(&format!("mail/{directory}/new/5.a"), &build_challenge(server_index));
+    }
+    assert_eq!(readers[0].read_new_codes().await.unwrap(), [build_code(3)].into());
+    let config = ImapConfig { folders: vec!["Rédaction & tips".into()], ..build_default() };
+    let codes = connect(&config).await.unwrap().read_new_codes().await.unwrap();
+    assert_eq!(codes, [build_code(4)].into());
+    let config = ImapConfig { host: "localhost".into(), ..build_default() };
+    assert!(matches!(connect(&config).await, Err(ImapError::Tls(_))));
     let config = ImapConfig { folders: vec!["Absent".into()], ..build_default() };
-    let result = connect(&config).await.unwrap().read_new_codes().await;
-    assert!(matches!(result, Err(ImapError::UnknownFolder(_))));
+    assert!(matches!(connect(&config).await, Err(ImapError::UnknownFolder(_))));
+    let credential = ImapCredential::Token("secret".to_owned().into());
+    connect(&ImapConfig { credential, ..build_default() }).await.unwrap();
     let config = ImapConfig { ca_file: None, ..build_default() };
     assert!(matches!(connect(&config).await, Err(ImapError::Tls(_))));
-    let config = ImapConfig { password: "wrong".to_owned().into(), ..build_default() };
+    let config = ImapConfig {
+        credential: ImapCredential::Password("wrong".to_owned().into()),
+        ..build_default()
+    };
     assert!(matches!(connect(&config).await, Err(ImapError::LoginRefused)));
 }
 

@@ -10,7 +10,8 @@ use std::{
 use tempfile::TempDir;
 use tokio::net::TcpStream;
 
-/// A directory with `certificate.pem`, for localhost, and its `key.pem`.
+/// A directory with `certificate.pem`, for localhost, and its `key.pem`. The certificate is its own
+/// CA, like that of Proton Bridge.
 pub struct Workspace(TempDir);
 
 impl Workspace {
@@ -18,7 +19,7 @@ impl Workspace {
         let workspace = Self(tempfile::tempdir().unwrap());
         workspace.run(
             "openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=localhost \
-             -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE \
+             -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:TRUE \
              -keyout key.pem -out certificate.pem",
             &[],
         );

@@ -1,5 +1,6 @@
 mod codes;
 mod dkim;
+mod imap;
 mod inbound;
 mod outbound;
 #[path = "../support/mod.rs"]

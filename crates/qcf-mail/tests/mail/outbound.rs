@@ -149,3 +149,35 @@ async fn nothing_is_sent_in_plaintext_unless_configured() {
     let error = SmtpClient::new(&SmtpConfig { username, password_file, ..plaintext }, "s.example");
     assert!(error.err().unwrap().to_string().contains("requires tls"));
 }
+
+#[tokio::test]
+async fn connection_carries_at_most_ten_mails_by_default() {
+    let (relay, recorder) = start_recorder(ServerOptions::default(), 0).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (host, port) = ("127.0.0.1".into(), listener.local_addr().unwrap().port());
+    let (connection_sender, connections) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            connection_sender.send(()).unwrap();
+            let mut server = tokio::net::TcpStream::connect(relay).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut server).await },
+            );
+        }
+    });
+    let config = SmtpConfig { host, port, tls: TlsMode::None, ..SmtpConfig::default() };
+    let client = SmtpClient::new(&config, "s.example").unwrap();
+    for _ in 0..21 {
+        send_once(&client, "ada@news.example").await.unwrap();
+    }
+    assert_eq!((connections.len(), recorder.mails.lock().len()), (3, 21));
+}
+
+#[test]
+fn repeated_challenge_has_a_new_message_id() {
+    let build_id = || {
+        let mail = String::from_utf8(build_challenge(0)).unwrap();
+        mail.lines().find(|line| line.starts_with("Message-ID: ")).unwrap().to_owned()
+    };
+    assert_ne!(build_id(), build_id());
+}

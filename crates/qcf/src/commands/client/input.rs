@@ -11,7 +11,8 @@ use zeroize::Zeroizing;
 
 use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
 
-const MAX_PASSPHRASE_FILE_SIZE: usize = 4096;
+/// An OAuth access token can take several kilobytes.
+const MAX_PASSPHRASE_FILE_SIZE: usize = 16_384;
 
 /// Returns the content of `file` without the blank lines at its end, or else the environment
 /// `variable`.
