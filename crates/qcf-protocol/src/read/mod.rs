@@ -34,7 +34,7 @@ pub const MAX_CHUNK_SIZE: usize = 1 + 1 + 4 + CHUNK_RECORD_COUNT as usize * RECO
 /// The encoded chunks of one stream have no more bytes.
 pub const MAX_STREAM_SIZE: usize = MAX_STREAM_CHUNK_COUNT * MAX_CHUNK_SIZE;
 /// The padded size of [`ReadChunk::Index`]: 64 roots, with their proof in a log of 2^36 records.
-const INDEX_SIZE: usize = 4096;
+pub const INDEX_SIZE: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadRequest {

@@ -39,6 +39,15 @@ pub struct Arguments {
     /// Users who receive half of all requests, by Zipf(1) [default: 3 in 800 users]
     #[arg(long, value_parser = value_parser!(u32).range(..=i64::from(MAX_REPORTER_COUNT)))]
     reporters: Option<u32>,
+    /// The busiest reporters that are listed as desks, and so share no mailbox with a phone
+    #[arg(long, default_value_t = 0)]
+    desks: u32,
+    /// Replies and follow-ups for each request
+    #[arg(long, default_value_t = 0.0, value_parser = parse_non_negative)]
+    replies_per_request: f64,
+    /// The mean number of reply mailboxes that a reconnecting phone reads besides its own
+    #[arg(long, default_value_t = 0.0, value_parser = parse_non_negative)]
+    reply_mailboxes: f64,
     /// How long a phone was offline, at the peak rate
     #[arg(long, default_value_t = 3600.0, value_parser = parse_non_negative)]
     offline_s: f64,
@@ -59,8 +68,8 @@ pub struct Arguments {
     /// The length of a period. Servers keep two
     #[arg(long, default_value_t = 30.0, value_parser = parse_positive)]
     period_days: f64,
-    /// Cover records for each mailbox
-    #[arg(long, default_value_t = 30.0, value_parser = parse_non_negative)]
+    /// Cover records for each mailbox, from two mixes and the servers
+    #[arg(long, default_value_t = 48.5, value_parser = parse_non_negative)]
     cover_per_hour: f64,
     /// The round trip of phones and between servers
     #[arg(long, default_value_t = 100.0, value_parser = parse_non_negative)]
@@ -134,6 +143,11 @@ fn format_estimates(estimates: &[Estimate]) -> String {
         }),
         format_row("Peak egress per server", |estimate| {
             format!("{:.1} Mbit/s", estimate.egress_bits_per_s_per_server as f64 / 1e6)
+        }),
+        format_row("Cores per server", |estimate| estimate.cores_per_server.to_string()),
+        format_row("Relays", |estimate| estimate.relay_count.to_string()),
+        format_row("Peak egress of all relays", |estimate| {
+            format!("{:.1} Gbit/s", estimate.relay_egress_bits_per_s as f64 / 1e9)
         }),
     ])
 }

@@ -1,7 +1,8 @@
 //! The cost model behind `qcf plan`. `docs/capacity.md` states its formulas.
 
 use qcf_protocol::{
-    constants::{CURSOR_ALIGNMENT, PAGE_RECORD_COUNT, RECORD_SIZE, RESPONSE_SIZE},
+    constants::{CURSOR_ALIGNMENT, RECORD_SIZE, RESPONSE_SIZE},
+    read::{INDEX_SIZE, MAX_STREAM_RECORD_COUNT},
     roster::get_quorum,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -19,8 +20,15 @@ const DISK_OVERHEAD: f64 = 1.02;
 const RETAINED_PERIOD_COUNT: f64 = 2.0;
 /// TCP and TLS to the relay.
 const CONNECT_ROUND_TRIPS: f64 = 2.0;
-/// From a nonce's arrival at a server to the finalization of its block.
-const COMMIT_ROUND_TRIPS: f64 = 3.0;
+/// From a nonce's arrival at a server to its attestation.
+const FRESHNESS_ROUND_TRIPS: f64 = 2.0;
+/// The reads that one core of a server, and one relay with 2 cores, are planned for. These are the
+/// loads of the measured storm, which leave room for its bursts.
+const SERVER_CORE_BYTES_PER_S: f64 = 25e6;
+const RELAY_BYTES_PER_S: f64 = 28e6;
+const MIN_SERVER_CORE_COUNT: u64 = 2;
+/// A client can leave two relays that hide servers.
+const MIN_RELAY_COUNT: u64 = 3;
 
 /// The costs of one choice of `mailbox_bits`.
 #[derive(Debug, Serialize)]
@@ -35,6 +43,10 @@ pub struct Estimate {
     pub disk_bytes_per_server: u64,
     /// While the phones reconnect, with only a quorum of servers running.
     pub egress_bits_per_s_per_server: u64,
+    pub cores_per_server: u64,
+    /// With 2 cores each.
+    pub relay_count: u64,
+    pub relay_egress_bits_per_s: u64,
 }
 
 /// Percentiles over phones, which are uniform over mailboxes.
@@ -53,15 +65,18 @@ pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
     };
 
     let total_download: f64 = backlogs.iter().copied().map(compute_download_bytes).sum();
-    let fetches_per_s = inputs.get_reconnecting_count() / inputs.reconnect_s;
+    let fetches_per_s =
+        inputs.get_reconnecting_count() * (1.0 + inputs.reply_mailboxes) / inputs.reconnect_s;
     let read_bytes_per_s = fetches_per_s * total_download / backlogs.len() as f64;
+    let records_per_request = 1.0 + inputs.replies_per_request;
     // Leaders rotate, so each server sends every record to one peer on average.
     let egress_bytes_per_s = read_bytes_per_s / get_quorum(inputs.servers.into()) as f64
-        + inputs.send_rate * RECORD_SIZE as f64;
+        + inputs.send_rate * records_per_request * RECORD_SIZE as f64;
 
     let cover_per_s = inputs.cover_per_hour * f64::from(mailbox_count) / 3600.0;
     let retention_s = RETAINED_PERIOD_COUNT * inputs.period_days * 86_400.0;
-    let stored_count = (inputs.get_mean_send_rate() + cover_per_s) * retention_s;
+    let stored_count =
+        (inputs.get_mean_send_rate() * records_per_request + cover_per_s) * retention_s;
 
     Estimate {
         mailbox_bits,
@@ -72,6 +87,10 @@ pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
         inbox_wait_ms: get_percentiles(&|record_count| compute_wait_ms(inputs, record_count)),
         disk_bytes_per_server: (stored_count * RECORD_SIZE as f64 * DISK_OVERHEAD) as u64,
         egress_bits_per_s_per_server: (egress_bytes_per_s * 8.0) as u64,
+        cores_per_server: MIN_SERVER_CORE_COUNT
+            .max((egress_bytes_per_s / SERVER_CORE_BYTES_PER_S).ceil() as u64),
+        relay_count: MIN_RELAY_COUNT.max((read_bytes_per_s / RELAY_BYTES_PER_S).ceil() as u64),
+        relay_egress_bits_per_s: (read_bytes_per_s * 8.0) as u64,
     }
 }
 
@@ -80,7 +99,8 @@ fn sample_backlogs(inputs: &Arguments, mailbox_count: usize) -> Vec<f64> {
     let send_count = inputs.send_rate * inputs.offline_s;
     let reporter_count = inputs.get_reporter_count();
     let reporter_sends = if reporter_count == 0 { 0.0 } else { send_count * REPORTER_FRACTION };
-    let uniform_backlog = (send_count - reporter_sends) / mailbox_count as f64
+    let reply_count = send_count * inputs.replies_per_request;
+    let uniform_backlog = (send_count - reporter_sends + reply_count) / mailbox_count as f64
         + inputs.cover_per_hour * inputs.offline_s / 3600.0;
     let harmonic_sum: f64 = (1..=reporter_count).map(|rank| 1.0 / f64::from(rank)).sum();
 
@@ -88,7 +108,7 @@ fn sample_backlogs(inputs: &Arguments, mailbox_count: usize) -> Vec<f64> {
     let mut backlogs = vec![uniform_backlog; draw_count * mailbox_count];
     let mut rng = StdRng::seed_from_u64(0);
     for draw in backlogs.chunks_mut(mailbox_count) {
-        for rank in 1..=reporter_count {
+        for rank in inputs.desks.saturating_add(1)..=reporter_count {
             draw[rng.random_range(0..mailbox_count)] +=
                 reporter_sends / harmonic_sum / f64::from(rank);
         }
@@ -97,23 +117,22 @@ fn sample_backlogs(inputs: &Arguments, mailbox_count: usize) -> Vec<f64> {
     backlogs
 }
 
-/// Counts the records, their alignment and padding, one proof for each page, and two heads.
+/// Counts the records, their alignment and padding, one index for each stream, and two heads.
 fn compute_download_bytes(record_count: f64) -> f64 {
     let padded_count = record_count + CURSOR_ALIGNMENT as f64;
-    let response_count = 2.0 + (padded_count / PAGE_RECORD_COUNT as f64).ceil();
-    padded_count * RECORD_SIZE as f64 + response_count * RESPONSE_SIZE as f64
+    let index_count = (padded_count / MAX_STREAM_RECORD_COUNT as f64).ceil();
+    padded_count * RECORD_SIZE as f64 + index_count * INDEX_SIZE as f64 + 2.0 * RESPONSE_SIZE as f64
 }
 
 /// Download and decryption overlap each other and the wait for the fresh checkpoint.
 fn compute_wait_ms(inputs: &Arguments, record_count: f64) -> f64 {
-    let request_ms = inputs.round_trip_ms + 2.0 * inputs.relay_delay_ms;
+    let request_ms = 2.0 * (inputs.round_trip_ms + inputs.relay_delay_ms);
     let download_ms = compute_download_bytes(record_count) * 8.0 / (inputs.phone_mbit_s * 1000.0);
     let decryption_ms = record_count * inputs.pairing_ms / f64::from(inputs.phone_cores);
-    let commit_ms = COMMIT_ROUND_TRIPS * inputs.round_trip_ms;
-    // One request returns a head and a second returns pages.
+    let freshness_ms = FRESHNESS_ROUND_TRIPS * inputs.round_trip_ms;
     CONNECT_ROUND_TRIPS * inputs.round_trip_ms
-        + 2.0 * request_ms
-        + download_ms.max(decryption_ms).max(commit_ms)
+        + request_ms
+        + download_ms.max(decryption_ms).max(freshness_ms)
 }
 
 #[cfg(test)]
@@ -145,6 +164,18 @@ mod tests {
         assert_eq!(estimate.users_per_mailbox, 977);
         assert!((190_000..240_000).contains(&estimate.download_bytes.p50), "{estimate:?}");
         assert!((1_700_000..2_000_000).contains(&estimate.download_bytes.p99), "{estimate:?}");
+    }
+
+    #[test]
+    fn desks_shorten_the_tail_and_replies_add_to_the_load() {
+        let listed = estimate_costs(&parse_inputs("--desks 300"), 11);
+        assert!((300_000..360_000).contains(&listed.download_bytes.p99), "{listed:?}");
+        let polled = estimate_costs(&parse_inputs("--desks 300 --reply-mailboxes 1"), 11);
+        assert_eq!(polled.relay_egress_bits_per_s / 2, listed.relay_egress_bits_per_s);
+        assert_eq!((listed.cores_per_server, polled.cores_per_server), (2, 4));
+        let answered = estimate_costs(&parse_inputs("--desks 300 --replies-per-request 1"), 11);
+        // 1.8 million replies in 2,048 mailboxes, at 2 ms each.
+        assert!((answered.phone_cpu_ms.p50 - listed.phone_cpu_ms.p50).abs_diff(1758) <= 1);
     }
 
     #[test]
