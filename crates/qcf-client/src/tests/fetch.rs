@@ -2,16 +2,17 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use qcf_protocol::{Layout, Record, Request, constants::RECORD_SIZE};
+use qcf_protocol::{Layout, LogId, Record, Request, constants::RECORD_SIZE};
 use tokio::time::{Instant, sleep};
 
 use super::{
+    simulated_mixes::MixBehavior,
     simulation::{Behavior, COMMIT_TIME, Call, LIES, ROUND_TRIP, Simulation},
     user::{DAY_MS, PERIOD_MS, get_ada},
 };
 use crate::{
     Freshness, Timing,
-    core::{FetchEvent, FetchPlan, Fetched},
+    core::{FetchEvent, FetchPlan, Fetched, HealthState},
 };
 
 pub fn create_simulation(server_count: usize, record_count: usize) -> (Arc<Simulation>, FetchPlan) {
@@ -249,4 +250,16 @@ async fn lying_server_gets_one_stream_and_wastes_few_bytes() {
         }
         assert_eq!(stream_counts.into_iter().max(), Some(1), "{lie:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn health_check_names_the_servers_that_forge_records() {
+    let simulation = Simulation::new(7);
+    (0..2).for_each(|mailbox| simulation.add_cover(LogId { period: 0, mailbox }, 100));
+    simulation.set_behavior(2, Behavior::Forge);
+    simulation.lock().mixes.behavior = MixBehavior::WithholdAnswer;
+    let health = simulation.create_core().check_health(Duration::from_secs(8)).await;
+    let states: Vec<_> = health.servers.iter().map(|server| server.state).collect();
+    assert_eq!(states, [&[HealthState::Invalid; 2][..], &[HealthState::Active; 5]].concat());
+    assert_eq!(health.tolerated_failures, Some(0));
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qcf_protocol::{
-    MailboxQuery, Rejection, Request, Response, ServerIndex,
+    MailboxQuery, Rejection, Request, Response, ServerIndex, VerifiedCheckpoint,
     version::{RELEASE, WIRE_VERSION},
 };
 use serde::Serialize;
@@ -67,8 +67,8 @@ impl Core {
     }
 
     /// Asks every server of the latest roster for a fresh checkpoint and every mix for its state, and
-    /// waits for each at most `probe_timeout` plus what the measured link adds. The requests name no
-    /// mailbox.
+    /// waits for each at most `probe_timeout` plus what the measured link adds. Each server also gets a read
+    /// of a random mailbox.
     pub async fn check_health(&self, probe_timeout: Duration) -> NetworkHealth {
         let operation = self.start_operation();
         // If this fails, each probe fails too and names the cause.
@@ -118,11 +118,20 @@ impl Operation {
             let mailbox_heads = self.request_fresh(index, None).await?;
             Ok((mailbox_heads.checkpoint.get_header().height, start_time.elapsed()))
         };
-        let (fresh, head) = tokio::join!(
+        let mut head_height = None;
+        let check_read = async {
+            let checkpoint = self.request_checkpoint(index).await?;
+            head_height = Some(checkpoint.get_header().height);
+            self.read_random_chunk(index, checkpoint.get_header().time_ms).await
+        };
+        let (fresh, read) = tokio::join!(
             self.run_with_timeout(stopwatch, get_timeout, measure_fresh),
-            self.run_with_timeout(stopwatch, get_timeout, self.request_height(index)),
+            self.run_with_timeout(stopwatch, get_timeout, check_read),
         );
-        let head_height = head.and_then(Result::ok);
+        let fresh = match read {
+            Some(Err(fault @ Fault::Invalid(_))) => Some(Err(fault)),
+            _ => fresh,
+        };
         let fault: Option<Fault> = match fresh {
             Some(Ok((height, latency))) => {
                 let (height, latency_ms) = (Some(height), Some(latency.as_millis() as u64));
@@ -147,11 +156,11 @@ impl Operation {
         ServerHealth { index, name, state, height: head_height, latency_ms: None, cause }
     }
 
-    async fn request_height(&self, server: ServerIndex) -> Result<u64, Fault> {
+    async fn request_checkpoint(&self, server: ServerIndex) -> Result<VerifiedCheckpoint, Fault> {
         let request = Request::Head(MailboxQuery(Vec::new()));
         let Response::Heads(heads) = self.call(server, &request).await? else {
             return Err(Fault::UNEXPECTED_RESPONSE);
         };
-        Ok(self.verify_checkpoint(server, &heads.checkpoint).await?.get_header().height)
+        self.verify_checkpoint(server, &heads.checkpoint).await
     }
 }

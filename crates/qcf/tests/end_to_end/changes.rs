@@ -134,6 +134,8 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
     run_in_cluster(&cluster, "change submit proposal.toml").expect_error(2, "no result");
     join_reshare_concurrently(&cluster, 0..4);
 
+    run_in_cluster(&cluster, "server check --config server-3/config.toml").expect_json(0);
+
     // Between the ceremony and the handover, a restarted server still has its old keys.
     cluster.kill_servers(&[0]);
     cluster.start_server(0).unwrap();
@@ -147,6 +149,10 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
         assert_eq!(submitted, json!({ "epoch": 2, "roster_version": 1 }));
     }
     cluster.wait_for_server(3, ServerState::Active);
+    let export = "server export-network --config server-3/config.toml --output latest.toml";
+    assert_eq!(run_in_cluster(&cluster, export).expect_json(0)["epoch"], 2);
+    let exported_file = cluster.get_layout().get_network_file().with_file_name("latest.toml");
+    assert_eq!(load_network(&exported_file).unwrap().get_config().roster.version, 1);
     cluster.kill_servers(&[0]);
     assert_eq!(source.send(ADDRESS, "after")["signers"], json!([1, 2, 3]));
 }

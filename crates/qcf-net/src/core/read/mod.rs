@@ -16,6 +16,7 @@ mod verifier;
 use std::{ops::ControlFlow, pin::pin, time::Duration};
 
 use futures::{StreamExt, future::OptionFuture};
+use qcf_protocol::{Digest, MailboxSelector, ServerIndex, read::Origin};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_stream::StreamMap;
 
@@ -28,7 +29,7 @@ pub use self::{
     plan::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     search::PositionSearch,
 };
-use super::{MAX_CALL_DURATION, Operation, Stopwatch, TimeoutError};
+use super::{Fault, MAX_CALL_DURATION, Operation, Stopwatch, TimeoutError};
 
 /// A longer time budget might overflow the clock.
 const MAX_TIME_BUDGET: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -49,6 +50,18 @@ impl Operation {
             ControlFlow::Continue(())
         };
         run_session(self, plan, on_event).await
+    }
+
+    /// Verifies the last chunk of a random mailbox at `server`, in the period of `time_ms`.
+    pub(super) async fn read_random_chunk(
+        &self,
+        server: ServerIndex,
+        time_ms: u64,
+    ) -> Result<(), Fault> {
+        let selector = MailboxSelector { hash: Digest(rand::random()), address: None };
+        let first_period = self.get_network().get_schedule().get_period(time_ms);
+        let origin = Origin { first_period, time_ms: Some(u64::MAX), ..Origin::default() };
+        stream::open_mailbox(self, server, &selector, origin).await.map(drop)
     }
 }
 

@@ -67,7 +67,7 @@ pub fn request_range(operation: &Operation, call: RangeCall) -> BoxStream<'_, St
     stream::once(async move { request.wait_for_response().await.1.into_events() }).flatten().boxed()
 }
 
-async fn open_mailbox<'a>(
+pub async fn open_mailbox<'a>(
     operation: &'a Operation,
     server: ServerIndex,
     selector: &'a MailboxSelector,

@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::DecimalBytes;
-use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
+use qcf_ceremony::{Document, Founding, KeyDirectory};
 use qcf_client::Core;
 use qcf_consensus::vote_journal::find_damage;
 use qcf_protocol::Network;
@@ -18,6 +18,7 @@ use qcf_server::{
 use serde::Serialize;
 use serde_json::json;
 
+use super::export_network::load_latest_network;
 use crate::{
     operator::connect_to_network,
     outcome::{CommandResult, Exit, OrBadInput, Report, format_error},
@@ -106,18 +107,6 @@ async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, CheckResu
         Err(error) => (Ok((CheckStatus::Warning, format!("not checked: {error}"))), network),
     };
     vec![("clock", clock), ("keys", check_keys(&config.key_directory, &network))]
-}
-
-/// Adds the changes that the server has seen, for when no other server answers. A key directory
-/// that cannot be opened is reported by other checks.
-fn load_latest_network(config: &ServerConfig) -> Result<Network> {
-    let mut network = load_network(&config.network_file)?;
-    if let Ok(keys) = KeyDirectory::open(&config.key_directory) {
-        for link in keys.load_links()? {
-            network.add_link(link).context("key_directory belongs to another network")?;
-        }
-    }
-    Ok(network)
 }
 
 fn check_permissions(config_file: &Path, config: &ServerConfig) -> CheckResult {
@@ -228,6 +217,15 @@ fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
     let identity = keys.load_identity()?.get_public_key();
     let roster = &network.get_config().roster;
     let (directory, version) = (key_directory.display(), roster.version);
+    if let Some(handover) = keys.load_pending_handover(network.get_config())?
+        && keys.load_roster_keys(roster)?.is_none()
+    {
+        let version = handover.roster.version;
+        return Ok((
+            CheckStatus::Ok,
+            format!("the keys are for roster version {version}, whose handover is pending"),
+        ));
+    }
     let index = roster.find_index(&identity).ok_or_else(|| {
         anyhow!("the identity key {identity} in {directory} is not in roster version {version}")
     })?;

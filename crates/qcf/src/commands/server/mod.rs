@@ -1,6 +1,7 @@
 //! `qcf server`.
 
 mod check;
+mod export_network;
 mod init;
 mod mark_restored;
 mod run;
@@ -18,6 +19,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Check a server's configuration, keys, file permissions, disk and clock
     Check(ConfigArguments),
+    /// Write the network file with every change that this server has verified
+    ExportNetwork(export_network::Arguments),
     /// After a restore of the key directory or the whole disk, keep the server from voting twice
     MarkRestored(ConfigArguments),
     /// Run a server until SIGTERM or SIGINT
@@ -35,6 +38,7 @@ pub fn run(command: Command) -> CommandResult {
     match command {
         Command::Init(arguments) => init::run(arguments),
         Command::Run(arguments) => run::run(&arguments.config),
+        Command::ExportNetwork(arguments) => export_network::run(arguments),
         Command::MarkRestored(arguments) => mark_restored::run(&arguments.config),
         Command::Check(arguments) => check::run(&arguments.config),
     }

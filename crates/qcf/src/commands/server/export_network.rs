@@ -1,0 +1,43 @@
+//! `qcf server export-network`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use qcf_ceremony::{KeyDirectory, load_network, save_network};
+use qcf_protocol::Network;
+use qcf_server::config::ServerConfig;
+use serde_json::json;
+
+use super::ConfigArguments;
+use crate::outcome::{CommandResult, OrBadInput, Report};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    server: ConfigArguments,
+    /// Where to write the network file
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub fn run(Arguments { server, output }: Arguments) -> CommandResult {
+    let config = ServerConfig::load_for_production(&server.config).or_bad_input()?;
+    let network = load_latest_network(&config)?;
+    save_network(&output, &network).or_bad_input()?;
+    let epoch = network.get_config().epoch;
+    let text = format!("Wrote the network file of epoch {epoch} to {}.", output.display());
+    Ok(Report::new(json!({ "network_id": network.get_id(), "epoch": epoch }), text))
+}
+
+/// Adds the changes that the server has seen to its network file. A key directory that cannot be
+/// opened has none.
+pub(super) fn load_latest_network(config: &ServerConfig) -> Result<Network> {
+    let mut network = load_network(&config.network_file)?;
+    if let Ok(keys) = KeyDirectory::open(&config.key_directory) {
+        for link in keys.load_links()? {
+            network.add_link(link).context("key_directory belongs to another network")?;
+        }
+    }
+    Ok(network)
+}
