@@ -142,13 +142,14 @@ impl Reporter for Application {
             }
             Activity::Notarize(vote) => Vote::Notarize(vote),
             Activity::Nullify(vote) => Vote::Nullify(vote),
-            Activity::Finalize(vote) => {
-                self.scheme.get_finalize_bound().include_view(vote.view().get());
-                Vote::Finalize(vote)
-            }
+            Activity::Finalize(vote) => Vote::Finalize(vote),
             _ => return Feedback::Ok,
         };
+        // The engine reports the unverified votes of peers too.
         if self.scheme.me().is_some_and(|me| me.index() == get_attestation(&vote).signer) {
+            if matches!(vote, Vote::Finalize(_)) {
+                self.scheme.get_finalize_bound().include_view(vote.view().get());
+            }
             self.router.lock().record_own_vote(summarize_vote(self.scheme.get_epoch(), &vote));
         }
         Feedback::Ok

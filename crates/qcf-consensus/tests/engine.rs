@@ -194,6 +194,20 @@ fn forged_held_vote_blocks_the_peer_that_shows_it() {
     });
 }
 
+/// A read waits for a block at the bound, so a faulty peer must not be able to raise it.
+#[test]
+fn finalize_bound_follows_own_votes_and_no_vote_of_a_peer() {
+    run_test(async |fixture| {
+        fixture.restart_engine(Some(0));
+        let notarization = fixture.certify(1, NOTARIZE, 1);
+        fixture.deliver_all(vec![(Channel::Certificates, 1, notarization)]).await;
+        assert_eq!(fixture.engine.get_finalize_bound(), Some(1));
+        let votes = [2, 3, DISTANT_VIEW].map(|view| fixture.create_vote(1, view, FINALIZE));
+        fixture.deliver_all(votes.into()).await;
+        assert_eq!(fixture.engine.get_finalize_bound(), Some(1));
+    });
+}
+
 /// Every server but the next leader ends a view. That leader sends only `heartbeat`.
 async fn check_wait_for_leader(fixture: &mut Fixture, heartbeat: Option<Bytes>) {
     let view = (2..).find(|&view| fixture.engine.get_leader(view) != OWN_INDEX).unwrap();
