@@ -73,8 +73,13 @@ fn damage_on_every_server_heals_while_they_run_and_when_they_start() {
     };
 
     // The notice and the three requests fill the first extent, and each server loses another one.
+    // No checksum corrects a whole byte, so each repair needs a peer's copy.
     let flip_record = |index: usize| {
-        flip_bit(&list_files(&cluster, index, "period")[0], 4096 + 332 * index as u64 + 100);
+        flip_bits(
+            &list_files(&cluster, index, "period")[0],
+            4096 + 332 * index as u64 + 100,
+            u8::MAX,
+        );
     };
     (0..4).for_each(flip_record);
     assert_eq!(reporter.fetch_notes(), notes);
@@ -93,7 +98,7 @@ fn damage_on_every_server_heals_while_they_run_and_when_they_start() {
     for (prefix, offset) in [("snapshot", 40), ("period", 0), ("segment", 10)] {
         cluster.kill_servers(&[0, 1, 2, 3]);
         for index in 0..4 {
-            flip_bit(&list_files(&cluster, index, prefix)[0], offset + index as u64);
+            flip_bits(&list_files(&cluster, index, prefix)[0], offset + index as u64, 1);
             flip_record(index);
             cluster.start_server(index).unwrap();
         }
@@ -147,8 +152,8 @@ fn list_files(cluster: &TestCluster, index: usize, prefix: &str) -> Vec<PathBuf>
     paths
 }
 
-fn flip_bit(path: &Path, offset: u64) {
+fn flip_bits(path: &Path, offset: u64, mask: u8) {
     let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
-    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    file.write_all_at(&[byte[0] ^ mask], offset).unwrap();
 }

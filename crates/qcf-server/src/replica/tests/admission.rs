@@ -356,9 +356,10 @@ fn a_peer_is_blocked_when_it_sends_useless_bytes_faster_than_an_honest_one_can()
     });
 }
 
-/// Returns the milliseconds of `Reads` that `peer_count` peers get together, in 4 s for each of
+/// Returns the milliseconds of `lane` that `peer_count` peers get together, in 4 s for each of
 /// `failed_view_counts`.
-fn measure_reads<const N: usize>(
+fn measure_lane<const N: usize>(
+    lane: Lane,
     peer_count: ServerIndex,
     failed_view_counts: [u64; N],
 ) -> [u64; N] {
@@ -370,12 +371,10 @@ fn measure_reads<const N: usize>(
             fixture.advance_time(10);
             admission.adjust_rates(failed_view_count, &fixture.time);
             for peer in (1..=peer_count).flat_map(|index| [fixture.get_key(index); 8]) {
-                admission.get_lane(Lane::Reads).push_item(peer, Item::Records(Vec::new()), 0);
+                admission.get_lane(lane).push_item(peer, Item::Records(Vec::new()), 0);
             }
-            while let Some((peer, _)) =
-                admission.get_lane(Lane::Reads).start_item(fixture.time.now_ms)
-            {
-                admission.finish_item(Lane::Reads, peer, Duration::from_millis(1), &fixture.time);
+            while let Some((peer, _)) = admission.get_lane(lane).start_item(fixture.time.now_ms) {
+                admission.finish_item(lane, peer, Duration::from_millis(1), &fixture.time);
                 served_ms += 1;
             }
         }
@@ -385,15 +384,28 @@ fn measure_reads<const N: usize>(
 
 #[test]
 fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
-    let [_with_burst, usual_ms, shedding_ms, _, recovered_ms] = measure_reads(20, [0, 2, 3, 3, 3]);
-    assert_eq!((usual_ms / 20, recovered_ms / 20), (40, 40));
-    assert!((9..=11).contains(&(shedding_ms / 20)), "{shedding_ms}");
+    for (peer_count, expected_ms) in [(1, 533), (20, 800)] {
+        let [_with_burst, usual_ms, shedding_ms, _, recovered_ms] =
+            measure_lane(Lane::Reads, peer_count, [0, 2, 3, 3, 3]);
+        assert!(usual_ms.abs_diff(expected_ms) <= 1, "{usual_ms}");
+        assert!(recovered_ms.abs_diff(expected_ms) <= 1, "{recovered_ms}");
+        assert!(shedding_ms.abs_diff(expected_ms / 4) <= u64::from(peer_count), "{shedding_ms}");
+    }
+}
+
+/// While views fail, no block makes a read fresh, so every read waits for an attestation.
+#[test]
+fn failing_views_slow_neither_attestations_nor_gossip() {
+    for lane in [Lane::Attestations, Lane::Gossip] {
+        let [_with_burst, usual_ms, shedding_ms] = measure_lane(lane, 1, [0, 2, 3]);
+        assert_eq!(shedding_ms, usual_ms, "{lane:?}");
+    }
 }
 
 #[test]
 fn one_peer_gets_as_much_time_for_reads_as_thirteen_together() {
     for peer_count in [1, 2, 13] {
-        let [_with_burst, served_ms] = measure_reads(peer_count, [0, 0]);
+        let [_with_burst, served_ms] = measure_lane(Lane::Reads, peer_count, [0, 0]);
         assert!((520..=540).contains(&served_ms), "{served_ms} ms for {peer_count} peers");
     }
 }
