@@ -1,7 +1,7 @@
 //! The records that an exit submits for a slot, and the sealing of their answers.
 
 use std::{
-    collections::HashMap,
+    collections::HashSet,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
@@ -35,8 +35,10 @@ pub(super) struct ReleaseContent {
 struct ReleasedRecord {
     log: LogId,
     record: Record,
-    /// The envelopes of the batch that hold the record: none for the exit's cover.
-    positions: Vec<u32>,
+    /// The first envelope of the batch that holds the record; `None` for the exit's cover. A repeat
+    /// gets no receipt: sealing one for each would let a lying entry slow down one sender's group,
+    /// and so learn which group holds her record.
+    position: Option<u32>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -77,21 +79,18 @@ impl ReleaseContent {
             Some((compute_record_id(opened.log, &opened.record.hash_leaf()), opened))
         };
         let contents: Vec<_> = envelopes.into_par_iter().map(open_envelope).collect();
-        let create_record = |(log, record)| ReleasedRecord { log, record, positions: Vec::new() };
+        let create_record = |(log, record)| ReleasedRecord { log, record, position: None };
         let mut records = Vec::from_iter(create_cover(slot, rng).into_iter().map(create_record));
         records.reserve_exact(contents.len());
-        let (mut record_indexes, mut answer_secrets) = (HashMap::new(), Vec::new());
+        let (mut record_ids, mut answer_secrets) = (HashSet::new(), Vec::new());
         for (position, content) in (0..).zip(contents) {
             let Some((id, opened)) = content else {
                 answer_secrets.push(AnswerSecret::generate(rng));
                 continue;
             };
-            if slot.check_record(opened.log, &opened.record).is_ok() {
-                let index = *record_indexes.entry(id).or_insert_with(|| {
-                    records.push(create_record((opened.log, opened.record)));
-                    records.len() - 1
-                });
-                records[index].positions.push(position);
+            let (log, record) = (opened.log, opened.record);
+            if slot.check_record(log, &record).is_ok() && record_ids.insert(id) {
+                records.push(ReleasedRecord { log, record, position: Some(position) });
             }
             answer_secrets.push(opened.answer_secret);
         }
@@ -133,7 +132,7 @@ impl Release {
         for (released, receipt) in self.get_records(index).iter().zip(receipts) {
             assert_eq!(released.record, receipt.get_proof().record, "receipt of another record");
             self.epoch.fetch_max(receipt.get_checkpoint().get_header().epoch, Relaxed);
-            for &position in &released.positions {
+            if let Some(position) = released.position {
                 self.write_answer(position as usize, Some(receipt))?;
             }
         }
