@@ -17,6 +17,7 @@ use crate::{
 #[derive(uniffi::Enum)]
 pub enum Proof {
     /// The user sends the one message that the listener receives. The network must list the domain.
+    /// The intake servers see its headers, often with the user's IP address: tell the user first.
     Email,
     /// Each server mails a code. Pass empty `text` to have them mailed, which ends in
     /// `CodesMissing`, and then the text that the user pastes.

@@ -1,7 +1,5 @@
 //! The reference deployment, which the profiles, the audit and the flood measurement model.
 
-pub const SERVER_COUNT: usize = 40;
-pub const FAULTY_SERVER_COUNT: usize = 13;
 pub const USER_COUNT: u64 = 2_000_000;
 pub const REPORTER_COUNT: u64 = 7_500;
 /// The busiest reporters, who are listed as desks.

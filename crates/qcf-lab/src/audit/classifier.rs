@@ -33,21 +33,8 @@ impl Auc {
     /// Cross-validates the distinguisher on `samples`.
     pub fn measure(samples: &Samples) -> Self {
         let pairs = samples[0].len().min(samples[1].len());
-        // Even rows are of class 0, and odd rows of class 1.
-        let rows: Vec<_> = (0..2 * pairs).map(|row| &samples[row % 2][row / 2]).collect();
-        let columns: Vec<_> = (0..rows[0].len())
-            .into_par_iter()
-            .map(|feature| bin_values(rows.iter().map(|row| row[feature]).collect()))
-            .collect();
-        let fold_aucs = (0..FOLD_COUNT).map(|fold| {
-            let (held_out, training): (Vec<_>, Vec<_>) =
-                (0..rows.len()).partition(|row| row / 2 % FOLD_COUNT == fold);
-            let scores = fit_scores(&columns, &training);
-            let select = |class| {
-                held_out.iter().filter(|row| *row % 2 == class).map(|&row| scores[row]).collect()
-            };
-            compute_auc(select(0), select(1))
-        });
+        let fold_aucs =
+            score_folds(samples).map(|[negatives, positives]| compute_auc(negatives, positives));
         // Under the null hypothesis an AUC has a variance of 1 / (6 pairs). Folds that share their
         // training samples at most double it.
         let standard_error = (3.0 * pairs as f64).sqrt().recip();
@@ -62,6 +49,35 @@ impl Auc {
     pub fn is_leak(&self) -> bool {
         self.auc > self.limit
     }
+}
+
+/// Returns the true minus the false positive rate of the distinguisher's guesses.
+pub fn measure_advantage(samples: &Samples) -> f64 {
+    let get_rate = |scores: Vec<f64>| {
+        scores.iter().filter(|score| **score > 0.0).count() as f64 / scores.len() as f64
+    };
+    let advantages = score_folds(samples)
+        .map(|[negatives, positives]| get_rate(positives) - get_rate(negatives));
+    advantages.sum::<f64>() / FOLD_COUNT as f64
+}
+
+/// Returns, for each fold and class, the log odds of the samples that were held out.
+fn score_folds(samples: &Samples) -> impl Iterator<Item = [Vec<f64>; 2]> {
+    // Even rows are of class 0, and odd rows of class 1.
+    let row_count = 2 * samples[0].len().min(samples[1].len());
+    let rows: Vec<_> = (0..row_count).map(|row| &samples[row % 2][row / 2]).collect();
+    let columns: Vec<_> = (0..rows[0].len())
+        .into_par_iter()
+        .map(|feature| bin_values(rows.iter().map(|row| row[feature]).collect()))
+        .collect();
+    (0..FOLD_COUNT).map(move |fold| {
+        let (held_out, training): (Vec<_>, Vec<_>) =
+            (0..row_count).partition(|row| row / 2 % FOLD_COUNT == fold);
+        let scores = fit_scores(&columns, &training);
+        [0, 1].map(|class| {
+            held_out.iter().filter(|row| *row % 2 == class).map(|&row| scores[row]).collect()
+        })
+    })
 }
 
 /// Returns the count, minimum, maximum and sum.

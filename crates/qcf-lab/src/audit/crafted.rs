@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use tokio::time::Instant;
 
 use super::{
-    experiment::{Experiment, Results, TrialQueue},
+    experiment::{Experiment, Results, TrialQueue, run_workers},
     link_tap::LinkTap,
     traffic::list_addresses,
 };
@@ -43,7 +43,7 @@ impl Experiment<'_> {
         let worker_count = std::thread::available_parallelism()?.get().div_ceil(THREAD_COUNT);
         let workers = vec![(); worker_count];
         let trials = tokio::task::block_in_place(|| {
-            self.run_workers(&workers, |()| self.run_fetches(queue, expected_counts))
+            run_workers(&workers, |()| self.run_fetches(queue, expected_counts))
         })?;
         Ok([0, 1].map(|variant| {
             let samples =

@@ -8,7 +8,7 @@ use qcf_protocol::{Address, LogId, ReadRequest, constants::CURSOR_ALIGNMENT, rea
 use rand::rngs::StdRng;
 use serde::Serialize;
 
-use super::experiment::{Experiment, Results, TrialQueue};
+use super::experiment::{Experiment, Results, TrialQueue, run_workers};
 use crate::{record_writer::RecordWriter, send::CoverPool};
 
 /// The reference mailbox: its phones, and the mean time between the fetches of each.
@@ -16,7 +16,7 @@ const PHONE_COUNT: u32 = 977;
 const FETCH_INTERVAL: Duration = Duration::from_secs(4 * 3600);
 /// Records an hour in a mailbox: cover only, the median and the 99th percentile at the reference
 /// peak, and the busiest reporter's.
-const RECORD_RATES: [u32; 4] = [30, 600, 5_600, 94_000];
+const RECORD_RATES: [u32; 4] = [48, 600, 5_600, 94_000];
 
 /// How well a server that sees every fetch of a mailbox links one to the same phone's previous
 /// fetch.
@@ -45,7 +45,7 @@ impl Experiment<'_> {
         let log = writer.save_group(create_records).await?[0].get_proof().log;
 
         let queue = &TrialQueue::new(&[false, true], self.pair_count);
-        let trials = self.run_workers(&vec![(); worker_count], |()| async move {
+        let trials = run_workers(&vec![(); worker_count], |()| async move {
             let mut trials = Vec::new();
             while let Some(is_second_phone) = queue.pop() {
                 let cursor = if is_second_phone { length - 1 } else { 1 };

@@ -41,29 +41,26 @@ impl Experiment<'_> {
         }
         LOOKUP_DELAY.mul_f64((REFERENCE_PAIR_COUNT as f64 / self.pair_count as f64).sqrt())
     }
+}
 
-    /// Runs `run_worker` on each of `inputs`, and concatenates the outputs. Each worker has its own
-    /// thread, as a phone has its own processor.
-    pub fn run_workers<'a, I: Sync, T: Send, F: Future<Output = Result<Vec<T>>>>(
-        &self,
-        inputs: &'a [I],
-        run_worker: impl Fn(&'a I) -> F + Sync,
-    ) -> Result<Vec<T>> {
-        let runtime = tokio::runtime::Handle::current();
-        std::thread::scope(|scope| {
-            let threads: Vec<_> = inputs
-                .iter()
-                .map(|input| scope.spawn(|| runtime.block_on(run_worker(input))))
-                .collect();
-            let mut outputs = Vec::new();
-            for thread in threads {
-                outputs.extend(
-                    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
-                );
-            }
-            Ok(outputs)
-        })
-    }
+/// Runs `run_worker` on each of `inputs`, and concatenates the outputs. Each worker has its own
+/// thread, as a phone has its own processor.
+pub fn run_workers<'a, I: Sync, T: Send, F: Future<Output = Result<Vec<T>>>>(
+    inputs: &'a [I],
+    run_worker: impl Fn(&'a I) -> F + Sync,
+) -> Result<Vec<T>> {
+    let runtime = tokio::runtime::Handle::current();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = inputs
+            .iter()
+            .map(|input| scope.spawn(|| runtime.block_on(run_worker(input))))
+            .collect();
+        let mut outputs = Vec::new();
+        for thread in threads {
+            outputs.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+        }
+        Ok(outputs)
+    })
 }
 
 impl<T: Copy> TrialQueue<T> {

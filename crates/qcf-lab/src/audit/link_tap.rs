@@ -19,6 +19,11 @@ use super::classifier::summarize;
 
 /// How long after its operation a connection may close and still be recorded.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each segment. A send has about 25, so most sends are delayed and one in five is cut.
+const DELAY_PROBABILITY: f64 = 0.05;
+const CUT_PROBABILITY: f64 = 0.01;
+/// Longer than a slot of the audit.
+const MAX_DELAY: Duration = Duration::from_millis(1200);
 const BUFFER_SIZE: usize = 64 * 1024;
 /// The times at which each of this many equal shares of a direction's bytes had passed are features.
 const SHARE_COUNT: usize = 8;
@@ -53,14 +58,23 @@ enum EventKind {
 
 impl LinkTap {
     pub async fn start(network: &Network) -> Result<Self> {
+        Self::start_with(network, false).await
+    }
+
+    /// With `is_interfering`, it delays some segments, and cuts the connection at some.
+    pub async fn start_with(network: &Network, is_interfering: bool) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let relay = network.get_relays()[0].clone();
         let entry = RelayEntry { address: listener.local_addr()?.to_string(), key: relay.key };
         let mut tapped_network = Network::new(network.get_genesis().clone(), vec![entry])?;
         network.list_links().into_iter().try_for_each(|link| tapped_network.add_link(link))?;
         let view = watch::Sender::default();
-        let listener_task =
-            tokio::spawn(accept_connections(listener, relay.address.into(), view.clone()));
+        let listener_task = tokio::spawn(accept_connections(
+            listener,
+            relay.address.into(),
+            view.clone(),
+            is_interfering,
+        ));
         Ok(Self { network: tapped_network, view, listener_task })
     }
 
@@ -142,6 +156,7 @@ async fn accept_connections(
     listener: TcpListener,
     relay_address: Arc<str>,
     view: watch::Sender<LinkView>,
+    is_interfering: bool,
 ) {
     while let Ok((client, _)) = listener.accept().await {
         record_event(&view, EventKind::Open, 0);
@@ -157,13 +172,15 @@ async fn accept_connections(
                     from_client,
                     to_relay,
                     &view,
-                    [EventKind::Upload, EventKind::ClientClose]
+                    [EventKind::Upload, EventKind::ClientClose],
+                    is_interfering
                 ),
                 forward_bytes(
                     from_relay,
                     to_client,
                     &view,
-                    [EventKind::Download, EventKind::RelayClose]
+                    [EventKind::Download, EventKind::RelayClose],
+                    is_interfering
                 ),
             );
             std::io::Result::Ok(())
@@ -177,10 +194,17 @@ async fn forward_bytes(
     mut destination: OwnedWriteHalf,
     view: &watch::Sender<LinkView>,
     [data_kind, close_kind]: [EventKind; 2],
+    is_interfering: bool,
 ) {
     let mut buffer = vec![0; BUFFER_SIZE];
     while let Ok(size @ 1..) = source.read(&mut buffer).await {
         record_event(view, data_kind, size);
+        if is_interfering && rand::random_bool(CUT_PROBABILITY) {
+            break;
+        }
+        if is_interfering && rand::random_bool(DELAY_PROBABILITY) {
+            tokio::time::sleep(MAX_DELAY.mul_f64(rand::random())).await;
+        }
         // If `destination` has closed, the other direction records that.
         let _ = destination.write_all(&buffer[..size]).await;
     }

@@ -1,17 +1,16 @@
-//! Which client sent this record? A simulation with the relay's delays and the client's hedging.
+//! Which client sent this notice? A simulation with the relay's delays and the client's hedging.
+//! Requests and replies pass the mixes instead.
 //!
-//! The observer knows when each client's submission enters the relay, and when its copies reach the
-//! seized servers. The delays are memoryless, so the maximum-likelihood guess is the last
-//! submission that entered before the first copy arrived.
+//! The observer knows when each client's submission enters the relay. Every server gossips what it
+//! receives, so one seized server also knows when the first copy reaches any server. The delays are
+//! memoryless, so the maximum-likelihood guess is the last submission that entered before that.
 
 use std::time::Duration;
 
 use qcf_client::{Timing, retry::draw_poisson_interval};
 use qcf_relay::sample_delay;
-use rand::{rngs::StdRng, seq::index::sample};
+use rand::rngs::StdRng;
 use serde::Serialize;
-
-use crate::reference;
 
 pub const DELAYS_MS: [u64; 7] = [10, 20, 50, 100, 200, 500, 1000];
 pub const LOADS_PER_S: [u32; 4] = [1, 17, 100, 500];
@@ -27,12 +26,13 @@ pub struct Linkability {
 #[derive(Serialize)]
 pub struct Point {
     pub delay_ms: u64,
+    /// Notices and the servers' cover.
     pub sends_per_s: u32,
-    /// The fraction of correct guesses among the records that reach a seized server directly.
+    /// The fraction of correct guesses.
     pub success_rate: f64,
     /// Half of its 95% confidence interval.
     pub margin: f64,
-    /// The success rate of an observer who sees every copy: 1 / (1 + load * delay / copies).
+    /// The same in closed form: 1 / (1 + load * delay / copies).
     pub bound: f64,
 }
 
@@ -70,16 +70,12 @@ impl Point {
     ) -> Self {
         let copy_count = Timing::default().hedge_width;
         let guesses = std::iter::repeat_with(|| {
-            let servers = sample(rng, reference::SERVER_COUNT, copy_count);
-            let seized_servers =
-                servers.iter().filter(|server| *server < reference::FAULTY_SERVER_COUNT);
-            let first_arrival = seized_servers
-                .map(|_| sample_delay(Duration::from_millis(actual_delay_ms), rng))
-                .min()?;
-            Some(first_arrival < draw_poisson_interval(Duration::from_secs(1) / sends_per_s, rng))
+            let delays =
+                (0..copy_count).map(|_| sample_delay(Duration::from_millis(actual_delay_ms), rng));
+            let first_arrival = delays.min().unwrap_or_default();
+            first_arrival < draw_poisson_interval(Duration::from_secs(1) / sends_per_s, rng)
         });
-        let success_count =
-            guesses.flatten().take(record_count).filter(|is_correct| *is_correct).count();
+        let success_count = guesses.take(record_count).filter(|is_correct| *is_correct).count();
         let success_rate = success_count as f64 / record_count as f64;
         Self {
             delay_ms,
@@ -89,5 +85,22 @@ impl Point {
             bound: 1.0
                 / (1.0 + f64::from(sends_per_s) * delay_ms as f64 / 1000.0 / copy_count as f64),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn observer_sees_the_first_copy_at_any_server() {
+        let point = Point::simulate(17, 50, 50, 10_000, &mut StdRng::seed_from_u64(1));
+        assert!(
+            (point.success_rate - point.bound).abs() < 2.0 * point.margin,
+            "{}",
+            point.success_rate
+        );
     }
 }

@@ -7,6 +7,7 @@ mod cursors;
 mod experiment;
 mod link_tap;
 mod linkability;
+mod observers;
 mod plot;
 mod registration;
 mod report;
@@ -48,6 +49,7 @@ pub struct AuditOptions {
     pub registration_pair_count: usize,
     pub crafted_pair_count: usize,
     pub crafted_record_count: usize,
+    pub observer_pair_count: usize,
     pub base_port: Option<u16>,
 }
 
@@ -65,6 +67,11 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
     let cluster = TemporaryCluster::start(parameters, FREE_SETTINGS, "info", options.base_port)?;
     let (questions, has_identical_sizes) =
         runtime.block_on(run_experiments(&cluster, options, &report_progress))?;
+    report_progress("Watching sources, with and without a lying mix");
+    let port_count = qcf::cluster::Topology::count_ports(crate::temporary_cluster::SERVER_COUNT);
+    let second_base_port = options.base_port.map(|port| port.saturating_add(port_count));
+    let observers =
+        observers::measure_observers(&cluster, options.observer_pair_count, second_base_port)?;
     let network = cluster.network.clone();
     drop(cluster);
 
@@ -74,6 +81,7 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
         failures: Vec::new(),
         questions,
         has_identical_sizes,
+        observers,
         seizure,
         linkability: Linkability::simulate(pair_count.max(classifier::REFERENCE_PAIR_COUNT), rng),
         cursor_linkage: cursors::simulate_cursor_linkage(2 * pair_count, rng),

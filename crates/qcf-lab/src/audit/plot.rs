@@ -12,8 +12,8 @@ pub fn draw_linkability(points: &[Point]) -> String {
     let mut elements = vec![
         r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 700 420" font-family="sans-serif" font-size="13">"#.into(),
         r#"<rect width="700" height="420" fill="white"/>"#.into(),
-        draw_text(LEFT, 24.0, r#"font-size="16""#, "Records linked to their client by timing"),
-        draw_text(LEFT, 44.0, "", "Solid: 13 of 40 servers and a tap on the relay's clients. Dashed: timing bound."),
+        draw_text(LEFT, 24.0, r#"font-size="16""#, "Notices linked to their client by timing"),
+        draw_text(LEFT, 44.0, "", "One server and a passive tap on the relay's clients. Solid: simulated. Dashed: exact."),
         draw_text((LEFT + RIGHT) / 2.0, BOTTOM + 44.0, r#"text-anchor="middle""#, "Mean relay delay (ms)"),
     ];
     for percent in (0..=100).step_by(25) {
@@ -51,7 +51,7 @@ pub fn draw_linkability(points: &[Point]) -> String {
             RIGHT + 20.0,
             y,
             &format!(r#"fill="{color}""#),
-            &format!("{load} sends/s"),
+            &format!("{load} notices/s"),
         ));
     }
     elements.join("\n") + "\n</svg>\n"

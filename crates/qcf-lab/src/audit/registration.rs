@@ -13,7 +13,7 @@ use qcf_protocol::{
 };
 
 use super::{
-    experiment::{Experiment, Results, TrialQueue},
+    experiment::{Experiment, Results, TrialQueue, run_workers},
     traffic::{Phone, list_addresses},
 };
 use crate::temporary_cluster::SERVER_COUNT;
@@ -24,7 +24,7 @@ impl Experiment<'_> {
         let queue = &TrialQueue::new(&[false, true], self.pair_count);
         let prefixes: Vec<_> =
             (0..worker_count).map(|index| format!("member.{}.{index}.", self.is_leaky)).collect();
-        let trials = self.run_workers(&prefixes, |prefix| async move {
+        let trials = run_workers(&prefixes, |prefix| async move {
             let mut addresses = list_addresses(prefix);
             let mut address = addresses.next().expect("the list is infinite");
             self.register_address(&address).await?;
@@ -46,7 +46,7 @@ impl Experiment<'_> {
     /// Compares the one step that a stranger can take for any address.
     pub fn observe_challenges(&self, phones: &[Phone]) -> Result<Results> {
         let queue = &TrialQueue::new(&[false, true], self.pair_count);
-        let trials = self.run_workers(phones, |phone| async move {
+        let trials = run_workers(phones, |phone| async move {
             let time_s =
                 to_seconds(self.core.start_operation().get_fresh_checkpoint().await?.get_time_ms());
             let mut trials = Vec::new();

@@ -8,6 +8,7 @@ use super::{
     classifier::Auc,
     cursors::CursorLinkage,
     linkability::Linkability,
+    observers::ObserverResult,
     seizure::Seizure,
     volume::{DeskResult, ExtraRequest},
 };
@@ -18,6 +19,7 @@ pub struct Audit {
     pub failures: Vec<String>,
     pub questions: Vec<Question>,
     pub has_identical_sizes: bool,
+    pub observers: Vec<ObserverResult>,
     pub seizure: Seizure,
     pub linkability: Linkability,
     pub extra_requests: Vec<ExtraRequest>,
@@ -55,6 +57,10 @@ impl Audit {
                 .iter()
                 .map(|row| ("One extra request", row.is_leak(), row.control_advantage > row.goal)),
         );
+        verdicts.extend(self.observers.iter().map(|row| {
+            let is_control_caught = row.list_controls().all(|control| control.is_success(row.goal));
+            (row.get_subject(), row.result.exceeds(row.goal), is_control_caught)
+        }));
         let failures = verdicts.into_iter().flat_map(|(subject, is_leak, is_control_caught)| {
             [
                 is_leak.then(|| format!("Leak: {subject}")),
@@ -94,11 +100,36 @@ impl fmt::Display for Audit {
         )?;
         findings.iter().try_for_each(|finding| writeln!(formatter, "  {finding}"))?;
 
+        writeln!(
+            formatter,
+            "\n{:34} {:>6}  Advantage      Goal  Five sends  Cover (bound)  Controls",
+            "Did she write to this reporter?", "Pairs"
+        )?;
+        for row in &self.observers {
+            let (result, controls) = (
+                &row.result,
+                row.list_controls().map(|control| format!("{:.2}", control.advantage)),
+            );
+            writeln!(
+                formatter,
+                "{:34} {:6}  {:.3} ± {:.3}  {:.2}  {:10.2}  {:5.2} ({:.3})  {}",
+                row.get_subject(),
+                result.pairs,
+                result.advantage,
+                result.margin,
+                row.goal,
+                result.five_send_advantage,
+                result.mean_cover,
+                result.exact_advantage,
+                Vec::from_iter(controls).join("; ")
+            )?;
+        }
+
         writeln!(formatter, "\nSimulated for 13 of 40 servers")?;
         for point in self.linkability.list_default_points() {
             writeln!(
                 formatter,
-                "Record linked to its client, {} ms delay, {} sends/s: {:.3} ± {:.3} (bound {:.3})",
+                "Notice linked to its client, {} ms delay, {} notices/s: {:.3} ± {:.3} (bound {:.3})",
                 point.delay_ms, point.sends_per_s, point.success_rate, point.margin, point.bound
             )?;
         }

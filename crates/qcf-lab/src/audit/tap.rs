@@ -41,6 +41,7 @@ pub struct Tap {
     shared_transport: Arc<RelayTransport>,
     network: Network,
     idle_link_taps: Mutex<Vec<LinkTap>>,
+    is_interfering: bool,
 }
 
 pub struct View {
@@ -70,7 +71,12 @@ struct Call {
 
 impl Tap {
     pub fn new(shared_transport: Arc<RelayTransport>, network: Network) -> Self {
-        Self { shared_transport, network, idle_link_taps: Mutex::default() }
+        Self { shared_transport, network, idle_link_taps: Mutex::default(), is_interfering: false }
+    }
+
+    /// Also delays and cuts the recorded connections.
+    pub fn with_interference(self) -> Self {
+        Self { is_interfering: true, ..self }
     }
 
     /// Runs `operation`, and returns what it did on this transport.
@@ -87,7 +93,7 @@ impl Tap {
         let idle_link_tap = self.idle_link_taps.lock().pop();
         let link_tap = match idle_link_tap {
             Some(link_tap) => link_tap,
-            None => LinkTap::start(&self.network).await?,
+            None => LinkTap::start_with(&self.network, self.is_interfering).await?,
         };
         let recorder = Arc::new(Recorder {
             transport: Arc::new(RelayTransport::new(
@@ -265,6 +271,16 @@ impl View {
     /// Returns each distinct pair of request and response size.
     pub fn list_sizes(&self) -> BTreeSet<(usize, usize)> {
         self.calls.iter().filter_map(|call| Some((call.request_size, call.response?.1))).collect()
+    }
+
+    /// Returns the slot of the first envelope.
+    pub fn find_slot(&self) -> Option<u64> {
+        self.calls.iter().find_map(|call| match &call.request {
+            Request::Mix(request) if let MixRequest::Upload(envelope) = &**request => {
+                Some(envelope.slot)
+            }
+            _ => None,
+        })
     }
 
     /// Returns the seconds from the latest earlier response to `call`, which is the client's own

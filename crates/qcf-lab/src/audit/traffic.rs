@@ -18,7 +18,7 @@ use rayon::prelude::*;
 
 use super::{
     classifier::Samples,
-    experiment::{Experiment, Results, TrialQueue},
+    experiment::{Experiment, Results, TrialQueue, run_workers},
     tap::View,
 };
 
@@ -72,7 +72,7 @@ impl Experiment<'_> {
     pub fn observe_traffic(&self, phones: &[Phone]) -> Result<(Results, bool)> {
         let kinds = [Kind::ToRegistered, Kind::ToUnregistered, Kind::Reply];
         let queue = TrialQueue::new(&kinds, self.pair_count);
-        let trials = self.run_workers(phones, |phone| self.run_trials(phone, &queue))?;
+        let trials = run_workers(phones, |phone| self.run_trials(phone, &queue))?;
         let select = |kind| trials.iter().filter(move |trial| trial.kind == kind);
         let select_sends = |kind| select(kind).map(|trial| trial.send.clone()).collect();
         let select_fetches = |kind| select(kind).map(|trial| trial.fetches.clone()).collect();

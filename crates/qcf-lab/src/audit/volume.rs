@@ -47,14 +47,12 @@ impl ExtraRequest {
         // A seized mix of each route subtracts its own cover.
         let mean_count = f64::from(SlotSettings::DEFAULT.cover_per_mailbox_per_hour * window_hours);
         let advantage = simulate_advantage(mean_count, pair_count, rng);
-        let log_factorial: f64 = (1..=mean_count as u64).map(|factor| (factor as f64).ln()).sum();
         Self {
             window_hours,
             goal,
             advantage,
             margin: 1.96 * (advantage * (1.0 - advantage) / pair_count as f64).sqrt(),
-            exact_advantage: (mean_count.floor() * mean_count.ln() - mean_count - log_factorial)
-                .exp(),
+            exact_advantage: compute_poisson_advantage(mean_count),
             control_advantage: simulate_advantage(0.0, pair_count, rng),
         }
     }
@@ -62,6 +60,12 @@ impl ExtraRequest {
     pub fn is_leak(&self) -> bool {
         self.exact_advantage > self.goal || self.advantage - 2.0 * self.margin > self.goal
     }
+}
+
+/// Returns the advantage of the best test for one more record: the probability of the mode.
+pub fn compute_poisson_advantage(mean_count: f64) -> f64 {
+    let log_terms = (1..=mean_count as u64).map(|factor| (mean_count / factor as f64).ln());
+    (log_terms.sum::<f64>() - mean_count).exp()
 }
 
 /// The likelihood ratio of a count k is k / `mean_count`. Both windows of a pair have the same

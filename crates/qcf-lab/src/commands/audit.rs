@@ -19,13 +19,16 @@ pub struct Arguments {
     /// The pairs of fetches after crafted records, each a process of its own [default: PAIRS / 10]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
     crafted_pairs: Option<u32>,
+    /// The pairs of watched sends, for each observer of a source's link [default: PAIRS / 2]
+    #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(40..=100_000))]
+    observer_pairs: Option<u32>,
     /// The records that are crafted for one address
     #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(3..=10_000))]
     crafted_records: u32,
     /// Write the plot of linkability against relay delay and load
     #[arg(long, value_name = "FILE.svg")]
     plot: Option<PathBuf>,
-    /// The first port of the cluster [default: a free range]
+    /// The first port of the two clusters, which use 96 [default: a free range]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
 }
@@ -38,6 +41,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
         registration_pair_count: get_costly_pair_count(arguments.registration_pairs),
         crafted_pair_count: get_costly_pair_count(arguments.crafted_pairs),
         crafted_record_count: arguments.crafted_records as usize,
+        observer_pair_count: arguments.observer_pairs.unwrap_or(arguments.pairs / 2).max(40)
+            as usize,
         base_port: arguments.base_port,
     })?;
     if let Some(path) = &arguments.plot {

@@ -215,8 +215,8 @@ impl Operation {
         }
     }
 
-    /// The response is not verified, and is never [`MixResponse::Rejected`].
-    pub(super) async fn call_mix(
+    /// Calls one mix. The response is not verified, and is never [`MixResponse::Rejected`].
+    pub async fn call_mix(
         &self,
         mix: &PublicKey,
         request: MixRequest,
