@@ -48,7 +48,9 @@ def verify_receipt(network: Network, receipt_file: bytes) -> Receipt:
 
     network.verify_checkpoint(checkpoint)
     periods = network.get_retained_periods(checkpoint.time_ms)
-    table_roots = dict(zip(periods, checkpoint.period_roots, strict=True))
+    # The roots of the notice archives follow those of the periods.
+    period_roots = checkpoint.period_roots[: len(periods)]
+    table_roots = dict(zip(periods, period_roots, strict=True))
     require(period in table_roots, f"the checkpoint does not retain period {period}")
     layout = network.configs[checkpoint.epoch].get_layout(period)
     table_root = compute_root(2**layout.mailbox_bits + 1, mailbox, [head], head_path)

@@ -35,7 +35,8 @@ def format_log(period: int, mailbox: int) -> str:
 
 
 def get_log_period(log: str) -> int:
-    return int(log.split("/")[0])
+    """Returns the period with which the log is deleted. Bit 31 marks a notice archive."""
+    return int(log.split("/")[0]) % 2**31
 
 
 def read_logs(data_directory: Path) -> dict[str, list[str | None]]:

@@ -58,6 +58,8 @@ pub enum InputError {
     UnknownId,
     #[error("the profile has no warning with this id; a warning that grows gets a new id")]
     UnknownWarning,
+    #[error("the profile knows no other device with this id")]
+    UnknownDevice,
     #[error("several ids start with these digits; give more of them")]
     AmbiguousId,
     #[error("the profile is not waiting for a reply to a request with this id")]

@@ -45,7 +45,7 @@ pub use self::{
     core::{Core, Freshness, Outcome, Timing},
     error::{Error, InputError},
     profile::{
-        Credential, DeviceLabel, InboxFilter, InboxSummary, Message, MessageKind, Profile,
+        Credential, Device, DeviceLabel, InboxFilter, InboxSummary, Message, MessageKind, Profile,
         ProfileError, ProfileErrorKind, ProfileSecret, SentNote, ThreadEntry, Warning,
         WarningCause,
     },

@@ -30,6 +30,8 @@ pub struct Completeness {
 pub struct MailboxStatus {
     /// The request whose replies arrive in it; absent for the profile's own mailbox.
     pub request_id: Option<String>,
+    /// Whether it holds the notices of earlier devices, and is read only until it is checked.
+    pub is_notice_archive: bool,
     pub state: MailboxState,
     /// The agreed time, in Unix milliseconds, up to which it has been downloaded.
     pub checked_time_ms: Option<u64>,
@@ -121,6 +123,7 @@ impl From<qcf_client::MailboxStatus> for MailboxStatus {
         let request_id = format_request_id(status.mailbox);
         Self {
             request_id,
+            is_notice_archive: status.mailbox == qcf_client::Mailbox::NoticeArchive,
             state,
             checked_time_ms: status.checked_time_ms,
             due_time_ms: status.due_time_ms,

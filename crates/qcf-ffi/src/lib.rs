@@ -6,6 +6,7 @@
 mod client;
 mod completeness;
 mod convert;
+mod devices;
 mod drafts;
 mod error;
 mod fetch;

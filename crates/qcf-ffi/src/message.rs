@@ -29,6 +29,8 @@ pub struct Message {
     /// Set by `mark_messages`, and by answering the message.
     pub is_read: bool,
     pub is_answered: bool,
+    /// The subject of a notice, as in `list_devices`.
+    pub device_id: Option<String>,
 }
 
 /// What a message is, with the facts that were verified about it.
@@ -129,6 +131,7 @@ impl From<qcf_client::Message> for Message {
             reply_deadline_ms: message.reply_deadline_ms,
             is_read: message.is_read,
             is_answered: message.is_answered,
+            device_id: message.device.map(|device| device.id.to_string()),
         }
     }
 }

@@ -116,7 +116,8 @@ impl Client {
     ///
     /// `resend` has the missing codes mailed again, and `restart` discards the unfinished
     /// registration. `timeout_s` limits the wait for mail, by default to 15 minutes.
-    #[uniffi::method(default(resend = false, restart = false, timeout_s = None))]
+    #[uniffi::method(default(resend = false, restart = false, timeout_s = None, device_name = None))]
+    #[expect(clippy::too_many_arguments, reason = "callers name the optional ones")]
     pub async fn register_address(
         &self,
         address: String,
@@ -125,9 +126,14 @@ impl Client {
         resend: bool,
         restart: bool,
         timeout_s: Option<u32>,
+        device_name: Option<String>,
     ) -> Result<Registration> {
         let address = parse_address(&address)?;
-        let mut options = RegisterOptions { resend, restart, ..RegisterOptions::default() };
+        let device_name = device_name.as_deref().map(register::DeviceName::parse).transpose();
+        let device_name =
+            device_name.map_err(|error| QcfError::from_argument("device_name", error))?;
+        let mut options =
+            RegisterOptions { resend, restart, device_name, ..RegisterOptions::default() };
         if let Some(timeout_s) = timeout_s {
             options.proof_timeout = Duration::from_secs(timeout_s.into());
         }

@@ -27,7 +27,7 @@ const DESK_ADDRESS: &str = "tips@news.example";
 const PROFILE_NAME: &str = "desk";
 const NOTE_SIZE: usize = 120;
 /// More would not fit in one fetch.
-const MAX_RECORD_COUNT: u64 = 800_000;
+const MAX_RECORD_COUNT: u64 = 700_000;
 
 /// The content of the desk's mailbox. The defaults are those of the busiest desk after a peak hour.
 #[derive(Clone, Copy, Serialize, Deserialize, clap::Args)]

@@ -34,7 +34,8 @@ pub struct Header {
     pub nonce_root: Digest,
     /// Commits to the state that only servers use: the pass counts and the leader penalties.
     pub control_digest: Digest,
-    /// The root of the table of mailboxes of each retained period, oldest first.
+    /// The root of the table of mailboxes of each retained period, oldest first, and then of each
+    /// [notice archive](crate::archive).
     pub period_roots: Vec<Digest>,
 }
 

@@ -1,6 +1,7 @@
 //! Formats, limits and verification rules of qcf, without I/O or a clock.
 
 pub mod address;
+pub mod archive;
 pub mod attestation;
 pub mod block;
 pub mod change;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     MailboxSelector, Network, Parameters, ReceiptProof, Record, VerifiedCheckpoint, VerifyError,
+    archive::is_archive,
     codec::encode,
     constants::PAGE_RECORD_COUNT,
     error::require,
@@ -126,15 +127,11 @@ impl HeadProof {
     ) -> Result<VerifiedHead, VerifyError> {
         let header = checkpoint.get_header();
         let mut period_roots =
-            network.get_schedule().get_retained_periods(header.time_ms).zip(&header.period_roots);
+            network.get_schedule().list_tables(header.time_ms).zip(&header.period_roots);
         let (_, period_root) = period_roots
             .find(|(period, _)| *period == log.period)
             .ok_or(VerifyError::Invalid("the checkpoint does not retain the period"))?;
-        let mailbox_count = network
-            .get_config_at(header.epoch)?
-            .parameters
-            .get_layout(log.period)
-            .get_mailbox_count();
+        let mailbox_count = network.get_table_layout(header.epoch, log.period)?.get_mailbox_count();
         PartialTree::new(
             mailbox_count.into(),
             log.mailbox.into(),
@@ -146,8 +143,8 @@ impl HeadProof {
     }
 }
 
-/// Verifies that `proofs` are the heads of the mailbox of `selector` in every retained period,
-/// oldest first.
+/// Verifies that `proofs` are the heads of the mailbox of `selector` in every retained period or
+/// archive, oldest first.
 pub fn verify_heads(
     network: &Network,
     checkpoint: &VerifiedCheckpoint,
@@ -155,14 +152,14 @@ pub fn verify_heads(
     proofs: Vec<HeadProof>,
 ) -> Result<Vec<VerifiedHead>, VerifyError> {
     let header = checkpoint.get_header();
-    let parameters = &network.get_config_at(header.epoch)?.parameters;
-    require(proofs.len() == header.period_roots.len(), "the answer omits a retained period")?;
-    let periods = network.get_schedule().get_retained_periods(header.time_ms);
-    let logs = periods.map(|period| LogId {
-        period,
-        mailbox: parameters.get_layout(period).get_mailbox(selector),
-    });
-    logs.zip(proofs).map(|(log, proof)| proof.verify(network, checkpoint, log)).collect()
+    let tables = network.get_schedule().list_tables(header.time_ms);
+    let periods = tables.filter(|period| is_archive(*period) == selector.is_for_archives);
+    require(proofs.len() == periods.clone().count(), "the answer omits a retained period")?;
+    let verify_head = |(period, proof): (u32, HeadProof)| {
+        let mailbox = network.get_table_layout(header.epoch, period)?.get_mailbox(selector);
+        proof.verify(network, checkpoint, LogId { period, mailbox })
+    };
+    periods.zip(proofs).map(verify_head).collect()
 }
 
 impl VerifiedHead {

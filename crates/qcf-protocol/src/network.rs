@@ -282,6 +282,13 @@ impl Network {
         self.epochs.iter().map(|epoch| (&epoch.config, &epoch.slot_table))
     }
 
+    /// Returns each configuration with the time of the block before its epoch, or 0.
+    pub(crate) fn list_epoch_starts(&self) -> impl DoubleEndedIterator<Item = (u64, &Config)> {
+        self.epochs
+            .iter()
+            .map(|it| (it.checkpoint.as_ref().map_or(0, |it| it.header.time_ms), &it.config))
+    }
+
     pub(crate) fn get_slot_table(&self) -> &SlotTable {
         &self.epochs[self.epochs.len() - 1].slot_table
     }
@@ -297,6 +304,7 @@ impl Network {
         MailboxSelector {
             hash: hash_labeled("qcf-v1-mailbox", &(self.id, address)),
             address: Some(address.clone()),
+            is_for_archives: false,
         }
     }
 

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Address, FormatError, LogId, Network, VerifyError, WorkTerms,
+    archive::{get_archive, is_archive},
     codec::check_size,
     constants::{MAX_NOTE_SIZE, PROTOCOL_VERSION, RECORD_SIZE},
     error::require,
@@ -190,10 +191,15 @@ impl Submission {
     /// Checks that the record has work, a mailbox that exists and a slot's expiry. Returns the terms
     /// that its work and its block must meet.
     pub fn find_terms(&self, network: &Network) -> Result<WorkTerms, VerifyError> {
-        let layout = network.get_config().parameters.get_layout(self.log.period);
+        let layout = network.get_latest_layout(self.log.period);
         require(self.work.is_some(), "the record has neither work nor a pass")?;
         require(self.log.mailbox < layout.get_mailbox_count(), "the mailbox does not exist")?;
-        (network.find_work_terms(self.log.period, self.record.get_expiry_s()))
+        let (mut period, expiry_s) = (self.log.period, self.record.get_expiry_s());
+        if is_archive(period) {
+            period = network.get_schedule().get_period_of_expiry(expiry_s);
+            require(get_archive(period) == self.log.period, "the record is for another archive")?;
+        }
+        (network.find_work_terms(period, expiry_s))
             .ok_or(VerifyError::Invalid("no slot has the record's period and expiry"))
     }
 }

@@ -71,7 +71,7 @@ impl ReplyTicket {
     /// Returns the mailbox of the replies to an anonymous request.
     pub fn select_mailbox(&self) -> MailboxSelector {
         let hash = Digest(*derive_key("qcf-v1-reply-mailbox", &self.secret, &[]));
-        MailboxSelector { hash, address: None }
+        MailboxSelector { hash, address: None, is_for_archives: false }
     }
 
     /// Returns the token of the thread that this request starts.

@@ -17,10 +17,12 @@ use crate::{
     EpochTransition, Genesis, GroupReceipts, Head, HeadProof, Header, Heads, InclusionProof, LogId,
     MailboxQuery, Member, MixDescriptor, Network, Nonce, NonceProof, Page, Parameters, Proposal,
     Record, RecordGroup, Roster, Schedule, SlotSettings, VerifyError, VoteSubject,
+    archive::is_archive,
     attestation::{Attestation, AttestationPart, Statement},
     constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS, PROTOCOL_VERSION},
     merkle::{Tree, compute_root, hash_leaf, list_proof_subtrees},
     read::{CHUNK_RECORD_COUNT, Index, RangeRequest, ReadChunk},
+    registration::{Claim, OwnershipCertificate},
     roster::get_quorum,
 };
 
@@ -150,14 +152,27 @@ impl TestNetwork {
         Checkpoint { header, certificate: Certificate { view, parent_view, signers, signature } }
     }
 
+    /// Returns the certificate of `claim` with every server's signature on `message`.
+    pub fn certify_claim(&self, claim: &Claim, message: &[u8]) -> OwnershipCertificate {
+        let tokens: Vec<_> = self.servers.iter().map(|it| it.signing_key.sign(message)).collect();
+        OwnershipCertificate {
+            roster_version: self.network.get_config().roster.version,
+            device_key: claim.device_key,
+            time_s: claim.time_s,
+            signature: multisig::aggregate(&tokens).expect("the tokens are valid points"),
+            signers: (0..tokens.len() as u16).collect(),
+        }
+    }
+
     /// Returns what a server answers to `Request::Fresh`, for `logs` at `time_ms`.
     pub fn create_heads(&self, nonce: &Nonce, query: &MailboxQuery) -> (Heads, NonceProof) {
         let server_tree = Tree::new(vec![hash_leaf(&nonce.0)]);
         let block_tree = Tree::new(vec![hash_leaf(&server_tree.get_root().0)]);
         let config = self.network.get_config();
         let (mut period_roots, mut proofs) = (Vec::new(), Vec::new());
-        for period in self.network.get_schedule().get_retained_periods(self.time_ms) {
-            let mailboxes = 0..config.parameters.get_layout(period).get_mailbox_count();
+        let tables = self.network.get_schedule().list_tables(self.time_ms);
+        for period in tables.filter(|period| query.is_for_archives() || !is_archive(*period)) {
+            let mailboxes = 0..self.network.get_latest_layout(period).get_mailbox_count();
             let table = Tree::new(
                 mailboxes
                     .map(|mailbox| self.compute_head(LogId { period, mailbox }).hash_leaf())
@@ -165,6 +180,9 @@ impl TestNetwork {
             );
             let mailbox = query.get_mailbox(period).expect("the query is not empty");
             period_roots.push(table.get_root());
+            if is_archive(period) != query.is_for_archives() {
+                continue;
+            }
             proofs.push(HeadProof {
                 head: self.compute_head(LogId { period, mailbox }),
                 path: table.prove_leaf(mailbox.into()).path,

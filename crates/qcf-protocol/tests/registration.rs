@@ -9,8 +9,8 @@ use qcf_protocol::{
     Address, LogId, VerifyError,
     constants::MAX_NOTE_SIZE,
     registration::{
-        Claim, NamedRequest, NamedSender, NoteTooLong, Notice, OwnershipCertificate, to_seconds,
-        verify_notice,
+        Claim, DeviceName, NamedRequest, NamedSender, NoteTooLong, Notice, OwnershipCertificate,
+        to_seconds, verify_notice,
     },
     testing::TestNetwork,
 };
@@ -37,7 +37,7 @@ impl Fixture {
             device_key: device_key.get_public_key(),
             time_s: to_seconds(test.time_ms),
         };
-        let message = claim.encode_token_message(&test.network);
+        let message = claim.encode_sender_message(&test.network);
         let tokens: Vec<_> =
             test.servers[13..].iter().map(|server| server.signing_key.sign(&message)).collect();
         let certificate = OwnershipCertificate {
@@ -121,7 +121,7 @@ fn token_message_and_certificate_follow_the_documented_formats() {
         &[0, 0, 0, 0, 5, 0, 0, 0],
     ];
     assert_eq!(
-        certificate.get_claim(&fixture.sender).encode_token_message(network),
+        certificate.get_claim(&fixture.sender).encode_sender_message(network),
         expected_message.concat()
     );
 
@@ -164,7 +164,13 @@ fn named_request_is_bound_to_its_sender_recipient_record_and_periods() {
 fn every_changed_or_truncated_body_is_refused() {
     let fixture = Fixture::new();
     let (network, address) = (&fixture.test.network, &fixture.sender);
-    let notice = Notice { certificate: fixture.certificate.clone(), seed: [5; 32] };
+    let claim = fixture.certificate.get_claim(address);
+    let certificate = fixture.test.certify_claim(&claim, &claim.encode_token_message(network));
+    let sender = NamedSender { certificate: &certificate, ..fixture.get_sender() };
+    // The ownership tokens come before the notice, so they sign no named request.
+    assert!(fixture.verify(LOG, &fixture.create_body(sender, LOG, b"note").unwrap()).is_err());
+    let name = DeviceName::parse(&"n".repeat(48)).unwrap();
+    let notice = Notice::new(certificate.clone(), &fixture.device_key, name, [5; 32]);
     let submission = notice.create_submission(network, address, 0, 0);
     let key = fixture.test.extract_key(0, address).prepare(&network.encode_identity(0, address));
     let notice_body =

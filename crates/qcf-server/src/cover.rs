@@ -12,8 +12,8 @@ use qcf_net::{
     retry::draw_poisson_interval,
     transport::{Pooling, RelayTransport, Transport},
 };
-use qcf_protocol::{Digest, Layout, Network};
-use rand::{Rng, RngExt, rngs::StdRng};
+use qcf_protocol::{Digest, Layout, MailboxSelector, Network, WorkTerms, archive::get_archive};
+use rand::{Rng, RngExt, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::oneshot,
@@ -23,6 +23,8 @@ use tokio::{
 
 /// The rate is recomputed at least this often. The process is memoryless, so that adds no bias.
 const RATE_UPDATE_INTERVAL: Duration = Duration::from_secs(10);
+/// One for the mailbox and one for its archive.
+const RECORDS_PER_SEND: f64 = 2.0;
 /// Bounds the sends that wait without a quorum, and the threads that compute proof of work.
 const MAX_PENDING_SEND_COUNT: usize = 8;
 
@@ -100,7 +102,8 @@ fn compute_mean_interval(config: CoverConfig, network: &Network) -> Option<Durat
     // above.
     let mailbox_count = epoch.parameters.layouts.iter().map(count_used_mailboxes).max()?;
     let records_per_day = f64::from(config.records_per_mailbox_per_day) * f64::from(mailbox_count);
-    let interval_s = 86_400.0 * epoch.roster.members.len() as f64 / records_per_day;
+    let interval_s =
+        RECORDS_PER_SEND * 86_400.0 * epoch.roster.members.len() as f64 / records_per_day;
     Duration::try_from_secs_f64(interval_s)
         .ok()
         .filter(|_| config.records_per_mailbox_per_hour != Some(0))
@@ -111,20 +114,33 @@ fn count_used_mailboxes(layout: &Layout) -> u32 {
     layout.get_mailbox_count() - u32::from(layout.desks.is_empty())
 }
 
-fn choose_mailbox(layout: &Layout, rng: &mut impl Rng) -> u32 {
-    rng.random_range(0..count_used_mailboxes(layout))
+/// Returns the selector of a uniform mailbox of `layout`.
+fn choose_selector(network: &Network, layout: &Layout, rng: &mut impl Rng) -> MailboxSelector {
+    let is_desk = rng.random_range(0..count_used_mailboxes(layout)) == layout.get_desk_mailbox();
+    match layout.desks.iter().choose(rng).filter(|_| is_desk) {
+        Some(address) => network.select_mailbox(address),
+        None => {
+            MailboxSelector { hash: Digest(rng.random()), address: None, is_for_archives: false }
+        }
+    }
 }
 
-/// Sends one cover record to a uniform mailbox.
+/// Sends cover for both records of a notice, to a uniform mailbox.
 pub async fn send_cover(core: Core) {
     let operation = core.start_operation();
     if let Ok(checkpoint) = operation.get_fresh_checkpoint().await
         && let Some(terms) = checkpoint.get_network().get_work_terms_at(checkpoint.get_time_ms())
     {
-        let mailbox = choose_mailbox(checkpoint.get_layout(), &mut rand::rng());
-        let mut submission = terms.create_cover(mailbox, &mut rand::rng());
-        submission.work = solve_on_one_thread(submission.compute_id(), terms.difficulty).await;
-        operation.submit(&submission).await;
+        let network = checkpoint.get_network();
+        let selector = choose_selector(network, checkpoint.get_layout(), &mut rand::rng());
+        let mut submissions = [terms.period, get_archive(terms.period)].map(|period| {
+            let mailbox = network.get_latest_layout(period).get_mailbox(&selector);
+            WorkTerms { period, ..terms }.create_cover(mailbox, &mut rand::rng())
+        });
+        for submission in &mut submissions {
+            submission.work = solve_on_one_thread(submission.compute_id(), terms.difficulty).await;
+        }
+        tokio::join!(operation.submit(&submissions[0]), operation.submit(&submissions[1]));
     }
 }
 
@@ -149,7 +165,7 @@ mod tests {
 
     use super::*;
 
-    const CONFIG: &str = "records_per_mailbox_per_day = 720";
+    const CONFIG: &str = "records_per_mailbox_per_day = 1440";
 
     /// Returns the start times of one of 4 servers' sends to 16 mailboxes, over 100 hours.
     async fn record_send_times<F: Future<Output = ()> + Send + 'static>(
@@ -199,14 +215,17 @@ mod tests {
     async fn the_hourly_rate_of_an_earlier_release_gives_the_default_rate() {
         let times =
             record_send_times("records_per_mailbox_per_hour = 30", || future::ready(())).await;
-        assert!(times.len().abs_diff(100 * 12 * 16 / 24 / 4) < 50, "{} sends", times.len());
+        assert!(times.len().abs_diff(100 * 6 * 16 / 24 / 4) < 50, "{} sends", times.len());
     }
 
     #[test]
     fn desk_mailbox_gets_cover_only_while_it_has_addresses() {
         let mut rng = StdRng::seed_from_u64(1);
+        let network = TestNetwork::new(4, 2, 1).network;
         let mut list_mailboxes = |layout: &Layout| {
-            (0..200).map(|_| choose_mailbox(layout, &mut rng)).collect::<BTreeSet<_>>()
+            (0..200)
+                .map(|_| layout.get_mailbox(&choose_selector(&network, layout, &mut rng)))
+                .collect::<BTreeSet<_>>()
         };
         let mut layout = Layout { first_period: 0, mailbox_bits: 2, desks: BTreeSet::new() };
         assert_eq!(list_mailboxes(&layout), (0..4).collect());

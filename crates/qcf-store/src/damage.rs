@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_protocol::LogId;
+use qcf_protocol::archive::is_deleted;
 
 use crate::layout::EXTENT_RECORD_COUNT;
 
@@ -83,8 +84,8 @@ impl DamageList {
 
     pub fn remove_deleted_periods(&self, first_period: u32) {
         let mut state = self.0.lock();
-        state.files.retain(|&period| period >= first_period);
-        state.extents.retain(|extent| extent.log.period >= first_period);
+        state.files.retain(|&period| !is_deleted(period, first_period));
+        state.extents.retain(|extent| !is_deleted(extent.log.period, first_period));
     }
 
     pub fn list_extents(&self) -> Vec<ExtentId> {

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
-use qcf_protocol::{Digest, Frontier, Head, Record, merkle::list_proof_subtrees};
+use qcf_protocol::{
+    Digest, Frontier, Head, Record, archive::is_deleted, merkle::list_proof_subtrees,
+};
 
 use crate::{
     damage::{DamageCounts, DamageList, ExtentId},
@@ -153,8 +155,8 @@ impl Store {
     }
 
     /// Syncs every append that finished before the call, then atomically publishes the lengths with
-    /// `metadata` and deletes the periods before `first_period`. Appends and reads continue
-    /// meanwhile, so the next [`Self::open`] may also find records that were appended during the
+    /// `metadata` and deletes the periods before `first_period`, with their archives. Appends and reads
+    /// continue meanwhile, so the next [`Self::open`] may also find records that were appended during the
     /// call.
     pub fn snapshot(&self, first_period: u32, metadata: &[u8]) -> Result<()> {
         let mut published = self.published.lock();
@@ -162,12 +164,12 @@ impl Store {
             let _guard = self.creation_lock.lock();
             let mut periods = self.periods.write();
             periods.first = periods.first.max(first_period);
-            periods.files.retain(|&number, _| number >= first_period);
+            periods.files.retain(|&number, _| !is_deleted(number, first_period));
         }
         self.damage.remove_deleted_periods(first_period);
         published.metadata = Some(metadata.to_vec());
         self.publish(&mut published)?;
-        remove_period_files(&self.directory, |number| number < first_period)
+        remove_period_files(&self.directory, |number| is_deleted(number, first_period))
     }
 
     /// Repeats the last [`Self::snapshot`], if any, with the current lengths. A state transfer
@@ -263,7 +265,7 @@ impl Store {
     }
 
     pub fn is_deleted(&self, period: u32) -> bool {
-        period < self.periods.read().first
+        is_deleted(period, self.periods.read().first)
     }
 
     fn get_or_create_period(&self, number: u32) -> Result<Option<Arc<Period>>> {

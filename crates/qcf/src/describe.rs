@@ -3,8 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use qcf_client::{
-    Completeness, Digest, InboxSummary, KeyStatus, Mailbox, Message, MessageKind, SessionKey,
-    Warning, WarningCause,
+    Completeness, DeviceLabel, Digest, InboxSummary, KeyStatus, Mailbox, Message, MessageKind,
+    SessionKey, Warning, WarningCause,
     core::{NetworkHealth, TimeoutError},
 };
 
@@ -12,6 +12,10 @@ pub const LINK_FAILURE_TEXT: &str =
     "This device cannot reach the network: check its connection, and its proxy if it has one.";
 pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
 const SHORT_ID_LENGTH: usize = 8;
+/// Too many digits to match by generating device keys.
+const DEVICE_ID_LENGTH: usize = 32;
+pub const UNKNOWN_DEVICE_ADVICE: &str = "If it is yours or a colleague's, its own list of devices \
+    shows the same id. If not, secure the email account and tell your sources to use another address.";
 
 /// Returns one sentence on whether the profile has every message, and if not, why.
 pub fn describe_completeness(completeness: &Completeness) -> String {
@@ -58,7 +62,7 @@ fn list_stale_causes(completeness: &Completeness) -> Vec<String> {
 
 pub fn describe_warning(warning: &Warning) -> String {
     let subject = match warning.mailbox {
-        Mailbox::Own => "Messages to your address".to_owned(),
+        Mailbox::Own | Mailbox::NoticeArchive => "Messages to your address".to_owned(),
         Mailbox::Reply(id) => format!("Replies to your request {}", format_short_id(&id)),
     };
     let periods = match warning.periods.len() {
@@ -109,20 +113,27 @@ pub fn describe_expiring_requests(summary: &InboxSummary) -> Option<String> {
 
 /// Returns `None` for a message that is not a notice.
 pub fn describe_notice(message: &Message) -> Option<String> {
-    let MessageKind::Notice { is_own_device, time_s, first_period, last_period } = message.kind
-    else {
-        return None;
-    };
-    let time = format_time(u64::from(time_s) * 1000);
+    let MessageKind::Notice { is_own_device, time_s, .. } = message.kind else { return None };
+    let (device, time) = (message.device.as_ref()?, format_time(u64::from(time_s) * 1000));
+    let label = describe_device(device);
     Some(if is_own_device {
-        format!("This device registered the address at {time}.")
+        format!("One of your devices registered the address at {time}: {label}.")
     } else {
+        let end = device.keys_end_ms.map_or("its keys run out".to_owned(), format_time);
         format!(
-            "Another device registered this address at {time}, and can read its requests of periods \
-             {first_period} to {last_period}. If that was not you, secure the email account and tell \
-             your sources to use another address."
+            "Another device registered this address at {time}, and can read its requests until {end}: \
+             {label}. {UNKNOWN_DEVICE_ADVICE}"
         )
     })
+}
+
+/// The id comes first, and the name is escaped, because a stranger may have chosen it.
+pub fn describe_device(device: &DeviceLabel) -> String {
+    let id = &device.id.to_string()[..DEVICE_ID_LENGTH];
+    match device.name.as_str() {
+        "" => format!("id {id}, without a name"),
+        name => format!("id {id}, which calls itself {name:?}"),
+    }
 }
 
 pub fn describe_foreign_registration(message: &Message) -> Option<String> {

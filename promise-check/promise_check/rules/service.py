@@ -35,10 +35,10 @@ def check_availability(history: History, verdict: Verdict) -> None:
 
 
 def is_overtaken_by_renewal(history: History, fetch: Command) -> bool:
-    """New keys make the own mailbox due again, even if its download had just finished."""
+    """New keys make the own mailbox and the notice archive due, even right after a read."""
     checks = fetch.output.get("checks", [])
-    states = [(x["request_id"], x["state"]) for x in checks if x["state"] != "checked"]
-    return states == [(None, "due")] and any(
+    states = {(x["request_id"], x["state"]) for x in checks if x["state"] != "checked"}
+    return states == {(None, "due")} and any(
         Interval(renewal.start_s, renewal.end_s).overlaps(fetch.start_s, fetch.end_s)
         for renewal in history.list_results("register", profile=fetch.profile)
     )

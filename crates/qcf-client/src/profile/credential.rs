@@ -4,11 +4,15 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, ibe::IdentityKey};
-use qcf_protocol::{Address, Network, registration::OwnershipCertificate};
+use qcf_protocol::{
+    Address, Network,
+    archive::{is_archive, is_deleted},
+    registration::OwnershipCertificate,
+};
 use zeroize::ZeroizeOnDrop;
 
 use super::{
-    Entry, Mailbox, Profile, ProfileError, ProfileErrorKind, StorageResult, Subscription,
+    Device, Entry, Mailbox, Profile, ProfileError, ProfileErrorKind, StorageResult, Subscription,
     Transaction,
 };
 use crate::{Error, InputError};
@@ -18,9 +22,12 @@ use crate::{Error, InputError};
 pub struct Credential {
     pub address: Address,
     pub device_key: ed25519::SigningKey,
+    /// The sum of the sender tokens.
     pub certificate: OwnershipCertificate,
     /// The identity key of each period.
     pub keys: BTreeMap<u32, IdentityKey>,
+    /// That of each notice archive.
+    pub archive_keys: BTreeMap<u32, IdentityKey>,
 }
 
 /// The latest registration, with the keys of earlier ones that are still needed.
@@ -62,8 +69,11 @@ impl Identity {
         ed25519::SigningKey::from_bytes(&self.device_key.0)
     }
 
-    pub fn list_key_periods(&self) -> Vec<u32> {
-        self.keys.keys().copied().collect()
+    pub fn list_key_periods(&self, mailbox: Mailbox) -> Vec<u32> {
+        let periods = self.keys.keys().copied();
+        let get_mailbox =
+            |period| if is_archive(period) { Mailbox::NoticeArchive } else { Mailbox::Own };
+        periods.filter(|period| get_mailbox(*period) == mailbox).collect()
     }
 
     pub fn get_identity_key(&self, period: u32) -> StorageResult<Option<IdentityKey>> {
@@ -85,7 +95,9 @@ impl Profile {
     /// Returns the first and the last period whose key the profile holds.
     pub fn get_key_periods(&self) -> Result<Option<RangeInclusive<u32>>, ProfileError> {
         let identity = self.read(|transaction| transaction.get::<Identity>(&()))?;
-        Ok(identity.and_then(|identity| Some(*identity.keys.keys().next()?..=identity.last_period)))
+        Ok(identity.and_then(|identity| {
+            Some(*identity.list_key_periods(Mailbox::Own).first()?..=identity.last_period)
+        }))
     }
 
     /// Returns the identity key of `period`, for an audit. It opens every record to the registered
@@ -109,6 +121,17 @@ impl Profile {
         network: &Network,
         credential: &Credential,
     ) -> Result<(), Error> {
+        self.store_registration(network, credential, None)
+    }
+
+    /// With the `device_name` of a registration that this profile has made, also schedules a read of
+    /// the notice archive.
+    pub(crate) fn store_registration(
+        &self,
+        network: &Network,
+        credential: &Credential,
+        device_name: Option<&str>,
+    ) -> Result<(), Error> {
         let is_stored = self.write(|transaction| {
             let previous = transaction.get::<Identity>(&())?;
             if previous.as_ref().is_some_and(|previous| previous.address != credential.address) {
@@ -117,7 +140,11 @@ impl Profile {
             transaction.store_network(network)?;
             let mut keys = previous.map(|previous| previous.keys).unwrap_or_default();
             keys.extend(
-                credential.keys.iter().map(|(period, key)| (*period, Secret(*key.as_bytes()))),
+                credential
+                    .keys
+                    .iter()
+                    .chain(&credential.archive_keys)
+                    .map(|(period, key)| (*period, Secret(*key.as_bytes()))),
             );
             let subscription =
                 transaction.get::<Subscription>(&Mailbox::Own)?.unwrap_or_else(|| {
@@ -130,10 +157,20 @@ impl Profile {
             // The new keys may open periods that the last download left out.
             transaction.put(&Subscription { due_time_ms: None, ..subscription })?;
             transaction.put(&OwnDevice(credential.device_key.get_public_key()))?;
+            let claim = credential.certificate.get_claim(&credential.address);
+            transaction.store_own_device(&Device::from_own_claim(
+                network,
+                &claim,
+                device_name.unwrap_or_default(),
+            ))?;
+            // Without cursors, a renewal reads what a first registration would.
+            if let Some((_, archive)) = device_name.zip(credential.archive_keys.keys().next()) {
+                transaction.put(&Subscription::new(Mailbox::NoticeArchive, *archive))?;
+            }
             transaction.put(&Identity {
                 address: credential.address.clone(),
                 certificate: credential.certificate.clone(),
-                last_period: keys.keys().copied().max().unwrap_or_default(),
+                last_period: keys.keys().copied().rfind(|it| !is_archive(*it)).unwrap_or_default(),
                 device_key: Secret(*credential.device_key.to_bytes()),
                 keys,
             })?;
@@ -151,7 +188,7 @@ impl Transaction<'_> {
     pub(crate) fn erase_keys_before(&self, first_kept_period: u32) -> StorageResult<()> {
         let Some(mut identity) = self.get::<Identity>(&())? else { return Ok(()) };
         let key_count = identity.keys.len();
-        identity.keys.retain(|period, _| *period >= first_kept_period);
+        identity.keys.retain(|period, _| !is_deleted(*period, first_kept_period));
         if identity.keys.len() < key_count { self.put(&identity) } else { Ok(()) }
     }
 }

@@ -4,13 +4,15 @@ use std::{collections::BTreeSet, fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Digest, LogId, Record,
+    Address, Digest, LogId, Network, Record,
+    archive::is_archive,
     record::compute_record_id,
+    registration::VerifiedOwnership,
     reply::{ReplyTicket, SessionKey},
 };
 
 use super::{
-    Entry, Profile, ProfileError, SentRequest, StorageResult, Transaction,
+    Device, Entry, Identity, Profile, ProfileError, SentRequest, StorageResult, Transaction,
     triage::{ReadMark, get_reply_deadline_ms},
 };
 use crate::Content;
@@ -57,6 +59,9 @@ pub struct DeviceLabel {
     pub id: Digest,
     /// Chosen by whoever registered, so it proves nothing. Show it as text. It may be empty.
     pub name: String,
+    /// The agreed time until which requests are readable by it, in Unix milliseconds. `None` if an
+    /// earlier release has stored the registration.
+    pub keys_end_ms: Option<u64>,
 }
 
 /// What a [`Message`] is, with the facts that were verified about it.
@@ -67,7 +72,8 @@ pub enum MessageKind {
     /// An answer by the recipient of the request `request_id`, which this profile sent.
     Reply { request_id: Digest, session_key: SessionKey },
     /// A device registered the profile's address at agreed time `time_s`, and can read its requests
-    /// of `first_period..=last_period`. Warn the user unless `is_own_device`.
+    /// of `first_period..=last_period`. Warn the user unless `is_own_device`: it is this profile, or she
+    /// has marked it with [`Profile::mark_devices`].
     Notice { is_own_device: bool, time_s: u32, first_period: u32, last_period: u32 },
 }
 
@@ -96,6 +102,7 @@ impl BorshDeserialize for InboxEntry {
                 borsh::from_slice(&extension)?;
         } else if let MessageKind::Notice { time_s, .. } = message.kind {
             message.time_ms = Some(u64::from(time_s) * 1000);
+            message.device = Some(DeviceLabel::from_id(message.id));
         } else {
             let token = ticket.as_ref().map(ReplyTicket::derive_thread_token);
             message.thread_id = token.map(|it| it.compute_thread_id()).or(message.get_request_id());
@@ -200,12 +207,8 @@ impl Profile {
     /// Returns every message that [`Message::is_foreign_registration`], without reading the others.
     pub fn list_foreign_registrations(&self) -> Result<Vec<Message>, ProfileError> {
         self.read(|transaction| {
-            let mut notices = Vec::new();
-            for NoticeId(id) in transaction.list()? {
-                notices.extend(transaction.get::<InboxEntry>(&id)?.map(|entry| entry.message));
-            }
-            notices.retain(Message::is_foreign_registration);
-            Ok(notices)
+            let notices = transaction.list_notices()?.into_iter().map(|entry| entry.message);
+            Ok(notices.filter(Message::is_foreign_registration).collect())
         })
     }
 
@@ -225,7 +228,7 @@ impl Transaction<'_> {
         position: u64,
         record: &Record,
         content: Content,
-        time_ms: u64,
+        network: &Network,
     ) -> StorageResult<Option<InboxEntry>> {
         let id = compute_record_id(log, &record.hash_leaf());
         if self.get::<InboxEntry>(&id)?.is_some() {
@@ -239,6 +242,7 @@ impl Transaction<'_> {
             Content::Reply { request_id, .. } => Some(self.get_reply_thread_id(request_id)?),
             Content::Notice(_) => None,
         };
+        let (mut time_ms, mut device) = (record.estimate_time_ms(network, log.period), None);
         let is_follow_up = matches!(content, Content::FollowUp { .. });
         let (note, kind, ticket) = match content {
             Content::FollowUp { note, ticket, .. } => {
@@ -254,6 +258,17 @@ impl Transaction<'_> {
                 let claim = ownership.get_claim();
                 let (first_period, last_period) = ownership.get_periods().into_inner();
                 let is_own_device = self.is_own_device(&claim.device_key)?;
+                let label = DeviceLabel::new(network, claim, ownership.get_device_name().as_str());
+                let is_repeat = match is_own_device {
+                    true => is_archive(log.period),
+                    false => self.get::<Device>(&label.id)?.is_some(),
+                };
+                if is_repeat
+                    || (is_archive(log.period) && self.is_earlier_owner(&ownership, network)?)
+                {
+                    return Ok(None);
+                }
+                (time_ms, device) = (u64::from(claim.time_s) * 1000, Some(label));
                 (
                     String::new(),
                     MessageKind::Notice {
@@ -279,9 +294,23 @@ impl Transaction<'_> {
             reply_deadline_ms: ticket.as_ref().map(get_reply_deadline_ms),
             is_read: false,
             is_answered: false,
-            device: None,
+            device,
         };
         Ok(Some(InboxEntry { message, ticket }))
+    }
+
+    /// Returns whether the keys of `ownership` opened nothing by the profile's latest registration.
+    fn is_earlier_owner(
+        &self,
+        ownership: &VerifiedOwnership,
+        network: &Network,
+    ) -> StorageResult<bool> {
+        let claim = self.get::<Identity>(&())?.map(|it| it.certificate.get_claim(&it.address));
+        Ok(claim.is_some_and(|it| ownership.get_periods().end() < it.get_periods(network).start()))
+    }
+
+    pub(super) fn list_notices(&self) -> StorageResult<Vec<InboxEntry>> {
+        self.list()?.iter().filter_map(|NoticeId(id)| self.get(id).transpose()).collect()
     }
 
     pub(super) fn get_reply_thread_id(&self, request_id: &Digest) -> StorageResult<Digest> {
@@ -292,6 +321,9 @@ impl Transaction<'_> {
     pub(crate) fn add_message(&self, entry: &InboxEntry) -> StorageResult<()> {
         if let MessageKind::Notice { .. } = entry.message.kind {
             self.put(&NoticeId(entry.message.id))?;
+        }
+        if let Some(device) = Device::from_notice(&entry.message) {
+            self.put(&device)?;
         }
         self.put(entry)
     }

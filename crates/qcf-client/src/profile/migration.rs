@@ -4,12 +4,17 @@
 //! when a new row must be derived from existing ones. It declares the layouts that it reads, so
 //! that later changes to the current types leave it intact.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    ReceiptProof,
+    registration::{Claim, CodeMac, OwnershipCertificate},
+};
 
 use super::{
-    Entry, InboxEntry, Mailbox, OpenRequest, SentRequest, StorageResult, Subscription, Transaction,
+    Device, Entry, InboxEntry, Mailbox, OpenRequest, SentRequest, StorageResult, Subscription,
+    Transaction,
 };
 use crate::{
     OutboxEntry,
@@ -50,6 +55,36 @@ struct RotationVersion2 {
     is_own_due: bool,
     was_own_selected: bool,
     latest_time: Option<AgreedTime>,
+}
+
+/// An unfinished registration, whose `Suffix` is `()` in version 2 and the device's name in version 3.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredAttempt<Suffix> {
+    /// The claim, the device's seed, whether it is challenged, and the codes.
+    prefix: (Claim, [u8; 32], bool, BTreeMap<u16, BTreeSet<CodeMac>>),
+    notice: Option<(OwnershipCertificate, [u8; 32], ReceiptProof)>,
+    suffix: Suffix,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ResponsesVersion2 {
+    roster_version: u32,
+    tokens: BTreeMap<u16, [u8; 48]>,
+    emails: BTreeSet<Vec<u8>>,
+}
+
+impl<Suffix: BorshSerialize + BorshDeserialize> Entry for StoredAttempt<Suffix> {
+    const TABLE: &'static str = "registration";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for ResponsesVersion2 {
+    const TABLE: &'static str = "registration_responses";
+    type Key = ();
+
+    fn get_key(&self) {}
 }
 
 impl Entry for SubscriptionVersion1 {
@@ -105,7 +140,23 @@ fn upgrade_version_1(transaction: &Transaction) -> StorageResult<()> {
 
 fn upgrade_version_2(transaction: &Transaction) -> StorageResult<()> {
     remove_rotation(transaction)?;
+    add_devices(transaction)?;
     add_threads(transaction)
+}
+
+/// Lists the devices of the stored notices. An unfinished registration keeps its codes and emails,
+/// which earn new tokens for a notice with two records.
+fn add_devices(transaction: &Transaction) -> StorageResult<()> {
+    let notices = transaction.list_notices()?;
+    let mut devices = notices.iter().filter_map(|entry| Device::from_notice(&entry.message));
+    devices.try_for_each(|device| transaction.put(&device))?;
+    if let Some(StoredAttempt::<()> { prefix, .. }) = transaction.get(&())? {
+        transaction.put(&StoredAttempt { prefix, notice: None, suffix: String::new() })?;
+    }
+    if let Some(responses) = transaction.get::<ResponsesVersion2>(&())? {
+        transaction.put(&ResponsesVersion2 { tokens: BTreeMap::new(), ..responses })?;
+    }
+    Ok(())
 }
 
 /// Lets each open request have follow-ups, and moves its replies to its thread.

@@ -7,6 +7,7 @@
 mod cipher;
 mod credential;
 mod database;
+mod devices;
 mod error;
 mod ids;
 mod inbox;
@@ -33,6 +34,7 @@ use self::database::Database;
 pub use self::{
     cipher::ProfileSecret,
     credential::Credential,
+    devices::Device,
     error::{ProfileError, ProfileErrorKind},
     inbox::{DeviceLabel, Message, MessageKind},
     thread::{SentNote, ThreadEntry},

@@ -62,8 +62,8 @@ pub(super) struct TriedPage {
     /// Present if the page came from a download's update, and not from the page queue.
     pub update_index: Option<u64>,
     keys: Option<Arc<MailboxKeys>>,
-    /// Each with its agreed time, by index in `page`.
-    contents: BTreeMap<usize, (Content, u64)>,
+    /// By index in `page`, with the network under which they verified.
+    contents: BTreeMap<usize, (Content, Arc<Network>)>,
 }
 
 impl Client {
@@ -82,14 +82,14 @@ impl ProfileKeys {
     /// Returns the keys of `transaction`. Those of a mailbox are prepared again only if they differ.
     pub fn reload(&self, transaction: &Transaction, network: &Network) -> StorageResult<Self> {
         let identity = transaction.get::<Identity>(&())?;
-        let mut requests = BTreeMap::from_iter(identity.iter().map(|_| (Mailbox::Own, Vec::new())));
+        let mut requests =
+            BTreeMap::from([Mailbox::Own, Mailbox::NoticeArchive].map(|it| (it, Vec::new())));
         for request in transaction.list::<OpenRequest>()? {
             requests.entry(request.mailbox).or_default().push(request);
         }
         let load_keys = |(mailbox, requests): (Mailbox, Vec<OpenRequest>)| {
-            let identity = identity.as_ref().filter(|_| mailbox == Mailbox::Own);
             let ids = KeyIds {
-                periods: identity.map(Identity::list_key_periods).unwrap_or_default(),
+                periods: identity.iter().flat_map(|it| it.list_key_periods(mailbox)).collect(),
                 request_ids: requests.iter().map(|request| request.id).collect(),
             };
             if let Some(keys) = self.0.get(&mailbox).filter(|keys| keys.ids == ids) {
@@ -141,10 +141,8 @@ impl Trial {
     /// Blocks until every record has been tried.
     pub fn wait_for_result(self) -> TriedPage {
         let TrialTask { page, keys, network, .. } = &*self.task;
-        let add_time = |(index, content): (usize, Content)| {
-            (index, (content, page.records[index].estimate_time_ms(network, page.log.period)))
-        };
-        let contents = self.contents.iter().map(add_time).collect();
+        let add_network = |(index, content)| (index, (content, network.clone()));
+        let contents = self.contents.iter().map(add_network).collect();
         assert!(self.is_finished(), "a decryption thread has panicked");
         TriedPage {
             page: page.clone(),
@@ -186,7 +184,7 @@ impl TriedPage {
         start: u64,
     ) -> StorageResult<Vec<InboxEntry>> {
         let mut entries = Vec::new();
-        for (&index, (content, time_ms)) in &self.contents {
+        for (&index, (content, network)) in &self.contents {
             let (position, record) = (self.page.start + index as u64, &self.page.records[index]);
             if position >= start {
                 let log = self.page.log;
@@ -195,7 +193,7 @@ impl TriedPage {
                     position,
                     record,
                     content.clone(),
-                    *time_ms,
+                    network,
                 )?);
             }
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use qcf_crypto::ibe::{IdentityKey, PreparedKey};
 use qcf_protocol::{
     Address, Digest, LogId, Network, Record, RecordKind,
+    archive::is_archive,
     registration::{NamedRequest, VerifiedOwnership, verify_notice},
     reply::{ReplyKey, ReplyTicket, SessionKey},
     thread::ThreadToken,
@@ -96,6 +97,7 @@ impl Keyring {
         let (plaintext, secret) = record.decrypt(key, log)?;
         let body = plaintext.get_body();
         let (note, sender) = match plaintext.get_kind() {
+            kind if is_archive(log.period) && kind != RecordKind::Notice => return None,
             RecordKind::Request => (body, None),
             RecordKind::NamedRequest => {
                 let request =

@@ -96,7 +96,7 @@ impl AllowanceShares {
         let share = match (mailbox, self.unstarted_download_count.min(self.max_concurrency)) {
             (_, 0 | 1) => free_count,
             (Mailbox::Own, _) => free_count - free_count / ALLOWANCE_PER_REPLY_RESERVE,
-            (Mailbox::Reply(_), download_count) => free_count / download_count as u64,
+            (_, download_count) => free_count / download_count as u64,
         };
         let reserved_count = share.max(MIN_WINDOW.min(self.total_count));
         self.unstarted_download_count = self.unstarted_download_count.saturating_sub(1);

@@ -1,6 +1,6 @@
 //! What one call reads, fixed in one transaction before it connects.
 
-use qcf_protocol::Network;
+use qcf_protocol::{MailboxSelector, Network, archive::get_archive};
 use rand::Rng;
 
 use super::{
@@ -48,7 +48,7 @@ impl Selection {
     fn describe_missing_mailbox(self) -> InputError {
         match self {
             Self::All | Self::Due => InputError::NoMailbox,
-            Self::One(Mailbox::Own) => InputError::NotRegistered,
+            Self::One(Mailbox::Own | Mailbox::NoticeArchive) => InputError::NotRegistered,
             Self::One(Mailbox::Reply(_)) => InputError::NotPolled,
         }
     }
@@ -91,6 +91,17 @@ impl Client {
                 targets.extend(target.map(|target| Target { due_time_ms, ..target }));
             }
         }
+        // The own mailbox's checkpoint shows whether the servers have deleted unread notices.
+        if !matches!(selection, Selection::One(_))
+            && let Some(own) = transaction.get::<Subscription>(&Mailbox::Own)?
+            && let Some(archive) =
+                transaction.get(&Mailbox::NoticeArchive)?.filter(Subscription::is_dormant)
+        {
+            let due_time_ms =
+                Some(network.get_schedule().get_period_end_ms(own.first_open_period + 1));
+            let target = create_target(transaction, &network, archive, &mut rng)?;
+            targets.extend(target.map(|target| Target { due_time_ms, ..target }));
+        }
         let first_mailbox = match targets.first() {
             Some(target) => Some(target.scope.mailbox),
             None => find_unreported_mailbox(transaction, selection)?,
@@ -115,6 +126,15 @@ fn create_target(
         Mailbox::Own => {
             let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
             (network.select_mailbox(&identity.address), identity.last_period, None)
+        }
+        Mailbox::NoticeArchive => {
+            let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
+            let selector = network.select_mailbox(&identity.address);
+            (
+                MailboxSelector { is_for_archives: true, ..selector },
+                get_archive(identity.last_period),
+                None,
+            )
         }
         Mailbox::Reply(_) => {
             let Some(request) = transaction.get_polled_request(mailbox)? else { return Ok(None) };

@@ -19,6 +19,9 @@ pub enum Mailbox {
     Own,
     /// That of the replies to the anonymous request with this id.
     Reply(Digest),
+    /// The notices of the registered address's earlier devices. The profile reads it after each
+    /// registration, and when it has missed a period of its own mailbox.
+    NoticeArchive,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -85,10 +88,10 @@ impl Entry for AgreedTime {
 }
 
 impl Mailbox {
-    /// Returns `None` for [`Self::Own`].
+    /// Returns `None` unless this is a reply mailbox.
     pub fn get_request_id(self) -> Option<Digest> {
         match self {
-            Self::Own => None,
+            Self::Own | Self::NoticeArchive => None,
             Self::Reply(id) => Some(id),
         }
     }
@@ -105,6 +108,11 @@ impl Subscription {
             checked_time_ms: None,
             is_unfinished: false,
         }
+    }
+
+    /// Returns whether this is the notice archive, and needs no read.
+    pub fn is_dormant(&self) -> bool {
+        self.mailbox == Mailbox::NoticeArchive && self.due_time_ms.is_some()
     }
 
     pub fn get_cursor(&self, period: u32) -> u64 {
@@ -190,6 +198,7 @@ impl Transaction<'_> {
     /// Returns the subscriptions in the order of [`Profile::list_mailboxes`].
     pub(crate) fn list_subscriptions(&self) -> StorageResult<Vec<Subscription>> {
         let mut subscriptions = self.list::<Subscription>()?;
+        subscriptions.retain(|subscription| !subscription.is_dormant());
         subscriptions.sort_by_key(|subscription| {
             (subscription.mailbox != Mailbox::Own, subscription.checked_time_ms)
         });
@@ -209,7 +218,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn mark_all_due(&self) -> StorageResult<()> {
-        let mut subscriptions = self.list::<Subscription>()?.into_iter();
+        let mut subscriptions = self.list_subscriptions()?.into_iter();
         subscriptions.try_for_each(|it| self.put(&Subscription { due_time_ms: None, ..it }))
     }
 
@@ -276,7 +285,9 @@ impl Transaction<'_> {
     /// Erases the keys that can no longer decrypt anything new. The queue must be empty.
     pub(crate) fn erase_unneeded_keys(&self) -> StorageResult<()> {
         if let Some(AgreedTime { schedule, time_ms }) = self.get_agreed_time()? {
-            self.erase_keys_before(*schedule.get_retained_periods(time_ms).start())?;
+            let first_retained_period = *schedule.get_retained_periods(time_ms).start();
+            self.erase_keys_before(first_retained_period)?;
+            self.erase_devices_before(first_retained_period)?;
         }
         let requests = self.list_finished_requests()?;
         requests.iter().try_for_each(|request| self.close_request(&request.id))?;
@@ -298,6 +309,13 @@ impl Transaction<'_> {
             };
             let periods = start..end.min(first_retained_period);
             self.add_warning(subscription.mailbox, WarningCause::Deleted, periods, schedule)?;
+            if subscription.mailbox == Mailbox::Own
+                && let Some(archive) = self.get::<Subscription>(&Mailbox::NoticeArchive)?
+                && archive.checked_time_ms
+                    <= Some(schedule.get_closing_time_ms(first_retained_period - 1))
+            {
+                self.put(&Subscription { due_time_ms: None, ..archive })?;
+            }
             subscription.close_periods_before(first_retained_period);
             self.store_subscription(&subscription, schedule)?;
         }

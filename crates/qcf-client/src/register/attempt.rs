@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{
     Address, Schedule, ServerIndex,
-    registration::{Claim, CodeMac, PostedNotice, to_seconds},
+    registration::{Claim, CodeMac, DeviceName, PostedNotice, to_seconds},
 };
 use zeroize::ZeroizeOnDrop;
 
@@ -43,6 +43,7 @@ pub(super) struct Attempt {
     /// The candidates for each server's code that it has not refused.
     pub codes: BTreeMap<ServerIndex, BTreeSet<CodeMac>>,
     pub notice: Option<PostedNotice>,
+    pub device_name: DeviceName,
     /// Stored as a row of its own.
     #[borsh(skip)]
     pub responses: Responses,
@@ -99,6 +100,7 @@ impl Attempt {
             is_challenged: false,
             codes: BTreeMap::new(),
             notice: None,
+            device_name: DeviceName::default(),
             responses: Responses::default(),
             pending_notice: None,
         }

@@ -27,6 +27,7 @@ pub use qcf_mail::{
     code::Code,
     read::imap::{ImapConfig, ImapCredential, ImapError},
 };
+pub use qcf_protocol::registration::{DeviceName, DeviceNameError};
 use qcf_protocol::{Address, Network, ReceiptProof, ServerIndex};
 
 use self::attempt::Attempt;
@@ -47,7 +48,7 @@ pub enum Proof<'a> {
     Email,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct RegisterOptions {
     /// How long to wait for codes or for the email. Losing the quorum ends the wait earlier.
     pub proof_timeout: Duration,
@@ -55,6 +56,8 @@ pub struct RegisterOptions {
     pub resend: bool,
     /// Discards the unfinished registration, whose codes then no longer work.
     pub restart: bool,
+    /// What the address's other devices, and the servers, see. `None` keeps the profile's last name.
+    pub device_name: Option<DeviceName>,
 }
 
 /// What a registration tells its user while it runs.
@@ -81,6 +84,8 @@ pub struct Registered {
     pub rejected_servers: Vec<ServerIndex>,
     /// Proves that the notice of this registration is in the address's mailbox.
     pub notice_receipt: ReceiptProof,
+    /// The name in that notice.
+    pub device_name: DeviceName,
 }
 
 /// Returns whether `network` accepts [`Proof::Email`] for the domain of `address`.
@@ -93,7 +98,12 @@ pub fn is_email_proof_available(network: &Network, address: &Address) -> bool {
 impl Default for RegisterOptions {
     fn default() -> Self {
         // Greylisting delays mail by up to ten minutes.
-        Self { proof_timeout: Duration::from_secs(900), resend: false, restart: false }
+        Self {
+            proof_timeout: Duration::from_secs(900),
+            resend: false,
+            restart: false,
+            device_name: None,
+        }
     }
 }
 
@@ -128,7 +138,8 @@ impl Register for Operation {
 }
 
 impl Client {
-    /// Registers `address`, or renews its keys, and stores them in the profile.
+    /// Registers `address`, or renews its keys, and stores them in the profile. The next fetch reads the notice
+    /// archive, so that [`Profile::list_devices`](crate::Profile::list_devices) has the earlier devices.
     ///
     /// After an error, a cancellation or a kill, a call within a day continues with the codes that
     /// were collected. So an app may call it with no codes to have them mailed, and again with the
@@ -153,8 +164,11 @@ impl Client {
         };
         let registered = self.store_links_during(register).await?;
         let (network, credential) = (self.get_core().get_network(), registered.credential.clone());
+        let name = registered.device_name.clone();
         profile
-            .run_blocking(move |profile| profile.store_credential(&network, &credential))
+            .run_blocking(move |profile| {
+                profile.store_registration(&network, &credential, Some(name.as_str()))
+            })
             .await?;
         Attempt::delete(profile).await?;
         Ok(registered)

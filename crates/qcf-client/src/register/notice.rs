@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::multisig;
 use qcf_protocol::{
-    Submission, WorkTerms,
+    ReceiptProof, Submission, WorkTerms,
     registration::{Notice, PostedNotice},
 };
 
@@ -21,7 +21,8 @@ use crate::{
 pub(super) struct PendingNotice {
     notice: Notice,
     terms: WorkTerms,
-    work: WorkState,
+    /// For each of its records.
+    work: [WorkState; 2],
 }
 
 impl PendingNotice {
@@ -30,7 +31,7 @@ impl PendingNotice {
     }
 
     pub fn estimate_work_percent(&self) -> u8 {
-        self.work.estimate_percent(self.terms.difficulty)
+        self.work.iter().map(|work| work.estimate_percent(self.terms.difficulty) / 2).sum()
     }
 }
 
@@ -51,23 +52,28 @@ impl Session<'_> {
         let pending = match stored {
             Some(pending) => pending,
             None => {
-                let notice = Notice {
-                    certificate: self.build_certificate(tokens).await?,
-                    seed: rand::random(),
-                };
+                let certificate = self.build_certificate(tokens).await?;
+                let attempt = self.state.borrow().attempt.clone();
+                let notice = Notice::new(
+                    certificate,
+                    &attempt.get_device_key(),
+                    attempt.device_name,
+                    rand::random(),
+                );
                 let terms = get_notice_terms(&self.state.borrow().fresh)?;
-                PendingNotice { notice, terms, work: WorkState::default() }
+                PendingNotice { notice, terms, work: Default::default() }
             }
         };
-        let submission = self.solve_notice(&pending).await;
-        let posted = match self.operation.with_hedge_width(HEDGE_WIDTH).submit(&submission).await {
-            Outcome::Saved(receipt) => {
-                Some(PostedNotice { notice: pending.notice, receipt: receipt.get_proof().clone() })
-            }
-            Outcome::Unknown(UnknownCause::Timeout(error))
-            | Outcome::Refused(Refusal::NeverSent(error)) => return Err(error.into()),
-            _ => None,
-        };
+        let [submission, archive_submission] = self.solve_notice(pending.clone()).await;
+        let receipts = tokio::try_join!(
+            self.submit_record(&submission),
+            self.submit_record(&archive_submission)
+        )?;
+        let posted = receipts.0.zip(receipts.1).map(|(receipt, archive_receipt)| PostedNotice {
+            notice: pending.notice,
+            receipt,
+            archive_receipt,
+        });
         self.state.send_modify(|state| {
             let attempt = state.edit_attempt();
             (attempt.notice, attempt.pending_notice) = (posted.clone(), None);
@@ -75,17 +81,33 @@ impl Session<'_> {
         Ok(posted)
     }
 
-    async fn solve_notice(&self, pending: &PendingNotice) -> Submission {
-        let WorkTerms { period, expiry_s, difficulty, .. } = pending.terms;
-        let submission =
-            pending.notice.create_submission(&self.network, &self.claim.address, period, expiry_s);
-        let store_progress = |work: &WorkState| {
-            let pending = PendingNotice { work: work.clone(), ..pending.clone() };
-            self.state.send_modify(|state| state.edit_attempt().pending_notice = Some(pending));
-        };
-        let work =
-            resume_work(submission.compute_id(), difficulty, pending.work.clone(), store_progress)
-                .await;
-        Submission { work, ..submission }
+    /// Returns `None` if the record expired before a block held it.
+    async fn submit_record(
+        &self,
+        submission: &Submission,
+    ) -> Result<Option<ReceiptProof>, RegisterError> {
+        match self.operation.with_hedge_width(HEDGE_WIDTH).submit(submission).await {
+            Outcome::Saved(receipt) => Ok(Some(receipt.get_proof().clone())),
+            Outcome::Unknown(UnknownCause::Timeout(error))
+            | Outcome::Refused(Refusal::NeverSent(error)) => Err(error.into()),
+            _ => Ok(None),
+        }
+    }
+
+    async fn solve_notice(&self, mut pending: PendingNotice) -> [Submission; 2] {
+        let terms = pending.terms;
+        let mut submissions =
+            pending.notice.create_submissions(&self.network, &self.claim.address, &terms);
+        for (index, submission) in submissions.iter_mut().enumerate() {
+            let work = pending.work[index].clone();
+            let store_progress = |work: &WorkState| {
+                pending.work[index] = work.clone();
+                self.state
+                    .send_modify(|it| it.edit_attempt().pending_notice = Some(pending.clone()));
+            };
+            submission.work =
+                resume_work(submission.compute_id(), terms.difficulty, work, store_progress).await;
+        }
+        submissions
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use qcf_mail::proof::ProofText;
-use qcf_protocol::Address;
+use qcf_protocol::{Address, registration::DeviceName};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -119,16 +119,24 @@ async fn start_attempt(
 /// it.
 async fn prepare_attempt(
     profile: Option<&Profile>,
-    attempt: Attempt,
+    mut attempt: Attempt,
     fresh: &FreshCheckpoint,
     options: &RegisterOptions,
 ) -> Result<Attempt, ProfileError> {
+    attempt.device_name = options.device_name.clone().unwrap_or_default();
     let Some(profile) = profile else { return Ok(attempt) };
     if !options.restart
-        && let Some(stored) = Attempt::load(profile).await?
+        && let Some(mut stored) = Attempt::load(profile).await?
         && stored.is_resumable(&attempt.claim.address, fresh)
     {
+        stored.device_name = options.device_name.clone().unwrap_or(stored.device_name);
         return Ok(stored);
+    }
+    if options.device_name.is_none() {
+        let devices = profile.run_blocking(Profile::list_devices).await?;
+        let earlier = devices.iter().find(|device| device.is_this_profile);
+        attempt.device_name =
+            earlier.and_then(|it| DeviceName::parse(&it.label.name).ok()).unwrap_or_default();
     }
     let device_key = attempt.claim.device_key;
     profile.run_blocking(move |profile| profile.add_device_key(device_key)).await?;

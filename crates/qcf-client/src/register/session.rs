@@ -150,20 +150,29 @@ impl<'a> Session<'a> {
     ) -> Result<Option<Registered>, RegisterError> {
         let (posted, verifier) =
             tokio::join!(self.obtain_notice(&mut tokens), self.create_share_verifier());
-        let Some(PostedNotice { notice, receipt: notice_receipt }) = posted? else {
+        let Some(PostedNotice { notice, receipt: notice_receipt, .. }) = posted? else {
             return Ok(None);
         };
-        let (keys, valid_share_count) = self.collect_keys(verifier?, shares).await?;
+        let (keys, certificate, valid_share_count) = self.collect_keys(verifier?, shares).await?;
         // The certificate did not need these, but their senders are named all the same.
-        self.verify_tokens(std::iter::from_fn(|| tokens.try_recv().ok()).collect()).await?;
+        let late_tokens = std::iter::from_fn(|| tokens.try_recv().ok()).collect();
+        self.verify_tokens(late_tokens, Claim::encode_token_message).await?;
+        let mut keys = keys.into_iter();
         let credential = Credential {
             address: self.claim.address.clone(),
             device_key: self.state.borrow().attempt.get_device_key(),
-            certificate: notice.certificate.clone(),
-            keys: self.claim.get_periods(&self.network).zip(keys).collect(),
+            certificate,
+            keys: self.claim.get_periods(&self.network).zip(&mut keys).collect(),
+            archive_keys: self.claim.list_archives(&self.network).zip(keys).collect(),
         };
         let rejected_servers = self.state.borrow().get_progress().rejected_servers;
-        Ok(Some(Registered { credential, valid_share_count, rejected_servers, notice_receipt }))
+        Ok(Some(Registered {
+            credential,
+            valid_share_count,
+            rejected_servers,
+            notice_receipt,
+            device_name: notice.device_name.clone(),
+        }))
     }
 
     async fn wait_until_outdated(&self) -> Result<(), RegisterError> {

@@ -4,12 +4,19 @@ use std::sync::Arc;
 
 use qcf_crypto::{
     ibe::IdentityKey,
+    multisig,
     threshold::{DecodedShare, PublicPolynomial, ShareVerifier},
 };
-use qcf_protocol::{ServerIndex, VerifyError, registration::ShareRequest};
+use qcf_protocol::{
+    ServerIndex, VerifyError,
+    registration::{Claim, OwnershipCertificate, ShareRequest},
+};
 use rayon::{iter::Either, prelude::*};
 
-use super::session::{Answers, Session};
+use super::{
+    session::{Answers, Session},
+    tokens::Token,
+};
 use crate::blocking::run_blocking;
 
 impl Session<'_> {
@@ -23,13 +30,13 @@ impl Session<'_> {
         .await
     }
 
-    /// Returns the key of each period, and the number of shares behind them.
+    /// Returns the key of each identity, the sum of the sender tokens, and the number of shares.
     pub async fn collect_keys(
         &self,
         verifier: Arc<ShareVerifier>,
         mut answers: Answers<Vec<u8>>,
-    ) -> Result<(Vec<IdentityKey>, usize), VerifyError> {
-        let mut valid_shares = Vec::new();
+    ) -> Result<(Vec<IdentityKey>, OwnershipCertificate, usize), VerifyError> {
+        let (mut valid_shares, mut valid_tokens) = (Vec::new(), Vec::new());
         while valid_shares.len() < verifier.get_threshold() {
             let missing_count = verifier.get_threshold() - valid_shares.len();
             let mut batch = Vec::new();
@@ -39,7 +46,10 @@ impl Session<'_> {
                 answers.recv_many(&mut sealed_shares, missing_count - batch.len()).await;
                 batch.extend(self.open_shares(verifier.clone(), sealed_shares).await);
             }
-            let verifier = verifier.clone();
+            let tokens = batch.iter().map(|(token, _)| *token).collect();
+            valid_tokens.extend(self.verify_tokens(tokens, Claim::encode_sender_message).await?);
+            batch.retain(|(token, _)| valid_tokens.contains(token));
+            let (verifier, batch) = (verifier.clone(), batch.into_iter().map(|it| it.1).collect());
             let (valid, invalid) =
                 run_blocking(move || verifier.verify_shares(batch, &mut rand::rng())).await;
             valid_shares.extend(valid);
@@ -53,15 +63,19 @@ impl Session<'_> {
         }
         let share_count = valid_shares.len();
         let keys = run_blocking(move || verifier.combine_shares(&valid_shares)).await;
-        Ok((keys.ok_or(VerifyError::Invalid("a share index appears twice"))?, share_count))
+        Ok((
+            keys.ok_or(VerifyError::Invalid("a share index appears twice"))?,
+            self.sum_tokens(&valid_tokens)?,
+            share_count,
+        ))
     }
 
-    /// Returns the shares that open and decode, and rejects the senders of the others.
+    /// Returns the sender tokens and shares that open and decode, and rejects the senders of the others.
     async fn open_shares(
         &self,
         verifier: Arc<ShareVerifier>,
         sealed_shares: Vec<(ServerIndex, Vec<u8>)>,
-    ) -> Vec<DecodedShare> {
+    ) -> Vec<(Token, DecodedShare)> {
         let (network, claim) = (self.network.clone(), self.claim.clone());
         let opening_key = self.opening_key.clone();
         let open_share = move |(index, sealed): (ServerIndex, Vec<u8>)| {
@@ -69,7 +83,11 @@ impl Session<'_> {
             let share_index = network.get_config().roster.members[usize::from(index)].share_index;
             opening_key
                 .open(&info, &sealed)
-                .and_then(|bytes| verifier.decode_share(share_index.into(), &bytes).ok())
+                .and_then(|bytes| {
+                    let (shares, token) = bytes.split_last_chunk()?;
+                    let share = verifier.decode_share(share_index.into(), shares).ok()?;
+                    Some(((index, multisig::Signature(*token)), share))
+                })
                 .map_or(Either::Right(index), Either::Left)
         };
         let (shares, invalid): (_, Vec<_>) =

@@ -1,13 +1,16 @@
 //! Verifies the servers' ownership tokens, and sums them to a certificate.
 
 use qcf_crypto::multisig;
-use qcf_protocol::{ServerIndex, VerifyError, registration::OwnershipCertificate};
+use qcf_protocol::{
+    Network, ServerIndex, VerifyError,
+    registration::{Claim, OwnershipCertificate},
+};
 use rayon::prelude::*;
 
 use super::session::{Answers, Session};
 use crate::blocking::run_blocking;
 
-type Token = (ServerIndex, multisig::Signature);
+pub(super) type Token = (ServerIndex, multisig::Signature);
 
 impl Session<'_> {
     /// Waits for a quorum of valid tokens.
@@ -22,10 +25,14 @@ impl Session<'_> {
             while valid_tokens.len() + batch.len() < roster.get_quorum() {
                 batch.push(tokens.recv().await.expect("the session holds the sender"));
             }
-            valid_tokens.extend(self.verify_tokens(batch).await?);
+            valid_tokens.extend(self.verify_tokens(batch, Claim::encode_token_message).await?);
         }
+        self.sum_tokens(&valid_tokens)
+    }
+
+    pub fn sum_tokens(&self, valid_tokens: &[Token]) -> Result<OwnershipCertificate, VerifyError> {
         Ok(OwnershipCertificate {
-            roster_version: roster.version,
+            roster_version: self.network.get_config().roster.version,
             device_key: self.claim.device_key,
             time_s: self.claim.time_s,
             signature: multisig::aggregate(valid_tokens.iter().map(|(_, token)| token))?,
@@ -36,9 +43,13 @@ impl Session<'_> {
     /// Returns the tokens of `batch` whose sum is valid, and rejects the senders of the others.
     ///
     /// Two invalid tokens that cancel may pass together. The certificate then includes both.
-    pub async fn verify_tokens(&self, batch: Vec<Token>) -> Result<Vec<Token>, VerifyError> {
+    pub async fn verify_tokens(
+        &self,
+        batch: Vec<Token>,
+        encode_message: fn(&Claim, &Network) -> Vec<u8>,
+    ) -> Result<Vec<Token>, VerifyError> {
         let network = self.network.clone();
-        let message = self.claim.encode_token_message(&self.network);
+        let message = encode_message(&self.claim, &self.network);
         let (valid, invalid): (Vec<_>, Vec<_>) = run_blocking(move || {
             let keys = network.get_signing_keys(network.get_config().epoch)?;
             let is_valid = |tokens: &[Token]| {

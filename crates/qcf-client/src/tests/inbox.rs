@@ -101,7 +101,7 @@ async fn concurrent_fetches_list_each_message_once() {
 #[tokio::test(start_paused = true)]
 async fn foreign_notice_is_listed_beside_any_page_until_it_is_deleted() {
     let (simulation, reporter, source) = create_users();
-    simulation.post_notice(&get_ada(), simulation.issue_credential(&get_ada()).certificate);
+    simulation.post_notice(&get_ada(), &simulation.issue_credential(&get_ada()));
     for text in ["first", "second", "third"] {
         let _ = source.send_saved(&get_ada(), text).await;
     }

@@ -330,7 +330,7 @@ async fn run_scenario(seed: u64, coverage: &mut Coverage) {
     for record in &scenario.records {
         *match (reader.reported_ids.contains(&record.id), record.mailbox) {
             (true, Mailbox::Own) => &mut coverage.delivered_request_count,
-            (true, Mailbox::Reply(_)) => &mut coverage.delivered_reply_count,
+            (true, _) => &mut coverage.delivered_reply_count,
             (false, _) => &mut coverage.warned_record_count,
         } += 1;
     }

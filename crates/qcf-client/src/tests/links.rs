@@ -247,10 +247,13 @@ async fn start_verifies_only_the_links_that_are_new_to_the_profile() {
         qcf_crypto::meter::measure(|| file.verify(links).ok().map(|it| it.get_config().epoch))
     };
     let genesis_cost = qcf_crypto::meter::measure(|| crate::Network::parse(&founding_text)).1;
+    let (_, known_cost) = open_network(&known_text);
     for text in [&founding_text, &known_text] {
-        assert_eq!(open_network(text), (Some(2), genesis_cost));
+        assert_eq!(open_network(text), (Some(2), known_cost));
     }
-    assert!(matches!(open_network(&latest_text), (Some(3), cost) if cost > genesis_cost));
+    // A known link costs only the decoding of its Ed25519 keys.
+    let (epoch, latest_cost) = open_network(&latest_text);
+    assert!(epoch == Some(3) && latest_cost - known_cost > 10 * (known_cost - genesis_cost));
     assert_eq!(open_network(&Simulation::new(7).initial_network.to_toml()).0, Some(0));
     for mut text in [known_text, latest_text] {
         text.insert(text.rfind("name = \"").unwrap() + "name = \"".len(), 'x');

@@ -5,6 +5,7 @@
 
 mod completeness;
 mod deletion;
+mod devices;
 mod fetch;
 mod inbox;
 mod kills;

@@ -56,7 +56,7 @@ async fn calls_are_the_same_whether_or_not_anything_decrypts() {
         simulation.add_cover(log, 200);
         let _ = sender.send(&get_ada(), &create_note("anonymous")).await.unwrap();
         let _ = sender.send_named(&get_ada(), &create_note("named")).await.unwrap();
-        simulation.post_notice(&get_ada(), simulation.issue_credential(&get_ada()).certificate);
+        simulation.post_notice(&get_ada(), &simulation.issue_credential(&get_ada()));
     }
     let (reporter_requests, reporter_count) = observe_fetches(&simulation, &reporter).await;
     let (neighbour_requests, neighbour_count) = observe_fetches(&simulation, &neighbour).await;

@@ -82,7 +82,7 @@ async fn forged_name_and_forged_notice_are_never_listed() {
     let simulation = Simulation::new(4);
     let (reporter, forger) = (User::register(&simulation, &get_ada()), User::new(&simulation));
     let credential = simulation.issue_credential(&Address::parse("eve@evil.example").unwrap());
-    simulation.post_notice(&get_ada(), credential.certificate.clone());
+    simulation.post_notice(&get_ada(), &credential);
     forger.store_credential(&Credential { address: get_bob(), ..credential });
     let _ = forger.send_named(&get_ada(), &create_note("trust me")).await.unwrap();
     let report = reporter.fetch_fresh().await;
@@ -95,7 +95,7 @@ async fn only_the_notice_of_another_device_is_a_warning() {
     let reporter = User::new(&simulation);
     for is_own_device in [true, false, true] {
         let credential = simulation.issue_credential(&get_ada());
-        simulation.post_notice(&get_ada(), credential.certificate.clone());
+        simulation.post_notice(&get_ada(), &credential);
         if is_own_device {
             reporter.store_credential(&credential);
         }

@@ -32,7 +32,7 @@ async fn reporter_with_an_open_request_loses_nothing_by_fetching_every_30_days()
         pair.send_requests(1).await;
         pair.send_to_ada("tip").await;
         let takeover = pair.simulation.issue_credential(&get_ada());
-        pair.simulation.post_notice(&get_ada(), takeover.certificate);
+        pair.simulation.post_notice(&get_ada(), &takeover);
         pair.simulation.advance_time(PERIOD_MS);
         let report = pair.ada.fetch_fresh().await;
         assert_eq!(list_notes(&report), ["tip", ""]);

@@ -176,11 +176,7 @@ impl State {
     }
 
     fn list_lengths(&self, request: &MailboxRequest, heads: &Heads) -> Vec<(LogId, u64)> {
-        let periods = self
-            .ledger
-            .network
-            .get_schedule()
-            .get_retained_periods(heads.checkpoint.header.time_ms);
+        let periods = self.list_queried_periods(&request.query, heads.checkpoint.header.time_ms);
         let logs = periods
             .map(|period| LogId { period, mailbox: request.query.get_mailbox(period).unwrap() });
         logs.zip(heads.proofs.iter().map(|proof| proof.head.length)).collect()

@@ -14,6 +14,7 @@ use qcf_protocol::{
     Descriptor, EpochRange, EpochTransition, Heads, LogId, MailboxQuery, Network, Nonce,
     NonceProof, Parameters, ReadRequest, ReceiptProof, Record, Rejection, Request, Response,
     ServerIndex, SlotSettings, Submission,
+    archive::is_archive,
     testing::{TestNetwork, create_mixes},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -434,8 +435,18 @@ impl State {
         self.ledger
             .network
             .get_schedule()
-            .get_retained_periods(self.ledger.time_ms)
-            .contains(&log.period)
+            .list_tables(self.ledger.time_ms)
+            .any(|period| period == log.period)
+    }
+
+    /// Returns the periods or the archives for which `query` gets heads.
+    pub fn list_queried_periods(
+        &self,
+        query: &MailboxQuery,
+        time_ms: u64,
+    ) -> impl Iterator<Item = u32> {
+        let tables = self.ledger.network.get_schedule().list_tables(time_ms);
+        tables.filter(|period| is_archive(*period) == query.is_for_archives())
     }
 
     fn commit(&mut self, submission: &Submission) -> Result<Box<ReceiptProof>, Rejection> {
@@ -468,12 +479,10 @@ impl State {
 
     fn create_heads(&mut self, nonce: &Nonce, query: &MailboxQuery) -> (Heads, NonceProof) {
         self.ledger.time_ms += 1;
-        let config = self.ledger.network.get_config();
-        let mut periods =
-            self.ledger.network.get_schedule().get_retained_periods(self.ledger.time_ms);
+        let mut periods = self.list_queried_periods(query, self.ledger.time_ms);
         if periods.all(|period| {
             query.get_mailbox(period).is_some_and(|mailbox| {
-                mailbox < config.parameters.get_layout(period).get_mailbox_count()
+                mailbox < self.ledger.network.get_latest_layout(period).get_mailbox_count()
             })
         }) {
             return self.ledger.create_heads(nonce, query);

@@ -5,11 +5,11 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-use qcf_crypto::{ed25519, multisig};
+use qcf_crypto::ed25519;
 use qcf_protocol::{
     LogId, Record, Submission,
     constants::RECORD_SIZE,
-    registration::{Claim, Notice, OwnershipCertificate, to_seconds},
+    registration::{Claim, Notice, to_seconds},
 };
 use tempfile::TempDir;
 
@@ -87,29 +87,28 @@ impl Simulation {
             device_key: device_key.get_public_key(),
             time_s: to_seconds(ledger.time_ms),
         };
-        let message = claim.encode_token_message(&ledger.network);
-        let tokens: Vec<_> =
-            ledger.servers.iter().map(|server| server.signing_key.sign(&message)).collect();
-        let certificate = OwnershipCertificate {
-            roster_version: 0,
-            device_key: claim.device_key,
-            time_s: claim.time_s,
-            signature: multisig::aggregate(&tokens).unwrap(),
-            signers: (0..tokens.len() as u16).collect(),
-        };
-        let keys = claim
-            .get_periods(&ledger.network)
-            .map(|period| (period, ledger.extract_key(period, address)))
-            .collect();
-        Credential { address: address.clone(), device_key, certificate, keys }
+        let network = &ledger.network;
+        let extract_key = |period| (period, ledger.extract_key(period, address));
+        Credential {
+            address: address.clone(),
+            device_key,
+            certificate: ledger.certify_claim(&claim, &claim.encode_sender_message(network)),
+            keys: claim.get_periods(network).map(extract_key).collect(),
+            archive_keys: claim.list_archives(network).map(extract_key).collect(),
+        }
     }
 
-    pub fn post_notice(&self, address: &Address, certificate: OwnershipCertificate) {
+    pub fn post_notice(&self, address: &Address, credential: &Credential) {
         let period = self.get_log(address).period;
         let ledger = &mut self.lock().ledger;
         let expiry_s = ledger.network.get_schedule().choose_expiry_s(ledger.time_ms);
-        let Submission { log, record, .. } = Notice { certificate, seed: rand::random() }
-            .create_submission(&ledger.network, address, period, expiry_s);
+        let claim = credential.certificate.get_claim(&credential.address);
+        let certificate =
+            ledger.certify_claim(&claim, &claim.encode_token_message(&ledger.network));
+        let notice =
+            Notice::new(certificate, &credential.device_key, Default::default(), rand::random());
+        let Submission { log, record, .. } =
+            notice.create_submission(&ledger.network, address, period, expiry_s);
         ledger.logs.entry(log).or_default().push(record);
     }
 }

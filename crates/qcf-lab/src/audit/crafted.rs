@@ -161,12 +161,8 @@ fn craft_record(
     let Credential { certificate, device_key, .. } = attacker;
     let submission = match index % KIND_COUNT {
         0 => request,
-        1 => Notice { certificate: certificate.clone(), seed: rand::random() }.create_submission(
-            network,
-            target,
-            request.log.period,
-            request.record.get_expiry_s(),
-        ),
+        1 => Notice::new(certificate.clone(), device_key, Default::default(), rand::random())
+            .create_submission(network, target, request.log.period, request.record.get_expiry_s()),
         _ => {
             let sender = NamedSender { address: target, certificate, device_key };
             builder.create_named_request(sender, target, &note)?.0

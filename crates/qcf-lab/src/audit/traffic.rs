@@ -210,7 +210,9 @@ impl Experiment<'_> {
         let (network, address, certificate) =
             (&self.cluster.network, &phone.addresses[0], &phone.certificate);
         let create_notice = |cover: &Record| {
-            let notice = Notice { certificate: certificate.clone(), seed: rand::random() };
+            let device_key = qcf_crypto::ed25519::SigningKey::generate(&mut rand::rng());
+            let notice =
+                Notice::new(certificate.clone(), &device_key, Default::default(), rand::random());
             notice.create_submission(network, address, 0, cover.get_expiry_s()).record
         };
         cover.par_iter().map(create_notice).collect()

@@ -39,6 +39,7 @@ fn forge_shares(tip: &Tip, claim: &Claim, request: &ShareRequest) -> Option<Vec<
     let forged_index = rng.random_range(0..identities.len());
     shares[forged_index * KEY_SHARE_SIZE..][..KEY_SHARE_SIZE]
         .copy_from_slice(&wrong_share.issue_key_shares(&identities[forged_index..=forged_index]));
+    shares.extend(keys.signing_key.sign(&claim.encode_sender_message(&tip.network)).0);
     let info = ShareRequest::encode_sealing_info(&tip.network, claim, *index);
     request.sealing_key.seal(&info, &shares, &mut rng).ok()
 }

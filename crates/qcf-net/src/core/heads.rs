@@ -189,6 +189,9 @@ impl Operation {
 
     pub(super) fn create_query(&self, selector: Option<&MailboxSelector>) -> MailboxQuery {
         match selector {
+            Some(selector) if selector.is_for_archives => {
+                MailboxQuery::for_archives(&self.get_network(), selector)
+            }
             Some(selector) => {
                 MailboxQuery::new(&self.get_network().get_config().parameters, selector)
             }

@@ -75,6 +75,8 @@ pub struct Layout {
 pub struct MailboxSelector {
     pub hash: Digest,
     pub address: Option<Address>,
+    /// Whether a read is of the [notice archives](crate::archive), and not of the periods.
+    pub is_for_archives: bool,
 }
 
 /// Returns the largest `mailbox_bits` that leaves a mean of [`MIN_USERS_PER_MAILBOX`] users or

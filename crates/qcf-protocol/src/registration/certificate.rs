@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, multisig};
 
-use super::Claim;
+use super::{Claim, DeviceName};
 use crate::{Address, Network, Signers, VerifyError, codec::encode};
 
 const MALFORMED: VerifyError = VerifyError::Invalid("the ownership certificate is truncated");
@@ -27,24 +27,38 @@ pub struct OwnershipCertificate {
 pub struct VerifiedOwnership {
     claim: Claim,
     periods: RangeInclusive<u32>,
+    pub(super) device_name: DeviceName,
 }
 
 impl OwnershipCertificate {
-    /// Verifies that a quorum signed this device key for `address`: one pairing check.
+    /// Verifies a sum of sender tokens for this device key and `address`: one pairing check.
     pub fn verify(
         &self,
         network: &Network,
         address: &Address,
+    ) -> Result<VerifiedOwnership, VerifyError> {
+        self.verify_message(network, address, Claim::encode_sender_message)
+    }
+
+    pub(super) fn verify_message(
+        &self,
+        network: &Network,
+        address: &Address,
+        encode_message: fn(&Claim, &Network) -> Vec<u8>,
     ) -> Result<VerifiedOwnership, VerifyError> {
         let claim = self.get_claim(address);
         let epoch = find_epoch(network, self.roster_version)?;
         network.verify_quorum(
             epoch,
             self.signers,
-            &claim.encode_token_message(network),
+            &encode_message(&claim, network),
             &self.signature,
         )?;
-        Ok(VerifiedOwnership { periods: claim.get_periods(network), claim })
+        Ok(VerifiedOwnership {
+            periods: claim.get_periods(network),
+            claim,
+            device_name: DeviceName::default(),
+        })
     }
 
     /// Returns the claim that the signers signed if this certificate is valid for `address`.
@@ -87,6 +101,11 @@ impl OwnershipCertificate {
 impl VerifiedOwnership {
     pub fn get_claim(&self) -> &Claim {
         &self.claim
+    }
+
+    /// Empty except in a notice.
+    pub fn get_device_name(&self) -> &DeviceName {
+        &self.device_name
     }
 
     /// Returns the periods whose keys the device may have received.

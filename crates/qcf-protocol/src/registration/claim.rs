@@ -10,7 +10,7 @@ use qcf_crypto::{
 };
 
 use super::{CLAIM_LIFETIME_S, FUTURE_PERIOD_COUNT, MAX_TIME_LEAD_S, Refusal, WORK_LIFETIME_S};
-use crate::{Address, Network};
+use crate::{Address, Network, archive::list_archives};
 
 /// The statement that `device_key` belongs to the owner of `address`.
 ///
@@ -45,9 +45,16 @@ impl Claim {
         *retained.start()..=retained.end().saturating_add(FUTURE_PERIOD_COUNT)
     }
 
-    /// Returns the IBE identity of each of [`Self::get_periods`].
+    /// Returns the archives with the notices of every device that shares a period with this claim and
+    /// registers before its keys end.
+    pub fn list_archives(&self, network: &Network) -> impl Iterator<Item = u32> + use<> {
+        let (first_period, last_period) = self.get_periods(network).into_inner();
+        list_archives(first_period, last_period)
+    }
+
+    /// Returns the IBE identity of each of [`Self::get_periods`], and then of [`Self::list_archives`].
     pub fn encode_identities(&self, network: &Network) -> Vec<Vec<u8>> {
-        let periods = self.get_periods(network);
+        let periods = self.get_periods(network).chain(self.list_archives(network));
         periods.map(|period| network.encode_identity(period, &self.address)).collect()
     }
 
@@ -64,10 +71,20 @@ impl Claim {
 
     /// Returns the bytes that each server signs as its ownership token.
     pub fn encode_token_message(&self, network: &Network) -> Vec<u8> {
+        self.encode_message("qcf-v2-ownership", network)
+    }
+
+    /// Returns the bytes of a sender token. A server signs them only with its shares, so that no device
+    /// can send a named request without a notice.
+    pub fn encode_sender_message(&self, network: &Network) -> Vec<u8> {
+        self.encode_message("qcf-v1-ownership", network)
+    }
+
+    fn encode_message(&self, label: &str, network: &Network) -> Vec<u8> {
         // Stored certificates sign this range, which omits a period that is about to be deleted.
         let period = self.get_period(network);
         let periods = (period.saturating_sub(1), period.saturating_add(FUTURE_PERIOD_COUNT));
-        encode_labeled("qcf-v1-ownership", &(network.get_id(), self, periods))
+        encode_labeled(label, &(network.get_id(), self, periods))
     }
 
     /// Returns the puzzle of a [`ChallengeWork`] that is dated `work_time_s`.

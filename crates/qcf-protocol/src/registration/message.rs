@@ -54,7 +54,8 @@ pub enum RegistrationResponse {
     /// The signed part of the message, or `None` while none has arrived.
     Email(Option<Vec<u8>>),
     Token(multisig::Signature),
-    /// One key share for each period of the claim, sealed to the request's key.
+    /// One key share for each identity of the claim and then the sender token, sealed to the request's
+    /// key.
     Shares(Vec<u8>),
     Refused(Refusal),
 }

@@ -4,6 +4,7 @@
 
 mod certificate;
 mod claim;
+mod device_name;
 mod message;
 mod named;
 mod notice;
@@ -11,6 +12,7 @@ mod proof_error;
 
 pub use certificate::{OwnershipCertificate, VerifiedOwnership};
 pub use claim::{ChallengeWork, Claim};
+pub use device_name::{DeviceName, DeviceNameError, MAX_DEVICE_NAME_SIZE};
 pub use message::{
     CodeMac, Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step,
 };

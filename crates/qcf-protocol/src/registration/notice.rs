@@ -1,28 +1,41 @@
 //! The record that tells an address's owner of a registration, and the proof that it is saved.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::ibe::Ephemeral;
+use qcf_crypto::{ed25519, hash::derive_key, ibe::Ephemeral};
 
-use super::{Claim, NOTICE_LIFETIME_S, OwnershipCertificate, Refusal, VerifiedOwnership};
+use super::{
+    Claim, DeviceName, NOTICE_LIFETIME_S, OwnershipCertificate, Refusal, VerifiedOwnership,
+};
 use crate::{
     Address, Checkpoint, LogId, Network, Plaintext, ReceiptProof, Record, RecordKind, Submission,
-    VerifiedCheckpoint, VerifyError, error::require,
+    VerifiedCheckpoint, VerifyError, WorkTerms,
+    archive::{get_archive, is_archive},
+    codec::encode,
 };
+
+const NAME_LABEL: &str = "qcf-v1-device-name";
 
 /// What determines a notice record, given its address, period and expiry.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
+    /// The sum of the ownership tokens.
     pub certificate: OwnershipCertificate,
+    pub device_name: DeviceName,
+    /// By the device key, so that a server cannot repeat the notice under another name.
+    pub name_signature: ed25519::Signature,
     /// Hashed to the record's ephemeral scalar. It tests a guessed address, so no server stores
     /// it.
     pub seed: [u8; 32],
 }
 
-/// A notice with the receipt of its record.
+/// A notice with the receipts of its two records.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PostedNotice {
     pub notice: Notice,
+    /// Of the record in the mailbox, which the devices that are registered already will read.
     pub receipt: ReceiptProof,
+    /// Of the record in the archive, which later devices will read.
+    pub archive_receipt: ReceiptProof,
 }
 
 /// Verifies the body of a [`RecordKind::Notice`] record that was decrypted with a key of `address`.
@@ -34,13 +47,43 @@ pub fn verify_notice(
     mut body: &[u8],
 ) -> Result<VerifiedOwnership, VerifyError> {
     let certificate = OwnershipCertificate::decode_compact(&mut body)?;
-    require(body.is_empty(), "the notice has trailing bytes")?;
-    certificate.verify(network, address)
+    if body.is_empty() {
+        // Releases without sender tokens wrote only this.
+        return certificate.verify(network, address);
+    }
+    let (device_name, name_signature) = borsh::from_slice(body)
+        .map_err(|_| VerifyError::Invalid("the notice's device name is malformed"))?;
+    Notice { certificate, device_name, name_signature, seed: [0; 32] }.verify(network, address)
 }
 
 impl Notice {
-    /// Encrypts the notice to `address`, for its own mailbox in `period`. The result is
-    /// deterministic.
+    pub fn new(
+        certificate: OwnershipCertificate,
+        device_key: &ed25519::SigningKey,
+        device_name: DeviceName,
+        seed: [u8; 32],
+    ) -> Self {
+        Self {
+            certificate,
+            name_signature: device_key.sign(NAME_LABEL, &device_name),
+            device_name,
+            seed,
+        }
+    }
+
+    /// Returns the record for the mailbox and that for the archive. They still lack their work.
+    pub fn create_submissions(
+        &self,
+        network: &Network,
+        address: &Address,
+        terms: &WorkTerms,
+    ) -> [Submission; 2] {
+        [terms.period, get_archive(terms.period)]
+            .map(|period| self.create_submission(network, address, period, terms.expiry_s))
+    }
+
+    /// Encrypts the notice to `address`, for its own mailbox in the period or archive `period`. The
+    /// result is deterministic.
     pub fn create_submission(
         &self,
         network: &Network,
@@ -48,13 +91,30 @@ impl Notice {
         period: u32,
         expiry_s: u32,
     ) -> Submission {
-        let layout = network.get_config().parameters.get_layout(period);
+        let layout = network.get_latest_layout(period);
         let log = LogId { period, mailbox: layout.get_mailbox(&network.select_mailbox(address)) };
-        let plaintext = Plaintext::new(RecordKind::Notice, &self.certificate.encode_compact())
-            .expect("a compact certificate has 105 bytes at most");
-        let ephemeral = Ephemeral::from_seed(&self.seed);
+        let body =
+            [self.certificate.encode_compact(), encode(&(&self.device_name, self.name_signature))];
+        let plaintext = Plaintext::new(RecordKind::Notice, &body.concat())
+            .expect("a notice has 221 bytes at most");
+        let ephemeral = match is_archive(period) {
+            true => Ephemeral::from_seed(&derive_key("qcf-v1-archive-seed", &self.seed, &[])),
+            false => Ephemeral::from_seed(&self.seed),
+        };
         let (record, _) = Record::encrypt(network, address, log, expiry_s, &ephemeral, &plaintext);
         Submission { log, record, work: None }
+    }
+
+    fn verify(
+        &self,
+        network: &Network,
+        address: &Address,
+    ) -> Result<VerifiedOwnership, VerifyError> {
+        self.certificate.device_key.verify(NAME_LABEL, &self.device_name, &self.name_signature)?;
+        let mut ownership =
+            self.certificate.verify_message(network, address, Claim::encode_token_message)?;
+        ownership.device_name = self.device_name.clone();
+        Ok(ownership)
     }
 }
 
@@ -64,7 +124,9 @@ impl PostedNotice {
     /// The age follows from the record, since any later checkpoint also yields a receipt for it.
     pub fn is_expired(&self, network: &Network, now_s: u32) -> bool {
         let retained_periods = network.get_schedule().get_retained_periods(u64::from(now_s) * 1000);
-        now_s > self.receipt.record.get_expiry_s().saturating_add(NOTICE_LIFETIME_S)
+        let expiry_s =
+            self.receipt.record.get_expiry_s().min(self.archive_receipt.record.get_expiry_s());
+        now_s > expiry_s.saturating_add(NOTICE_LIFETIME_S)
             || self.receipt.log.period < *retained_periods.start()
     }
 
@@ -72,32 +134,37 @@ impl PostedNotice {
     /// it.
     ///
     /// `verify_checkpoint` returns a verified checkpoint with the header of its argument, as
-    /// [`Checkpoint::verify`] does. The rest costs one pairing check and one encryption.
+    /// [`Checkpoint::verify`] does. The rest costs one pairing check and two encryptions.
     pub fn verify(
         &self,
         claim: &Claim,
         network: &Network,
         now_s: u32,
-        verify_checkpoint: impl FnOnce(&Checkpoint) -> Result<VerifiedCheckpoint, VerifyError>,
+        verify_checkpoint: impl Fn(&Checkpoint) -> Result<VerifiedCheckpoint, VerifyError>,
     ) -> Result<(), Refusal> {
-        let Self { notice, receipt } = self;
+        let Self { notice, receipt, archive_receipt } = self;
         if self.is_expired(network, now_s) {
             return Err(Refusal::NoticeExpired);
         }
-        let is_expected_record = || {
+        let is_saved = |receipt: &ReceiptProof| {
             let expiry_s = receipt.record.get_expiry_s();
             let expected =
                 notice.create_submission(network, &claim.address, receipt.log.period, expiry_s);
+            let verify_inclusion = |verified: VerifiedCheckpoint| {
+                let checkpoint = verified.get_checkpoint().clone();
+                ReceiptProof { checkpoint, ..receipt.clone() }.verify_under(network, verified)
+            };
             (expected.log, expected.record) == (receipt.log, receipt.record)
+                && verify_checkpoint(&receipt.checkpoint).and_then(verify_inclusion).is_ok()
         };
-        let verify_inclusion = |verified: VerifiedCheckpoint| {
-            let checkpoint = verified.get_checkpoint().clone();
-            ReceiptProof { checkpoint, ..receipt.clone() }.verify_under(network, verified)
-        };
+        // An earlier period or archive stays open for some minutes, and is deleted too soon.
+        let claim_period = claim.get_period(network);
         let is_valid = notice.certificate.get_claim(&claim.address) == *claim
-            && notice.certificate.verify(network, &claim.address).is_ok()
-            && is_expected_record()
-            && verify_checkpoint(&receipt.checkpoint).and_then(verify_inclusion).is_ok();
+            && (receipt.log.period >= claim_period && !is_archive(receipt.log.period))
+            && archive_receipt.log.period >= get_archive(claim_period)
+            && notice.verify(network, &claim.address).is_ok()
+            && is_saved(receipt)
+            && is_saved(archive_receipt);
         is_valid.then_some(()).ok_or(Refusal::InvalidNotice)
     }
 }

@@ -9,6 +9,7 @@ use qcf_consensus::leaders::{LeaderSchedule, Penalties};
 use qcf_protocol::{
     Block, Body, Config, Digest, Header, LogId, Network, Record, RecordGroup, Submission,
     VerifyError,
+    archive::is_archive,
     constants::{MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, PROTOCOL_VERSION},
     error::require,
     parameters::LegacyAllowances,
@@ -125,12 +126,13 @@ impl<'a> Executor<'a> {
         require(view > parent_view, "the view does not increase")?;
         require(time_ms > parent.time_ms, "the time does not increase")?;
         let get_state = |period| {
-            let create_state = || {
-                Arc::new(PeriodState::create_empty(period, config.parameters.get_layout(period)))
-            };
+            let create_state =
+                || Arc::new(PeriodState::create_empty(period, &network.get_latest_layout(period)));
             parent.get_period(period).cloned().unwrap_or_else(create_state)
         };
-        let periods = network.get_schedule().get_retained_periods(time_ms).map(get_state).collect();
+        let tables = network.get_schedule().list_tables(time_ms);
+        let has_table = |period: &u32| !(is_archive(*period) && config.parameters.is_legacy());
+        let periods = tables.filter(has_table).map(get_state).collect();
         let mut ledger = Ledger {
             epoch: config.epoch,
             view,

@@ -20,7 +20,10 @@ use control::Control;
 pub use executor::{Executed, Executor, Invalid, RecordHashes, execute_block, hash_group};
 pub use initial::InitialLogs;
 use qcf_consensus::leaders::Penalties;
-use qcf_protocol::{Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Slot, merkle::Tree};
+use qcf_protocol::{
+    Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Slot, archive::is_archive,
+    merkle::Tree,
+};
 pub use record_index::{
     IndexChecksum, IndexEntry, IndexUpdate, RecordIndex, RecordKey, to_record_key,
 };
@@ -37,7 +40,7 @@ pub struct Ledger {
     pub time_ms: u64,
     pub config_digest: Digest,
     control: Control,
-    /// The retained periods, oldest first.
+    /// The retained periods, oldest first, and then the notice archives.
     periods: Vec<Arc<PeriodState>>,
 }
 
@@ -75,7 +78,13 @@ impl Ledger {
 
     /// Returns the retained periods, oldest first.
     pub fn list_periods(&self) -> impl Iterator<Item = u32> {
-        self.periods.iter().map(|state| state.period)
+        self.list_tables(false)
+    }
+
+    /// Returns the retained archives if `are_archives`, and else the periods, oldest first.
+    pub fn list_tables(&self, are_archives: bool) -> impl Iterator<Item = u32> {
+        let periods = self.periods.iter().map(|state| state.period);
+        periods.filter(move |period| is_archive(*period) == are_archives)
     }
 
     pub fn count_logs(&self) -> usize {

@@ -18,15 +18,15 @@ use super::{Control, Ledger, Mailbox, PeriodState};
 /// shortest slots. With the next limit, it keeps a peer's summary from costing more to decode than
 /// an honest one.
 const MAX_CONTROL_SIZE: usize = 64 << 10;
-/// `Schedule::get_retained_periods` returns no more.
-const MAX_PERIOD_COUNT: usize = 3;
+/// `Schedule::list_tables` returns no more.
+const MAX_PERIOD_COUNT: usize = 5;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub checkpoint: Checkpoint,
     #[borsh(deserialize_with = "read_limited::<_, _, MAX_CONTROL_SIZE>")]
     control: Control,
-    /// The heads of each retained period, by mailbox.
+    /// The heads of each retained period and archive, by mailbox.
     #[borsh(deserialize_with = "read_list::<_, _, MAX_PERIOD_COUNT>")]
     heads: Vec<Vec<Head>>,
 }
@@ -64,7 +64,7 @@ impl Summary {
         &'a self,
         network: &Network,
     ) -> impl Iterator<Item = (LogId, &'a Head)> + use<'a> {
-        let periods = network.get_schedule().get_retained_periods(self.checkpoint.header.time_ms);
+        let periods = network.get_schedule().list_tables(self.checkpoint.header.time_ms);
         let list_period = |(period, heads): (u32, &'a Vec<Head>)| {
             (0..).zip(heads).map(move |(mailbox, head)| (LogId { period, mailbox }, head))
         };
@@ -72,8 +72,7 @@ impl Summary {
     }
 
     pub fn get_head(&self, network: &Network, log: LogId) -> Option<&Head> {
-        let mut periods =
-            network.get_schedule().get_retained_periods(self.checkpoint.header.time_ms);
+        let mut periods = network.get_schedule().list_tables(self.checkpoint.header.time_ms);
         self.heads.get(periods.position(|period| period == log.period)?)?.get(log.mailbox as usize)
     }
 
@@ -119,9 +118,7 @@ impl Summary {
             anyhow::Ok(Arc::new(Mailbox { frontier, head: *head }))
         };
         let mut periods = Vec::new();
-        for (period, heads) in
-            network.get_schedule().get_retained_periods(header.time_ms).zip(&self.heads)
-        {
+        for (period, heads) in network.get_schedule().list_tables(header.time_ms).zip(&self.heads) {
             let mailboxes: Vec<_> = (0..)
                 .zip(heads)
                 .map(|(mailbox, head)| restore_mailbox(period, mailbox, head))

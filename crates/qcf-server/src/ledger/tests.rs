@@ -5,6 +5,7 @@ use qcf_crypto::{ibe::G1Bytes, work::Work};
 use qcf_protocol::{
     Block, Body, Change, Digest, EpochTransition, LogId, Parameters, Proposal, Record, Schedule,
     SlotSettings, Submission,
+    archive::get_archive,
     codec::{decode, encode},
     constants::MAX_BLOCK_RECORD_COUNT,
     testing::{START_MS, TestNetwork, create_mixes},
@@ -221,7 +222,7 @@ fn a_record_needs_a_mailbox_that_exists() {
     assert_invalid(chain.build_block(START_MS + 1, &[unknown]), "mailbox does not exist");
     chain.append_block(START_MS + 1, &[last]).unwrap();
     assert_eq!(chain.ledger.get_length(LOG), 0);
-    assert_eq!(chain.ledger.count_logs(), mailbox_count as usize);
+    assert_eq!(chain.ledger.count_logs(), 2 * mailbox_count as usize);
 }
 
 #[test]
@@ -347,6 +348,22 @@ fn a_log_takes_records_in_flight_and_stays_a_whole_period_after_it_closes() {
     assert_eq!(chain.ledger.get_length(LOG), 1);
     chain.append_block(closing_ms + PERIOD_MS + 1, &[]).unwrap();
     assert_eq!(chain.ledger.list_periods().collect::<Vec<_>>(), [1, 2]);
+}
+
+#[test]
+fn an_archive_takes_the_records_of_8_periods_and_stays_as_long_as_their_keys() {
+    let (mut chain, log) = (TestChain::new(), LogId { period: get_archive(0), ..LOG });
+    for (period, is_accepted) in [(0, true), (7, true), (8, false)] {
+        let time_ms = START_MS + period * PERIOD_MS + 600_000;
+        let submission = chain.create_submission(log, time_ms);
+        assert_eq!(chain.append_block(time_ms, &[submission]).is_ok(), is_accepted, "{period}");
+    }
+    // A registration of period 7 gets the keys up to period 12.
+    let deletion_ms = chain.test.network.get_schedule().get_closing_time_ms(12) + PERIOD_MS;
+    chain.append_block(deletion_ms, &[]).unwrap();
+    assert_eq!(chain.ledger.get_length(log), 2);
+    chain.append_block(deletion_ms + 1, &[]).unwrap();
+    assert_eq!(chain.ledger.list_tables(true).collect::<Vec<_>>(), [get_archive(8)]);
 }
 
 #[test]

@@ -9,7 +9,8 @@ use subtle::ConstantTimeEq;
 
 use super::{Context, StepResult, checkpoints::CheckpointCache};
 
-/// Releases key shares for this server's own token and a saved notice. The cheap checks come first.
+/// Releases key shares and the sender token, for this server's own token and a saved notice. The
+/// cheap checks come first.
 pub(super) fn release_shares(
     claim: &Claim,
     request: &ShareRequest,
@@ -28,7 +29,8 @@ pub(super) fn release_shares(
 
     let master_share =
         MasterShare::from_bytes(&context.keys.share).map_err(|_| Rejection::Unavailable)?;
-    let shares = master_share.issue_key_shares(&claim.encode_identities(network));
+    let mut shares = master_share.issue_key_shares(&claim.encode_identities(network));
+    shares.extend(context.keys.signing_key.sign(&claim.encode_sender_message(network)).0);
     let info = ShareRequest::encode_sealing_info(network, claim, context.index);
     let sealed = request.sealing_key.seal(&info, &shares, &mut rand::rng());
     sealed.map(RegistrationResponse::Shares).map_err(|_| Refusal::InvalidSealingKey.into())

@@ -7,7 +7,7 @@ use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
     AttestationProof, Change, Checkpoint, Digest, EpochTransition, FreshnessProof, Heads, LogId,
     MailboxQuery, Network, Nonce, NonceProof, Page, PageRequest, Rejection, ServerIndex,
-    change::readiness::ReadinessMap,
+    archive::is_deleted, change::readiness::ReadinessMap,
 };
 use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -73,7 +73,7 @@ impl Tip {
     pub fn list_lengths(&self, query: &MailboxQuery) -> Vec<(LogId, u64)> {
         let logs = self
             .ledger
-            .list_periods()
+            .list_tables(query.is_for_archives())
             .filter_map(|period| Some(LogId { period, mailbox: query.get_mailbox(period)? }));
         logs.map(|log| (log, self.ledger.get_length(log))).collect()
     }
@@ -81,7 +81,8 @@ impl Tip {
     pub fn prove_heads(&self, query: &MailboxQuery) -> Heads {
         let prove_period =
             |period| self.ledger.prove_head(LogId { period, mailbox: query.get_mailbox(period)? });
-        let proofs: Option<Vec<_>> = self.ledger.list_periods().map(prove_period).collect();
+        let proofs: Option<Vec<_>> =
+            self.ledger.list_tables(query.is_for_archives()).map(prove_period).collect();
         Heads { checkpoint: self.checkpoint.clone(), proofs: proofs.unwrap_or_default() }
     }
 }
@@ -216,7 +217,11 @@ impl ReplicaHandle {
     ) -> Result<Arc<Tip>, Rejection> {
         self.wait_for_tip(|tip| {
             tip.ledger.get_length(log) >= length
-                || tip.ledger.list_periods().next() > Some(log.period)
+                || tip
+                    .ledger
+                    .list_periods()
+                    .next()
+                    .is_some_and(|first| is_deleted(log.period, first))
         })
         .await
     }

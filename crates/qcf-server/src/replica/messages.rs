@@ -32,7 +32,7 @@ pub use crate::ledger::{RecordKey, to_record_key};
 /// The submissions and the groups in one gossip message, which the event loop takes in one step.
 pub const MAX_PENDING_RECORD_COUNT: usize = 256;
 pub const MAX_PENDING_GROUP_COUNT: usize = 8;
-/// A header with the roots of three periods has 293 bytes.
+/// A header with the roots of three periods and two archives has 357 bytes.
 pub const MAX_HEADER_SIZE: usize = 512;
 /// The blocks in one response: more than a server keeps in memory.
 pub const MAX_RESPONSE_BLOCK_COUNT: usize = 128;

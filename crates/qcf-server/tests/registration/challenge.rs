@@ -121,12 +121,14 @@ async fn claim_for_later_periods_is_refused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn codes_accumulate_over_calls_without_further_mail() {
     let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
-    assert_eq!(get_code_counts(resume(&fixture, [], options).await), (0, 0));
+    assert_eq!(get_code_counts(resume(&fixture, [], options.clone()).await), (0, 0));
     let codes = Vec::from_iter(fixture.read_codes(3).await);
     fixture.advance_time(2 * WORK_LIFETIME_S);
     let foreign_code = Code { tag: [0; 8], ..codes[2] };
     assert_eq!(
-        get_code_counts(resume(&fixture, [codes[0], codes[1], foreign_code], options).await),
+        get_code_counts(
+            resume(&fixture, [codes[0], codes[1], foreign_code], options.clone()).await
+        ),
         (2, 1)
     );
     fixture.assert_keys(&resume(&fixture, [codes[2]], options).await.unwrap());
@@ -138,13 +140,14 @@ async fn codes_accumulate_over_calls_without_further_mail() {
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_mails_are_resent_and_an_expired_attempt_starts_again() {
     let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
-    get_code_counts(resume(&fixture, [], options).await);
+    get_code_counts(resume(&fixture, [], options.clone()).await);
     let codes = fixture.read_codes(3).await;
     let kept_code = *codes.first().unwrap();
     fixture.advance_time(1);
     assert_eq!(
         get_code_counts(
-            resume(&fixture, [kept_code], RegisterOptions { resend: true, ..options }).await
+            resume(&fixture, [kept_code], RegisterOptions { resend: true, ..options.clone() })
+                .await
         ),
         (1, 0)
     );

@@ -9,7 +9,7 @@ use qcf_client::register::{
 };
 use qcf_crypto::{multisig, threshold::MasterShare};
 use qcf_protocol::{
-    Network, ServerIndex,
+    ServerIndex,
     registration::{Refusal, RegistrationResponse::*, ShareRequest, Step},
 };
 use tokio::sync::watch;
@@ -79,12 +79,17 @@ fn garble_token() -> Lie {
     })
 }
 
-fn forge_share(network: Network) -> Lie {
+fn forge_share(fixture: &Fixture) -> Lie {
+    let network = fixture.get_network();
+    let keys: Vec<_> =
+        fixture.ledger.lock().servers.iter().map(|it| it.signing_key.clone()).collect();
     Arc::new(move |index, request, response| {
         let Step::CollectShares(share_request) = &request.step else { return Some(response) };
-        let shares = MasterShare::from_bytes(&[1; 32])
+        let mut shares = MasterShare::from_bytes(&[1; 32])
             .unwrap()
             .issue_key_shares(&request.claim.encode_identities(&network));
+        let message = request.claim.encode_sender_message(&network);
+        shares.extend(keys[usize::from(index)].sign(&message).0);
         let info = ShareRequest::encode_sealing_info(&network, &request.claim, index);
         Some(Shares(share_request.sealing_key.seal(&info, &shares, &mut rand::rng()).unwrap()))
     })
@@ -114,7 +119,7 @@ async fn thirteen_of_forty_servers_lie_in_every_way() {
     let lies = [
         forge_token(),
         garble_token(),
-        forge_share(fixture.get_network()),
+        forge_share(&fixture),
         garble_share(),
         withhold_share(),
         withhold_everything(),
@@ -141,11 +146,10 @@ async fn thirteen_of_forty_servers_lie_in_every_way() {
 /// shown.
 #[tokio::test(flavor = "multi_thread")]
 async fn late_codes_replace_the_servers_that_lie_first() {
-    let network = Fixture::start(7).await.get_network();
     for (lie, expected_rejections) in [
         (forge_token(), vec![1, 3]),
         (garble_token(), vec![1, 3]),
-        (forge_share(network), vec![1, 3]),
+        (forge_share(&*Fixture::start(7).await), vec![1, 3]),
         (garble_share(), vec![1, 3]),
         (withhold_share(), vec![]),
     ] {
@@ -185,7 +189,7 @@ async fn one_fault_too_many_ends_the_registration_with_its_cause() {
             .err()
             .unwrap()
     };
-    let error = register(forge_share(fixture.get_network()), 60).await;
+    let error = register(forge_share(&fixture), 60).await;
     assert!(
         matches!(&error, RegisterError::NoQuorum { rejected_servers, .. } if rejected_servers == &[0, 2]),
         "{error}"

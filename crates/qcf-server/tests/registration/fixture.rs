@@ -243,7 +243,7 @@ impl Fixture {
             records.iter().position(|other| *other == record).unwrap() as u64,
             records.len() as u64,
         );
-        let (mut heads, _) = ledger.create_heads(&Nonce([0; 32]), &query_mailbox(log.mailbox));
+        let (mut heads, _) = ledger.create_heads(&Nonce([0; 32]), &MailboxQuery(vec![log]));
         let path = ledger.create_page(log, length, position..position + 1).proof;
         ReceiptProof {
             checkpoint: heads.checkpoint,

@@ -6,9 +6,10 @@ use qcf_client::register::Proof;
 use qcf_crypto::{ed25519, ibe::Ephemeral, multisig, sealing::OpeningKey};
 use qcf_protocol::{
     LogId, Plaintext, Record, RecordKind, Submission,
+    archive::get_archive,
     registration::{
-        Claim, Notice, OwnershipCertificate, PostedNotice, Refusal, RegistrationResponse::*,
-        ShareRequest, Step, verify_notice,
+        Claim, DeviceName, Notice, OwnershipCertificate, PostedNotice, Refusal,
+        RegistrationResponse::*, ShareRequest, Step, verify_notice,
     },
 };
 
@@ -44,25 +45,28 @@ impl Device {
             signature: multisig::aggregate(&self.tokens[..signer_count.into()]).unwrap(),
             signers: (0..signer_count).collect(),
         };
-        Notice { certificate, seed: [5; 32] }
+        Notice::new(certificate, &self.key, DeviceName::parse("laptop").unwrap(), [5; 32])
     }
 
     fn create_submission(&self, notice: &Notice) -> Submission {
-        notice.create_submission(
-            &self.fixture.get_network(),
-            &self.claim.address,
-            3,
-            self.claim.time_s + 120,
-        )
+        self.create_submission_for(notice, 3)
     }
 
-    /// Saves `submission`, and offers it to server 0 as the record of `notice`.
+    fn create_submission_for(&self, notice: &Notice, period: u32) -> Submission {
+        let network = self.fixture.get_network();
+        notice.create_submission(&network, &self.claim.address, period, self.claim.time_s + 120)
+    }
+
+    /// Saves `submission`, and offers it to server 0 as the mailbox's record of `notice`.
     fn create_request(&self, notice: &Notice, submission: &Submission) -> ShareRequest {
         let sealing_key = OpeningKey::generate(&mut rand::rng()).get_sealing_key();
         ShareRequest {
             token: self.tokens[0],
             notice: PostedNotice {
                 notice: notice.clone(),
+                archive_receipt: self
+                    .fixture
+                    .append_record(&self.create_submission_for(notice, get_archive(3))),
                 receipt: self.fixture.append_record(submission),
             },
             sealing_key,
@@ -149,14 +153,35 @@ async fn notice_that_the_owner_would_miss_earns_no_share() {
         assert_eq!(refusal, Some(Refusal::InvalidNotice), "{description}");
     }
 
-    let (mut forged, mut of_later_roster) = (notice.clone(), notice.clone());
+    let archived = device.create_submission_for(&notice, get_archive(3));
+    let other_log = LogId { mailbox: archived.log.mailbox ^ 1, ..archived.log };
+    let other_notice = Device::new(&fixture, 2).create_notice(3);
+    for (description, submission) in [
+        ("the mailbox's record again", valid.clone()),
+        ("another mailbox of the archive", Submission { log: other_log, ..archived.clone() }),
+        ("another device's record", device.create_submission_for(&other_notice, get_archive(3))),
+    ] {
+        let mut request = device.create_request(&notice, &valid);
+        request.notice.archive_receipt = fixture.append_record(&submission);
+        assert_eq!(
+            device.get_refusal(request).await,
+            Some(Refusal::InvalidNotice),
+            "{description}"
+        );
+    }
+    let refusal = device.get_refusal(device.create_request(&notice, &archived)).await;
+    assert_eq!(refusal, Some(Refusal::InvalidNotice), "the archive's record twice");
+
+    let [mut forged, mut of_later_roster, mut renamed] = [(); 3].map(|()| notice.clone());
+    renamed.device_name = DeviceName::parse("phone").unwrap();
     forged.certificate.signature = device.tokens[0];
     of_later_roster.certificate.roster_version = 1;
     for (description, notice) in [
         ("too few signers", device.create_notice(2)),
         ("a forged certificate", forged),
+        ("a name that the device has not signed", renamed),
         ("an unknown roster", of_later_roster),
-        ("the owner's own notice", Device::new(&fixture, 2).create_notice(3)),
+        ("the owner's own notice", other_notice),
     ] {
         let refusal = device
             .get_refusal(device.create_request(&notice, &device.create_submission(&notice)))

@@ -4,7 +4,9 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use qcf_crypto::work::Work;
-use qcf_protocol::{Change, Digest, FreshnessProof, Nonce, Proposal, ReceiptProof, Submission};
+use qcf_protocol::{
+    Change, Digest, FreshnessProof, Nonce, Proposal, ReceiptProof, Submission, archive::get_archive,
+};
 use qcf_server::{ReplicaHandle, Tip};
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -94,9 +96,13 @@ impl Cluster {
         }
     }
 
-    /// Sends a new record, and returns its id.
+    /// Sends a new record, and returns its id. Every fourth is for a notice archive.
     pub fn send_record(&mut self) -> Digest {
-        let submission = self.create_submission();
+        let mut submission = self.create_submission();
+        if self.clients.submissions.len() % 4 == 3 {
+            submission.log.period = get_archive(submission.log.period);
+            submission = self.add_work(submission);
+        }
         self.clients.submissions.push(submission.clone());
         self.submit_record(submission.clone());
         submission.compute_id()

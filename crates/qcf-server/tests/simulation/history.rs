@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::FutureExt;
 use qcf_protocol::{
-    Digest, Header, LogId, MailboxQuery, Network, Receipt, Record, mailbox::split_into_pages,
+    Digest, Header, LogId, MailboxQuery, Network, Receipt, Record, archive::ARCHIVE_FLAG,
+    mailbox::split_into_pages,
 };
 use qcf_server::ReplicaHandle;
 
@@ -59,7 +60,7 @@ impl History {
         assert_eq!(*position, proof.position, "one record at two positions of {:?}", proof.log);
     }
 
-    /// Reads and verifies the first `mailbox_count` logs of each period of a server. Checks that
+    /// Reads and verifies the first `mailbox_count` logs of each period and archive of a server. Checks that
     /// they hold each record once, and every record that was saved by then. Returns `None` if
     /// the server declines to answer.
     pub fn audit_server(
@@ -72,10 +73,11 @@ impl History {
         let checkpoint = tip.checkpoint.clone().verify(network).unwrap();
         let Header { height, time_ms, .. } = tip.checkpoint.header;
         for mailbox in 0..mailbox_count {
-            let proofs = tip.prove_heads(&MailboxQuery(vec![LogId { period: 0, mailbox }])).proofs;
+            let prove_heads =
+                |period| tip.prove_heads(&MailboxQuery(vec![LogId { period, mailbox }]));
+            let proofs = [prove_heads(0).proofs, prove_heads(ARCHIVE_FLAG).proofs].concat();
             assert_eq!(proofs.len(), tip.checkpoint.header.period_roots.len());
-            for (period, proof) in network.get_schedule().get_retained_periods(time_ms).zip(proofs)
-            {
+            for (period, proof) in network.get_schedule().list_tables(time_ms).zip(proofs) {
                 let log = LogId { period, mailbox };
                 let head = proof.verify(network, &checkpoint, log).unwrap();
                 let mut records = Vec::new();

@@ -1,6 +1,7 @@
 //! What a server's data directory keeps.
 
 use qcf_consensus::Channel;
+use qcf_protocol::archive::{self, is_archive};
 
 use crate::{
     cluster::{Cluster, Setup},
@@ -34,12 +35,26 @@ fn a_server_without_keys_prunes_its_block_log() {
 
 #[test]
 fn no_file_keeps_a_record_of_a_deleted_period() {
+    check_deletion(false);
+}
+
+#[test]
+fn no_file_keeps_a_record_of_a_deleted_archive() {
+    check_deletion(true);
+}
+
+fn check_deletion(is_archived: bool) {
     Setup { period_ms: 6000, ..Setup::new(4) }.run(async |cluster| {
         erase_keys(cluster, FOLLOWER).await;
-        let saved_submission =
-            |cluster: &Cluster| cluster.clients.find_saved_submission(&cluster.history);
-        cluster.wait_until("a receipt", 5000, |cluster| saved_submission(cluster).is_some()).await;
-        cluster.run_for(1000).await;
+        let saved_submission = |cluster: &Cluster| {
+            cluster
+                .clients
+                .find_saved_submission(&cluster.history)
+                .filter(|it| is_archive(it.log.period) == is_archived)
+        };
+        cluster
+            .wait_until("a receipt", 20_000, |cluster| saved_submission(cluster).is_some())
+            .await;
         let submission = saved_submission(cluster).unwrap();
         let list_holders = |cluster: &Cluster| -> Vec<usize> {
             let holds_record = |content: &Vec<u8>| {
@@ -57,9 +72,9 @@ fn no_file_keeps_a_record_of_a_deleted_period() {
         let is_deleted = |cluster: &Cluster| {
             let periods =
                 cluster.network.get_schedule().get_retained_periods(cluster.get_time_ms());
-            !periods.contains(&submission.log.period)
+            archive::is_deleted(submission.log.period, *periods.start())
         };
-        cluster.wait_until("the period is deleted", 30_000, is_deleted).await;
+        cluster.wait_until("the period is deleted", 100_000, is_deleted).await;
         // The next snapshot deletes the files.
         cluster.run_for(11_000).await;
         assert_eq!(list_holders(cluster), [0; 0]);

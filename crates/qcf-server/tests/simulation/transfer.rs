@@ -88,7 +88,9 @@ fn transfers_the_largest_summary() {
             cluster.run_for(13_000).await;
             // While the peers hold every block, fetching them could replace the transfer.
             preload_records(cluster, 0).await;
-            assert_eq!(cluster.history.headers[&cluster.get_height()].period_roots.len(), 3);
+            let has_all_tables =
+                |it: &Cluster| it.history.headers[&it.get_height()].period_roots.len() == 5;
+            cluster.wait_until("three periods and two archives", 50_000, has_all_tables).await;
             wipe_server(cluster, 0).await;
             cluster.check_convergence().await;
             assert!(cluster.get_status(0).state_transfers_total > 0);

@@ -55,8 +55,9 @@ fn every_command_works_at_a_6_s_round_trip_on_one_relay_connection_for_each_oper
     assert!(connections.iter().all(|connection| is_relay(&connection.target)), "{connections:?}");
     let credentials: HashSet<_> =
         connections.iter().map(|connection| &connection.credentials).collect();
-    // The send, the reply and the outbox each collect a receipt on a second connection.
-    assert_eq!((connections.len(), credentials.len()), (8, 8), "{connections:?}");
+    // The send, the reply and the outbox each collect a receipt on a second connection, on which the
+    // registration reads the notice archive.
+    assert_eq!((connections.len(), credentials.len()), (9, 9), "{connections:?}");
 }
 
 #[test]

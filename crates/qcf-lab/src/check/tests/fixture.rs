@@ -155,7 +155,8 @@ impl History {
 
     pub fn add_registration_signed_by(&mut self, signer_count: usize) {
         let (call, network) = (self.create_call(), self.network.network.clone());
-        let device_key = ed25519::SigningKey::generate(&mut self.rng).get_public_key();
+        let signing_key = ed25519::SigningKey::generate(&mut self.rng);
+        let device_key = signing_key.get_public_key();
         let time_s = to_seconds(self.network.time_ms);
         let claim = Claim { address: self.address.clone(), device_key, time_s };
         let tokens: Vec<_> = (self.network.servers[..signer_count].iter())
@@ -165,7 +166,7 @@ impl History {
             (multisig::aggregate(&tokens).unwrap(), (0..signer_count as u16).collect());
         let certificate =
             OwnershipCertificate { roster_version: 0, device_key, time_s, signature, signers };
-        let notice = Notice { certificate, seed: self.rng.random() };
+        let notice = Notice::new(certificate, &signing_key, Default::default(), self.rng.random());
         let record = notice.create_submission(&network, &self.address, 0, time_s).record;
         let notice_receipt = self.append_record(record);
         let (log, position, note_digest) =

@@ -9,6 +9,7 @@ use std::{
 
 use qcf_protocol::{
     LogId, Schedule, VerifiedHead, VerifiedPage,
+    archive::is_deleted,
     constants::PAGE_RECORD_COUNT,
     read::{MAX_STREAM_RECORD_COUNT, RangeRequest, align_position},
 };
@@ -79,12 +80,15 @@ impl Assembler {
         // An old head may show a period that the servers have deleted since.
         let first_period = *self.schedule.get_retained_periods(best_heads.get_time_ms()).start();
         self.best_heads = Some(best_heads);
-        for (_, deleted) in self.logs.extract_if(.., |log, _| log.period < first_period) {
+        for (_, deleted) in self.logs.extract_if(.., |log, _| is_deleted(log.period, first_period))
+        {
             self.planned_count -= deleted.unreported.end - deleted.unreported.start;
         }
         for head in heads {
             let period = head.get_log().period;
-            if period >= first_period && self.plan.periods.contains(&period) && !self.needs_start()
+            if !is_deleted(period, first_period)
+                && self.plan.periods.contains(&period)
+                && !self.needs_start()
             {
                 self.add_head(head);
             }

@@ -58,7 +58,8 @@ impl Operation {
         server: ServerIndex,
         time_ms: u64,
     ) -> Result<(), Fault> {
-        let selector = MailboxSelector { hash: Digest(rand::random()), address: None };
+        let selector =
+            MailboxSelector { hash: Digest(rand::random()), address: None, is_for_archives: false };
         let first_period = self.get_network().get_schedule().get_period(time_ms);
         let origin = Origin { first_period, time_ms: Some(u64::MAX), ..Origin::default() };
         stream::open_mailbox(self, server, &selector, origin).await.map(drop)

@@ -89,5 +89,5 @@ fn select_log(network: &Network, log: LogId) -> MailboxSelector {
     );
     let address =
         layout.desks.first().filter(|_| log.mailbox == layout.get_desk_mailbox()).cloned();
-    MailboxSelector { hash, address }
+    MailboxSelector { hash, address, is_for_archives: false }
 }

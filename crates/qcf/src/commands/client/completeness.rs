@@ -1,7 +1,9 @@
 //! What a profile has and has not read, as JSON and as text, and `qcf dismiss`.
 
 use clap::Args;
-use qcf_client::{Completeness, Digest, KeyStatus, MailboxState, Message, Warning, WarningCause};
+use qcf_client::{
+    Completeness, Digest, KeyStatus, Mailbox, MailboxState, Message, Warning, WarningCause,
+};
 use serde::Serialize;
 use serde_json::json;
 
@@ -40,6 +42,7 @@ pub struct CompletenessJson {
 #[derive(Serialize)]
 struct CheckJson {
     request_id: Option<Digest>,
+    is_notice_archive: bool,
     state: MailboxState,
     checked_time_ms: Option<u64>,
     due_time_ms: Option<u64>,
@@ -60,6 +63,7 @@ impl CompletenessJson {
     pub fn new(completeness: &Completeness, notices: &[Message]) -> Self {
         let checks = completeness.mailboxes.iter().map(|status| CheckJson {
             request_id: status.mailbox.get_request_id(),
+            is_notice_archive: status.mailbox == Mailbox::NoticeArchive,
             state: status.state,
             checked_time_ms: status.checked_time_ms,
             due_time_ms: status.due_time_ms,
@@ -105,8 +109,9 @@ pub fn list_warnings(completeness: &Completeness, notices: &[Message]) -> Vec<St
         format!("{} `qcf dismiss {id}` ends this warning.", describe_warning(warning))
     };
     let describe_notice = |notice: &Message| {
-        let (text, id) = (describe_foreign_registration(notice)?, format_short_id(&notice.id));
-        Some(format!("{text} `qcf delete {id}` ends this warning."))
+        let (text, id) =
+            (describe_foreign_registration(notice)?, format_short_id(&notice.device.as_ref()?.id));
+        Some(format!("{text} `qcf devices --trust {id}` marks it, and ends this warning."))
     };
     let key_warning = completeness
         .key_status

@@ -157,6 +157,7 @@ fn summarize_fetch(report: &FetchReport) -> String {
 fn describe_read(read: &MailboxRead) -> String {
     let subject = match read.mailbox {
         Mailbox::Own => "your own mailbox".to_owned(),
+        Mailbox::NoticeArchive => "the notices of earlier devices".to_owned(),
         Mailbox::Reply(id) => format!("the replies to request {}", format_short_id(&id)),
     };
     let logs = read.logs.iter().map(|range| {

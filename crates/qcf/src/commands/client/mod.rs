@@ -4,6 +4,7 @@ mod address;
 mod completeness;
 pub(super) mod context;
 mod delete;
+mod devices;
 mod fetch;
 mod filter;
 mod inbox;
@@ -27,6 +28,8 @@ use crate::outcome::{CommandResult, Format};
 pub enum Command {
     /// Prove that an email address is yours, and get the keys that read its requests
     Register(Box<register::Arguments>),
+    /// List the devices that can read your requests, and mark your own (offline)
+    Devices(devices::Arguments),
     /// Send a contact request; it needs no registration
     Send(send::SendArguments),
     /// Download, verify and decrypt what is new in every mailbox of the profile
@@ -66,6 +69,7 @@ impl Command {
     pub fn run(self, format: Format) -> CommandResult {
         match self {
             Self::Register(arguments) => register::run(*arguments),
+            Self::Devices(arguments) => devices::run(arguments),
             Self::Send(arguments) => send::run_send(arguments),
             Self::Fetch(arguments) => fetch::run_fetch(arguments, format),
             Self::Sync(arguments) => fetch::run_sync(arguments, format),

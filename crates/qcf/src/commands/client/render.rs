@@ -31,6 +31,8 @@ pub struct MessageJson<'a> {
     session_key: Option<String>,
     request_id: Option<Digest>,
     own_device: Option<bool>,
+    device_id: Option<Digest>,
+    device_name: Option<&'a str>,
     warning: Option<String>,
 }
 
@@ -53,6 +55,8 @@ impl<'a> MessageJson<'a> {
             session_key: None,
             request_id: None,
             own_device: None,
+            device_id: message.device.as_ref().map(|device| device.id),
+            device_name: message.device.as_ref().map(|device| device.name.as_str()),
             warning: describe_foreign_registration(message),
         };
         match &message.kind {

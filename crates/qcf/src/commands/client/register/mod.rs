@@ -9,13 +9,16 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::Args;
 use qcf_client::{
-    Error, Network,
-    register::{Event, Proof, RegisterError, RegisterOptions, Registered},
+    Error, FetchOptions, Mailbox, Network,
+    register::{DeviceName, Event, Proof, RegisterError, RegisterOptions, Registered},
 };
 use serde_json::json;
 
 use self::sources::ProofArguments;
-use super::context::{ClientArguments, convert_error, parse_address};
+use super::{
+    completeness::list_warnings,
+    context::{ClientArguments, convert_error, parse_address},
+};
 use crate::{
     describe::format_time,
     outcome::{CommandError, CommandResult, Exit, Report, print_warning},
@@ -28,6 +31,9 @@ pub struct Arguments {
     /// Your email address
     #[arg(allow_hyphen_values = true)]
     address: String,
+    /// What `qcf devices` calls this device. The servers see it too [default: the profile's last]
+    #[arg(long, value_name = "NAME", value_parser = DeviceName::parse)]
+    device_name: Option<DeviceName>,
     /// Have the missing codes of an unfinished registration mailed again [default with a Maildir
     /// or IMAP]
     #[arg(long)]
@@ -51,6 +57,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         proof_timeout: Duration::from_secs(arguments.timeout_s),
         resend: arguments.resend || arguments.proof.reads_whole_mailbox(),
         restart: arguments.restart,
+        device_name: arguments.device_name.clone(),
     };
     block_on(async {
         let mut source = arguments
@@ -82,6 +89,14 @@ pub fn run(arguments: Arguments) -> CommandResult {
         };
         let registered =
             client.register(&address, proof, &options, on_event).await.map_err(add_advice)?;
+        // If this fails, the archive stays unchecked, and the next fetch reads it.
+        let options = FetchOptions::default().with_mailbox(Mailbox::NoticeArchive);
+        let _ = Box::pin(client.clone().without_message_reports().fetch(&options)).await;
+        let profile = client.get_profile();
+        let notices = profile.list_foreign_registrations().map_err(convert_error)?;
+        list_warnings(&profile.get_completeness().map_err(convert_error)?, &notices)
+            .iter()
+            .for_each(print_warning);
         Ok(create_report(&registered, &client.get_core().get_network()))
     })
 }

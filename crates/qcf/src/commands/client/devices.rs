@@ -1,0 +1,73 @@
+//! `qcf devices`.
+
+use clap::Args;
+use qcf_client::Device;
+use serde_json::json;
+
+use super::context::{ProfileArguments, convert_error};
+use crate::{
+    describe::{UNKNOWN_DEVICE_ADVICE, describe_completeness, describe_device, format_time},
+    outcome::{CommandResult, Report},
+};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// Mark a device as yours or a colleague's. Compare the ID with `qcf devices` on that device,
+    /// because anyone can choose any name
+    #[arg(long, value_name = "ID")]
+    trust: Vec<String>,
+    /// Undo --trust
+    #[arg(long, value_name = "ID", conflicts_with = "trust")]
+    distrust: Vec<String>,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    arguments.profile.warn_if_new();
+    let profile = arguments.profile.open_profile()?;
+    for (ids, is_own) in [(&arguments.trust, true), (&arguments.distrust, false)] {
+        if !ids.is_empty() {
+            profile.mark_devices(ids, is_own).map_err(convert_error)?;
+        }
+    }
+    let completeness = profile.get_completeness().map_err(convert_error)?;
+    let devices = profile.list_devices().map_err(convert_error)?;
+    let encode_device = |device: &Device| {
+        json!({
+            "id": device.label.id,
+            "name": device.label.name,
+            "is_own": device.is_own,
+            "is_this_profile": device.is_this_profile,
+            "time_ms": device.time_ms,
+            "keys_end_ms": device.label.keys_end_ms,
+        })
+    };
+    let json = json!({
+        "devices": Vec::from_iter(devices.iter().map(encode_device)),
+        "is_complete": completeness.is_complete(),
+        "checked_time_ms": completeness.get_checked_time_ms(),
+    });
+    let mut paragraphs: Vec<_> = devices.iter().map(format_device).collect();
+    if devices.iter().any(|device| !device.is_own) {
+        paragraphs
+            .push(format!("{UNKNOWN_DEVICE_ADVICE} `qcf devices --trust ID` marks a device."));
+    }
+    paragraphs.push(match devices.is_empty() {
+        true => "The profile has no registered address.".to_owned(),
+        false => describe_completeness(&completeness),
+    });
+    Ok(Report::new(json, paragraphs.join("\n\n")))
+}
+
+fn format_device(device: &Device) -> String {
+    let state = match (device.is_this_profile, device.is_own) {
+        (true, _) => "This profile",
+        (false, true) => "Trusted",
+        (false, false) => "UNKNOWN",
+    };
+    let end =
+        device.label.keys_end_ms.map(|it| format!(", reads requests until {}", format_time(it)));
+    let (label, time) = (describe_device(&device.label), format_time(device.time_ms));
+    format!("{state}: {label}\n  registered {time}{}", end.unwrap_or_default())
+}
