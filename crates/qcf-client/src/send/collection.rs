@@ -2,9 +2,12 @@
 
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use qcf_protocol::{Digest, envelope::Envelope};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
 
 use super::{OutboxEntry, SendStatus, outbox::SendEvent};
 use crate::{
@@ -16,7 +19,7 @@ use crate::{
 const MAX_CONNECTION_COUNT: usize = 16;
 /// A call waits for a receipt that is due this soon, which costs less than another checkpoint.
 const MAX_DUE_WAIT: Duration = Duration::from_secs(2);
-/// How often a watch looks for entries that other commands have left.
+/// How often a watch looks for entries that other commands have left, in whole seconds.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a watch waits after it got no fresh checkpoint, or could not write the profile.
 const OUTAGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -69,9 +72,7 @@ impl Client {
         let entries = self
             .profile
             .run_blocking(|profile| profile.read(|transaction| transaction.list_pending_entries()));
-        let turns =
-            timeout(time_budget.unwrap_or(MAX_CALL_DURATION), self.run_turns(entries.await?));
-        turns.await.unwrap_or(Ok(Vec::new()))
+        self.run_turns(entries.await?, time_budget.unwrap_or(MAX_CALL_DURATION)).await
     }
 
     /// Collects each receipt when it is due, unless the call that sent it is still waiting for it.
@@ -80,14 +81,15 @@ impl Client {
         &self,
         on_final: impl Fn(Box<OutboxEntry>),
     ) -> Infallible {
-        let mut retry_times = HashMap::new();
+        let (start, mut retry_times) = (Instant::now(), HashMap::new());
         loop {
             retry_times.retain(|_, time| *time > Instant::now());
             let waiting_ids: Vec<_> = retry_times.keys().copied().collect();
             let entries = self.profile.run_blocking(move |profile| {
                 profile.read(|transaction| transaction.list_unattended_entries(&waiting_ids))
             });
-            let results = self.run_turns(entries.await.unwrap_or_default()).await;
+            let results =
+                self.run_turns(entries.await.unwrap_or_default(), MAX_CALL_DURATION).await;
             let interval = if results.is_ok() { RESCAN_INTERVAL } else { OUTAGE_RETRY_INTERVAL };
             for result in results.unwrap_or_default() {
                 match result {
@@ -95,17 +97,27 @@ impl Client {
                     TurnResult::RetryAt(id, time) => drop(retry_times.insert(id, time)),
                 }
             }
-            sleep(interval).await;
+            // The time of the next connection must not show how long an answer took to open.
+            sleep_until(start + Duration::from_secs(start.elapsed().as_secs()) + interval).await;
         }
     }
 
-    async fn run_turns(&self, entries: Vec<OutboxEntry>) -> Result<Vec<TurnResult>, Error> {
+    /// Returns the results of the turns that end within `time_budget`.
+    async fn run_turns(
+        &self,
+        entries: Vec<OutboxEntry>,
+        time_budget: Duration,
+    ) -> Result<Vec<TurnResult>, Error> {
         if entries.is_empty() {
             return Ok(Vec::new());
         }
+        let timer = sleep(time_budget);
         self.check_proxy().await?;
         let run_all = async {
-            let checkpoint = self.core.start_operation().get_fresh_checkpoint().await;
+            let get_checkpoint = async { self.core.start_operation().get_fresh_checkpoint().await };
+            let Ok(checkpoint) = timeout_at(timer.deadline(), get_checkpoint).await else {
+                return Ok(Vec::new());
+            };
             if checkpoint.as_ref().is_err_and(|error| error.is_link_failure()) {
                 let time = Instant::now() + OUTAGE_RETRY_INTERVAL;
                 return Ok(entries
@@ -113,9 +125,11 @@ impl Client {
                     .map(|it| TurnResult::RetryAt(it.get_id(), time))
                     .collect());
             }
-            let checkpoint = checkpoint.as_ref().ok();
-            let turns = stream::iter(entries).map(|entry| self.run_turn(entry, checkpoint));
-            turns.buffer_unordered(MAX_CONNECTION_COUNT).try_collect().await
+            let (checkpoint, connections) =
+                (checkpoint.as_ref().ok(), Semaphore::new(MAX_CONNECTION_COUNT));
+            let turns =
+                entries.into_iter().map(|entry| self.run_turn(entry, checkpoint, &connections));
+            FuturesUnordered::from_iter(turns).take_until(timer).try_collect().await
         };
         self.store_links_during(Box::pin(run_all)).await
     }
@@ -126,6 +140,7 @@ impl Client {
         &self,
         entry: OutboxEntry,
         checkpoint: Option<&FreshCheckpoint>,
+        connections: &Semaphore,
     ) -> Result<TurnResult, Error> {
         let id = entry.get_id();
         let Some(pending) = entry.status.get_pending_receipt() else {
@@ -136,6 +151,7 @@ impl Client {
                 checkpoint.map(|it| get_collection_interval(&pending.slot, it.estimate_time_ms()));
             TurnResult::RetryAt(id, Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL))
         };
+        let permit = connections.acquire().await;
         if let Some(checkpoint) = checkpoint {
             let deadline = checkpoint.to_instant(pending.slot.get_upload_deadline_ms());
             if let SendStatus::Uploading(_, envelope) = &entry.status
@@ -152,7 +168,8 @@ impl Client {
             sleep_until(due_time).await;
         }
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
-        Ok(match SendEvent::from_outcome(&self.core.collect_receipt(pending, time_ms).await.0) {
+        let (outcome, _) = self.core.collect_receipt_with_guard(pending, time_ms, permit).await;
+        Ok(match SendEvent::from_outcome(&outcome) {
             Some(event) => TurnResult::Final(self.record_event(id, event).await?.map(Box::new)),
             None => retry_later(),
         })

@@ -1,13 +1,17 @@
 //! Sending through mixes: outcomes, kills, and what the sender's link shows.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use qcf_protocol::{
     Request,
     envelope::{MixRejection, MixRequest},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, advance, sleep, timeout};
 
 use super::{
     outbox::send_into,
@@ -200,6 +204,67 @@ async fn watch_collects_only_the_receipts_that_no_send_waits_for() {
     };
     let (id, _) = tokio::join!(send_twice, timeout(Duration::from_secs(30), watch));
     assert_eq!((finished_ids.into_inner(), take_mix_requests(&simulation).len()), (vec![id], 6));
+}
+
+/// A receipt takes longer to open than its absence, and a lying exit chooses between them by mailbox.
+#[tokio::test(start_paused = true)]
+async fn no_request_for_an_answer_waits_until_another_answer_is_opened_and_stored() {
+    const SEND_COUNT: usize = 17;
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    for _ in 0..SEND_COUNT {
+        let _ = send_without_waiting(&user).await;
+    }
+    take_mix_requests(&simulation);
+    simulation.advance_time(60_000);
+    let count_requests = || simulation.lock().mixes.calls.len();
+    let count_requests_with_profile_locked = async {
+        while count_requests() == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let (other_process, (sender, receiver)) = (user.reopen(), mpsc::sync_channel(0));
+        std::thread::spawn(move || {
+            other_process.get_profile().write(|_| Ok(receiver.iter().count()))
+        });
+        sender.send(()).unwrap();
+        for _ in 0..100 {
+            advance(Duration::from_millis(10)).await;
+        }
+        count_requests()
+    };
+    let (entries, request_count) =
+        tokio::join!(user.resolve_outbox(), count_requests_with_profile_locked);
+    assert_eq!(request_count, SEND_COUNT);
+    assert!(entries.unwrap().iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_starts_collections_at_whole_seconds_however_long_the_last_one_took() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let _ = send_without_waiting(&user).await;
+    simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
+    simulation.take_calls();
+    let start = Instant::now();
+    let _ = timeout(Duration::from_secs(20), user.watch(Duration::from_secs(60), drop)).await;
+    let mut calls = simulation.take_calls();
+    calls.retain(|call| call.request.is_send());
+    calls.dedup_by_key(|call| call.operation);
+    let times = Vec::from_iter(calls.iter().map(|call| call.time - start));
+    assert!(times.len() > 2 && times.iter().all(|time| time.subsec_millis() == 0), "{times:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_reports_a_receipt_although_another_send_outlasts_its_time_budget() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let user = User::new(&simulation);
+    let first = send_without_waiting(&user).await;
+    simulation.lock().ledger.time_ms = first.receipt_due_ms.unwrap();
+    simulation.set_mix_behavior(MixBehavior::StallUpload);
+    assert!(timeout(Duration::from_secs(5), send_without_waiting(&user)).await.is_err());
+    let options = FetchOptions::default().with_time_budget(Duration::from_secs(5));
+    let finished_sends = user.sync(&options).await.unwrap().finished_sends;
+    assert_eq!(Vec::from_iter(finished_sends.iter().map(|it| it.get_id())), [first.id.unwrap()]);
 }
 
 #[tokio::test(start_paused = true)]

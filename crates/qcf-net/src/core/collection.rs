@@ -49,10 +49,21 @@ impl Core {
         pending: &PendingReceipt,
         time_ms: u64,
     ) -> (Outcome, Traffic) {
+        self.collect_receipt_with_guard(pending, time_ms, ()).await
+    }
+
+    /// Like [`Self::collect_receipt`]. It drops `guard` with the connection, so whatever waits for
+    /// that does not show how long the answer takes to open.
+    pub async fn collect_receipt_with_guard<G>(
+        &self,
+        pending: &PendingReceipt,
+        time_ms: u64,
+        guard: G,
+    ) -> (Outcome, Traffic) {
         let (operation, slot) = (self.start_operation(), &pending.slot);
         let collection = operation.collect_answer(slot.number, &pending.ticket).await;
         let traffic = operation.get_traffic();
-        drop(operation);
+        drop((operation, guard));
         let outcome = match collection {
             Ok(Collection::Answer(answer)) => {
                 let (answer_key, core) = (pending.answer_key.clone(), self.clone());
