@@ -72,7 +72,7 @@ impl App {
             @for notice in notices.iter().rev().take(MAX_NOTICE_BANNER_COUNT) {
                 .banner.danger role="alert" {
                     (describe_foreign_registration(notice).unwrap_or_default()) " "
-                    a href={ "message?id=" (notice.id) } { "Open the notice" }
+                    a href="register#devices" { "See your devices" }
                 }
             }
             @for warning in &completeness.warnings {

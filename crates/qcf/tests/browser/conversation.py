@@ -88,6 +88,7 @@ def read_session_key(page: Page) -> str:
 def register(page: Page) -> None:
     click(page, "Register your email address")
     page.get_by_label("Email address").fill(ADDRESS)
+    page.get_by_label("Name of this device").fill("Desk")
     click(page, "Register")
     maildir = CLUSTER_DIRECTORY / "mail" / ADDRESS
     wait_until(lambda: len(list(maildir.glob("new/*"))) >= 3)
@@ -187,6 +188,10 @@ def check_notice_warning(page: Page) -> None:
     click(page, "Servers")
     expect(page.get_by_role("alert")).to_contain_text("Another device registered")
     expect(page.locator(".servers li")).to_have_count(4)
+    click(page, "See your devices")
+    expect(page.locator(".device")).to_contain_text(['"Desk"', "Unknown"])
+    click(page, "It is mine or a colleague's")
+    expect(page.get_by_role("alert")).to_have_count(0)
 
 
 def main() -> None:

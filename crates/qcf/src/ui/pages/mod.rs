@@ -1,6 +1,7 @@
 //! The routes. A GET changes nothing but a read mark, and a POST that succeeds redirects to a GET.
 
 mod bulk;
+mod devices;
 mod inbox;
 mod inbox_view;
 mod message;
@@ -57,6 +58,7 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/delete-record", post(sent::delete_entry))
         .route("/servers", get(servers::show_health))
         .route("/register", get(register::show_status).post(register::start_registration))
+        .route("/mark-device", post(devices::mark_device))
         .route("/codes", post(register::add_codes))
         .route("/cancel-registration", post(register::cancel_registration))
         .route("/style.css", serve_asset("text/css; charset=utf-8", include_str!("../style.css")))

@@ -5,11 +5,12 @@ use maud::{Markup, html};
 use qcf_client::{
     Address, KeyStatus,
     register::{
-        FixedCodes, ProofEmail, RegisterOptions, UnfinishedRegistration, is_email_proof_available,
+        DeviceName, FixedCodes, ProofEmail, RegisterOptions, UnfinishedRegistration,
+        is_email_proof_available,
     },
 };
 
-use super::AppState;
+use super::{AppState, devices::render_devices};
 use crate::describe_send::PROOF_EMAIL_WARNING;
 use crate::{
     describe::format_time,
@@ -39,20 +40,24 @@ pub async fn show_status(app: AppState) -> PageResult {
 
 pub async fn start_registration(app: AppState, form: PostedForm) -> PageResult {
     let typed_address = form.get_text("address");
-    let address = match Address::parse(&typed_address) {
-        Ok(address) => address,
-        Err(error) => {
-            let (cause, content) = (
-                format!("The address is not valid: {error}."),
-                render_start(&app, &typed_address).await?,
-            );
+    let address = Address::parse(&typed_address)
+        .map_err(|error| format!("The address is not valid: {error}."));
+    let device_name = DeviceName::parse(&form.get_text("device_name"))
+        .map_err(|error| format!("Choose another name: {error}."));
+    let (address, device_name) = match (address, device_name) {
+        (Ok(address), Ok(name)) => (address, Some(name).filter(|name| !name.as_str().is_empty())),
+        (Err(cause), _) | (_, Err(cause)) => {
+            let content = render_start(&app, &typed_address).await?;
             return app.render_rejected_form(Section::Address, &cause, content).await;
         }
     };
     let uses_email = !form.has_field("uses_codes")
         && is_email_proof_available(&app.client.get_core().get_network(), &address);
-    let options =
-        RegisterOptions { resend: form.has_field("resend"), ..RegisterOptions::default() };
+    let options = RegisterOptions {
+        resend: form.has_field("resend"),
+        device_name,
+        ..RegisterOptions::default()
+    };
     app.registration.start(app.client.clone(), address, uses_email, options);
     redirect_when_settled(&app).await
 }
@@ -115,9 +120,11 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
         Some(unfinished) => render_unfinished(&unfinished),
         None => render_start(app, typed_address).await?,
     };
+    let devices = app.use_profile(|profile| Ok(profile.list_devices()?)).await?;
     Ok(html! {
         @if let Some(cause) = cause { (render_banner(Tone::Caution, &format!("The registration has stopped. {cause}"))) }
         (content)
+        (render_devices(&devices))
     })
 }
 
@@ -178,6 +185,8 @@ async fn render_start(app: &AppState, typed_address: &str) -> Result<Markup, Pag
                 label for="address" { "Email address" }
                 input #address type="text" inputmode="email" name="address" value=(typed_address) required
                     spellcheck="false" autocapitalize="none" placeholder="name@example.org";
+                label for="device_name" { "Name of this device (optional)" }
+                input #device_name type="text" name="device_name" spellcheck="false" placeholder="Work laptop";
             }
             label.choice {
                 input type="checkbox" name="uses_codes" value="true";

@@ -1,0 +1,59 @@
+//! The devices that hold keys of the profile's address.
+
+use axum::response::{IntoResponse, Redirect};
+use maud::{Markup, html};
+use qcf_client::{Device, Digest};
+use serde::Deserialize;
+
+use super::{AppState, Query};
+use crate::{
+    describe::{describe_device, format_minute},
+    ui::{
+        format::render_line,
+        layout::{PageResult, Tone, render_action, render_badge},
+    },
+};
+
+#[derive(Deserialize)]
+pub struct MarkQuery {
+    id: Digest,
+    is_own: bool,
+}
+
+pub async fn mark_device(
+    app: AppState,
+    Query(MarkQuery { id, is_own }): Query<MarkQuery>,
+) -> PageResult {
+    app.use_profile(move |profile| profile.mark_devices(&[id.to_string()], is_own)).await?;
+    Ok(Redirect::to("register").into_response())
+}
+
+pub fn render_devices(devices: &[Device]) -> Markup {
+    html! {
+        @if !devices.is_empty() {
+            h2 #devices { "Devices that can read your requests" }
+            p.hint { "Anyone can choose any name. Before you trust a device, compare its id with the one that it shows for itself." }
+            @for device in devices { (render_device(device)) }
+        }
+    }
+}
+
+fn render_device(device: &Device) -> Markup {
+    let (tone, state, action) = match (device.is_this_profile, device.is_own) {
+        (true, _) => (Tone::Good, "This device", None),
+        (false, true) => (Tone::Good, "Trusted", Some("Stop trusting")),
+        (false, false) => (Tone::Danger, "Unknown", Some("It is mine or a colleague's")),
+    };
+    html! {
+        article.card.device {
+            p { (render_badge(tone, state)) " " (render_line(&describe_device(&device.label))) }
+            p.hint {
+                "Registered " (format_minute(device.time_ms))
+                @if let Some(end_ms) = device.label.keys_end_ms { ", reads requests until " (format_minute(end_ms)) }
+            }
+            @if let Some(text) = action {
+                (render_action(&format!("mark-device?id={}&is_own={}", device.label.id, !device.is_own), text))
+            }
+        }
+    }
+}
