@@ -5,7 +5,7 @@ use qcf_protocol::{
     thread::MAX_FOLLOW_UP_NOTE_SIZE,
 };
 
-use crate::{core::TimeoutError, profile::ProfileError, register::RegisterError};
+use crate::{CodenameError, core::TimeoutError, profile::ProfileError, register::RegisterError};
 
 /// Why a call of [`Client`](crate::Client) failed. A refused or unknown send and a stale fetch are
 /// results, not errors.
@@ -38,6 +38,8 @@ pub enum InputError {
     NamedNoteTooLong(#[from] NoteTooLong),
     #[error("the address is not valid: {0}")]
     Address(#[from] AddressError),
+    #[error(transparent)]
+    Codename(#[from] CodenameError),
     #[error("this draft was sent already, as the record {record_id}")]
     DraftAlreadySent { record_id: Digest },
     #[error("another call is sending this draft")]

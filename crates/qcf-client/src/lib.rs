@@ -28,6 +28,7 @@
 //! Every async method needs a tokio runtime.
 
 mod client;
+mod codename;
 mod error;
 mod profile;
 mod read;
@@ -42,6 +43,7 @@ pub use qcf_protocol::{Address, Digest, Network, NetworkFile, Receipt, reply::Se
 
 pub use self::{
     client::Client,
+    codename::{Codename, CodenameError, RestoreReport},
     core::{Core, Freshness, Outcome, Timing},
     error::{Error, InputError},
     profile::{

@@ -26,8 +26,8 @@ pub struct Client {
 pub struct ClientConfig {
     /// The content of the network file.
     pub network_toml: String,
-    /// Holds keys and messages; created if it does not exist.
-    pub profile_directory: String,
+    /// Holds keys and messages; created if it does not exist. Without one, the profile is in memory.
+    pub profile_directory: Option<String>,
     /// Unlocks the profile, or encrypts a new one.
     #[uniffi(default = None)]
     pub passphrase: Option<String>,
@@ -130,7 +130,10 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
         config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));
     let describe_error = |error| QcfError::from_argument("network_toml", error);
     let file = NetworkFile::parse(&config.network_toml).map_err(describe_error)?;
-    let profile = Profile::open_with_secret(config.profile_directory, secret)?;
+    let profile = match config.profile_directory {
+        Some(directory) => Profile::open_with_secret(directory, secret)?,
+        None => Profile::open_temporary()?,
+    };
     let links = profile.list_verified_links(file.get_claimed_id())?;
     let network = file.verify(links).map_err(describe_error)?;
     let client =

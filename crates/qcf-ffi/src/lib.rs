@@ -4,6 +4,7 @@
 //! Its doc comments become those of the generated sources. `docs/bindings.md` is the guide.
 
 mod client;
+mod codename;
 mod completeness;
 mod convert;
 mod devices;

@@ -40,6 +40,8 @@ pub struct SendReport {
     pub session_key: Option<Vec<u8>>,
     /// Whether a mix has acknowledged the record. That does not make it saved.
     pub is_accepted: bool,
+    /// If false, the codename may not restore this request until `back_up_requests` has run.
+    pub is_backed_up: Option<bool>,
     /// For an unknown outcome, the agreed time at which the receipt is due, in Unix milliseconds.
     pub receipt_due_ms: Option<u64>,
     /// Like `get_privacy_warning`, for the slot that the record took.
@@ -177,6 +179,7 @@ impl SendReport {
             receipt,
             session_key: report.session_key.map(convert_key),
             is_accepted: report.is_accepted,
+            is_backed_up: report.is_backed_up,
             receipt_due_ms: report.receipt_due_ms,
             privacy_warning: report.privacy_warning.map(|warning| warning.to_string()),
         }

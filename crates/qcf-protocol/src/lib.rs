@@ -3,6 +3,7 @@
 pub mod address;
 pub mod archive;
 pub mod attestation;
+pub mod backup;
 pub mod block;
 pub mod change;
 pub mod checkpoint;

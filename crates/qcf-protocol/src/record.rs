@@ -55,6 +55,7 @@ pub enum RecordKind {
     Reply = 3,
     Notice = 4,
     FollowUp = 5,
+    Backup = 6,
 }
 
 /// The content of a record: a kind and a body of at most [`MAX_NOTE_SIZE`] bytes.

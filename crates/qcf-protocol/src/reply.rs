@@ -61,10 +61,14 @@ impl fmt::Debug for SessionKey {
 impl ReplyTicket {
     /// `shared_secret` is the one that encrypting or decrypting `request` returned.
     pub fn new(request: &Record, shared_secret: &[u8; 32]) -> Self {
+        Self::from_fields(&request.get_point(), request.get_expiry_s(), shared_secret)
+    }
+
+    fn from_fields(point: &G1Bytes, request_expiry_s: u32, shared_secret: &[u8; 32]) -> Self {
         Self {
             secret: *derive_key("qcf-v1-reply-secret", shared_secret, &[]),
-            request_point: request.get_point().0,
-            request_expiry_s: request.get_expiry_s(),
+            request_point: point.0,
+            request_expiry_s,
         }
     }
 
@@ -131,6 +135,22 @@ impl ReplyKey {
     /// `ephemeral` is the one that the request of `ticket` was encrypted with.
     pub fn new(ticket: ReplyTicket, ephemeral: &Ephemeral) -> Self {
         Self { ticket, request_scalar: *ephemeral.as_bytes() }
+    }
+
+    /// Returns the scalar and the expiry of the request.
+    pub(crate) fn get_request_inputs(&self) -> (&[u8; 32], u32) {
+        (&self.request_scalar, self.ticket.request_expiry_s)
+    }
+
+    pub(crate) fn from_request_inputs(
+        ephemeral: &Ephemeral,
+        expiry_s: u32,
+        shared_secret: &[u8; 32],
+    ) -> Self {
+        Self::new(
+            ReplyTicket::from_fields(&ephemeral.get_point(), expiry_s, shared_secret),
+            ephemeral,
+        )
     }
 
     pub fn get_ticket(&self) -> &ReplyTicket {

@@ -7,6 +7,8 @@ use qcf_client::{
 
 use crate::describe::{LINK_FAILURE_TEXT, describe_outage, format_time};
 
+pub const CODENAME_ADVICE: &str = "With these words and the recipient's address, anyone can read \
+    your anonymous requests and their replies, and write as you. Use them within 30 days of a request.";
 pub const NAMED_REQUEST_WARNING: &str =
     "A named request is signed: its recipient can prove to anyone that your address sent the note.";
 pub const PROOF_EMAIL_WARNING: &str = "The servers that receive it see its headers, in which many \

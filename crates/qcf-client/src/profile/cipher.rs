@@ -135,11 +135,15 @@ impl Cipher {
 }
 
 fn derive_profile_key(salt: &[u8; 32], secret: Option<ProfileSecret>) -> Zeroizing<[u8; 32]> {
-    let passphrase = match secret {
-        None => return Zeroizing::new(*salt),
-        Some(ProfileSecret::Key(key)) => return derive_key("qcf-v1-profile-key", key, &[salt]),
-        Some(ProfileSecret::Passphrase(passphrase)) => passphrase,
-    };
+    match secret {
+        None => Zeroizing::new(*salt),
+        Some(ProfileSecret::Key(key)) => derive_key("qcf-v1-profile-key", key, &[salt]),
+        Some(ProfileSecret::Passphrase(passphrase)) => hash_passphrase(passphrase, salt),
+    }
+}
+
+/// The formats of profiles and of codenames both depend on these parameters.
+pub(crate) fn hash_passphrase(passphrase: &str, salt: &[u8; 32]) -> Zeroizing<[u8; 32]> {
     // Keyboards differ in whether they compose accents.
     let passphrase = Zeroizing::new(passphrase.nfc().collect::<String>());
     let params = Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, ARGON2_LANE_COUNT, Some(32))

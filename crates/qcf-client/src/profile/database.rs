@@ -93,17 +93,33 @@ impl Database {
             Some(cipher) => cipher,
             None => Cipher::unlock(header, secret)?,
         };
-        let mut database = Self {
-            directory: std::path::absolute(directory)?,
-            connection,
-            cipher,
-            #[cfg(test)]
-            remaining_write_count: None,
-        };
+        let mut database = Self::new(std::path::absolute(directory)?, connection, cipher);
         if version < FORMAT_VERSION {
             database.run_transaction(TransactionBehavior::Immediate, |it| it.upgrade_format())?;
         }
         Ok(database)
+    }
+
+    /// `directory` takes the empty lock file of a running send.
+    pub fn open_in_memory(directory: &Path) -> StorageResult<Self> {
+        let (connection, cipher) = (Connection::open_in_memory()?, Cipher::generate(None)?);
+        connection.execute_batch(SETTINGS)?;
+        create_schema(&connection, &cipher)?;
+        Ok(Self::new(directory.to_owned(), connection, cipher))
+    }
+
+    fn new(directory: PathBuf, connection: Connection, cipher: Cipher) -> Self {
+        Self {
+            directory,
+            connection,
+            cipher,
+            #[cfg(test)]
+            remaining_write_count: None,
+        }
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.connection.path() == Some("")
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -397,15 +413,7 @@ fn create_file(directory: &Path, cipher: &Cipher) -> StorageResult<()> {
     }
 
     let file = tempfile::Builder::new().prefix(".profile-").tempfile_in(directory)?;
-    let connection = connect(file.path())?;
-    connection.execute_batch(&format!(
-        "PRAGMA auto_vacuum = INCREMENTAL;
-        BEGIN; PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; {SCHEMA}"
-    ))?;
-    connection.execute("INSERT INTO header VALUES (?)", [encode(&cipher.header).as_slice()])?;
-    Vaults::create_empty(cipher).write_changes(&connection)?;
-    connection.execute_batch("COMMIT")?;
-    drop(connection);
+    create_schema(&connect(file.path())?, cipher)?;
     randomize_change_counter(file.as_file())?;
     match file.persist_noclobber(directory.join(FILE_NAME)) {
         // A concurrent command created the profile first.
@@ -414,6 +422,17 @@ fn create_file(directory: &Path, cipher: &Cipher) -> StorageResult<()> {
     }
     #[cfg(unix)]
     fs::File::open(directory)?.sync_all()?;
+    Ok(())
+}
+
+fn create_schema(connection: &Connection, cipher: &Cipher) -> StorageResult<()> {
+    connection.execute_batch(&format!(
+        "PRAGMA auto_vacuum = INCREMENTAL;
+        BEGIN; PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; {SCHEMA}"
+    ))?;
+    connection.execute("INSERT INTO header VALUES (?)", [encode(&cipher.header).as_slice()])?;
+    Vaults::create_empty(cipher).write_changes(connection)?;
+    connection.execute_batch("COMMIT")?;
     Ok(())
 }
 

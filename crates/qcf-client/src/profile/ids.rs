@@ -3,7 +3,7 @@
 use qcf_protocol::Digest;
 
 use super::{InboxEntry, Profile, ProfileError};
-use crate::{Error, InputError, OutboxEntry};
+use crate::{Error, InputError, OutboxEntry, codename::RestoredRequest};
 
 /// The shortest abbreviation of an id, in hexadecimal digits.
 pub(super) const MIN_ID_PREFIX_LENGTH: usize = 8;
@@ -39,7 +39,8 @@ impl Profile {
                 transaction.scan_table(|entry: InboxEntry| entry.message.id, || Ok(()))?;
             let outbox_ids =
                 transaction.scan_table(|entry: OutboxEntry| entry.get_id(), || Ok(()))?;
-            Ok([inbox_ids, outbox_ids, transaction.list_draft_ids()?].concat())
+            let restored_ids = transaction.scan_table(|it: RestoredRequest| it.id, || Ok(()))?;
+            Ok([inbox_ids, outbox_ids, restored_ids, transaction.list_draft_ids()?].concat())
         })?;
         ids.sort_unstable();
         // A request to the profile's own address is in both tables.

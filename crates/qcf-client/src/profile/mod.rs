@@ -21,6 +21,7 @@ mod thread;
 mod triage;
 mod vault;
 mod warning;
+mod wipe;
 
 use std::{
     path::{Path, PathBuf},
@@ -42,6 +43,7 @@ pub use self::{
     warning::{Warning, WarningCause},
 };
 pub(crate) use self::{
+    cipher::hash_passphrase,
     credential::Identity,
     database::{Entry, StorageResult, Transaction},
     inbox::InboxEntry,
@@ -74,7 +76,26 @@ impl Profile {
         secret: Option<ProfileSecret>,
     ) -> Result<Self, ProfileError> {
         let directory = directory.as_ref().to_path_buf();
-        match Database::open(&directory, secret) {
+        Self::from_database(Database::open(&directory, secret), directory)
+    }
+
+    /// Creates a profile in memory, which ends with its last clone. Only a
+    /// [codename](crate::Client::get_codename) can then reach the replies to its requests.
+    pub fn open_temporary() -> Result<Self, ProfileError> {
+        let directory = Some(PathBuf::from("/dev/shm")).filter(|path| path.is_dir());
+        let directory = directory.unwrap_or_else(std::env::temp_dir);
+        Self::from_database(Database::open_in_memory(&directory), directory)
+    }
+
+    pub fn is_temporary(&self) -> bool {
+        self.database.lock().is_in_memory()
+    }
+
+    fn from_database(
+        database: StorageResult<Database>,
+        directory: PathBuf,
+    ) -> Result<Self, ProfileError> {
+        match database {
             Ok(database) => Ok(Self {
                 directory: Arc::new(directory),
                 database: Arc::new(Mutex::new(database)),

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, reply::ReplyKey};
 
 use super::{Entry, Mailbox, StorageResult, Subscription, Transaction};
+use crate::codename::{RestoredRequest, SavedBackup};
 
 /// A request whose replies this profile still looks for.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -35,6 +36,10 @@ impl Transaction<'_> {
     /// Stops looking for replies to request `id`, and erases the key that reads them.
     pub(crate) fn close_request(&self, id: &Digest) -> StorageResult<()> {
         self.delete::<OpenRequest>(id)?;
+        self.delete::<SavedBackup>(id)?;
+        if let Some(restored) = self.get(id)? {
+            self.put(&RestoredRequest { note: String::new(), ..restored })?;
+        }
         self.delete::<Subscription>(&Mailbox::Reply(*id)).map(drop)
     }
 }

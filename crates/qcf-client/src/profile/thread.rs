@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Address, Digest, constants::SLOT_LIFETIME_MS, thread::ThreadToken};
 
 use super::{Entry, InboxEntry, Message, Profile, ProfileError, StorageResult, Transaction};
-use crate::{OutboxEntry, Recipient, SendStatus, send::SentDraft};
+use crate::{OutboxEntry, Recipient, SendStatus, codename::RestoredRequest, send::SentDraft};
 
 /// One step of a thread.
 #[derive(Clone, Debug)]
@@ -73,6 +73,11 @@ impl Profile {
         })
     }
 
+    /// Returns the requests that a codename has restored. They have threads, and no outbox entries.
+    pub fn list_restored_ids(&self) -> Result<Vec<Digest>, ProfileError> {
+        self.read(|transaction| transaction.scan_table(|it: RestoredRequest| it.id, || Ok(())))
+    }
+
     /// Returns what the profile holds of the thread, oldest first. It reads the whole inbox.
     pub fn list_thread(&self, thread_id: &Digest) -> Result<Vec<ThreadEntry>, ProfileError> {
         let nodes = self.read(|transaction| {
@@ -118,6 +123,15 @@ impl Transaction<'_> {
             let note =
                 SentNote { id, address, note: sent.draft.note, time_ms, status: Some(status) };
             nodes.push(ThreadNode { id, parent_id, slot_time_ms, entry: ThreadEntry::Sent(note) });
+        }
+        for RestoredRequest { id, note, time_ms } in self.list()? {
+            let request = self.get::<SentRequest>(&id)?;
+            if let Some(request) = request.filter(|it| it.token.compute_thread_id() == *thread_id) {
+                let address = Some(request.address);
+                let note = SentNote { id, address, note, time_ms: Some(time_ms), status: None };
+                let entry = ThreadEntry::Sent(note);
+                nodes.push(ThreadNode { id, parent_id: None, slot_time_ms: time_ms, entry });
+            }
         }
         Ok(nodes)
     }

@@ -148,7 +148,7 @@ fn select_vault(table: &str) -> Option<VaultName> {
     match table {
         "inbox" | "read_mark" | "unreported" | "spool" => None,
         "outbox" | "draft" | "sent_draft" | "expired_draft" | "latest_record"
-        | "draft_tombstone" | "sent_request" => Some(VaultName::Sent),
+        | "draft_tombstone" | "sent_request" | "restored_request" => Some(VaultName::Sent),
         _ => Some(VaultName::State),
     }
 }

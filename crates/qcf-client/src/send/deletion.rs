@@ -60,7 +60,10 @@ impl Profile {
 
 impl Transaction<'_> {
     fn find_deletion_error(&self, id: &Digest) -> StorageResult<Option<InputError>> {
-        if self.get::<InboxEntry>(id)?.is_some() || self.get::<OutboxEntry>(id)?.is_some() {
+        if self.get::<InboxEntry>(id)?.is_some()
+            || self.get::<OutboxEntry>(id)?.is_some()
+            || self.get::<SentRequest>(id)?.is_some()
+        {
             return Ok(None);
         }
         Ok(match self.get_draft_status(id)? {

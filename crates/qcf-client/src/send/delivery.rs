@@ -2,8 +2,10 @@
 
 use std::pin::{Pin, pin};
 
+use futures::future::OptionFuture;
 use qcf_protocol::{
-    Digest,
+    Address, Digest,
+    backup::{BackupKey, RequestBackup},
     envelope::{Envelope, Ticket},
 };
 use tokio::time::{Instant, sleep_until};
@@ -28,17 +30,17 @@ const MAX_SLOT_COUNT: u32 = 3;
 /// A send waits for a late receipt for one slot length, and this long at least.
 const MIN_OVERDUE_WAIT_MS: u64 = 20_000;
 
-struct Delivery<'a> {
+pub(super) struct Delivery<'a> {
     client: &'a Client,
-    options: &'a SendOptions,
+    options: SendOptions,
     /// True at every await, so that an interruption can return it.
-    report: SendReport,
+    pub report: SendReport,
 }
 
 /// An envelope of which nothing has left the device.
-struct PreparedSend {
+pub(super) struct PreparedSend {
     checkpoint: FreshCheckpoint,
-    sealed_draft: SealedDraft,
+    pub sealed_draft: SealedDraft,
     envelope: Envelope,
     pending: PendingReceipt,
 }
@@ -60,23 +62,13 @@ impl Client {
     ) -> Result<SendReport, Error> {
         self.check_proxy().await?;
         let (checked_draft, attempt) = self.start_sending(draft.clone()).await?;
-        let report = SendReport {
-            outcome: Outcome::Refused(Refusal::Interrupted),
-            draft_id: draft.id,
-            id: None,
-            log: None,
-            address: checked_draft.get_recipient().cloned(),
-            session_key: None,
-            is_accepted: false,
-            receipt_due_ms: None,
-            privacy_warning: None,
-            traffic: Traffic::default(),
-        };
-        let mut delivery = Delivery { client: self, options, report };
+        let mut delivery =
+            Delivery::new(self, options.clone(), draft.id, checked_draft.get_recipient().cloned());
         let steps = Box::pin(delivery.run_steps(draft, &checked_draft, &attempt, stop));
         self.store_links_during(steps).await?;
         let mut report = delivery.report;
         report.session_key.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
+        report.is_backed_up.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
         report.receipt_due_ms.take_if(|_| !matches!(report.outcome, Outcome::Unknown(_)));
         Ok(report)
     }
@@ -95,7 +87,29 @@ impl Client {
     }
 }
 
-impl Delivery<'_> {
+impl<'a> Delivery<'a> {
+    pub fn new(
+        client: &'a Client,
+        options: SendOptions,
+        draft_id: Digest,
+        address: Option<Address>,
+    ) -> Self {
+        let report = SendReport {
+            outcome: Outcome::Refused(Refusal::Interrupted),
+            draft_id,
+            id: None,
+            log: None,
+            address,
+            session_key: None,
+            is_accepted: false,
+            is_backed_up: None,
+            receipt_due_ms: None,
+            privacy_warning: None,
+            traffic: Traffic::default(),
+        };
+        Self { client, options, report }
+    }
+
     /// Fails only before anything has left the device.
     async fn run_steps(
         &mut self,
@@ -105,7 +119,7 @@ impl Delivery<'_> {
         stop: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let (operation, mut stop) = (self.client.core.start_operation(), pin!(stop));
-        let prepare = self.prepare_envelope(&operation, checked_draft);
+        let prepare = self.prepare_envelope(&operation, |it| checked_draft.create_record(it));
         let prepared = run_until_interrupted(prepare, stop.as_mut(), attempt).await;
         self.report.traffic = operation.get_traffic();
         let prepared = match prepared {
@@ -120,13 +134,8 @@ impl Delivery<'_> {
                 return Ok(());
             }
         };
-        let id = self.store_envelope(draft.clone(), &prepared).await?;
-        let deliver = async {
-            self.upload_envelope(operation, id, &prepared).await;
-            if !self.options.skips_receipt {
-                self.wait_for_receipt(id, &prepared).await;
-            }
-        };
+        let (id, backup) = self.store_envelope(draft.clone(), &prepared).await?;
+        let deliver = self.deliver_envelope(operation, id, &prepared, backup);
         if let Err(Interruption::Deleted) = run_until_interrupted(deliver, stop, attempt).await
             && matches!(self.report.outcome, Outcome::Unknown(_))
         {
@@ -135,10 +144,44 @@ impl Delivery<'_> {
         Ok(())
     }
 
-    async fn prepare_envelope(
+    /// Uploads the record and then its `backup`, and waits for both receipts.
+    async fn deliver_envelope(
+        &mut self,
+        operation: Operation,
+        id: Digest,
+        prepared: &PreparedSend,
+        backup: Option<(BackupKey, RequestBackup)>,
+    ) {
+        let (client, skips_receipt) = (self.client, self.options.skips_receipt);
+        self.upload_envelope(operation, id, prepared).await;
+        let upload = match backup.filter(|_| !matches!(self.report.outcome, Outcome::Refused(_))) {
+            Some(backup) => Box::pin(client.upload_backup(&backup)).await,
+            None => None,
+        };
+        if self.report.is_accepted {
+            let PreparedSend { checkpoint, pending, .. } = prepared;
+            let time_until_due = checkpoint.to_instant(pending.due_ms) - Instant::now();
+            self.options.report_progress(SendProgress::Accepted {
+                id,
+                receipt_due_ms: pending.due_ms,
+                time_until_due,
+            });
+        }
+        let backup_wait =
+            upload.map(|upload| Box::pin(client.wait_for_backup(upload, skips_receipt)));
+        let wait = (!skips_receipt).then(|| self.wait_for_receipt(id, prepared));
+        let (backup_result, _) =
+            tokio::join!(OptionFuture::from(backup_wait), OptionFuture::from(wait));
+        if let Some((is_saved, traffic)) = backup_result {
+            self.report.is_backed_up = Some(is_saved);
+            self.report.traffic += traffic;
+        }
+    }
+
+    pub async fn prepare_envelope(
         &self,
         operation: &Operation,
-        checked_draft: &CheckedDraft,
+        create_record: impl Fn(RecordBuilder) -> Result<SealedDraft, InputError>,
     ) -> Result<Result<PreparedSend, Refusal>, InputError> {
         for _ in 0..MAX_SLOT_COUNT {
             self.options.report_progress(SendProgress::Connecting);
@@ -156,7 +199,7 @@ impl Delivery<'_> {
                 Err(error) => return Ok(Err(Refusal::NoOffer(error))),
             };
             let (slot, offer_time) = (*offer.get_slot(), Instant::now());
-            let sealed_draft = checked_draft.create_record(RecordBuilder::new(network, &slot))?;
+            let sealed_draft = create_record(RecordBuilder::new(network, &slot))?;
             let (ticket, difficulty) = (Ticket::generate(&mut rand::rng()), slot.record_difficulty);
             let work = resume_work(
                 offer.compute_challenge(&ticket),
@@ -184,12 +227,12 @@ impl Delivery<'_> {
         Ok(Err(Refusal::WorkTooSlow { slot_count: MAX_SLOT_COUNT }))
     }
 
-    /// Returns the id of the outbox entry, once it is on disk.
+    /// Returns the id of the outbox entry, once it is on disk, and the backup that it needs.
     async fn store_envelope(
         &mut self,
         draft: Draft,
         prepared: &PreparedSend,
-    ) -> Result<Digest, Error> {
+    ) -> Result<(Digest, Option<(BackupKey, RequestBackup)>), Error> {
         let PreparedSend { sealed_draft, envelope, pending, .. } = prepared;
         let entry = OutboxEntry {
             submission: sealed_draft.submission.clone(),
@@ -210,20 +253,27 @@ impl Delivery<'_> {
                     transaction.put(sent_request)?;
                     transaction.open_request(request, log.period)?;
                 }
-                transaction.put_outbox_entry(&entry).map(Ok)
+                transaction.put_outbox_entry(&entry)?;
+                transaction.find_missing_backup(&id).map(Ok)
             })
         });
-        stored.await??;
+        let backup = stored.await??;
         let report = &mut self.report;
         report.outcome = Outcome::Unknown(UnknownCause::NotAwaited);
         (report.id, report.log, report.receipt_due_ms) =
             (Some(id), Some(log), Some(pending.due_ms));
         report.session_key = sealed_draft.session_key.clone();
         report.privacy_warning = PrivacyWarning::from_slot(&pending.slot);
-        Ok(id)
+        report.is_backed_up = backup.as_ref().map(|_| false);
+        Ok((id, backup))
     }
 
-    async fn upload_envelope(&mut self, operation: Operation, id: Digest, prepared: &PreparedSend) {
+    pub async fn upload_envelope(
+        &mut self,
+        operation: Operation,
+        id: Digest,
+        prepared: &PreparedSend,
+    ) {
         let PreparedSend { checkpoint, envelope, pending, .. } = prepared;
         self.options.report_progress(SendProgress::Uploading { id });
         let deadline = checkpoint.to_instant(pending.slot.get_upload_deadline_ms());
@@ -236,12 +286,6 @@ impl Delivery<'_> {
                 // If the profile fails now, a later call repeats the upload or collects the receipt.
                 // An error would make the user send the note twice.
                 let _ = self.client.record_event(id, SendEvent::Acknowledged).await;
-                let time_until_due = checkpoint.to_instant(pending.due_ms) - Instant::now();
-                self.options.report_progress(SendProgress::Accepted {
-                    id,
-                    receipt_due_ms: pending.due_ms,
-                    time_until_due,
-                });
             }
             Err(error) => {
                 self.report.outcome = Outcome::Unknown(error.clone().into());
@@ -257,7 +301,7 @@ impl Delivery<'_> {
     }
 
     /// Also follows an upload without an acknowledgement, which the entry may have stored anyway.
-    async fn wait_for_receipt(&mut self, id: Digest, prepared: &PreparedSend) {
+    pub async fn wait_for_receipt(&mut self, id: Digest, prepared: &PreparedSend) {
         let PreparedSend { checkpoint, pending, .. } = prepared;
         let slot = &pending.slot;
         let overdue_wait_ms = MIN_OVERDUE_WAIT_MS.max(slot.end_ms - slot.start_ms);

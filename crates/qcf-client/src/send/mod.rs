@@ -4,6 +4,7 @@
 
 mod address_hint;
 mod attempt;
+mod backup;
 mod collection;
 mod content;
 mod deletion;
@@ -51,6 +52,9 @@ pub struct SendReport {
     pub session_key: Option<SessionKey>,
     /// Whether the entry mix has acknowledged the envelope. That does not make the record saved.
     pub is_accepted: bool,
+    /// Whether the request's backup has a receipt. `None` for a record that gets none: a reply, a named
+    /// request, or any of a profile without a codename.
+    pub is_backed_up: Option<bool>,
     /// For [`Outcome::Unknown`], the agreed time from which the receipt can be collected, in Unix
     /// milliseconds.
     pub receipt_due_ms: Option<u64>,

@@ -9,6 +9,7 @@ use qcf_protocol::{
 use super::log_search::OutcomeSearch;
 use crate::{
     Client, Profile, ProfileError,
+    codename::RestoredRequest,
     core::{Outcome, PendingReceipt},
     profile::{Entry, SentRequest, StorageResult, Transaction},
 };
@@ -227,6 +228,7 @@ impl Transaction<'_> {
         self.close_request(id)?;
         self.delete::<OutboxEntry>(id)?;
         self.delete::<SentRequest>(id)?;
+        self.delete::<RestoredRequest>(id)?;
         self.delete::<OutcomeSearch>(id)?;
         self.delete::<PendingId>(id)?;
         self.delete_sent_draft(id)?;

@@ -5,6 +5,7 @@ use std::fmt;
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
     Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Slot, Submission,
+    backup::{BackupKey, RequestBackup},
     constants::MAX_NOTE_SIZE,
     registration::NamedSender,
     reply::{ReplyKey, ReplyTicket, SessionKey},
@@ -123,6 +124,12 @@ impl<'a> RecordBuilder<'a> {
             )
             .map_err(|_| InputError::NotARequest)?;
         Ok((Submission { log, record, work: None }, session_key))
+    }
+
+    pub(super) fn create_backup(&self, key: &BackupKey, backup: &RequestBackup) -> Submission {
+        let log = self.select_log(&key.select_mailbox());
+        let record = key.seal_backup(backup, log, self.slot.expiry_s, &mut rand::rng());
+        Submission { log, record, work: None }
     }
 
     fn encrypt_request(

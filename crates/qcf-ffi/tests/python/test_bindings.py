@@ -159,6 +159,15 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             reply.kind, qcf.MessageKind.REPLY(request.id, replied.session_key)
         )
 
+        words = await source.get_codename()
+        self.assertEqual(await source.back_up_requests(), [])
+        await qcf.wipe_profile(str(self.directory / "source"))
+        config = qcf.ClientConfig(network_toml=NETWORK_TOML, profile_directory=None)
+        restored = await qcf.Client.open(config)
+        await restored.restore_requests("ada@news.example", words)
+        self.assertEqual((await restored.fetch()).messages, [reply])
+        self.assertTrue((await reporter.list_devices())[0].is_this_profile)
+
         page = await reporter.list_inbox(max_count=1)
         request.is_read = request.is_answered = True
         self.assertEqual((page.messages, page.total_count), ([request], 2))

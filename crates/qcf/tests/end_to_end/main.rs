@@ -10,6 +10,7 @@ mod client;
 #[cfg(feature = "interop-tests")]
 mod clock;
 mod cluster;
+mod codenames;
 mod command_line;
 mod completeness;
 mod fixtures;

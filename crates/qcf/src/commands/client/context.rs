@@ -157,6 +157,15 @@ impl ClientArguments {
     }
 
     pub fn open_client(&self) -> Result<Client, CommandError> {
+        self.open_client_in(false)
+    }
+
+    /// With `is_temporary`, the profile is in memory, and takes only the proxy of the named one.
+    pub fn open_client_in(&self, is_temporary: bool) -> Result<Client, CommandError> {
+        if is_temporary {
+            let profile = Profile::open_temporary().map_err(convert_error)?;
+            return Client::new(self.create_core()?, profile).map_err(convert_error);
+        }
         let (network, profile) = self.profile.open_network_and_profile()?;
         let stored_address = profile.get_proxy_address().map_err(convert_error)?;
         if stored_address.is_none() && self.proxy.socks5.is_none() {

@@ -2,17 +2,20 @@
 
 use std::{
     fs::File,
-    io::{self, IsTerminal, Read},
+    io::{self, BufRead, IsTerminal, Read},
     path::Path,
 };
 
 use anyhow::{Context, anyhow, ensure};
+use qcf_client::Address;
 use zeroize::Zeroizing;
 
+use super::context::parse_address;
 use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
 
 /// An OAuth access token can take several kilobytes.
 const MAX_PASSPHRASE_FILE_SIZE: usize = 16_384;
+const MAX_ADDRESS_LINE_SIZE: u64 = 1024;
 
 /// Returns the content of `file` without the blank lines at its end, or else the environment
 /// `variable`.
@@ -72,6 +75,34 @@ pub fn ask_confirmation(question: &str) -> io::Result<bool> {
         io::stdin().read_line(&mut answer)?;
     }
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
+}
+
+/// Returns `argument`, or else the next line of standard input, which no shell's history keeps.
+pub fn read_address(argument: Option<&str>) -> Result<Address, CommandError> {
+    let mut line = String::new();
+    if argument.is_none() {
+        if io::stdin().is_terminal() {
+            print_diagnostic("Type the recipient's email address, then Enter.");
+        }
+        let size = io::stdin().lock().take(MAX_ADDRESS_LINE_SIZE).read_line(&mut line);
+        if size.context("cannot read the address").or_bad_input()? == 0 {
+            return Err(CommandError::bad_input(anyhow!(
+                "no ADDRESS is given, and standard input is empty"
+            )));
+        }
+    }
+    parse_address(argument.unwrap_or(line.trim()))
+}
+
+/// Returns the content of `file`, or else asks on the terminal.
+pub fn read_codename(file: Option<&Path>) -> Result<Zeroizing<String>, CommandError> {
+    let Some(path) = file else {
+        return prompt_passphrase("Codename: ", "no codename: pass --codename-file FILE");
+    };
+    File::open(path)
+        .and_then(|file| qcf_files::read_utf8(file, MAX_PASSPHRASE_FILE_SIZE))
+        .with_context(|| format!("cannot read the codename file {}", path.display()))
+        .or_bad_input()
 }
 
 /// Reads text without the final line break that an editor or `echo` adds.

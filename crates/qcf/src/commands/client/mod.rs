@@ -1,6 +1,7 @@
 //! The commands of a source or a reporter.
 
 mod address;
+mod codename;
 mod completeness;
 pub(super) mod context;
 mod delete;
@@ -48,6 +49,12 @@ pub enum Command {
     Thread(thread::Arguments),
     /// Answer a request, which gives both sides a session key; or follow up on a reply
     Reply(send::ReplyArguments),
+    /// Show the words that restore your anonymous requests on another device, and back these up
+    Codename(codename::CodenameArguments),
+    /// Find the requests that were sent to an address under a codename, and their replies
+    Restore(codename::RestoreArguments),
+    /// Overwrite and remove a whole profile (offline)
+    Wipe(codename::WipeArguments),
     /// List the sent records and the drafts, and collect the receipts that are due
     Outbox(outbox::Arguments),
     /// Overwrite messages, outbox entries or drafts in the profile (offline)
@@ -79,6 +86,9 @@ impl Command {
             Self::Inbox(arguments) => inbox::run_list(arguments, format),
             Self::Thread(arguments) => thread::run(arguments),
             Self::Reply(arguments) => send::run_reply(arguments),
+            Self::Codename(arguments) => codename::run_codename(arguments),
+            Self::Restore(arguments) => codename::run_restore(arguments),
+            Self::Wipe(arguments) => codename::run_wipe(arguments),
             Self::Outbox(arguments) => outbox::run(arguments),
             Self::Delete(arguments) => delete::run(arguments),
             Self::Dismiss(arguments) => completeness::run_dismiss(arguments),

@@ -15,14 +15,15 @@ use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
 
 use super::{
-    context::{ClientArguments, convert_error, parse_address},
-    input::{ask_confirmation, read_note_text},
+    context::{ClientArguments, convert_error},
+    input::{ask_confirmation, read_address, read_note_text},
     receipt::{check_receipt_path, describe_receipt, write_receipt},
 };
 use crate::{
     describe::{encode_session_key, format_short_id},
     describe_send::{
-        NAMED_REQUEST_WARNING, NO_RECEIPT_TEXT, describe_doubts, describe_pending, describe_refusal,
+        CODENAME_ADVICE, NAMED_REQUEST_WARNING, NO_RECEIPT_TEXT, describe_doubts, describe_pending,
+        describe_refusal,
     },
     outcome::{
         CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
@@ -36,8 +37,8 @@ const MAX_INPUT_SIZE: usize = 64 * 1024;
 
 #[derive(Args)]
 pub struct SendArguments {
-    /// The recipient's email address
-    #[arg(allow_hyphen_values = true, required_unless_present = "draft")]
+    /// The recipient's email address [default: a prompt, or the first line of standard input]
+    #[arg(allow_hyphen_values = true)]
     address: Option<String>,
     /// Send a draft that `qcf outbox` lists, or the note of an entry that will get no receipt
     #[arg(long, value_name = "ID", conflicts_with_all = ["address", "named", "note"])]
@@ -46,6 +47,9 @@ pub struct SendArguments {
     /// note must be shorter
     #[arg(long)]
     named: bool,
+    /// Keep nothing on disk, and show the codename with which `qcf restore` reads the replies
+    #[arg(long, conflicts_with_all = ["draft", "named", "no_wait"])]
+    temporary: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -79,17 +83,19 @@ struct CommonArguments {
 pub fn run_send(arguments: SendArguments) -> CommandResult {
     let common = &arguments.common;
     if let Some(prefix) = &arguments.draft {
-        return common.run(|profile| find_draft(profile, prefix).map_err(convert_error));
+        return common.run(false, |profile| find_draft(profile, prefix).map_err(convert_error));
     }
-    let address = parse_address(&arguments.address.unwrap_or_default())?.as_str().to_owned();
+    let address = read_address(arguments.address.as_deref())?.as_str().to_owned();
     if arguments.named {
         print_diagnostic(NAMED_REQUEST_WARNING);
     }
-    common.run(|_| common.create_draft(Recipient::Address { address, is_named: arguments.named }))
+    common.run(arguments.temporary, |_| {
+        common.create_draft(Recipient::Address { address, is_named: arguments.named })
+    })
 }
 
 pub fn run_reply(arguments: ReplyArguments) -> CommandResult {
-    arguments.common.run(|profile| {
+    arguments.common.run(false, |profile| {
         let request_id = profile.find_id(&arguments.id).map_err(convert_error)?;
         arguments.common.create_draft(Recipient::SenderOf { request_id })
     })
@@ -129,7 +135,10 @@ impl CommonArguments {
             return Ok(());
         }
         let mut advice = "Pass --yes to send anyway.";
-        if self.note.is_none() && !draft.note.trim().is_empty() {
+        if self.note.is_none()
+            && !client.get_profile().is_temporary()
+            && !draft.note.trim().is_empty()
+        {
             client.get_profile().save_draft(draft).map_err(convert_error)?;
             advice = "`qcf outbox` shows the note as a draft; pass --yes to send it anyway.";
         }
@@ -138,17 +147,26 @@ impl CommonArguments {
 
     fn run(
         &self,
+        is_temporary: bool,
         get_draft: impl FnOnce(&Profile) -> Result<Draft, CommandError>,
     ) -> CommandResult {
         self.note.as_deref().map(Note::new).transpose().or_bad_input()?;
         self.receipt.as_deref().map(check_receipt_path).transpose()?;
-        let client = self.client.open_client()?;
+        let client = self.client.open_client_in(is_temporary)?;
         let known_warning = client.get_privacy_warning();
         known_warning.iter().for_each(print_warning);
         let draft = get_draft(client.get_profile())?;
         self.confirm_draft(&client, &draft)?;
+        let mut words = None;
         let report = block_on(async {
-            let (options, termination) = (create_options(!self.no_wait), listen_for_termination()?);
+            if is_temporary {
+                let codename = client.get_codename().await.map_err(convert_error)?;
+                // Before the send, which a kill may interrupt.
+                let words = words.insert(codename.to_words()).as_str();
+                print_diagnostic(&format!("Your codename: {words}\n{CODENAME_ADVICE}"));
+            }
+            let (options, termination) =
+                (create_options(!self.no_wait, is_temporary), listen_for_termination()?);
             client.send_with_options(&draft, &options, termination).await.map_err(convert_error)
         })?;
         // The network file may be older than the slot's settings.
@@ -159,20 +177,34 @@ impl CommonArguments {
             // The record is saved, and a failure code would make a script send it again.
             print_warning(format!("{error:#}; `qcf receipt export` writes it from the outbox"));
         }
-        Ok(create_report(&report))
+        if report.is_backed_up == Some(false) {
+            print_warning(match is_temporary {
+                true => {
+                    "the request's backup has no receipt; if `qcf restore` does not find it in an hour, send the note again"
+                }
+                false => "the request's backup has no receipt; `qcf codename` sends it again",
+            });
+        }
+        Ok(create_report(&report, words.as_deref().map(String::as_str)))
     }
 }
 
 /// The progress line stays until the result is dropped.
-fn create_options(is_waiting: bool) -> SendOptions {
+fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
+    let advice = match is_temporary {
+        true => "After Ctrl-C, the note still travels, and you get no receipt.",
+        false => "Ctrl-C is safe: `qcf outbox` collects it within 7 days.",
+    };
     let progress = Progress::start("storing the draft");
     let options = SendOptions::default().with_progress(move |step| {
         progress.set_message(&step.to_string());
-        if let SendProgress::Accepted { receipt_due_ms, .. } = step && is_waiting {
+        if let SendProgress::Accepted { receipt_due_ms, .. } = step
+            && is_waiting
+        {
             let text = describe_pending(true, receipt_due_ms);
-            progress.suspend(|| print_diagnostic(&format!(
-                "Accepted. {text}\nWaiting for the receipt. Ctrl-C is safe: `qcf outbox` collects it within 7 days."
-            )));
+            progress.suspend(|| {
+                print_diagnostic(&format!("Accepted. {text}\nWaiting for the receipt. {advice}"))
+            });
         }
     });
     if is_waiting { options } else { options.without_waiting() }
@@ -191,7 +223,8 @@ fn read_note() -> Result<Note, CommandError> {
     Note::new(text.as_str()).or_bad_input()
 }
 
-fn create_report(report: &SendReport) -> Report {
+/// `codename` is that of a temporary profile, which keeps no draft and no outbox.
+fn create_report(report: &SendReport, codename: Option<&str>) -> Report {
     let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
     let (outcome, exit, receipt, reason) = match &report.outcome {
         Outcome::Saved(receipt) => ("saved", Exit::Done, Some(receipt), None),
@@ -203,6 +236,13 @@ fn create_report(report: &SendReport) -> Report {
     };
     let mut text = match &report.outcome {
         Outcome::Saved(receipt) => format!("Saved for {recipient}: {}", describe_receipt(receipt)),
+        Outcome::Refused(refusal) if codename.is_some() => format!(
+            "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
+            describe_refusal(refusal)
+        ),
+        Outcome::Unknown(cause) if codename.is_some() => {
+            format!("Unknown for {recipient}: {cause}. {NO_RECEIPT_TEXT}")
+        }
         Outcome::Refused(refusal) => format!(
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again: \
              `qcf send --draft {}`",
@@ -237,6 +277,8 @@ fn create_report(report: &SendReport) -> Report {
         "period": report.log.map(|log| log.period),
         "mailbox": report.log.map(|log| log.mailbox),
         "is_accepted": report.is_accepted,
+        "is_backed_up": report.is_backed_up,
+        "codename": codename,
         "receipt_due_ms": report.receipt_due_ms,
         "privacy_warning": report.privacy_warning.map(|warning| warning.to_string()),
         "draft_id": report.draft_id,

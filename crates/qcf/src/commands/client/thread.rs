@@ -30,14 +30,19 @@ pub fn run(arguments: Arguments) -> CommandResult {
     if entries.is_empty() {
         return Err(convert_error(InputError::UnknownId));
     }
+    let (entries, texts) = render_entries(&entries);
+    Ok(Report::new(json!({ "thread_id": thread_id, "entries": entries }), texts.join("\n\n")))
+}
+
+/// Returns the JSON and the text of each entry.
+pub fn render_entries(entries: &[ThreadEntry]) -> (Vec<Value>, Vec<String>) {
     let render_entry = |entry: &ThreadEntry| match entry {
         ThreadEntry::Received(message) => {
             (json!(MessageJson::new(message)), format_message(message))
         }
         ThreadEntry::Sent(sent) => (encode_sent_note(sent), format_sent_note(sent)),
     };
-    let (entries, texts): (Vec<_>, Vec<_>) = entries.iter().map(render_entry).unzip();
-    Ok(Report::new(json!({ "thread_id": thread_id, "entries": entries }), texts.join("\n\n")))
+    entries.iter().map(render_entry).unzip()
 }
 
 pub fn encode_sent_note(sent: &SentNote) -> Value {

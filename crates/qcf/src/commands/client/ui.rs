@@ -20,12 +20,15 @@ pub struct Arguments {
     /// The mean time between two background fetches of one mailbox
     #[arg(long, default_value_t = 10, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     interval_s: u32,
+    /// Keep the profile in memory, so that it ends with this command
+    #[arg(long)]
+    temporary: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
 
 pub fn run(arguments: Arguments, format: Format) -> CommandResult {
-    let client = arguments.client.open_client()?;
+    let client = arguments.client.open_client_in(arguments.temporary)?;
     client.get_profile().check_integrity().map_err(convert_error)?;
     block_on(async move {
         let termination = listen_for_termination()?;

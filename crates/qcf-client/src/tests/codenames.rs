@@ -1,0 +1,106 @@
+//! A source continues on another device with her codename alone.
+
+use std::{collections::BTreeSet, fs};
+
+use super::{
+    pair::Pair,
+    simulated_mixes::MixBehavior,
+    threads::{exchange_note, list_thread_notes},
+    user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
+};
+use crate::{Client, Codename, Digest, Profile};
+
+async fn restore_user(pair: &Pair, codename: &Codename) -> (User, Vec<Digest>) {
+    let user = User::new(&pair.simulation);
+    let ids = user.restore_requests(&get_bob(), codename).await.unwrap().request_ids;
+    (user, ids)
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_devices_continue_a_thread_without_repeating_a_point() {
+    let pair = Pair::new();
+    let (source, bob) = (User::new(&pair.simulation), &pair.bob);
+    let report = source.send_saved(&get_bob(), &"é".repeat(128)).await;
+    let (id, codename) = (report.id.unwrap(), source.get_codename().await.unwrap());
+    assert_eq!(
+        (report.is_backed_up, source.reopen().get_codename().await.unwrap()),
+        (None, codename.clone())
+    );
+    assert_eq!(source.back_up_requests().await.unwrap(), []);
+    assert_eq!(source.send_saved(&get_ada(), "other recipient").await.is_backed_up, Some(true));
+    bob.fetch_fresh().await;
+    let reply = exchange_note(bob, &id, "who?", &source).await;
+
+    for note in ["first", "second"] {
+        pair.simulation.advance_time(14 * DAY_MS);
+        let (device, _) = restore_user(&pair, &codename).await;
+        assert_eq!(device.fetch_fresh().await.messages[0].kind, reply.kind);
+        assert_eq!(exchange_note(&device, &reply.id, note, bob).await.thread_id, reply.thread_id);
+    }
+    let (device, ids) = restore_user(&pair, &codename).await;
+    let _ = bob.reply(&ids[2], &create_note("go on")).await.unwrap();
+    device.fetch_fresh().await;
+    let first_note = format!(">{}…", "é".repeat(82));
+    assert_eq!(
+        list_thread_notes(&device, &id),
+        [&first_note, "who?", ">first", ">second", "go on"]
+    );
+    let records = Vec::from_iter(pair.simulation.lock().ledger.logs.values().flatten().copied());
+    assert_eq!(BTreeSet::from_iter(records.iter().map(|it| it.get_point().0)).len(), records.len());
+
+    let profile = device.get_profile();
+    profile.delete(&profile.find_id(&id.to_string()[..8]).unwrap()).unwrap();
+    assert_eq!(profile.list_restored_ids().unwrap(), ids[1..]);
+    assert_eq!(profile.list_mailboxes().unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_counts_only_with_a_receipt_and_a_named_request_gets_none() {
+    let pair = Pair::new();
+    let (ada, codename) = (&pair.ada, pair.ada.get_codename().await.unwrap());
+    assert_eq!(ada.send_named(&get_bob(), &create_note("named")).await.unwrap().is_backed_up, None);
+    pair.simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    let report = ada.send(&get_bob(), &create_note("tip")).await.unwrap();
+    assert_eq!((report.is_accepted, report.is_backed_up), (true, Some(false)));
+    assert_eq!(ada.back_up_requests().await.unwrap(), [report.id.unwrap()]);
+    let (device, ids) = restore_user(&pair, &codename).await;
+    assert!(ids.is_empty() && !device.get_profile().has_codename().unwrap());
+
+    for (behavior, missing_count) in [(MixBehavior::OmitReceipt, 1), (MixBehavior::Honest, 0)] {
+        pair.simulation.set_mix_behavior(behavior);
+        assert_eq!(ada.back_up_requests().await.unwrap().len(), missing_count);
+    }
+    pair.simulation.take_calls();
+    assert!(ada.back_up_requests().await.is_ok() && pair.simulation.take_calls().is_empty());
+    let own_codename = device.get_codename().await.unwrap();
+    let restored = device.restore_requests(&get_bob(), &codename).await.unwrap();
+    assert_eq!(
+        (restored.request_ids, restored.has_other_codename),
+        (vec![report.id.unwrap()], true)
+    );
+    assert_eq!(device.get_codename().await.unwrap(), own_codename);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_of_a_temporary_profile_is_restored() {
+    let pair = Pair::new();
+    let source =
+        Client::new(pair.simulation.create_core(), Profile::open_temporary().unwrap()).unwrap();
+    assert!(source.get_profile().is_temporary() && !pair.bob.get_profile().is_temporary());
+    let codename = source.get_codename().await.unwrap();
+    let id = source.send(&get_bob(), &create_note("tip")).await.unwrap().id.unwrap();
+    pair.bob.fetch_fresh().await;
+    let _ = pair.bob.reply(&id, &create_note("who?")).await.unwrap();
+    assert_eq!(list_notes(&restore_user(&pair, &codename).await.0.fetch_fresh().await), ["who?"]);
+}
+
+#[test]
+fn wipe_overwrites_the_profile_and_leaves_other_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let (profile, link) = (Profile::open(&directory, None).unwrap(), directory.path().join("link"));
+    fs::hard_link(directory.path().join("profile.db"), &link).unwrap();
+    Profile::wipe(&directory).unwrap();
+    assert_eq!(BTreeSet::from_iter(fs::read(link).unwrap()), [0].into());
+    assert!(profile.set_proxy_address(Some("127.0.0.1:1")).is_err());
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+}

@@ -1,0 +1,62 @@
+//! Codenames, and wiping a profile.
+
+use qcf_client::{Address, Codename, Digest, Error, Freshness, InputError, Profile};
+use zeroize::Zeroizing;
+
+use crate::{client::Client, error::Result, tasks::Tasks};
+
+/// The result of `restore_requests`.
+#[derive(uniffi::Record)]
+pub struct RestoreResult {
+    /// If false, more requests may exist.
+    pub is_fresh: bool,
+    /// Oldest first.
+    pub request_ids: Vec<String>,
+    /// Whether the profile has another codename, under which it will back up its follow-ups.
+    pub has_other_codename: bool,
+}
+
+#[uniffi::export]
+impl Client {
+    /// Returns the profile's ten words, and creates them at the first call. Uses no network. Later
+    /// anonymous requests are backed up as they are sent; call `back_up_requests` for the others.
+    pub async fn get_codename(&self) -> Result<String> {
+        self.run(|client| async move { Ok(client.get_codename().await?.to_words().to_string()) })
+            .await
+    }
+
+    /// Sends the missing backups, which takes as long as a send. Returns the ids of the requests that the
+    /// codename may still not restore.
+    pub async fn back_up_requests(&self) -> Result<Vec<String>> {
+        self.run(|client| async move { Ok(encode_ids(&client.back_up_requests().await?)) }).await
+    }
+
+    /// Finds the requests that were sent to `address` under `codename`. `fetch` then reads their replies.
+    pub async fn restore_requests(
+        &self,
+        address: String,
+        codename: String,
+    ) -> Result<RestoreResult> {
+        let address = Address::parse(&address).map_err(|it| Error::from(InputError::from(it)))?;
+        let codename = Codename::parse(&Zeroizing::new(codename));
+        let codename = codename.map_err(|it| Error::from(InputError::from(it)))?;
+        let report = self
+            .run(|client| async move { Ok(client.restore_requests(&address, &codename).await?) });
+        let report = report.await?;
+        Ok(RestoreResult {
+            is_fresh: report.freshness == Freshness::Fresh,
+            request_ids: encode_ids(&report.request_ids),
+            has_other_codename: report.has_other_codename,
+        })
+    }
+}
+
+/// Overwrites and removes a profile, without its passphrase. Its open clients fail from then on.
+#[uniffi::export]
+pub async fn wipe_profile(profile_directory: String) -> Result<()> {
+    Tasks::default().run_blocking(|| Ok(Profile::wipe(profile_directory)?)).await
+}
+
+fn encode_ids(ids: &[Digest]) -> Vec<String> {
+    ids.iter().map(Digest::to_string).collect()
+}

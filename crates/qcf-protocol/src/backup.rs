@@ -1,0 +1,104 @@
+//! Backup records, from which a codename restores a request on another device.
+
+use std::io::Read;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{
+    Digest,
+    hash::derive_key,
+    ibe::{Ephemeral, G1Bytes},
+};
+use rand::CryptoRng;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::{
+    Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, codec::encode,
+    constants::MAX_NOTE_SIZE, reply::ReplyKey, thread::ThreadToken,
+};
+
+const TRUNCATION_MARK: &str = "…";
+
+/// Locates and opens the backups of one codename's requests to one recipient.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct BackupKey([u8; 32]);
+
+/// What a device needs to read the replies to a request, and to follow up.
+#[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct RequestBackup {
+    /// The id of the request's record.
+    #[zeroize(skip)]
+    pub id: Digest,
+    pub period: u32,
+    pub expiry_s: u32,
+    request_scalar: [u8; 32],
+    pub token: ThreadToken,
+    /// A record holds its first 168 bytes.
+    #[borsh(skip)]
+    pub note: String,
+}
+
+impl BackupKey {
+    /// `seed` is the Argon2id hash of the codename.
+    pub fn derive(seed: &[u8; 32], recipient: &Address) -> Self {
+        Self(*derive_key("qcf-v1-backup-root", seed, &[recipient.as_str().as_bytes()]))
+    }
+
+    pub fn select_mailbox(&self) -> MailboxSelector {
+        let hash = Digest(*derive_key("qcf-v1-backup-mailbox", &self.0, &[]));
+        MailboxSelector { hash, address: None, is_for_archives: false }
+    }
+
+    /// Each record has a random U, and so a key of its own, on whichever device it is sealed.
+    pub fn seal_backup(
+        &self,
+        backup: &RequestBackup,
+        log: LogId,
+        expiry_s: u32,
+        rng: &mut impl CryptoRng,
+    ) -> Record {
+        let point = Ephemeral::generate(rng).get_point();
+        Record::seal(&self.derive_secret(&point), &point, log, expiry_s, &backup.to_plaintext())
+    }
+
+    /// Trial-decrypts, without a public-key operation.
+    pub fn open_backup(&self, record: &Record, log: LogId) -> Option<RequestBackup> {
+        let plaintext = record.open(&self.derive_secret(&record.get_point()), log)?;
+        let mut body = plaintext.get_body();
+        let mut backup = RequestBackup::deserialize(&mut body).ok()?;
+        body.read_to_string(&mut backup.note).ok()?;
+        (plaintext.get_kind() == RecordKind::Backup).then_some(backup)
+    }
+
+    fn derive_secret(&self, point: &G1Bytes) -> Zeroizing<[u8; 32]> {
+        derive_key("qcf-v1-backup-secret", &self.0, &[&point.0])
+    }
+}
+
+impl RequestBackup {
+    pub fn new(id: Digest, period: u32, key: &ReplyKey, token: ThreadToken, note: String) -> Self {
+        let (request_scalar, expiry_s) = key.get_request_inputs();
+        Self { id, period, expiry_s, request_scalar: *request_scalar, token, note }
+    }
+
+    /// Recomputes the key of the request to `recipient`. Returns `None` for an invalid scalar.
+    pub fn restore_key(&self, network: &Network, recipient: &Address) -> Option<ReplyKey> {
+        let ephemeral = Ephemeral::from_bytes(&self.request_scalar).ok()?;
+        let identity = network.encode_identity(self.period, recipient);
+        let (_, secret) = network.get_master_public_key().encapsulate(&identity, &ephemeral);
+        Some(ReplyKey::from_request_inputs(&ephemeral, self.expiry_s, &secret))
+    }
+
+    fn to_plaintext(&self) -> Plaintext {
+        let fields = Zeroizing::new(encode(self));
+        let (note, max_size) = (self.note.as_str(), MAX_NOTE_SIZE - fields.len());
+        let (note, mark) = match note.len() > max_size {
+            true => {
+                let end = note.floor_char_boundary(max_size - TRUNCATION_MARK.len());
+                (&note[..end], TRUNCATION_MARK)
+            }
+            false => (note, ""),
+        };
+        let body = Zeroizing::new([&fields, note.as_bytes(), mark.as_bytes()].concat());
+        Plaintext::new(RecordKind::Backup, &body).expect("the note was truncated to fit")
+    }
+}

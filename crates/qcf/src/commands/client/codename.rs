@@ -1,0 +1,157 @@
+//! `qcf codename`, `qcf restore` and `qcf wipe`.
+
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use clap::Args;
+use qcf_client::{
+    Client, Codename, Digest, Error, FetchOptions, Freshness, InputError, Profile, ThreadEntry,
+};
+use serde_json::json;
+
+use super::{
+    completeness::list_warnings,
+    context::{ClientArguments, ProfileArguments, convert_error},
+    input::{ask_confirmation, read_address, read_codename},
+    thread::render_entries,
+};
+use crate::{
+    describe_send::CODENAME_ADVICE,
+    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_warning},
+    progress::Progress,
+    runtime::{block_on, listen_for_termination},
+};
+
+#[derive(Args)]
+pub struct CodenameArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// The address that the requests were sent to [default: a prompt, or standard input]
+    #[arg(allow_hyphen_values = true)]
+    address: Option<String>,
+    /// Read the codename from FILE [default: a prompt]
+    #[arg(long, value_name = "FILE")]
+    codename_file: Option<PathBuf>,
+    /// Only show the threads, and keep nothing on disk
+    #[arg(long)]
+    temporary: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Args)]
+pub struct WipeArguments {
+    /// Do not ask for a confirmation
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
+    let client = arguments.client.open_client()?;
+    let words = block_on(async {
+        let codename = client.get_codename().await.map_err(convert_error)?;
+        let _progress =
+            Progress::start("backing up the open requests, which takes as long as a send");
+        tokio::select! {
+            result = client.back_up_requests() => drop(result.map_err(convert_error)?),
+            () = listen_for_termination()? => {}
+        }
+        Ok(codename.to_words())
+    })?;
+    let missing_ids = client.get_profile().list_missing_backups().map_err(convert_error)?;
+    let json = json!({ "codename": *words, "missing_backups": missing_ids });
+    let text = format!("{}\n\n{CODENAME_ADVICE}", *words);
+    Ok(match missing_ids.len() {
+        0 => Report::new(json, text),
+        count => Report::new(
+            json,
+            format!(
+                "{text}\nIt may not restore {count} of your requests yet. Run `qcf codename` again."
+            ),
+        )
+        .with_exit(Exit::Unknown),
+    })
+}
+
+pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
+    let address = read_address(arguments.address.as_deref())?;
+    let codename = Codename::parse(&read_codename(arguments.codename_file.as_deref())?);
+    let codename = codename.or_bad_input()?;
+    let client = arguments.client.open_client_in(arguments.temporary)?.without_message_reports();
+    let (report, is_fresh) = block_on(async {
+        let _progress = Progress::start("looking for the requests and their replies");
+        let report = client.restore_requests(&address, &codename).await.map_err(convert_error)?;
+        let has_replies = report.request_ids.is_empty() || fetch_replies(&client).await?;
+        let is_fresh = has_replies && report.freshness == Freshness::Fresh;
+        Ok((report, is_fresh))
+    })?;
+    if report.has_other_codename {
+        print_warning(
+            "only this profile's own codename will restore its follow-ups: see `qcf codename`",
+        );
+    }
+    let entries = list_entries(client.get_profile(), &report.request_ids).map_err(convert_error)?;
+    let (entries, mut texts) = render_entries(&entries);
+    let address = address.as_str();
+    texts.push(match (is_fresh, report.request_ids.len()) {
+        (false, _) => "More requests or replies may exist. Run the command again.".to_owned(),
+        (true, 0) => format!(
+            "This codename has no request to {address}. Check the address; the servers keep a backup for 30 days."
+        ),
+        (true, count) => format!("Found {count} of your requests to {address}."),
+    });
+    let (freshness, exit) =
+        if is_fresh { (Freshness::Fresh, Exit::Done) } else { (Freshness::Stale, Exit::Stale) };
+    let json =
+        json!({ "freshness": freshness, "request_ids": report.request_ids, "entries": entries });
+    Ok(Report::new(json, texts.join("\n\n")).with_exit(exit))
+}
+
+pub fn run_wipe(arguments: WipeArguments) -> CommandResult {
+    let directory = arguments.profile.get_directory()?;
+    let name = directory.display();
+    if !Profile::exists(directory) {
+        return Err(CommandError::bad_input(anyhow!("{name} holds no profile")));
+    }
+    if !arguments.yes && !ask_confirmation(&format!("Destroy every key and message in {name}?"))? {
+        return Err(CommandError::bad_input(anyhow!(
+            "nothing was wiped; pass --yes to wipe {name}"
+        )));
+    }
+    Profile::wipe(directory).map_err(convert_error)?;
+    let text = format!(
+        "Overwrote and removed the profile {name}. Flash storage, snapshots and backups may keep copies."
+    );
+    Ok(Report::new(json!({ "wiped": true }), text))
+}
+
+/// Returns whether the profile now has every reply.
+async fn fetch_replies(client: &Client) -> Result<bool, CommandError> {
+    match client.fetch(&FetchOptions::default()).await {
+        Ok(report) => {
+            list_warnings(&report.completeness, &[]).iter().for_each(print_warning);
+            Ok(report.freshness == Freshness::Fresh)
+        }
+        Err(Error::Input(InputError::NoMailbox)) => Ok(true),
+        Err(Error::Unanswered(_)) => Ok(false),
+        Err(error) => Err(convert_error(error)),
+    }
+}
+
+/// Returns the threads of `request_ids`, one after the other.
+fn list_entries(profile: &Profile, request_ids: &[Digest]) -> Result<Vec<ThreadEntry>, Error> {
+    let (mut thread_ids, mut entries) = (Vec::new(), Vec::new());
+    for id in request_ids {
+        if let Some(thread_id) = profile.get_thread_id(id)?.filter(|it| !thread_ids.contains(it)) {
+            thread_ids.push(thread_id);
+            entries.extend(profile.list_thread(&thread_id)?);
+        }
+    }
+    Ok(entries)
+}
