@@ -16,7 +16,8 @@ pub use self::{
 };
 use crate::{
     FormatError, FreshnessProof, Heads, LogId, MailboxQuery, Nonce, Record, Rejection,
-    constants::{CURSOR_ALIGNMENT, RECORD_SIZE, RESPONSE_SIZE},
+    codec::{check_size, to_malformed},
+    constants::{CURSOR_ALIGNMENT, PROTOCOL_VERSION, RECORD_SIZE, RESPONSE_SIZE},
     message::{decode_padded, encode_padded},
 };
 
@@ -109,15 +110,24 @@ impl RangeRequest {
 impl ReadChunk {
     /// The size shows only whether this is an index, records or neither.
     pub fn encode(&self) -> Vec<u8> {
-        let size = match self {
+        encode_padded(self, self.get_padding_step(), self.get_padding_step())
+    }
+
+    /// Refuses more padding than [`Self::encode`] adds. A server could fill a client's link with it,
+    /// and the client would take that for a slow link.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let chunk: Self = decode_padded(bytes)?;
+        let content_size =
+            borsh::object_length(&(PROTOCOL_VERSION, &chunk)).map_err(to_malformed)?;
+        check_size(bytes.len(), content_size.next_multiple_of(chunk.get_padding_step()))?;
+        Ok(chunk)
+    }
+
+    fn get_padding_step(&self) -> usize {
+        match self {
             Self::Records(_) => MAX_CHUNK_SIZE,
             Self::Index(_) => INDEX_SIZE,
             Self::Heads { .. } | Self::Fresh(..) | Self::Rejected(_) => RESPONSE_SIZE,
-        };
-        encode_padded(self, size, size)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        decode_padded(bytes)
+        }
     }
 }

@@ -103,6 +103,17 @@ fn sizes_show_neither_a_record_count_nor_a_position() {
     );
 }
 
+/// Further padding would keep a client's link busy, which never makes a stream late.
+#[test]
+fn chunk_with_excess_padding_is_refused() {
+    let (test, head) = create_filled_network(1);
+    let (_, index, mut chunks) = create_range(&test, &head, 0, 1);
+    for chunk in [ReadChunk::Index(index), ReadChunk::Records(chunks.remove(0))] {
+        assert!(ReadChunk::decode(&[chunk.encode(), vec![0]].concat()).is_err());
+        assert_eq!(ReadChunk::decode(&chunk.encode()), Ok(chunk));
+    }
+}
+
 proptest! {
     #![proptest_config(crate::get_seeded_config())]
 
