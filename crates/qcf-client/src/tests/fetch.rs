@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Freshness, Timing,
-    core::{FetchEvent, FetchPlan, Fetched, HealthState},
+    core::{Fault, FetchEvent, FetchPlan, Fetched, HealthState},
 };
 
 pub fn create_simulation(server_count: usize, record_count: usize) -> (Arc<Simulation>, FetchPlan) {
@@ -183,6 +183,22 @@ async fn start_for_a_future_time_or_an_empty_log_needs_one_stream() {
     }
 }
 
+/// `qcf status` reads from a future time too, and reports an invalid answer as a forgery.
+#[tokio::test(start_paused = true)]
+async fn log_that_outgrows_a_start_during_the_stream_is_no_fault_of_its_server() {
+    let (simulation, mut plan) = create_simulation(4, 95);
+    plan.start_time_ms = Some(u64::MAX);
+    let operation = simulation.create_core().start_operation();
+    let add_records = async {
+        sleep(3 * ROUND_TRIP).await;
+        simulation.add_cover(simulation.get_log(&get_ada()), 2);
+    };
+    let (fetched, ()) = tokio::join!(operation.fetch(&plan, drop), add_records);
+    assert_eq!(fetched.unwrap().logs[0].positions, 96..97);
+    let faults = operation.get_traffic().faults;
+    assert!(!faults.iter().any(|(_, fault)| matches!(fault, Fault::Invalid(_))), "{faults:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn large_read_keeps_the_link_busy_and_uses_several_servers() {
     for (record_count, bytes_per_s) in [(5200, 625_000), (30_000, 2_500_000)] {
@@ -226,7 +242,7 @@ async fn congested_network_gets_few_more_calls() {
     let (fetched, _, _) = fetch_records(&simulation, &plan).await;
     assert_eq!(fetched.freshness, Freshness::Fresh);
     let call_count = simulation.take_calls().len();
-    assert!(call_count <= 19, "{call_count} calls; an idle network gets 1");
+    assert!(call_count <= 6, "{call_count} calls; an idle network gets 1");
 }
 
 #[tokio::test(start_paused = true)]
