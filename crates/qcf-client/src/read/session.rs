@@ -94,7 +94,11 @@ impl Client {
         updates: &mpsc::UnboundedSender<Update>,
         on_step: impl Fn(DownloadStep),
     ) -> oneshot::Receiver<()> {
-        let shares = AllowanceShares::new(allowance, targets.len(), MAX_CONNECTION_COUNT);
+        // A deferred archive is rarely due, and then gets what the other downloads leave.
+        let needs_share =
+            |it: &&Target| it.scope.mailbox != Mailbox::NoticeArchive || it.due_time_ms.is_none();
+        let download_count = targets.iter().filter(needs_share).count();
+        let shares = AllowanceShares::new(allowance, download_count, MAX_CONNECTION_COUNT);
         let session = Session {
             client: self,
             deadline,

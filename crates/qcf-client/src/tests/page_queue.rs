@@ -77,6 +77,18 @@ async fn mailbox_larger_than_the_disk_is_read_in_parts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn archive_that_needs_no_read_takes_no_share_of_the_window() {
+    let simulation = Simulation::new(4);
+    let (reporter, credential) = (User::new(&simulation), simulation.issue_credential(&get_ada()));
+    let (profile, network) = (reporter.get_profile(), &simulation.initial_network);
+    profile.store_registration(network, &credential, Some("phone")).unwrap();
+    assert_eq!(reporter.fetch_fresh().await.reads.len(), 2);
+    simulation.add_invalid_records(simulation.get_log(&get_ada()), 2000);
+    let client = open_on_small_disk(&reporter);
+    assert_eq!(fetch_positions(&client, &FetchOptions::default()).await, 0..1536);
+}
+
+#[tokio::test(start_paused = true)]
 async fn disk_that_holds_less_than_it_reports_does_not_end_the_fetch() {
     let simulation = create_large_mailbox().await;
     let reporter = User::register(&simulation, &get_ada());
