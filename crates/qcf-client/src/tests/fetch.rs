@@ -1,5 +1,7 @@
 //! The download, without a profile.
 
+mod attestations;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use qcf_protocol::{Layout, LogId, Record, Request, constants::RECORD_SIZE};
