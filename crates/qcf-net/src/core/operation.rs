@@ -261,6 +261,13 @@ impl Operation {
         self.state.traffic.lock().is_congested || self.get_context().is_congested()
     }
 
+    /// Returns whether a relay has said that it reaches no quorum.
+    pub(super) fn has_seen_outage(&self) -> bool {
+        self.state.traffic.lock().faults.iter().any(|(_, fault)| {
+            matches!(fault, Fault::Transport(error) if error.kind == ErrorKind::QuorumUnreachable)
+        })
+    }
+
     pub fn record_congestion(&self) {
         self.state.traffic.lock().is_congested = true;
     }

@@ -73,7 +73,11 @@ impl OperationContext {
 
     /// Returns the time spent receiving responses and waiting in relays' queues.
     pub(crate) fn get_link_time(&self) -> Duration {
-        self.meter.get_transfer_time() + self.queue_timer.get_total_time()
+        self.meter.get_transfer_time() + self.get_queue_time()
+    }
+
+    pub(crate) fn get_queue_time(&self) -> Duration {
+        self.queue_timer.get_total_time()
     }
 
     pub(crate) fn is_congested(&self) -> bool {

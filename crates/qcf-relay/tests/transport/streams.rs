@@ -127,6 +127,21 @@ async fn fetch_does_not_hedge_while_it_waits_in_the_queue() {
     assert_eq!(operation.get_traffic().call_count, 1);
 }
 
+/// The relay holds the read for 6 s. Half of the timeout remains after that, and not all of it.
+#[tokio::test]
+async fn wait_for_dead_servers_counts_towards_the_timeout_of_a_fetch() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.start_relay(0);
+    let (network, transport) =
+        (cluster.keys.network.clone(), cluster.create_transport(Pooling::PerOperation));
+    let plan = FetchPlan::new(network.select_mailbox(&Address::parse("ada@news.example").unwrap()));
+    let timing = Timing { timeout: Duration::from_secs(6), ..Timing::default() };
+    let operation = Core::new(network, Arc::new(transport), timing).start_operation();
+    let result = timeout(2 * timing.timeout, operation.fetch(&plan, drop)).await;
+    let error = result.expect("the fetch outlasted its timeout").unwrap_err();
+    assert!(error.to_string().contains("fewer than a quorum"), "{error}");
+}
+
 #[tokio::test]
 async fn only_the_first_read_of_an_interactive_operation_gets_padding() {
     let cluster = Cluster::start(1);

@@ -67,7 +67,7 @@ impl<'a> HeadRequests<'a> {
         loop {
             let (operation, stopwatch, extension) =
                 (self.operation, self.stopwatch, self.extension);
-            let get_timeout = || operation.get_timeout() + extension;
+            let get_timeout = || operation.get_timeout() + extension - get_outage_wait(operation);
             let get_approach_delay = || get_timeout() - operation.get_timeout() / 4;
             tokio::select! {
                 biased;
@@ -101,7 +101,8 @@ impl<'a> HeadRequests<'a> {
     fn approach_deadline(&mut self) {
         let (operation, selector, timeout) =
             (self.operation, self.selector, self.operation.get_timeout());
-        if self.stream_request.is_none() || !operation.is_congested() {
+        if self.stream_request.is_none() || !operation.is_congested() || operation.has_seen_outage()
+        {
             // One of f + 1 heads is from an honest server.
             let attempt = move |server| operation.request_head(server, selector);
             let (picker, width) = (ServerPicker::new(operation), operation.get_fault_limit() + 1);
@@ -114,6 +115,15 @@ impl<'a> HeadRequests<'a> {
         }
         self.is_near_deadline = true;
     }
+}
+
+/// Returns the part of the wait in relays' queues that counts towards the deadline, although it is
+/// link time: it was for the servers, and not for admission. Half of the timeout always remains.
+fn get_outage_wait(operation: &Operation) -> Duration {
+    if !operation.has_seen_outage() {
+        return Duration::ZERO;
+    }
+    operation.get_context().get_queue_time().min(operation.get_timeout() / 2)
 }
 
 async fn wait_if_running<'a, T: Send + 'a>(
