@@ -26,6 +26,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--qcf-lab", type=Path, help="default: beside --qcf")
     parser.add_argument("--servers", type=int, help="default: the scenario's")
     parser.add_argument("--sends-per-s", type=float, default=5, help="default: 5")
+    parser.add_argument(
+        "--load-per-s",
+        type=int,
+        default=200,
+        help="background sends a second, and as many fetches; 0 for none (default: 200)",
+    )
     parser.add_argument("--seed", type=int, default=0, help="default: 0")
     parser.add_argument(
         "--output-directory",
@@ -37,6 +43,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"unknown scenarios {unknown}; expected some of {names}")
     if arguments.sends_per_s <= 0:
         parser.error(f"--sends-per-s is {arguments.sends_per_s}; expected above 0")
+    if arguments.load_per_s < 0:
+        parser.error(f"--load-per-s is {arguments.load_per_s}; expected 0 or more")
     return arguments
 
 
@@ -54,6 +62,7 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
         arguments.seed,
         arguments.sends_per_s,
         arguments.servers,
+        arguments.load_per_s,
     )
     directory = arguments.output_directory or Path(tempfile.mkdtemp("-promise-check"))
     directory = directory.absolute()

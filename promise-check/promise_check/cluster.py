@@ -55,16 +55,19 @@ class Cluster:
         self.fault_limit = (server_count - 1) // 3
         self.network_file = directory / "network.toml"
         self.byzantine_servers: list[int] = []
+        # The servers that start under `qcf-lab serve`.
+        self.lab_servers: list[int] = []
         self.relay_addresses: list[str] = []
         self._admin_addresses: list[str] = []
         self._children: list[subprocess.Popen[bytes]] = []
 
-    def create(self, user_count: int, period_s: int) -> None:
+    def create(self, user_count: int, period_s: int, record_difficulty: int) -> None:
         status = self._run_launcher(
             "up",
             f"--servers={len(self.servers)}",
             f"--users={user_count}",
             f"--period-s={period_s}",
+            f"--record-difficulty={record_difficulty}",
             f"--mixes={MIX_COUNT}",
             f"--slot-s={SLOT_S}",
             f"--round-trip-ms={ROUND_TRIP_MS}",
@@ -128,37 +131,41 @@ class Cluster:
             program = [str(self.qcf), "server", "run"]
             if role != "server":
                 program = [str(self.qcf), role]
-            elif index in self.byzantine_servers:
+            elif index in self.lab_servers:
                 program = [str(self.qcf_lab), "serve"]
             self._spawn(program, self.get_directory(index, role))
             self.record_fault("start", [index], role)
 
-    def wipe(self, indexes: list[int]) -> None:
-        """Deletes the data directories of the stopped servers `indexes`."""
+    def wipe(self, indexes: list[int], role: str = "server") -> None:
+        """Deletes the data directories of the stopped processes `indexes`."""
         for index in indexes:
             # A server that was killed just after its start has not created one yet.
             with contextlib.suppress(FileNotFoundError):
-                shutil.rmtree(self.get_directory(index) / "data")
-        self.record_fault("wipe", indexes)
+                shutil.rmtree(self.get_directory(index, role) / "data")
+        self.record_fault("wipe", indexes, role)
 
-    def back_up(self, indexes: list[int]) -> None:
+    def back_up(self, indexes: list[int], role: str = "server") -> None:
         """Copies the data and key directories of `indexes`, which are paused meanwhile."""
-        self.pause(indexes)
+        self.pause(indexes, role)
         time.sleep(0.1)
         for index in indexes:
-            backup = self.get_directory(index, "backup")
+            backup = self.get_directory(index, f"backup-{role}")
             shutil.rmtree(backup, ignore_errors=True)
-            shutil.copytree(self.get_directory(index), backup)
-        self.resume(indexes)
+            shutil.copytree(self.get_directory(index, role), backup)
+        self.resume(indexes, role)
 
-    def restore(self, indexes: list[int], names: list[str]) -> None:
-        """Restores the subdirectories `names` of the stopped servers `indexes`."""
+    def restore(
+        self, indexes: list[int], names: list[str], role: str = "server"
+    ) -> None:
+        """Restores the subdirectories `names` of the stopped processes `indexes`."""
         for index in indexes:
             for name in names:
-                target = self.get_directory(index) / name
+                target = self.get_directory(index, role) / name
                 shutil.rmtree(target)
-                shutil.copytree(self.get_directory(index, "backup") / name, target)
-        self.record_fault("restore", indexes, detail=" ".join(names))
+                shutil.copytree(
+                    self.get_directory(index, f"backup-{role}") / name, target
+                )
+        self.record_fault("restore", indexes, role, " ".join(names))
 
     def flip_bit(self, index: int, path: Path, bit_offset: int) -> None:
         with path.open("r+b", buffering=0) as file:
@@ -172,22 +179,24 @@ class Cluster:
         """Restarts `indexes` under `qcf-lab serve`. They count as faulty from then on."""
         self.record_fault("corrupt", indexes)
         self.kill(indexes)
-        self.byzantine_servers = indexes
+        self.byzantine_servers = self.lab_servers = indexes
         self.start(indexes)
         self.wait_until_active(indexes)
 
     def set_byzantine_mode(self, mode: str) -> None:
-        settings = {
-            "mode": mode,
-            "byzantine_servers": self.byzantine_servers,
-            "unreachable": [],
-            "link_delay_us": 0,
-        }
-        for index in self.byzantine_servers:
-            path = self.get_directory(index) / "lab-settings.json"
-            path.with_suffix(".new").write_text(json.dumps(settings))
-            path.with_suffix(".new").replace(path)
+        self._write_lab_settings(self.byzantine_servers, mode, [])
         self.record_fault("set_mode", self.byzantine_servers, detail=mode)
+
+    def isolate(self, indexes: list[int]) -> None:
+        """Drops all messages between `indexes` and the others. All must be `lab_servers`."""
+        others = [index for index in self.servers if index not in indexes]
+        self.record_fault("isolate", indexes)
+        self._write_lab_settings(indexes, None, others)
+        self._write_lab_settings(others, None, indexes)
+
+    def heal(self, indexes: list[int]) -> None:
+        self._write_lab_settings(self.servers, None, [])
+        self.record_fault("heal", indexes)
 
     def replace(self, indexes: list[int]) -> None:
         self.record_fault("begin_replacement", indexes)
@@ -223,6 +232,20 @@ class Cluster:
     ) -> None:
         for index in indexes:
             self.record.append(Fault(time.time(), action, role, index, detail))
+
+    def _write_lab_settings(
+        self, indexes: list[int], mode: str | None, unreachable: list[int]
+    ) -> None:
+        settings = {
+            "mode": mode,
+            "byzantine_servers": self.byzantine_servers,
+            "unreachable": unreachable,
+            "link_delay_us": 0,
+        }
+        for index in indexes:
+            path = self.get_directory(index) / "lab-settings.json"
+            path.with_suffix(".new").write_text(json.dumps(settings))
+            path.with_suffix(".new").replace(path)
 
     def _apply_signal(
         self, action: str, number: int, indexes: list[int], role: str

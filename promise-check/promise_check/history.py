@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .period_files import format_log
-from .record import Command, Json, Record, Run
+from .record import Command, Json, LoadOperation, Record, Run
 from .timeline import Timeline
 
 # Agreed time may be this far ahead of the clock.
@@ -24,7 +24,7 @@ class SavedRecord:
     # When the sender was told, and an upper bound on the agreed time of the record's block.
     saved_s: float
     agreed_time_s: float
-    # None if the sender was killed and no output ties the record to its note.
+    # None for the load, or if the sender was killed and no output names the note.
     submission: Command | None
     session_key: str | None
 
@@ -59,7 +59,12 @@ class History:
             for command in self.commands
             if command.name in ("send", "reply")
         }
+        self.load = record.select(LoadOperation)
         self.saved_records = self._collect_saved_records()
+        # Each list is in the order of `saved_s`.
+        self.records_by_log: dict[str, list[SavedRecord]] = defaultdict(list)
+        for saved in sorted(self.saved_records.values(), key=lambda x: x.saved_s):
+            self.records_by_log[saved.log].append(saved)
         self.expected_messages = self._collect_expected_messages()
 
     def list_results(self, *names: str, profile: str | None = None) -> list[Command]:
@@ -115,6 +120,13 @@ class History:
         registrations = (item for item in self.commands if item.name == "register")
         return sorted({x.profile for x in registrations if x.arguments[0] == target})
 
+    def is_reply(self, submission: Command) -> bool:
+        """A `qcf reply` to a reply is a follow-up, which is a request."""
+        if submission.name != "reply":
+            return False
+        parent = self._find_request(submission.arguments[0])
+        return not (parent and self.is_reply(parent))
+
     def _find_request(self, request_id: str) -> Command | None:
         request = self.saved_records.get(request_id)
         return request.submission if request else None
@@ -143,6 +155,18 @@ class History:
                     self.submissions.get(notes.get(entry["id"], "")),
                     entry["session_key"],
                 )
+        for send in self.load:
+            if (upload := send.upload) and send.position is not None:
+                records[upload["id"]] = SavedRecord(
+                    upload["id"],
+                    upload["period"],
+                    upload["mailbox"],
+                    send.position,
+                    send.end_s,
+                    send.end_s + MAX_CLOCK_LEAD_S,
+                    None,
+                    None,
+                )
         return records
 
     def _collect_expected_messages(self) -> dict[str, list[ExpectedMessage]]:
@@ -151,7 +175,7 @@ class History:
             if not (submission := record.submission):
                 continue
             for profile in self.find_recipients(submission):
-                if submission.name == "reply":
+                if self.is_reply(submission):
                     request_id = submission.arguments[0]
                     request = self._find_request(request_id)
                     is_named = request is not None and "--named" in request.arguments

@@ -81,6 +81,20 @@ class Command:
 
 
 @dataclass
+class LoadOperation:
+    """A send or a fetch of the background load, as `qcf-lab load` prints it."""
+
+    name: str
+    start_s: float
+    end_s: float
+    outcome: str
+    error: str | None
+    upload: Json | None
+    position: int | None
+    ranges: list[Json]
+
+
+@dataclass
 class Fault:
     """An action on the process `index` of `role`, which is `server`, `relay` or `mix`."""
 
@@ -166,6 +180,7 @@ ENTRY_TYPES = {
     for entry_type in (
         Run,
         Command,
+        LoadOperation,
         Fault,
         ServerSample,
         HostSample,

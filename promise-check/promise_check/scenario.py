@@ -11,6 +11,7 @@ from pathlib import Path
 from . import evidence
 from .client import Client
 from .cluster import SLOT_S, Cluster, ClusterError
+from .load import Load
 from .monitor import start_monitor
 from .record import RecordWriter, Run, ScenarioError
 from .socks_proxy import SocksProxy
@@ -33,7 +34,11 @@ COMMON_RULES = [
     "notices",
     "exits",
     "interface",
+    "threads",
 ]
+LOAD_RULES = ["load_reads", "load_outcomes", "load_service"]
+# Users for each send a second of the load, so that a mailbox gets under 10 records a second.
+USERS_PER_LOAD_RATE = 200
 
 
 @dataclass(frozen=True)
@@ -44,6 +49,7 @@ class Scenario:
     required_rules: tuple[str, ...] = ()
     user_count: int = 4000
     period_s: int = 30 * 86_400
+    record_difficulty: int = 32
 
 
 @dataclass(frozen=True)
@@ -53,6 +59,7 @@ class Options:
     seed: int
     sends_per_s: float
     server_count: int | None
+    load_per_s: int
 
 
 class Context:
@@ -62,8 +69,8 @@ class Context:
         self.cluster = cluster
         self.random = random.Random(seed)
         self._directory = directory
-        self._network_file = directory / "founding-network.toml"
-        shutil.copy(cluster.network_file, self._network_file)
+        self.network_file = directory / "founding-network.toml"
+        shutil.copy(cluster.network_file, self.network_file)
         self.workload = Workload(self.create_client, seed)
 
     def create_client(self, name: str, proxy: SocksProxy | None = None) -> Client:
@@ -72,7 +79,7 @@ class Context:
             cluster.qcf,
             cluster.record,
             self._directory,
-            self._network_file,
+            self.network_file,
             cluster.directory / "mail",
             name,
             proxy,
@@ -106,7 +113,8 @@ def record_scenario(scenario: Scenario, options: Options, directory: Path) -> Pa
         RecordWriter(record_path),
         options.server_count or scenario.server_count,
     )
-    cluster.create(scenario.user_count, scenario.period_s)
+    user_count = max(scenario.user_count, USERS_PER_LOAD_RATE * options.load_per_s)
+    cluster.create(user_count, scenario.period_s, scenario.record_difficulty)
     try:
         context = Context(cluster, directory, options.seed)
         run_workload(scenario, options, context)
@@ -121,6 +129,7 @@ def record_scenario(scenario: Scenario, options: Options, directory: Path) -> Pa
 def run_workload(scenario: Scenario, options: Options, context: Context) -> None:
     cluster, workload = context.cluster, context.workload
     schedule = cluster.read_network()["genesis"]["schedule"]
+    load_rules = LOAD_RULES if options.load_per_s else []
     cluster.record.append(
         Run(
             scenario.name,
@@ -130,12 +139,15 @@ def run_workload(scenario: Scenario, options: Options, context: Context) -> None
             schedule["start_ms"],
             schedule["period_ms"],
             cluster.relay_addresses,
-            [*COMMON_RULES, *scenario.required_rules],
+            [*COMMON_RULES, *scenario.required_rules, *load_rules],
             len(cluster.mixes),
             SLOT_S,
         )
     )
     monitor = start_monitor(cluster)
+    load = (
+        Load(cluster, context.network_file, options.load_per_s) if load_rules else None
+    )
     try:
         workload.start(options.sends_per_s)
         time.sleep(3)
@@ -144,6 +156,8 @@ def run_workload(scenario: Scenario, options: Options, context: Context) -> None
         cluster.record.append(ScenarioError(time.time(), str(error)))
     finally:
         workload.tasks.stop()
+        if load:
+            load.stop()
     evidence.settle_clients(cluster, context.create_client, workload.readers)
     evidence.record_disks(cluster, is_final=True)
     monitor.stop()

@@ -11,6 +11,7 @@ from .record import Fault, HostSample, Record, Run, ServerSample
 SERVICE_DELAY_S = 5
 MARGIN_S = 1
 STARVED_FSYNC_S = 0.5
+RETURN_ACTIONS = ("start", "resume", "heal")
 
 
 @dataclass(frozen=True)
@@ -36,20 +37,26 @@ class Timeline:
         }
         servers = range(run.server_count)
         relays = range(len(run.relay_addresses))
-        stopped = [self.list_stops("server", index, "kill pause") for index in servers]
+        stopped = [self.list_stops("server", i, "kill pause isolate") for i in servers]
         faulty = [self._list_faulty_intervals(index) for index in servers]
         stopped_relays = [self.list_stops("relay", i, "kill pause") for i in relays]
         stopped_mixes = [
             self.list_stops("mix", i, "kill pause") for i in range(run.mix_count)
         ]
         self._mix_stops = find_coverage(stopped_mixes, 1)
-        # No quorum of servers has a running process.
+        self.mix_disk_losses = [
+            loss
+            for index in range(run.mix_count)
+            for loss in self.list_stops("mix", index, "wipe restore")
+        ]
+        # No quorum of servers is running and connected.
         self.outages = find_coverage(stopped, run.fault_limit + 1)
         self._excess_faults = [
             Interval(item.start_s - MARGIN_S, item.end_s + SERVICE_DELAY_S)
             for item in find_coverage(faulty, run.fault_limit + 1)
             + find_coverage(stopped_relays, len(relays))
             + find_coverage(stopped_mixes, 2)
+            + self.mix_disk_losses
         ]
 
     def is_service_expected(self, start_s: float, end_s: float) -> bool:
@@ -60,6 +67,10 @@ class Timeline:
         return any(
             x.overlaps(start_s - SERVICE_DELAY_S, end_s) for x in self._mix_stops
         )
+
+    def may_interrupt_upload(self, start_s: float, end_s: float) -> bool:
+        is_service_expected = self.is_service_expected(start_s, end_s)
+        return not is_service_expected or self.has_stopped_mix(start_s, end_s)
 
     def clip_to_service(self, start_s: float, end_s: float) -> Interval | None:
         """Returns the part of an operation before any excess fault, if it began in service."""
@@ -81,11 +92,11 @@ class Timeline:
         )
 
     def list_stops(self, role: str, index: int, actions: str) -> list[Interval]:
-        """Returns the times from any of `actions` to the next `start` or `resume`."""
+        """Returns the times from any of `actions` to the next of `RETURN_ACTIONS`."""
         faults = [
             fault for fault in self.faults if (fault.role, fault.index) == (role, index)
         ]
-        ends = [item.time_s for item in faults if item.action in ("start", "resume")]
+        ends = [item.time_s for item in faults if item.action in RETURN_ACTIONS]
         return [
             Interval(
                 fault.time_s,
@@ -109,7 +120,7 @@ class Timeline:
         )
 
     def _list_faulty_intervals(self, index: int) -> list[Interval]:
-        stops = self.list_stops("server", index, "kill pause begin_replacement")
+        stops = self.list_stops("server", index, "kill pause isolate begin_replacement")
         return [
             Interval(stop.start_s, self.find_activation(index, stop.end_s))
             for stop in stops

@@ -8,6 +8,7 @@ mod desk;
 mod flood;
 mod generate;
 pub mod history;
+mod load;
 pub mod phone;
 mod record_writer;
 mod reference;

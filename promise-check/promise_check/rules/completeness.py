@@ -1,7 +1,5 @@
 """P2: a fetch is a gap-free prefix, `fresh` means complete, and warnings stay."""
 
-from collections import defaultdict
-
 from ..history import (
     MAX_CLOCK_LEAD_S,
     READ_COMMANDS,
@@ -82,9 +80,6 @@ def is_promised(message: ExpectedMessage, fetch: Command) -> bool:
 
 
 def check_fresh_fetches(history: History, verdict: Verdict) -> None:
-    records_by_log: dict[str, list[SavedRecord]] = defaultdict(list)
-    for record in history.saved_records.values():
-        records_by_log[record.log].append(record)
     for fetch, inbox in history.iterate_fetches():
         if fetch.output["freshness"] != "fresh":
             continue
@@ -97,7 +92,9 @@ def check_fresh_fetches(history: History, verdict: Verdict) -> None:
             not missing, fetch.end_s, f"{subject} lacks {describe_missing(missing)}"
         )
         for (_, log), end in get_range_ends(fetch).items():
-            earlier = [x for x in records_by_log[log] if x.saved_s < fetch.start_s]
+            earlier = [
+                x for x in history.records_by_log[log] if x.saved_s < fetch.start_s
+            ]
             verdict.expect(
                 all(record.position < end for record in earlier),
                 fetch.end_s,
@@ -167,22 +164,25 @@ def check_warnings(history: History, verdict: Verdict) -> None:
                 )
 
 
+def has_expired_keys(history: History, command: Command) -> bool:
+    last_periods = [
+        registration.output["last_period"]
+        for registration in history.list_results("register", profile=command.profile)
+        if registration.start_s < command.end_s
+    ]
+    period = history.run.get_period((command.output.get("time_ms") or 0) / 1000)
+    return period > max(last_periods, default=period)
+
+
 def check_expired_keys(history: History, verdict: Verdict) -> None:
     for fetch in history.list_results(*READ_COMMANDS):
-        registrations = history.list_results("register", profile=fetch.profile)
-        last_periods = [
-            registration.output["last_period"]
-            for registration in registrations
-            if registration.start_s < fetch.end_s
-        ]
-        period = history.run.get_period((fetch.output["time_ms"] or 0) / 1000)
-        if last_periods and period > max(last_periods):
+        if has_expired_keys(history, fetch):
+            period = history.run.get_period(fetch.output["time_ms"] / 1000)
             verdict.expect(
                 fetch.output["freshness"] == "stale"
                 and fetch.output.get("key_status") == "expired"
                 and any("regist" in text.lower() for text in fetch.output["warnings"]),
                 fetch.end_s,
-                f"{fetch.describe()} is {fetch.output['freshness']} in period {period} "
-                f"with keys up to period {max(last_periods)}, and warns "
-                f"{fetch.output['warnings']}",
+                f"{fetch.describe()} is {fetch.output['freshness']} in period {period}, "
+                f"for which it has no key, and warns {fetch.output['warnings']}",
             )

@@ -51,6 +51,10 @@ def iterate_locations(history: History) -> Iterator[tuple[str, str, int, float, 
             log = format_log(entry["period"], entry["mailbox"])
             id_prefix = entry["id"][:ID_PREFIX_LENGTH]
             yield id_prefix, log, entry["position"], command.end_s, command.describe()
+    for record in history.saved_records.values():
+        if not record.submission:
+            id_prefix = record.id[:ID_PREFIX_LENGTH]
+            yield id_prefix, record.log, record.position, record.saved_s, "a receipt"
     for disk in history.record.select(Disk):
         source = f"the disk of server {disk.index}"
         for log, id_prefixes in disk.logs.items():
@@ -139,7 +143,7 @@ def check_message_contents(history: History, verdict: Verdict) -> None:
             command.end_s,
             f"{subject} with the note {message['note']!r}, which nobody sent to it",
         )
-        if submission and submission.name == "reply":
+        if submission and history.is_reply(submission):
             verdict.expect(
                 message["request_id"] == submission.arguments[0]
                 and (record is None or message["session_key"] == record.session_key),
@@ -151,6 +155,22 @@ def check_message_contents(history: History, verdict: Verdict) -> None:
                 bool(message["sender"]) == ("--named" in submission.arguments),
                 command.end_s,
                 f"{subject} with the sender {message['sender']}",
+            )
+
+
+def check_threads(history: History, verdict: Verdict) -> None:
+    """A reply or a follow-up has the `thread_id` of the message that it answers."""
+    thread_ids = {x["id"]: x.get("thread_id") for _, x in history.iterate_messages()}
+    for command, message in history.iterate_messages():
+        submission = history.submissions.get(message["note"])
+        if submission and submission.name == "reply" and "thread_id" in message:
+            verdict.expect(
+                message["thread_id"]
+                and message["thread_id"] == thread_ids.get(submission.arguments[0])
+                and bool(message["is_follow_up"]) != history.is_reply(submission),
+                command.end_s,
+                f"{command.profile} has message {message['id'][:8]} in the thread "
+                f"{message['thread_id']}, with is_follow_up {message['is_follow_up']}",
             )
 
 

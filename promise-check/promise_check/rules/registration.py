@@ -65,3 +65,29 @@ def check_notices(history: History, verdict: Verdict) -> None:
             f"{fetch.profile} has {len(notices)} notices and {warning_count} warnings "
             f"for {len(earlier)} registrations, of which {foreign_count} are foreign",
         )
+
+
+def check_devices(history: History, verdict: Verdict) -> None:
+    """After a fresh fetch, the list has each other registration whose keys still open a period."""
+    registrations = history.list_results("register")
+    for listing in history.list_results("devices"):
+        fetches = history.list_results("fetch", profile=listing.profile)
+        fresh = [x for x in fetches if x.exit_code == 0 and x.end_s <= listing.start_s]
+        if not fresh:
+            continue
+        own = next(x for x in registrations if x.profile == listing.profile)
+        end_s = listing.end_s + MAX_CLOCK_LEAD_S
+        expected_count = sum(
+            item.arguments[0] == own.arguments[0]
+            and item.profile != listing.profile
+            and item.end_s < fresh[-1].start_s
+            and item.output["last_period"]
+            >= history.run.get_first_retained_period(end_s)
+            for item in registrations
+        )
+        count = sum(not device["is_own"] for device in listing.output["devices"])
+        verdict.expect(
+            count >= expected_count,
+            listing.end_s,
+            f"{listing.profile} lists {count} of {expected_count} other devices",
+        )

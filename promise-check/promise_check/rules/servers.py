@@ -2,7 +2,7 @@
 
 from ..history import History
 from ..record import Disk, FileScan, LieCounts, PeerBlock, ServerSample
-from ..timeline import MARGIN_S
+from ..timeline import MARGIN_S, RETURN_ACTIONS
 from ..verdict import Verdict
 
 RECOVERY_LIMIT_S = 15
@@ -13,14 +13,14 @@ def check_recovery(history: History, verdict: Verdict) -> None:
     """A server that starts or resumes is active soon, unless another fault intervenes."""
     timeline, longest_s = history.timeline, 0.0
     for fault in timeline.faults:
-        if fault.role != "server" or fault.action not in ("start", "resume"):
+        if fault.role != "server" or fault.action not in RETURN_ACTIONS:
             continue
         start_s = fault.time_s
         for outage in timeline.outages:
             if outage.contains(start_s, start_s):
                 start_s = outage.end_s
         active_s = timeline.find_activation(fault.index, start_s)
-        stops = timeline.list_stops("server", fault.index, "kill pause")
+        stops = timeline.list_stops("server", fault.index, "kill pause isolate")
         end_s = min(active_s, start_s + RECOVERY_LIMIT_S)
         if fault.index in timeline.byzantine_servers or any(
             start_s < item.start_s < end_s for item in (*stops, *timeline.outages)

@@ -1,11 +1,13 @@
 """P6: with at most f faulty servers, every command succeeds and nothing stalls for long."""
 
+import math
 from itertools import pairwise
 
 from ..history import History
 from ..record import Command
 from ..timeline import Interval, find_coverage
 from ..verdict import Verdict
+from .completeness import has_expired_keys
 
 STALL_LIMIT_S = 3
 NETWORK_COMMANDS = ("send", "reply", "fetch", "sync", "register")
@@ -18,8 +20,10 @@ def check_availability(history: History, verdict: Verdict) -> None:
         if command.get_option("--time-budget-s"):
             continue  # The budget can end before the first response.
         if history.timeline.is_service_expected(command.start_s, command.end_s):
-            may_be_stale = not command.is_success_expected or is_overtaken_by_renewal(
-                history, command
+            may_be_stale = (
+                not command.is_success_expected
+                or is_overtaken_by_renewal(history, command)
+                or has_expired_keys(history, command)
             )
             exit_codes = (0, 5) if may_be_stale else (0,)
             if "--no-wait" in command.arguments and command.output.get("is_accepted"):
@@ -58,7 +62,17 @@ def check_stalls(history: History, verdict: Verdict) -> None:
             and command.link_round_trip_s is None
         ]
         longest_s = 0.0
-        for gap in find_gaps(history, commands):
+        # A sender that is killed after its offer holds its slot for 10 s, and later slots
+        # overtake it. After the last command has started, only the load has such slots.
+        last_start_s = max((command.start_s for command in commands), default=0)
+        later_receipts_s = [
+            send.end_s
+            for send in history.load
+            if subject == "receipt"
+            and send.outcome == "saved"
+            and send.start_s > last_start_s
+        ]
+        for gap in find_gaps(history, commands, later_receipts_s):
             duration_s = gap.end_s - gap.start_s
             if subject == "receipt":
                 # Receipts come once in a slot, and a stopped mix costs two more slots.
@@ -76,7 +90,9 @@ def check_stalls(history: History, verdict: Verdict) -> None:
         verdict.notes.append(f"longest {subject} gap {longest_s:.2f} s")
 
 
-def find_gaps(history: History, commands: list[Command]) -> list[Interval]:
+def find_gaps(
+    history: History, commands: list[Command], other_successes_s: list[float]
+) -> list[Interval]:
     """Returns the times in service in which a command was overdue and none succeeded.
 
     A command is overdue once it has run as long as the fastest tenth, so that its own work
@@ -94,7 +110,7 @@ def find_gaps(history: History, commands: list[Command]) -> list[Interval]:
             interval := history.timeline.clip_to_service(command.start_s, command.end_s)
         )
     ]
-    ends_s = [0, *sorted(x.end_s for x in successes), max(x.end_s for x in commands)]
+    ends_s = [0, *sorted([x.end_s for x in successes] + other_successes_s), math.inf]
     gaps = []
     for previous_s, next_s in pairwise(ends_s):
         overdue = [

@@ -1,5 +1,7 @@
 """P5: every outcome of a write is true, and nothing succeeds without a quorum."""
 
+import math
+
 from ..history import READ_COMMANDS, History
 from ..period_files import ID_PREFIX_LENGTH
 from ..record import Disk, Json
@@ -53,29 +55,33 @@ def may_stay_unknown(
     """Honest mixes lose no receipt. So the slot has expired, or its entry never got the
     envelope, because the sender was killed or a fault outlasted the slot."""
     send = history.submissions.get(entry.get("note") or "")
-    if send is None or has_expired_in_outage(history, entry):
+    if send is None or may_lose_receipt(history, entry["period"], send.start_s):
         return send is not None
-    is_upload_excused = (
-        send.is_killed
-        or not history.timeline.is_service_expected(send.start_s, send.end_s)
-        or history.timeline.has_stopped_mix(send.start_s, send.end_s)
+    is_upload_excused = send.is_killed or history.timeline.may_interrupt_upload(
+        send.start_s, send.end_s
     )
     return is_upload_excused and entry["id"][:ID_PREFIX_LENGTH] not in id_prefixes
 
 
-def has_expired_in_outage(history: History, entry: Json) -> bool:
-    """No scenario lasts an hour, so a slot can expire only when its period closes."""
-    closing_s = history.run.get_closing_time_s(entry["period"])
-    return not history.timeline.is_service_expected(closing_s, closing_s)
+def may_lose_receipt(
+    history: History, period: int, start_s: float, collection_s: float = math.inf
+) -> bool:
+    """Returns whether a mix lost its disk before the collection, or the slot expired in an
+    outage. No scenario lasts an hour, so a slot can expire only when its period closes."""
+    timeline, closing_s = history.timeline, history.run.get_closing_time_s(period)
+    return not timeline.is_service_expected(closing_s, closing_s) or any(
+        loss.overlaps(start_s, collection_s) for loss in timeline.mix_disk_losses
+    )
 
 
 def check_accepted_sends(history: History, verdict: Verdict) -> None:
     """No kill or pause of a mix loses an envelope that it has acknowledged."""
     for command, entry in history.iterate_outcomes():
         if entry.get("is_accepted"):
+            send = history.submissions.get(entry.get("note") or "", command)
             verdict.expect(
                 entry["id"] in history.saved_records
-                or has_expired_in_outage(history, entry),
+                or may_lose_receipt(history, entry["period"], send.start_s),
                 command.end_s,
                 f"a mix accepted {entry['id'][:8]} of {command.profile}, which got no receipt",
             )

@@ -3,7 +3,7 @@
 from functools import partial
 
 from ..scenario import Scenario
-from . import byzantine, crashes, damage, links, mixes, periods, roster
+from . import byzantine, crashes, damage, links, mixes, partitions, periods, roster
 
 REFERENCE_USER_COUNT = 2_000_000
 OUTAGE_RULES = ("outage", "recovery")
@@ -16,12 +16,16 @@ SCENARIOS = {
         Scenario("crashes", crashes.apply_tolerated_faults, 7, ("recovery", "sizes")),
         Scenario("outages", crashes.apply_outages, 10, (*OUTAGE_RULES, "timeouts")),
         Scenario("mixes", mixes.apply_mix_faults, 4, ("recovery",)),
+        Scenario("mix_disks", mixes.lose_mix_disks, 4),
+        Scenario(
+            "partitions", partitions.apply_partitions, 7, (*OUTAGE_RULES, "timeouts")
+        ),
         Scenario("damage", damage.flip_bits, 4, ("recovery",)),
         Scenario(
             "periods",
             periods.apply_rollovers,
             4,
-            ("warnings", "expiry", "recovery"),
+            ("warnings", "expiry", "devices", "recovery"),
             user_count=1000,
             period_s=periods.PERIOD_S,
         ),
@@ -41,6 +45,7 @@ SCENARIOS = {
                 7,
                 (*BYZANTINE_RULES, "recovery"),
                 REFERENCE_USER_COUNT,
+                record_difficulty=byzantine.FREE_RECORD_DIFFICULTY,
             )
             for mode in byzantine.HOSTILE_MODES
         ),

@@ -57,8 +57,8 @@ def apply_hostile_mode(mode: str, context: Context) -> None:
     """The restart of all servers clears what the honest ones know about the others."""
     cluster = context.cluster
     cluster.corrupt(context.draw_servers(cluster.fault_limit))
-    # A new epoch also clears the penalties that the restart has cost the Byzantine leaders.
-    cluster.change_parameters(f"--record-difficulty={FREE_RECORD_DIFFICULTY}")
+    # A new epoch clears the penalties that the restart has cost the Byzantine leaders.
+    cluster.change_parameters("--challenge-difficulty=1001")
     cluster.set_byzantine_mode(mode)
     time.sleep(HOSTILE_MODE_DURATION_S)
     restart_servers(cluster, cluster.servers, 1)

@@ -107,4 +107,6 @@ def apply_outages(context: Context) -> None:
 def register_second_device(context: Context) -> None:
     device = context.create_client("second-device")
     device.register(context.workload.registered_readers[1].address)
+    device.fetch()
+    device.run("devices", [])
     context.workload.readers.append(device)

@@ -26,7 +26,7 @@ def use_slow_links(context: Context) -> None:
 
 
 def run_conversation(context: Context, name: str, proxy: SocksProxy | None) -> None:
-    """Two new profiles register, send, fetch and reply. A failure ends the conversation."""
+    """Two new profiles register, send, fetch and reply, and follow up unless they use a proxy."""
     reporter = context.create_client(f"{name}-reporter", proxy)
     source = context.create_client(f"{name}-source", proxy)
     registration = Tasks(context.cluster.record)
@@ -34,5 +34,7 @@ def run_conversation(context: Context, name: str, proxy: SocksProxy | None) -> N
     request = source.send(reporter.address)
     registration.join()
     if request.exit_code == 0 and reporter.fetch().exit_code == 0:
-        reporter.reply(request.output["id"])
-        source.fetch()
+        reply = reporter.reply(request.output["id"])
+        if source.fetch().exit_code == 0 and reply.exit_code == 0 and not proxy:
+            source.reply(reply.output["id"])
+            reporter.fetch()

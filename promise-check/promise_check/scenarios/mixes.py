@@ -21,3 +21,21 @@ def apply_mix_faults(context: Context) -> None:
     time.sleep(3)
     restart_processes(cluster, "mix", cluster.mixes, 0)
     restart_servers(cluster, cluster.servers, 0)
+
+
+def lose_mix_disks(context: Context) -> None:
+    """The docs forbid a restore for privacy. It must still cause no second delivery."""
+    cluster = context.cluster
+    for index, is_restored in zip(
+        cluster.mixes, (False, True, False, True), strict=False
+    ):
+        if is_restored:
+            cluster.back_up([index], "mix")
+            time.sleep(5)
+        cluster.kill([index], "mix")
+        if is_restored:
+            cluster.restore([index], ["data"], "mix")
+        else:
+            cluster.wipe([index], "mix")
+        cluster.start([index], "mix")
+        time.sleep(1.5 * SETTLE_S)

@@ -28,6 +28,7 @@ def apply_rollovers(context: Context) -> None:
     for delay in (0, 2, 3):
         users.spawn(partial(renew_late, context, f"expired-{delay}", delay))
     users.spawn(partial(miss_reply, context))
+    users.spawn(partial(miss_notice, context))
 
     run = cluster.record.select(Run)[0]
     backed_up = context.draw_servers(cluster.fault_limit)
@@ -89,6 +90,21 @@ def miss_reply(context: Context) -> None:
     wait_for_period(run, period + 4)
     for _ in range(4):
         source.fetch()
+
+
+def miss_notice(context: Context) -> None:
+    """One device is offline, and another unregistered, until a notice's period is deleted."""
+    run = context.cluster.record.select(Run)[0]
+    names = ("early-device", "other-device", "late-device")
+    early, other, late = map(context.create_client, names)
+    for client in (early, other):
+        require_success(client.register(early.address))
+    wait_for_period(run, run.get_period(time.time()) + 3)
+    early.fetch(is_success_expected=False)
+    early.run("devices", [])
+    require_success(late.register(early.address))
+    late.fetch()
+    late.run("devices", [])
 
 
 def dismiss_warnings(client: Client) -> None:

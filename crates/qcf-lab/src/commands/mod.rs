@@ -6,6 +6,7 @@ mod desk;
 mod flood;
 mod generate;
 mod host;
+mod load;
 mod options;
 mod phone;
 mod prepare;
@@ -54,6 +55,9 @@ enum Command {
     Host(host::Arguments),
     /// Write the report of a history again
     Report(report::Arguments),
+    /// Send and fetch on a local cluster until standard input closes, for the promise check
+    #[command(hide = true)]
+    Load(load::Arguments),
     /// Run a server that the lab can delay, isolate and make lie
     #[command(hide = true)]
     Serve(serve::Arguments),
@@ -67,8 +71,8 @@ pub fn run(arguments: Vec<OsString>) -> ExitCode {
         return qcf::cli::run(arguments.into_iter().skip(1));
     }
     qcf::cli::run_parser(arguments, |cli: Cli| {
-        // The output of `generate` is JSON Lines already, and nothing may follow it.
-        let is_json = cli.json && !matches!(cli.command, Command::Generate(_));
+        // The output of `generate` and `load` is JSON Lines already, and nothing may follow it.
+        let is_json = cli.json && !matches!(cli.command, Command::Generate(_) | Command::Load(_));
         (Format::from_json_flag(is_json), move || cli.command.run())
     })
 }
@@ -87,6 +91,7 @@ impl Command {
             Self::Prepare(arguments) => prepare::run(arguments),
             Self::Host(arguments) => host::run(arguments),
             Self::Report(arguments) => report::run(arguments),
+            Self::Load(arguments) => load::run(arguments),
             Self::Serve(arguments) => serve::run(arguments),
         }
     }

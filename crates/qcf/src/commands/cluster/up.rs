@@ -50,6 +50,9 @@ pub struct Arguments {
     /// The length of a slot, after whose end a request gets its receipt [default: 1]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_S)))]
     slot_s: Option<u32>,
+    /// The Argon2 evaluations that a record costs [default: 32]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(4..=i64::from(SlotSettings::DEFAULT.record_difficulty)))]
+    record_difficulty: Option<u32>,
     /// The round trip that consensus timeouts derive from [default: 100, more on few cores]
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=10_000))]
     round_trip_ms: Option<u64>,
@@ -134,9 +137,11 @@ impl Arguments {
             u64::from(slot_s) <= period_s,
             "--slot-s {slot_s} exceeds the period of {period_s} s"
         );
+        let record_difficulty =
+            self.record_difficulty.unwrap_or(spec.slot_settings.record_difficulty);
         Ok(ClusterSpec {
             period_ms,
-            slot_settings: SlotSettings { slot_s, ..spec.slot_settings },
+            slot_settings: SlotSettings { slot_s, record_difficulty, ..spec.slot_settings },
             relay_delay_ms: self.relay_delay_ms.unwrap_or(spec.relay_delay_ms),
             round_trip_ms: self.round_trip_ms.or(spec.round_trip_ms),
             parameters,
@@ -152,7 +157,14 @@ impl Arguments {
             ("--servers", self.servers.is_none_or(|count| count == topology.servers.len())),
             ("--relays", self.relays.is_none_or(|count| count == topology.relays.len())),
             ("--mixes", mix_count == 0 || self.mixes.is_none_or(|count| count == mix_count)),
-            ("--slot-s", mix_count == 0 || requested.slot_settings == spec.slot_settings),
+            (
+                "--slot-s",
+                mix_count == 0 || requested.slot_settings.slot_s == spec.slot_settings.slot_s,
+            ),
+            (
+                "--record-difficulty",
+                mix_count == 0 || requested.slot_settings == spec.slot_settings,
+            ),
             ("--base-port", self.base_port.is_none_or(|port| port == base_port)),
             ("--users", requested.parameters.layouts == spec.parameters.layouts),
             (

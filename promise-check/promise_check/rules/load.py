@@ -1,0 +1,110 @@
+"""P2, P5 and P6 for the background load. Its receipts also count in the rules of P1."""
+
+import hashlib
+from bisect import bisect_left
+from collections import Counter
+from itertools import accumulate
+
+from ..history import History
+from ..period_files import ID_PREFIX_LENGTH, format_log
+from ..record import Disk
+from ..timeline import MARGIN_S
+from ..verdict import Verdict
+from .writes import TIMEOUTS_S, collect_logged_id_prefixes, may_lose_receipt
+
+
+def check_reads(history: History, verdict: Verdict) -> None:
+    """Each range equals the disks' records, and a fresh one covers every earlier receipt."""
+    logs: dict[str, bytes] = {}
+    for disk in history.record.select(Disk):
+        for log, id_prefixes in disk.logs.items():
+            if None not in id_prefixes:
+                content = bytes.fromhex("".join(map(str, id_prefixes)))
+                logs[log] = max(logs.get(log, b""), content, key=len)
+    receipts = {
+        log: (
+            [record.saved_s for record in records],
+            [0, *accumulate((record.position + 1 for record in records), max)],
+        )
+        for log, records in history.records_by_log.items()
+    }
+    size = ID_PREFIX_LENGTH // 2
+    end_s = max((disk.time_s for disk in history.record.select(Disk)), default=0)
+    for fetch in history.load:
+        for item in fetch.ranges:
+            log = format_log(item["period"], item["mailbox"])
+            start, end = item["start"], item["end"]
+            subject = f"a {fetch.outcome} fetch of {log}#{start}..{end}"
+            content = logs.get(log, b"")
+            is_retained = item["period"] >= history.run.get_first_retained_period(end_s)
+            if is_retained or end * size <= len(content):
+                digest = hashlib.sha256(content[start * size : end * size]).hexdigest()
+                verdict.expect(
+                    start <= item["cursor"] and digest == item["digest"],
+                    fetch.end_s,
+                    f"{subject} with the cursor {item['cursor']} differs from the disks",
+                )
+            if fetch.outcome == "fresh" and log in receipts:
+                times_s, lengths = receipts[log]
+                length = lengths[bisect_left(times_s, fetch.start_s)]
+                verdict.expect(
+                    end >= length,
+                    fetch.end_s,
+                    f"{subject} began after a receipt for position {length - 1}",
+                )
+
+
+def check_outcomes(history: History, verdict: Verdict) -> None:
+    timeline, id_prefixes = history.timeline, collect_logged_id_prefixes(history)
+    for operation in history.load:
+        start_s, upload = operation.start_s, operation.upload
+        end_s = upload["end_s"] if upload else operation.end_s
+        if any(item.contains(start_s - MARGIN_S, end_s) for item in timeline.outages):
+            verdict.expect(
+                operation.outcome in ("refused", "stale", "failed"),
+                end_s,
+                f"a {operation.name} is {operation.outcome} without a quorum",
+            )
+        if not upload:
+            continue
+        is_logged = upload["id"][:ID_PREFIX_LENGTH] in id_prefixes
+        subject = f"the {operation.outcome} record {upload['id'][:8]}"
+        if operation.outcome == "refused":
+            verdict.expect(not is_logged, end_s, f"{subject} is in a log")
+            continue
+        is_valid = operation.outcome == "saved" or may_lose_receipt(
+            history, upload["period"], start_s, operation.end_s
+        )
+        message = f"{subject} got no receipt: {operation.error}"
+        if upload["is_accepted"] or is_logged:
+            verdict.expect(is_valid, start_s, message)
+        else:
+            is_valid = is_valid or timeline.may_interrupt_upload(start_s, end_s)
+            verdict.expect_in_time(
+                is_valid, start_s, end_s, f"{message} (upload too late)"
+            )
+
+
+def check_service(history: History, verdict: Verdict) -> None:
+    """An operation that lasts until the next outage is judged by its time before it."""
+    longest_s = {"send": 0.0, "fetch": 0.0}
+    for operation in history.load:
+        start_s, end_s = operation.start_s, operation.end_s
+        if in_service := history.timeline.clip_to_service(start_s, end_s):
+            duration_s = in_service.end_s - start_s
+            longest_s[operation.name] = max(longest_s[operation.name], duration_s)
+            verdict.expect_in_time(
+                duration_s <= TIMEOUTS_S[operation.name]
+                and (
+                    operation.outcome in ("saved", "fresh") or in_service.end_s < end_s
+                ),
+                start_s,
+                end_s,
+                f"a {operation.name} is {operation.outcome} after {end_s - start_s:.1f} s "
+                f"with a quorum: {operation.error}",
+            )
+    if starts_s := [operation.start_s for operation in history.load]:
+        counts = Counter(f"{item.name} {item.outcome}" for item in history.load)
+        totals = ", ".join(f"{name}: {count}" for name, count in sorted(counts.items()))
+        verdict.notes.append(f"in {max(starts_s) - min(starts_s):.0f} s, {totals}")
+        verdict.notes += [f"longest {name} {x:.1f} s" for name, x in longest_s.items()]
