@@ -18,8 +18,8 @@ groups:
         annotations: { summary: "The server has not caught up, and counts as faulty." }
 
       - alert: QcfNoNewBlocks
-        expr: changes(qcf_height[1m]) == 0
-        for: 1m
+        expr: changes(qcf_height[4m]) == 0
+        for: 2m
         labels: { severity: page }
         annotations: { summary: "The server is cut off, or the network has no quorum." }
 
@@ -53,9 +53,9 @@ groups:
         annotations: { summary: "No peer has supplied a copy of damaged records." }
 
       - alert: QcfDamageFound
-        expr: increase(qcf_storage_damage_found_total[1d]) > 0 or qcf_storage_block_log_damage_total > 0
+        expr: qcf_storage_damage_found_total + qcf_storage_block_log_damage_total > 0
         labels: { severity: ticket }
-        annotations: { summary: "The data directory had damaged data. Check the disk." }
+        annotations: { summary: "The server has found damaged data since its start, and repairs it. Check the disk." }
 
       - alert: QcfDiskLow
         expr: qcf_storage_available_bytes < 5e9
@@ -73,6 +73,25 @@ groups:
         expr: increase(qcf_mail_expired_total[1h]) + increase(qcf_mail_overflowed_total[1h]) > 0
         labels: { severity: ticket }
         annotations: { summary: "The SMTP relay does not accept challenge mails." }
+
+      # A relay may also refuse single mails, to addresses that do not exist.
+      - alert: QcfChallengeMailsRefused
+        expr: increase(qcf_mail_refused_total[1h]) > 4 * increase(qcf_mail_sent_total[1h])
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The SMTP relay refuses most challenge mails. Run qcf server check." }
+
+      - alert: QcfChallengeMailsDelayed
+        expr: qcf_mail_pending > 0 and increase(qcf_mail_sent_total[5m]) == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The SMTP relay is unreachable or defers every mail. Run qcf server check." }
+
+      - alert: QcfCoverStopped
+        expr: qcf_is_cover_failing == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The last cover record was not saved. Check the relays with qcf status." }
 
       # A registration lasts five to six periods. Prometheus must retain data for that long.
       - alert: QcfTooFewUsersPerMailbox

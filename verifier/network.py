@@ -78,13 +78,17 @@ class Config:
         epoch = reader.read_integer(8)
         slots = None
         if reader.read_integer(4) == 0:
-            require(
-                reader.read_integer(1) == 2, "the parameters' version is not 1 or 2"
-            )
+            version = reader.read_integer(1)
+            require(version in (2, 3), "the parameters' version is not 1, 2 or 3")
             slots = (
                 read_settings(reader),
                 reader.read_list(lambda: read_mix_key(reader)),
             )
+            if version == 3:
+                relays = reader.read_list(
+                    lambda: (reader.read_string(), reader.read_bytes(32))
+                )
+                require(bool(relays), "parameters of version 3 list no relay")
         else:
             reader.read_bytes(4 * (len(VERSION_1_FIELDS) - 1))
         reader.read_integer(4)  # challenge_difficulty
@@ -245,6 +249,11 @@ def encode_config(config: Table) -> bytes:
         prefix = encode_integer(0, 4) + encode_integer(parameters["version"], 1)
         prefix += encode_settings(parameters)
         prefix += encode_list(map(encode_mix, parameters["mixes"]))
+        if "relays" in parameters:
+            prefix += encode_list(
+                encode_string(relay["address"]) + bytes.fromhex(relay["key"])
+                for relay in parameters["relays"]
+            )
         history = encode_slot_history(config.get("slot_history", {}))
     else:
         prefix = b"".join(encode_integer(parameters[f], 4) for f in VERSION_1_FIELDS)

@@ -31,7 +31,7 @@ From: qcf server {server_index} <{from}>
 To: <{to}>
 Subject: {SUBJECT_PREFIX} (attempt {attempt_prefix})
 Date: {date}
-Message-ID: <{message_id}@{domain}>
+Message-ID: {message_id}
 In-Reply-To: <{attempt}@qcf.invalid>
 References: <{attempt}@qcf.invalid>
 Auto-Submitted: auto-generated
@@ -55,12 +55,29 @@ has them can read the contact requests that are sent to you.
 ",
         from = sender.as_str(),
         to = recipient.as_str(),
-        // Providers drop a mail whose ID they have seen, even if the first one was deleted.
-        message_id = BASE32.encode(&rand::random::<[u8; 15]>()),
+        message_id = generate_message_id(sender),
         attempt_prefix = &attempt[..6],
         date = format_date(time),
-        domain = sender.get_domain(),
         code = code.to_text(),
     );
     message.replace('\n', "\r\n").into_bytes()
+}
+
+/// Returns the mail with which an operator tests the delivery of challenge mails.
+pub fn build_probe_mail(sender: &Address, recipient: &Address, time: SystemTime) -> Vec<u8> {
+    format!(
+        "From: <{}>\r\nTo: <{}>\r\nSubject: qcf server check\r\nDate: {}\r\nMessage-ID: {}\r\n\
+         Auto-Submitted: auto-generated\r\n\r\n\
+         The Authentication-Results header should show that SPF, DKIM and DMARC pass.\r\n",
+        sender.as_str(),
+        recipient.as_str(),
+        format_date(time),
+        generate_message_id(sender),
+    )
+    .into_bytes()
+}
+
+/// Providers drop a mail whose ID they have seen, even if the first one was deleted.
+fn generate_message_id(sender: &Address) -> String {
+    format!("<{}@{}>", BASE32.encode(&rand::random::<[u8; 15]>()), sender.get_domain())
 }

@@ -1,6 +1,9 @@
 //! DNS lookups for DKIM keys and for the records that providers require of a sender.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use futures::future::select_ok;
 use mail_auth::hickory_resolver::{
@@ -65,6 +68,19 @@ impl Resolver {
             _ => None,
         };
         Ok(records.into_iter().filter_map(get_text).collect())
+    }
+
+    /// Returns whether a PTR record of `ip` names a host that has this address.
+    pub async fn has_confirmed_name(&self, ip: IpAddr) -> Result<bool, LookupError> {
+        let kind = if ip.is_ipv4() { RecordType::A } else { RecordType::AAAA };
+        for record in self.look_up(&Name::from(ip).to_ascii(), RecordType::PTR).await? {
+            let RData::PTR(host) = record else { continue };
+            let addresses = self.look_up(&host.0.to_ascii(), kind).await?;
+            if addresses.iter().any(|address| address.ip_addr() == Some(ip)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns no record if `name` is invalid or does not exist.

@@ -56,6 +56,8 @@ pub const ANSWER_SIZE: usize = 2048;
 pub const MAX_PART_SIZE: usize = 192 * 1024;
 /// Each exit has its own queue at every server.
 pub const MAX_MIX_COUNT: usize = 16;
+/// The relays that the parameters may list.
+pub const MAX_RELAY_COUNT: usize = 64;
 /// The records under one pass. Their receipts fit one response.
 pub const MAX_GROUP_RECORD_COUNT: usize = 128;
 /// The servers' quotas of a block add up to this many groups, and as many records with work: 34,000

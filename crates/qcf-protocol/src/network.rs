@@ -22,6 +22,7 @@ use crate::{
     constants::{
         MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_PERIOD_MS, MIN_SERVER_COUNT, SLOT_LIFETIME_MS,
     },
+    endpoint::is_endpoint,
     error::require,
     slot::SlotTable,
 };
@@ -62,7 +63,7 @@ pub struct EpochTransition {
 }
 
 /// A relay. It is trusted only not to collude with a server, so it is no part of the network id.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayEntry {
     /// `host:port`.
@@ -79,6 +80,8 @@ pub struct Network {
     master_public_key: MasterPublicKey,
     epochs: Vec<Arc<Epoch>>,
     relays: Vec<RelayEntry>,
+    /// The last epoch of the network file, whose list of relays already reflects that epoch.
+    file_epoch: u64,
 }
 
 #[derive(Debug)]
@@ -105,6 +108,13 @@ pub struct NetworkFile {
     genesis: Genesis,
     #[serde(default)]
     links: Vec<EpochTransition>,
+}
+
+impl RelayEntry {
+    pub fn validate(&self) -> Result<(), VerifyError> {
+        require(is_endpoint(&self.address), "a relay address must have the form HOST:PORT")?;
+        Ok(self.key.validate()?)
+    }
 }
 
 impl Config {
@@ -151,6 +161,7 @@ impl NetworkFile {
         if network.id != self.network_id {
             return Err(to_malformed("the genesis does not hash to network_id"));
         }
+        network.file_epoch = self.links.last().map_or(0, |link| link.config.epoch);
         for link in trusted_links {
             network.push_epoch(link.config, Some(link.checkpoint)).map_err(to_malformed)?;
         }
@@ -185,6 +196,7 @@ impl Network {
             genesis: Arc::new(genesis),
             epochs: Vec::new(),
             relays,
+            file_epoch: 0,
         };
         network.push_epoch(network.genesis.config.clone(), None)?;
         Ok(network)
@@ -254,6 +266,7 @@ impl Network {
         &self.master_public_key
     }
 
+    /// Returns the relays of the network file, or of the latest change of relays after that file.
     pub fn get_relays(&self) -> &[RelayEntry] {
         &self.relays
     }
@@ -395,6 +408,13 @@ impl Network {
         checkpoint: Option<Checkpoint>,
     ) -> Result<(), VerifyError> {
         self.check_next_config(&config)?;
+        let relays = &config.parameters.relays;
+        if config.epoch > self.file_epoch
+            && !relays.is_empty()
+            && *relays != self.get_config().parameters.relays
+        {
+            self.relays = relays.clone();
+        }
         let unchanged = self.epochs.last().filter(|last| last.config.roster == config.roster);
         let signing_keys = unchanged.map(|last| last.signing_keys.clone()).unwrap_or_default();
         self.epochs.push(Arc::new(Epoch {

@@ -1,6 +1,13 @@
 //! The status of a server, as its admin endpoint shows it.
 
-use std::{convert::Infallible, sync::Arc, time::UNIX_EPOCH};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::UNIX_EPOCH,
+};
 
 use qcf_consensus::PeerSender;
 use qcf_mail::outbound::QueueStatistics;
@@ -22,6 +29,8 @@ struct AdminStatus {
     tip: Option<TipStatus>,
     registrations_total: u64,
     mail: QueueStatistics,
+    /// A count of cover records would let them be subtracted from the logs.
+    is_cover_failing: bool,
 }
 
 #[derive(Serialize)]
@@ -41,6 +50,7 @@ pub async fn serve(
     replica: ReplicaHandle,
     peers: Arc<dyn PeerSender>,
     registrar: Registrar,
+    is_cover_failing: Arc<AtomicBool>,
 ) -> Infallible {
     let get_status = move || {
         let status = AdminStatus {
@@ -51,6 +61,7 @@ pub async fn serve(
             tip: replica.get_tip().map(|tip| describe_tip(&tip)),
             registrations_total: registrar.get_registration_count(),
             mail: registrar.get_mail_statistics(),
+            is_cover_failing: is_cover_failing.load(Relaxed),
         };
         serde_json::to_value(status).expect("every field has a JSON form")
     };

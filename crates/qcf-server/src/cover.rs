@@ -1,14 +1,22 @@
 //! Cover for notices: records that nobody can decrypt, sent to uniform mailboxes at Poisson times.
 //!
 //! Each pays a notice's price and takes a notice's path through a relay, so a reader of the logs
-//! cannot tell whether anyone in a mailbox has registered. Nothing about a cover record is logged: a
+//! cannot tell whether anyone in a mailbox has registered. Nothing about a saved record is logged: a
 //! seized log would let it be subtracted.
 
-use std::{convert::Infallible, ops::ControlFlow, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    ops::ControlFlow,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use qcf_crypto::work::Work;
 use qcf_net::{
-    core::{Core, Timing},
+    core::{Core, Outcome, Timing},
     retry::draw_poisson_interval,
     transport::{Pooling, RelayTransport, Transport},
 };
@@ -47,24 +55,31 @@ impl Default for CoverConfig {
 }
 
 /// Sends this server's share of the cover until the future is dropped. `get_network` returns the
-/// latest network, or `None` while the server has no state.
+/// latest network, or `None` while the server has no state. `is_failing` holds whether the last
+/// send ended without a receipt.
 pub async fn run(
     config: CoverConfig,
+    is_failing: Arc<AtomicBool>,
     get_network: impl Fn() -> Option<Arc<Network>>,
 ) -> Infallible {
     let mut transport: Option<Arc<dyn Transport>> = None;
     let start_send = |network: &Network| {
         let transport = transport.get_or_insert_with(|| {
-            if network.get_relays().is_empty() {
-                tracing::warn!("cannot send cover: the network file lists no relay");
-            }
             // A relay knows a server by its address, so separate connections would hide nothing.
             Arc::new(RelayTransport::new(
                 network.get_relays(),
                 Pooling::Shared { connections_per_relay: 1 },
             ))
         });
-        send_cover(Core::new(network.clone(), transport.clone(), Timing::default()))
+        transport.set_relays(network.get_relays());
+        let core = Core::new(network.clone(), transport.clone(), Timing::default());
+        let (is_failing, relay_count) = (is_failing.clone(), network.get_relays().len());
+        async move {
+            let is_saved = send_cover(core).await;
+            if !is_failing.swap(!is_saved, Relaxed) && !is_saved {
+                tracing::warn!(relay_count, "cannot send cover: no relay or no quorum answers");
+            }
+        }
     };
     schedule_sends(config, get_network, rand::make_rng(), start_send).await
 }
@@ -125,8 +140,8 @@ fn choose_selector(network: &Network, layout: &Layout, rng: &mut impl Rng) -> Ma
     }
 }
 
-/// Sends cover for both records of a notice, to a uniform mailbox.
-pub async fn send_cover(core: Core) {
+/// Sends cover for both records of a notice, to a uniform mailbox. Returns whether both were saved.
+async fn send_cover(core: Core) -> bool {
     let operation = core.start_operation();
     if let Ok(checkpoint) = operation.get_fresh_checkpoint().await
         && let Some(terms) = checkpoint.get_network().get_work_terms_at(checkpoint.get_time_ms())
@@ -140,8 +155,11 @@ pub async fn send_cover(core: Core) {
         for submission in &mut submissions {
             submission.work = solve_on_one_thread(submission.compute_id(), terms.difficulty).await;
         }
-        tokio::join!(operation.submit(&submissions[0]), operation.submit(&submissions[1]));
+        let outcomes =
+            tokio::join!(operation.submit(&submissions[0]), operation.submit(&submissions[1]));
+        return matches!(outcomes, (Outcome::Saved(_), Outcome::Saved(_)));
     }
+    false
 }
 
 /// Leaves the other cores to consensus. The thread ends when the future is dropped.

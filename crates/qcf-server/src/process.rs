@@ -170,10 +170,11 @@ async fn serve_clients(
         qcf_gateway::KEY_LIFETIME,
         limits.gateway_connection_count,
     );
+    let is_cover_failing = Arc::default();
     tokio::select! {
         result = gateway => result,
-        never = admin::serve(admin_listener, replica, peers, registrar) => match never {},
-        never = cover::run(config.cover, get_network) => match never {},
+        never = admin::serve(admin_listener, replica, peers, registrar, Arc::clone(&is_cover_failing)) => match never {},
+        never = cover::run(config.cover, is_cover_failing, get_network) => match never {},
     }
 }
 

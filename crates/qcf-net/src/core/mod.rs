@@ -117,6 +117,9 @@ impl Core {
         self.0.network.send_if_modified(|network| {
             let is_later = extended.get_config().epoch > network.get_config().epoch;
             if is_later {
+                if extended.get_relays() != network.get_relays() {
+                    self.0.transport.set_relays(extended.get_relays());
+                }
                 *network = Arc::new(extended);
             }
             is_later

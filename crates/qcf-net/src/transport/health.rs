@@ -31,16 +31,16 @@ pub enum RelayState {
 pub async fn check_relays(pool: &Pool, context: &OperationContext) -> Vec<RelayHealth> {
     let network = context.get_network();
     let roster = &network.get_config().roster;
-    let check_relay = |index| async move {
+    let check_relay = |(index, relay_index)| async move {
         let start = Instant::now();
-        let connection = pool.connect_relay(index, context).await;
+        let connection = pool.connect_relay(relay_index, context).await;
         let server_count = connection.as_ref().ok().map(|connection| {
             let keys = roster.members.iter().map(|member| &member.descriptor.identity_key);
             keys.filter(|key| connection.get_greeting().keys.has_entry(key)).count()
         });
         RelayHealth {
             index,
-            address: pool.get_relay_address(index).to_owned(),
+            address: pool.get_relay_address(relay_index),
             state: match server_count {
                 Some(count) if count >= roster.get_quorum() => RelayState::Active,
                 Some(_) => RelayState::Isolated,
@@ -51,5 +51,5 @@ pub async fn check_relays(pool: &Pool, context: &OperationContext) -> Vec<RelayH
             cause: connection.err().map(|error| error.to_string()),
         }
     };
-    join_all((0..pool.get_relay_count()).map(check_relay)).await
+    join_all(pool.list_relay_indexes().into_iter().enumerate().map(check_relay)).await
 }

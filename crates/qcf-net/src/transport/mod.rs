@@ -21,8 +21,8 @@ pub use pool::Pooling;
 pub use qcf_channel::LinkMeter;
 use qcf_crypto::ed25519;
 use qcf_protocol::{
-    Descriptor, EpochRange, ReadChunk, ReadRequest, Request, Response, oblivious::SealError,
-    version::VersionMismatch,
+    Descriptor, EpochRange, ReadChunk, ReadRequest, RelayEntry, Request, Response,
+    oblivious::SealError, version::VersionMismatch,
 };
 pub use relay::RelayTransport;
 pub use socks5::{Socks5Dialer, Socks5Error};
@@ -72,6 +72,9 @@ pub trait Transport: Send + Sync {
     ) -> Result<TransportStream, TransportError> {
         Err(ErrorKind::ServerUnreachable.into_unsent_error())
     }
+
+    /// Replaces the relays that new connections go to, if the transport has any.
+    fn set_relays(&self, _relays: &[RelayEntry]) {}
 
     /// Connects to every relay, if the transport has any.
     async fn check_relays(&self, _context: &OperationContext) -> Vec<RelayHealth> {

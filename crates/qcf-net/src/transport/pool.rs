@@ -68,8 +68,15 @@ pub struct RelayConnection {
 type DialResult = Result<Arc<RelayConnection>, ErrorKind>;
 type Dial = Shared<BoxFuture<'static, DialResult>>;
 
-pub struct Pool {
+#[derive(Default)]
+struct RelayTable {
+    /// By relay index. A relay that a change removes keeps its index, which operations may hold.
     relays: Vec<Arc<Relay>>,
+    listed_indexes: Vec<usize>,
+}
+
+pub struct Pool {
+    relays: Mutex<RelayTable>,
     pub pooling: Pooling,
     pub proxy_address: Option<String>,
     /// By relay index and connection index. Each dial runs as a task, so it outlives a call.
@@ -100,22 +107,43 @@ struct Proxy {
 
 impl Pool {
     pub fn new(entries: &[RelayEntry], pooling: Pooling, proxy_address: Option<String>) -> Self {
-        let create_relay = |(index, entry): (usize, &RelayEntry)| {
-            Arc::new(Relay { index, entry: entry.clone(), failure_time: None.into() })
-        };
-        Self {
-            relays: entries.iter().enumerate().map(create_relay).collect(),
+        let pool = Self {
+            relays: Mutex::default(),
             pooling,
             proxy_address,
             shared_dials: Mutex::default(),
-        }
+        };
+        pool.set_relays(entries);
+        pool
+    }
+
+    pub fn set_relays(&self, entries: &[RelayEntry]) {
+        let RelayTable { relays, listed_indexes } = &mut *self.relays.lock();
+        let find_or_add = |entry: &RelayEntry| {
+            relays.iter().position(|relay| relay.entry == *entry).unwrap_or_else(|| {
+                let (index, entry) = (relays.len(), entry.clone());
+                relays.push(Arc::new(Relay { index, entry, failure_time: None.into() }));
+                index
+            })
+        };
+        *listed_indexes = entries.iter().map(find_or_add).collect();
+    }
+
+    pub fn list_relay_indexes(&self) -> Vec<usize> {
+        self.relays.lock().listed_indexes.clone()
+    }
+
+    fn get_relay(&self, relay_index: usize) -> Arc<Relay> {
+        self.relays.lock().relays[relay_index].clone()
     }
 
     /// Returns the relay indexes in the order in which an operation tries them, with failed relays
     /// last.
     pub fn order_relays(&self, context: &OperationContext) -> Vec<usize> {
-        let (mut order, mut failed): (Vec<_>, Vec<_>) =
-            (0..self.relays.len()).partition(|&index| self.check_health(index, context));
+        let (mut order, mut failed): (Vec<_>, Vec<_>) = self
+            .list_relay_indexes()
+            .into_iter()
+            .partition(|&index| self.check_health(index, context));
         for indexes in [&mut order, &mut failed] {
             indexes.shuffle(&mut rand::rng());
         }
@@ -123,16 +151,16 @@ impl Pool {
         order
     }
 
-    pub fn get_relay_address(&self, relay_index: usize) -> &str {
-        &self.relays[relay_index].entry.address
+    pub fn get_relay_address(&self, relay_index: usize) -> String {
+        self.get_relay(relay_index).entry.address.clone()
     }
 
     pub fn get_relay_count(&self) -> usize {
-        self.relays.len()
+        self.relays.lock().listed_indexes.len()
     }
 
     pub fn record_failure(&self, relay_index: usize) {
-        self.relays[relay_index].record_failure();
+        self.get_relay(relay_index).record_failure();
     }
 
     /// Returns the operation's connection to a relay, and dials it if there is none.
@@ -159,7 +187,7 @@ impl Pool {
                     dialer: Socks5Dialer::new(address),
                     connected: context.proxy_connected.clone(),
                 });
-                let relay = self.relays[relay_index].clone();
+                let relay = self.get_relay(relay_index);
                 let dial = relay.dial(proxy, context.get_meter().clone()).boxed().shared();
                 slots.extend(dial.downgrade().map(|dial| (relay_index, Slot::Dialing(dial))));
                 dial
@@ -180,7 +208,7 @@ impl Pool {
         };
         let mut dials = self.shared_dials.lock();
         dials.get(&key).filter(is_usable).cloned().or_else(|| {
-            let dial = self.relays[relay_index].clone().dial(None, Arc::default()).boxed().shared();
+            let dial = self.get_relay(relay_index).dial(None, Arc::default()).boxed().shared();
             tokio::spawn(dial.clone());
             dials.insert(key, dial.clone());
             Some(dial)
@@ -189,7 +217,8 @@ impl Pool {
 
     /// Returns whether a relay counts as healthy, and probes a failed one without waiting for it.
     fn check_health(&self, relay_index: usize, context: &OperationContext) -> bool {
-        let mut failure_time = self.relays[relay_index].failure_time.lock();
+        let relay = self.get_relay(relay_index);
+        let mut failure_time = relay.failure_time.lock();
         let Some(age) = failure_time.map(|time| time.elapsed()) else { return true };
         if age >= PROBE_INTERVAL {
             match self.get_shared_dial(relay_index, context) {

@@ -133,6 +133,10 @@ impl Transport for RelayTransport {
         })
     }
 
+    fn set_relays(&self, relays: &[RelayEntry]) {
+        self.pool.set_relays(relays);
+    }
+
     async fn check_relays(&self, context: &OperationContext) -> Vec<RelayHealth> {
         health::check_relays(&self.pool, context).await
     }

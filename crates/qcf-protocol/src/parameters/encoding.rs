@@ -2,6 +2,7 @@
 //!
 //! Version 1 is frozen: its bytes enter network ids, links and approvals. It starts with
 //! `overall_allowance_per_s`, which is never 0, so later versions start with 0 and their number.
+//! Version 3 is version 2 with a list of relays, and is used only if that list has an entry.
 
 use std::{
     collections::BTreeSet,
@@ -13,15 +14,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{Layout, Parameters};
 use crate::{
-    Address, MixDescriptor, SlotSettings,
+    Address, MixDescriptor, RelayEntry, SlotSettings,
     codec::{read_list, read_value},
-    constants::MAX_MIX_COUNT,
+    constants::{MAX_MIX_COUNT, MAX_RELAY_COUNT},
 };
 
 const VERSION_MARKER: u32 = 0;
-const VERSION: u8 = 2;
+const SLOT_VERSION: u8 = 2;
+const RELAY_VERSION: u8 = 3;
 
-/// The fields of both versions. Version 1 has no `version`.
+/// The fields of all versions. Version 1 has no `version`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct TextFields {
@@ -44,6 +46,18 @@ pub(super) struct TextFields {
     layouts: Vec<Layout>,
     #[serde(skip_serializing_if = "Option::is_none")]
     mixes: Option<Vec<MixDescriptor>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    relays: Vec<RelayEntry>,
+}
+
+impl Parameters {
+    fn get_version(&self) -> u8 {
+        match (self.is_legacy(), self.relays.is_empty()) {
+            (true, _) => 1,
+            (false, true) => SLOT_VERSION,
+            (false, false) => RELAY_VERSION,
+        }
+    }
 }
 
 impl BorshSerialize for Parameters {
@@ -51,8 +65,12 @@ impl BorshSerialize for Parameters {
         if let Some(allowances) = self.legacy_allowances {
             borsh::to_writer(&mut *writer, &(allowances, self.record_difficulty))?;
         } else {
-            let prefix = (VERSION_MARKER, VERSION, self.get_slot_settings(), &self.mixes);
+            let prefix =
+                (VERSION_MARKER, self.get_version(), self.get_slot_settings(), &self.mixes);
             borsh::to_writer(&mut *writer, &prefix)?;
+            if !self.relays.is_empty() {
+                borsh::to_writer(&mut *writer, &self.relays)?;
+            }
         }
         let Self { challenge_difficulty, dkim_domains, intake_addresses, layouts, .. } = self;
         borsh::to_writer(writer, &(challenge_difficulty, dkim_domains, intake_addresses, layouts))
@@ -63,9 +81,16 @@ impl BorshDeserialize for Parameters {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let prefix = match read_value(reader)? {
             VERSION_MARKER => {
-                check_version(read_value(reader)?).map_err(io::Error::other)?;
+                let version = read_value(reader)?;
+                check_version(version).map_err(io::Error::other)?;
                 let settings = read_value(reader)?;
-                Self::new(0).with_mixes(read_list::<_, _, MAX_MIX_COUNT>(reader)?, settings)
+                let mixes = read_list::<_, _, MAX_MIX_COUNT>(reader)?;
+                let relays = match version {
+                    RELAY_VERSION => read_list::<_, _, MAX_RELAY_COUNT>(reader)?,
+                    _ => Vec::new(),
+                };
+                check_relay_version(version, &relays).map_err(io::Error::other)?;
+                Self { relays, ..Self::new(0).with_mixes(mixes, settings) }
             }
             overall => Self::create_legacy(overall, read_value(reader)?, read_value(reader)?),
         };
@@ -83,7 +108,7 @@ impl From<Parameters> for TextFields {
     fn from(parameters: Parameters) -> Self {
         let (is_legacy, allowances) = (parameters.is_legacy(), parameters.legacy_allowances);
         Self {
-            version: (!is_legacy).then_some(VERSION),
+            version: (!is_legacy).then_some(parameters.get_version()),
             overall_allowance_per_s: allowances.map(|allowances| allowances.overall_per_s),
             mailbox_allowance_per_s: allowances.map(|allowances| allowances.mailbox_per_s),
             slot_s: (!is_legacy).then_some(parameters.slot_s),
@@ -96,6 +121,7 @@ impl From<Parameters> for TextFields {
             intake_addresses: parameters.intake_addresses,
             layouts: parameters.layouts,
             mixes: (!is_legacy).then_some(parameters.mixes),
+            relays: parameters.relays,
         }
     }
 }
@@ -106,15 +132,20 @@ impl TryFrom<TextFields> for Parameters {
     fn try_from(fields: TextFields) -> Result<Self, String> {
         fields.version.map(check_version).transpose()?;
         let version = fields.version.unwrap_or(1);
+        check_relay_version(version, &fields.relays)?;
         for (name, is_present, field_version) in [
             ("overall_allowance_per_s", fields.overall_allowance_per_s.is_some(), 1),
             ("mailbox_allowance_per_s", fields.mailbox_allowance_per_s.is_some(), 1),
-            ("slot_s", fields.slot_s.is_some(), VERSION),
-            ("pass_limit_per_s", fields.pass_limit_per_s.is_some(), VERSION),
-            ("cover_per_mailbox_per_hour", fields.cover_per_mailbox_per_hour.is_some(), VERSION),
-            ("mixes", fields.mixes.is_some(), VERSION),
+            ("slot_s", fields.slot_s.is_some(), SLOT_VERSION),
+            ("pass_limit_per_s", fields.pass_limit_per_s.is_some(), SLOT_VERSION),
+            (
+                "cover_per_mailbox_per_hour",
+                fields.cover_per_mailbox_per_hour.is_some(),
+                SLOT_VERSION,
+            ),
+            ("mixes", fields.mixes.is_some(), SLOT_VERSION),
         ] {
-            if is_present != (field_version == version) {
+            if is_present != (field_version == version.min(SLOT_VERSION)) {
                 let verb = if is_present { "have no field" } else { "need the field" };
                 return Err(format!("parameters of version {version} {verb} `{name}`"));
             }
@@ -134,15 +165,28 @@ impl TryFrom<TextFields> for Parameters {
                 },
             ),
         };
-        let TextFields { challenge_difficulty, dkim_domains, intake_addresses, layouts, .. } =
-            fields;
-        Ok(Self { challenge_difficulty, dkim_domains, intake_addresses, layouts, ..prefix })
+        let TextFields {
+            challenge_difficulty,
+            dkim_domains,
+            intake_addresses,
+            layouts,
+            relays,
+            ..
+        } = fields;
+        Ok(Self { challenge_difficulty, dkim_domains, intake_addresses, layouts, relays, ..prefix })
     }
 }
 
 fn check_version(version: u8) -> Result<(), String> {
     match version {
-        VERSION => Ok(()),
+        SLOT_VERSION | RELAY_VERSION => Ok(()),
         _ => Err(format!("parameters of version {version} are not supported by this release")),
     }
+}
+
+fn check_relay_version(version: u8, relays: &[RelayEntry]) -> Result<(), String> {
+    if relays.is_empty() == (version == RELAY_VERSION) {
+        return Err(format!("parameters of version {version} cannot list {} relays", relays.len()));
+    }
+    Ok(())
 }

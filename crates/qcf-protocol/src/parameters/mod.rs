@@ -9,9 +9,10 @@ use qcf_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, MixDescriptor, SlotSettings, VerifyError,
+    Address, MixDescriptor, RelayEntry, SlotSettings, VerifyError,
     constants::{
-        MAX_LAYOUT_COUNT, MAX_MAILBOX_BITS, MAX_MIX_COUNT, MAX_SLOT_S, MIN_USERS_PER_MAILBOX,
+        MAX_LAYOUT_COUNT, MAX_MAILBOX_BITS, MAX_MIX_COUNT, MAX_RELAY_COUNT, MAX_SLOT_S,
+        MIN_USERS_PER_MAILBOX,
     },
     error::{require, require_range},
     roster::are_distinct,
@@ -41,6 +42,8 @@ pub struct Parameters {
     pub cover_per_mailbox_per_hour: u32,
     /// In the order from which routes follow.
     pub mixes: Vec<MixDescriptor>,
+    /// Empty until a change replaces the relays of the network files.
+    pub relays: Vec<RelayEntry>,
     /// The mean number of Argon2id evaluations for the challenge mails of one registration.
     pub challenge_difficulty: u32,
     /// The domains, in canonical form, whose users may register with one DKIM-signed email.
@@ -101,6 +104,7 @@ impl Parameters {
             pass_limit_per_s,
             cover_per_mailbox_per_hour,
             mixes: Vec::new(),
+            relays: Vec::new(),
             challenge_difficulty: DEFAULT_CHALLENGE_DIFFICULTY,
             dkim_domains: BTreeSet::new(),
             intake_addresses: Vec::new(),
@@ -168,11 +172,20 @@ impl Parameters {
             self.record_difficulty.max(self.challenge_difficulty) <= MAX_DIFFICULTY,
             "a difficulty exceeds 131072",
         )?;
+        require_range(
+            "the number of relays",
+            self.relays.len() as u64,
+            0..=MAX_RELAY_COUNT as u64,
+        )?;
+        self.relays.iter().try_for_each(RelayEntry::validate)?;
+        let addresses = self.relays.iter().map(|relay| &relay.address);
+        require(are_distinct(addresses), "a relay address appears twice")?;
         let Some(allowances) = self.legacy_allowances else { return self.validate_slots() };
         require(
             allowances.overall_per_s.min(allowances.mailbox_per_s) > 0,
             "each allowance must be 1 or more",
         )?;
+        require(self.relays.is_empty(), "parameters with allowances list no relay")?;
         require(self.mixes.is_empty(), "parameters with allowances list no mix")
     }
 

@@ -1,5 +1,8 @@
 use proptest::prelude::*;
-use qcf_protocol::{Network, Schedule, parameters::get_default_mailbox_bits, testing::TestNetwork};
+use qcf_protocol::{
+    Network, NetworkFile, Parameters, RelayEntry, Schedule, parameters::get_default_mailbox_bits,
+    testing::TestNetwork,
+};
 
 #[test]
 fn a_network_file_survives_an_editor_but_not_a_changed_key() {
@@ -23,6 +26,34 @@ fn a_network_file_survives_an_editor_but_not_a_changed_key() {
             .to_string()
             .contains("version 3")
     );
+}
+
+#[test]
+fn the_later_of_a_network_file_and_a_change_of_relays_applies() {
+    let mut test_network = TestNetwork::new(4, 3, 1);
+    let config = test_network.network.get_config().clone();
+    let key = config.roster.members[0].descriptor.identity_key;
+    let list_relay = |address: &str| vec![RelayEntry { address: address.into(), key }];
+    let genesis_file = test_network.network.to_toml();
+    let parameters = Parameters { relays: list_relay("agreed:1"), ..config.parameters };
+    assert_eq!(
+        borsh::from_slice::<Parameters>(&borsh::to_vec(&parameters).unwrap()).unwrap(),
+        parameters
+    );
+    for relays in [list_relay("no port"), [list_relay("a:1"), list_relay("a:1")].concat()] {
+        assert!(
+            test_network.change_parameters(Parameters { relays, ..parameters.clone() }).is_err()
+        );
+    }
+    test_network.change_parameters(parameters.clone()).unwrap();
+    let edited_file = test_network.network.to_toml().replacen("agreed:1", "own:1", 1);
+    test_network.change_parameters(Parameters { challenge_difficulty: 7, ..parameters }).unwrap();
+
+    for (file, expected) in [(genesis_file, "agreed:1"), (edited_file, "own:1")] {
+        let network = NetworkFile::parse(&file).unwrap().verify(test_network.network.list_links());
+        let saved = Network::parse(&network.unwrap().to_toml()).unwrap();
+        assert_eq!(saved.get_relays(), list_relay(expected));
+    }
 }
 
 #[test]

@@ -2,10 +2,14 @@
 
 use std::{fs, ops::Range, process::Stdio, thread};
 
-use qcf::cluster::{ServerState, kill_processes};
+use qcf::{
+    admin_client::fetch_text,
+    cluster::{ServerState, kill_processes},
+};
 use qcf_ceremony::{ChangeFile, Document, KeyDirectory, load_network};
 use qcf_client::core::{Core, Fault};
 use qcf_protocol::{Layout, Rejection, Request, Roster};
+use qcf_server::config::ServerConfig;
 use serde_json::{Value, json};
 
 use crate::{
@@ -254,6 +258,40 @@ fn every_send_is_saved_while_operators_drain_a_mix_and_add_its_successor() {
     change_mixes("--remove-mix mix-0 --mix successor.toml");
     cluster.list_mixes()[0].kill().unwrap();
     source.send(ADDRESS, "through the successor alone");
+}
+
+#[test]
+fn clients_mixes_and_cover_follow_the_replacement_of_the_only_relay() {
+    let cluster = TestCluster::launch(4);
+    cluster.stop().unwrap();
+    let set_cover_rate =
+        |config: &mut ServerConfig| config.cover.records_per_mailbox_per_day = 43_200;
+    cluster.edit_server_config(0, set_cover_rate).unwrap();
+    let network_file = cluster.get_layout().get_network_file();
+    let relays = load_network(&network_file).unwrap().get_relays().to_vec();
+    let mut table: toml::Table = fs::read_to_string(&network_file).unwrap().parse().unwrap();
+    table["relays"].as_array_mut().unwrap().pop();
+    fs::write(&network_file, table.to_string()).unwrap();
+    cluster.start_all();
+
+    let propose =
+        format!("change propose --output proposal.toml --remove-relay {}", relays[0].address);
+    run_in_cluster(&cluster, &propose).expect_error(2, "the last relay");
+    let propose = format!("{propose} --relay {}={}", relays[1].address, relays[1].key);
+    approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
+    run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
+    fs::write(&network_file, table.to_string()).unwrap();
+    let source = cluster.create_client("source");
+    source.send(ADDRESS, "while both relays run");
+    cluster.list_relays()[0].kill().unwrap();
+    source.send(ADDRESS, "through the successor alone");
+
+    let admin_address = cluster.get_topology().servers[0].admin;
+    let has_metric = |line| fetch_text(admin_address, "/metrics").unwrap().contains(line);
+    cluster.list_relays()[1].kill().unwrap();
+    wait_until("cover fails", || has_metric("qcf_is_cover_failing 1"));
+    cluster.start_relay(1).unwrap();
+    wait_until("cover resumes", || has_metric("qcf_is_cover_failing 0"));
 }
 
 #[test]

@@ -27,6 +27,12 @@ fn server_check_names_each_problem() {
         "{healthy}"
     );
 
+    let sender = cluster.load_server_config(0).unwrap().mail.sender.unwrap();
+    assert!(cluster.get_layout().get_maildir_root().join(sender.as_str()).exists());
+    cluster.get_layout().get_mail_sink().kill().unwrap();
+    check().expect_error(1, "cannot send a probe mail");
+    cluster.start_all();
+
     let key_directory = cluster.load_server_config(0).unwrap().key_directory;
     let identity_file = key_directory.join("identity.key");
     fs::set_permissions(&identity_file, Permissions::from_mode(0o644)).unwrap();

@@ -28,6 +28,8 @@ fn verifier_follows_a_link_and_decrypts_a_live_record() {
     fs::copy(&source.network_file, &network_file).unwrap();
     reporter.register(address);
     cluster.run_cluster_command(&["replace", "1"]).expect_json(0);
+    let relays = qcf_ceremony::load_network(&network_file).unwrap().get_relays().to_vec();
+    cluster.change_parameters(|parameters| parameters.relays = relays).unwrap();
     let send = source.build_command(&["send", address, "--note", note]);
     let sent = send.with_option("--receipt", &receipt_file).run_json().expect_json(0);
     let key = Profile::open(&reporter.profile, None).unwrap().export_identity_key(0);
@@ -41,5 +43,5 @@ fn verifier_follows_a_link_and_decrypts_a_live_record() {
     for field in ["id", "period", "mailbox", "position", "signers"] {
         assert_eq!(report[field], sent[field], "{field}");
     }
-    assert_eq!((&report["epoch"], &report["note"]), (&1.into(), &note.into()));
+    assert_eq!((&report["epoch"], &report["note"]), (&2.into(), &note.into()));
 }

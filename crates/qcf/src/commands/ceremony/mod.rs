@@ -5,13 +5,12 @@ pub(super) mod parameters;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use clap::{Args, Subcommand, value_parser};
 use qcf_ceremony::{Document, Founding, ShortDigest, SignedDescriptor, save_network};
 use qcf_protocol::{
     Descriptor, Parameters, RelayEntry, Schedule,
     constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS},
-    endpoint::is_endpoint,
     parameters::get_default_mailbox_bits,
     roster::{get_fault_limit, get_quorum},
 };
@@ -178,11 +177,10 @@ fn join_founding(founding: &Founding, arguments: &MemberArguments) -> CommandRes
     Ok(Report::new(json!({ "network_id": network.get_id(), "network_file": network_file }), text))
 }
 
-fn parse_relay(text: &str) -> anyhow::Result<RelayEntry> {
+pub fn parse_relay(text: &str) -> anyhow::Result<RelayEntry> {
     let (address, key) = text.trim().split_once('=').context("expected HOST:PORT=KEY")?;
-    ensure!(is_endpoint(address), "the address is not of the form HOST:PORT");
-    let key: qcf_crypto::ed25519::PublicKey =
-        key.parse().context("the key is not 64 hexadecimal digits")?;
-    key.validate()?;
-    Ok(RelayEntry { address: address.into(), key })
+    let key = key.parse().context("the key is not 64 hexadecimal digits")?;
+    let relay = RelayEntry { address: address.into(), key };
+    relay.validate()?;
+    Ok(relay)
 }

@@ -137,6 +137,7 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
         pass_limit_per_s,
         cover_per_mailbox_per_hour,
         mixes,
+        relays,
         challenge_difficulty,
         dkim_domains,
         intake_addresses,
@@ -158,6 +159,7 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
             format!("mix {index}: {name} at {address} key {identity_key}")
         },
     ));
+    lines.extend(relays.iter().map(|relay| format!("relay: {} key {}", relay.address, relay.key)));
     lines.extend([
         format!("record difficulty: {record_difficulty}"),
         format!("challenge difficulty: {challenge_difficulty}"),

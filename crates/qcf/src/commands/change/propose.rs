@@ -7,11 +7,14 @@ use clap::Args;
 use qcf_ceremony::{
     ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, MAX_PROPOSAL_LIFETIME, SignedDescriptor,
 };
-use qcf_protocol::{Descriptor, Network, Parameters};
+use qcf_protocol::{Descriptor, Network, Parameters, RelayEntry};
 
 use super::{ConnectionArguments, describe_change};
 use crate::{
-    commands::ceremony::parameters::{ParameterArguments, get_default_slot_settings},
+    commands::ceremony::{
+        parameters::{ParameterArguments, get_default_slot_settings},
+        parse_relay,
+    },
     outcome::{CommandResult, OrBadInput},
     progress::Progress,
     runtime::block_on,
@@ -36,6 +39,12 @@ pub struct Arguments {
     /// Renew every share and signing key, and repair lost ones, even if no server changes
     #[arg(long)]
     reshare: bool,
+    /// List a relay, with the key that `qcf relay --init` prints, or update its key
+    #[arg(long, value_name = "HOST:PORT=KEY", value_parser = parse_relay)]
+    relay: Vec<RelayEntry>,
+    /// Remove a relay; keep it running until its clients have seen the change
+    #[arg(long, value_name = "HOST:PORT")]
+    remove_relay: Vec<String>,
     /// The first period with the new mailbox bits and desks [default: the first possible one]
     #[arg(long, value_name = "PERIOD")]
     from_period: Option<u32>,
@@ -82,6 +91,12 @@ impl Arguments {
         }
         let first_period = schedule.get_period(network.get_offer_horizon_ms(time_ms)) + 1;
         self.parameters.apply(&mut parameters, self.from_period.unwrap_or(first_period))?;
+        if !self.relay.is_empty() || !self.remove_relay.is_empty() {
+            if parameters.relays.is_empty() {
+                parameters.relays = network.get_relays().to_vec();
+            }
+            self.edit_relays(&mut parameters.relays)?;
+        }
         let descriptors = self.edit_roster(network, &new_servers)?;
         ensure!(descriptors.is_some() || parameters != *current, "the options change nothing");
         remove_expired_layouts(&mut parameters, *retained_periods.start());
@@ -89,6 +104,23 @@ impl Arguments {
         let file = ChangeFile::propose(network, expiry_ms, parameters, descriptors, new_servers)?;
         file.get_proposal().check_time(network, time_ms)?;
         Ok(file)
+    }
+
+    fn edit_relays(&self, relays: &mut Vec<RelayEntry>) -> Result<()> {
+        let addresses = Vec::from_iter(relays.iter().map(|relay| &relay.address));
+        for address in &self.remove_relay {
+            ensure!(
+                addresses.contains(&address),
+                "cannot remove relay {address:?}: the listed relays are {addresses:?}"
+            );
+        }
+        relays.retain(|listed| {
+            !self.remove_relay.contains(&listed.address)
+                && self.relay.iter().all(|added| added.address != listed.address)
+        });
+        relays.extend(self.relay.iter().cloned());
+        ensure!(!relays.is_empty(), "cannot remove the last relay; add its successor with --relay");
+        Ok(())
     }
 
     /// `new_servers` holds the descriptors of `--replace` and then those of `--add`.

@@ -17,8 +17,8 @@ use crate::outcome::CommandResult;
 pub enum Command {
     /// Create a server's keys and write its descriptor
     Init(init::Arguments),
-    /// Check a server's configuration, keys, file permissions, disk and clock
-    Check(ConfigArguments),
+    /// Check a server's configuration, keys, file permissions, disk and clock, and send a probe mail
+    Check(check::Arguments),
     /// Write the network file with every change that this server has verified
     ExportNetwork(export_network::Arguments),
     /// After a restore of the key directory or the whole disk, keep the server from voting twice
@@ -40,6 +40,6 @@ pub fn run(command: Command) -> CommandResult {
         Command::Run(arguments) => run::run(&arguments.config),
         Command::ExportNetwork(arguments) => export_network::run(arguments),
         Command::MarkRestored(arguments) => mark_restored::run(&arguments.config),
-        Command::Check(arguments) => check::run(&arguments.config),
+        Command::Check(arguments) => check::run(&arguments),
     }
 }

@@ -1,9 +1,12 @@
 //! `qcf server check`: finds what would stop a server or expose its keys. It changes nothing, so it
 //! may run beside the server.
 
+mod mail;
+
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
 use indicatif::DecimalBytes;
 use qcf_ceremony::{Document, Founding, KeyDirectory};
 use qcf_client::Core;
@@ -11,14 +14,14 @@ use qcf_consensus::vote_journal::find_damage;
 use qcf_protocol::Network;
 use qcf_server::{
     config::ServerConfig,
-    registration::Registrar,
     replica::check_period_files,
     resources::{self, ConnectionLimits},
 };
 use serde::Serialize;
 use serde_json::json;
 
-use super::export_network::load_latest_network;
+use self::mail::MailArguments;
+use super::{ConfigArguments, export_network::load_latest_network};
 use crate::{
     operator::connect_to_network,
     outcome::{CommandResult, Exit, OrBadInput, Report, format_error},
@@ -36,6 +39,14 @@ const LOW_KEY_DISK_BYTES: u64 = 8 << 20;
 const KEY_MODE_MASK: u32 = 0o077;
 const PASSWORD_MODE_MASK: u32 = 0o027;
 const CONFIG_MODE_MASK: u32 = 0o022;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    server: ConfigArguments,
+    #[command(flatten)]
+    mail: MailArguments,
+}
 
 #[derive(Serialize)]
 struct Check {
@@ -55,10 +66,10 @@ enum CheckStatus {
 /// An error is [`CheckStatus::Failed`].
 type CheckResult = Result<(CheckStatus, String)>;
 
-pub fn run(config_file: &Path) -> CommandResult {
-    let config = ServerConfig::load_for_production(config_file).or_bad_input()?;
+pub fn run(arguments: &Arguments) -> CommandResult {
+    let config = ServerConfig::load_for_production(&arguments.server.config).or_bad_input()?;
     let _progress = Progress::start("Checking the server");
-    let checks = block_on(async { Ok(run_checks(config_file, &config).await) })?;
+    let checks = block_on(async { Ok(run_checks(arguments, &config).await) })?;
 
     let format_check = |check: &Check| {
         let status = format!("{:?}", check.result).to_lowercase();
@@ -72,15 +83,16 @@ pub fn run(config_file: &Path) -> CommandResult {
     Ok(report.with_exit(if error.is_none() { Exit::Done } else { Exit::Failed }))
 }
 
-async fn run_checks(config_file: &Path, config: &ServerConfig) -> Vec<Check> {
+async fn run_checks(arguments: &Arguments, config: &ServerConfig) -> Vec<Check> {
     let mut results = vec![
-        ("permissions", check_permissions(config_file, config)),
+        ("permissions", check_permissions(&arguments.server.config, config)),
         ("disk", check_disk(&config.data_directory)),
         ("logs", check_logs(&config.data_directory)),
         ("key_disk", check_key_disk(&config.key_directory)),
         ("vote_journal", check_vote_journal(&config.key_directory)),
         ("open_files", check_open_files(config)),
-        ("mail", check_mail(config)),
+        ("mail", arguments.mail.check_delivery(config).await),
+        ("mail_dns", arguments.mail.check_dns(&config.mail).await),
     ];
     match &config.founding_file {
         Some(founding_file) if !config.network_file.exists() => {
@@ -189,17 +201,6 @@ fn check_open_files(config: &ServerConfig) -> CheckResult {
     let status = if limits.is_reduced() { CheckStatus::Warning } else { CheckStatus::Ok };
     let count = limits.gateway_connection_count;
     Ok((status, format!("this shell's limit of open files allows {count} gateway connections")))
-}
-
-/// Reads the password and certificate files. It connects to no mail server.
-fn check_mail(config: &ServerConfig) -> CheckResult {
-    Registrar::new(&config.mail, &KeyDirectory::open(&config.key_directory)?.load_identity()?)?;
-    Ok(match &config.mail.smtp {
-        Some(smtp) => {
-            (CheckStatus::Ok, format!("challenge mails go to {}:{}", smtp.host, smtp.port))
-        }
-        None => (CheckStatus::Warning, "mail.smtp is not set, so no challenge mail is sent".into()),
-    })
 }
 
 fn check_founding(founding_file: &Path, config: &ServerConfig) -> CheckResult {
