@@ -23,6 +23,25 @@ Subject: forwarded
 > CODE
 --b--
 """.replace(b"CODE", b"QCF-000EW65N-05CFFV8C-YB1SFKXP-AEBX2843-H1D4D857")
+SMTP_ENVELOPE = b"EHLO c\r\nMAIL FROM:<a@c.example> SIZE=9\r\nRCPT TO:<b@s.example>\r\n"
+PROOF_DATA = b"""DATA
+From: Ada <a@c.example>
+To: b@s.example
+Subject: qcf proof DIGEST
+Message-ID: <1@c>
+References: <1.ref@c>
+Content-Type: multipart/mixed; boundary=b
+
+This is a multi-part message in MIME format.
+--b
+Content-Type: text/html; charset=utf-8
+Content-Transfer-Encoding: quoted-printable
+
+<style>p {}</style><p>I register my address with qcf on my own device.&nbsp;
+Nobody else asked me to send this. DIGEST</p>
+--b--
+.
+""".replace(b"DIGEST", b"0" * 52).replace(b"\n", b"\r\n")
 
 
 def load_cases(name: str) -> Any:
@@ -49,6 +68,10 @@ def main() -> None:
         "address": [case["input"].encode() for case in load_cases("addresses")],
         "ceremony_file": [*read_files("fixtures/*/*.toml"), b"QCFK\x01" + bytes(32)],
         "ceremony_message": [bytes(210), b"\x02" + bytes(36), b"\x05" + bytes(64)],
+        "intake": [
+            SMTP_ENVELOPE + data
+            for data in (PROOF_DATA, b"BDAT 2\r\na\rBDAT 1 LAST\r\n\nRSET\r\nQUIT\r\n")
+        ],
         "mail": [MULTIPART_MAIL],
         "message": messages,
         "network_file": read_files("vectors/*.toml", "fixtures/*/network.toml"),

@@ -29,13 +29,14 @@ short runs. The table gives each target's last run; none of those found anything
 
 The fuzzer could not have found the stack overflow, because its inputs are a few kB. An iterative drop
 was the first idea for it, but `mail-parser` also recurses, and copies the input for each level, when the
-attached message is encoded. The DKIM check still uses that parser: its input has 64 kB at most, and a
-test shows that 2,200 levels fit a stack of 2 MiB.
+attached message is encoded. Raising the size limit of proofs from 64 to 256 kB made that copying take
+2,173 MB for one message of 8,800 levels. So the proof's body is now read with `mailparse` too, in 12 MB
+and without the thread.
 
 One crash was the harness's own: a second valid receipt among the seeds broke the assertion that only
 one record can be proved.
 
-Not covered: SMTP commands, the DKIM check, the profile database, `roster.key`, the replica's state
+Not covered: DKIM signatures, the profile database, `roster.key`, the replica's state
 inside a snapshot, the ceremony's outer frames and the Commonware encodings inside its messages.
 Registration messages are decoded but not handled. Votes and registration messages have no seeds.
 

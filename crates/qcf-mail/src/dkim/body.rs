@@ -1,6 +1,7 @@
 //! Checks that the first text of a message is the proof. Whatever follows it is ignored.
 
-use mail_parser::{Message, MessagePart, MimeHeaders, PartType, decoders::html::html_to_text};
+use mail_parser::decoders::html::html_to_text;
+use mailparse::{ParsedMail, parse_headers, parse_mail};
 
 use crate::proof::ProofText;
 
@@ -18,13 +19,17 @@ const HIDDEN_ELEMENTS: [(&str, &str); 4] =
     [("<!--", "-->"), ("<style", "</style>"), ("<title", "</title>"), ("<xml", "</xml>")];
 const CLEARTEXT_SIGNATURE_HEADER: &str = "-----BEGIN PGP SIGNED MESSAGE-----";
 
-pub(super) fn begins_with_proof(message: &Message, proof: &ProofText) -> bool {
+pub(super) fn begins_with_proof(raw_message: &[u8], proof: &ProofText) -> bool {
+    // `mailparse` limits the depth and leaves attached messages closed. `mail_parser` would copy the
+    // input for each level of them.
+    let Ok(message) = parse_mail(raw_message) else { return false };
     // The parts are in document order, so the containers of the first text precede it.
-    for part in &message.parts {
-        let text = match &part.body {
-            PartType::Multipart(_) if has_standard_preamble(message, part) => continue,
-            PartType::Text(text) => remove_invisible(skip_cleartext_header(text)),
-            PartType::Html(html) => remove_invisible(&remove_markup(html)),
+    for part in message.parts() {
+        let decode = || part.get_body().unwrap_or_default();
+        let text = match part.ctype.mimetype.as_str() {
+            _ if !part.subparts.is_empty() && has_standard_preamble(part) => continue,
+            "text/plain" => remove_invisible(skip_cleartext_header(&decode())),
+            "text/html" => remove_invisible(&remove_markup(&decode())),
             _ => return false,
         };
         return text.starts_with(&remove_invisible(&proof.get_body()));
@@ -71,11 +76,13 @@ fn remove_markup(html: &str) -> String {
 
 /// An unsigned Content-Type header could name a boundary inside quoted text, which would turn an
 /// automatic responder's own words into an ignored preamble.
-fn has_standard_preamble(message: &Message, part: &MessagePart) -> bool {
-    let Some(boundary) = part.content_type().and_then(|header| header.attribute("boundary")) else {
+fn has_standard_preamble(part: &ParsedMail) -> bool {
+    let (Some(boundary), Ok((_, body_offset))) =
+        (part.ctype.params.get("boundary"), parse_headers(part.raw_bytes))
+    else {
         return false;
     };
-    let body = message.raw_message().get(part.offset_body as usize..).unwrap_or_default();
+    let body = &part.raw_bytes[body_offset..];
     let delimiter = format!("--{boundary}");
     let letters: Vec<u8> = body
         .split(|&byte| byte == b'\n')

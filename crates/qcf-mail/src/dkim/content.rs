@@ -4,13 +4,13 @@
 //! so in a header. So the subject must be the proof's, the body must begin with the proof text, and
 //! the recipients must be two intakes. `docs/mail.md` gives the argument.
 
-use std::{collections::BTreeSet, panic, thread};
+use std::collections::BTreeSet;
 
 use mail_parser::{HeaderValue, Message, MessageParser};
 use qcf_protocol::address::Address;
 
 use super::body::begins_with_proof;
-use crate::proof::{MAX_INTAKE_BYTES, ProofError, ProofText};
+use crate::proof::{ProofError, ProofText};
 
 /// A verifier and a reader may pick different instances of a repeated header (RFC 6376, 8.15).
 const SINGLE_HEADERS: [&str; 8] = [
@@ -36,9 +36,6 @@ const DERIVED_MESSAGE_HEADERS: [&str; 8] = [
 ];
 /// An automatic response goes to one address (RFC 3834, section 4).
 const MIN_RECIPIENT_COUNT: usize = 2;
-/// The MIME parser recurses once for each attached message, whose header takes over 20 bytes of
-/// the input. This leaves each level 10 kB, and only the pages in use are backed by memory.
-const PARSER_STACK_BYTES: usize = 512 * MAX_INTAKE_BYTES;
 
 /// Returns the author of `raw_message` and its proof text. The signature is not checked here.
 pub(super) fn check_message(
@@ -47,24 +44,15 @@ pub(super) fn check_message(
 ) -> Result<(Address, ProofText), ProofError> {
     check_header_section(raw_message)?;
     let intakes: Vec<_> = intakes.iter().map(AsRef::as_ref).collect();
-    thread::scope(|scope| {
-        let builder = thread::Builder::new().stack_size(PARSER_STACK_BYTES);
-        let parser = builder.spawn_scoped(scope, || check_content(raw_message, &intakes));
-        let result = parser.expect("the system can start a thread").join();
-        result.unwrap_or_else(|payload| panic::resume_unwind(payload))
-    })
-}
-
-fn check_content(raw_message: &[u8], intakes: &[&str]) -> Result<(Address, ProofText), ProofError> {
-    let message = MessageParser::default().parse(raw_message);
+    let message = MessageParser::default().parse_headers(raw_message);
     let message = message.ok_or(ProofError::MalformedMessage)?;
     let authors = get_addresses(&message, "From").unwrap_or_default();
     let [author] = <[Address; 1]>::try_from(authors).map_err(|_| ProofError::MalformedMessage)?;
     check_origin(&message, &author)?;
-    check_recipients(&message, intakes)?;
+    check_recipients(&message, &intakes)?;
     let text = message.subject().and_then(ProofText::parse_subject);
     let text = text.ok_or(ProofError::AlteredText)?;
-    if !begins_with_proof(&message, &text) {
+    if !begins_with_proof(raw_message, &text) {
         return Err(ProofError::AlteredText);
     }
     Ok((author, text))

@@ -14,7 +14,7 @@ const MAX_COMMAND_BYTES: u64 = 1024;
 const MAX_PIECE_BYTES: u64 = 8192;
 
 pub(super) const TOO_LARGE_TEXT: &str =
-    "The message is too large; send it again without attachments or images";
+    "The message is too large; send it again without attachments or large images";
 
 pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}

@@ -21,6 +21,7 @@ use tokio_rustls::{
     },
 };
 
+pub use self::session::run_session;
 use crate::proof::{MAX_INTAKE_BYTES, ProofError};
 
 /// The pause after `accept` fails, which it does while the process is out of file descriptors.
@@ -139,7 +140,9 @@ pub async fn serve<R: Receiver>(listener: TcpListener, options: ServerOptions, r
         };
         while sessions.try_join_next().is_some() {}
         if sessions.len() < options.max_connections {
-            sessions.spawn(session::run_session(stream, options.clone(), receiver.clone()));
+            // A failure only delays replies.
+            let _ = stream.set_nodelay(true);
+            sessions.spawn(run_session(stream, options.clone(), receiver.clone()));
         } else if let Ok(mut stream) = stream.into_std() {
             // The socket is non-blocking and its buffer is empty. If the write fails all the
             // same, the closed connection also makes the sender retry.

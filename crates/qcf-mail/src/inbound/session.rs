@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use qcf_protocol::address::Address;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::{
     CLOSING_CODE, Mail, Receiver, Refusal, ServerOptions,
@@ -17,12 +17,12 @@ const MAX_RECIPIENTS: usize = 100;
 /// cannot hold a connection slot for ever.
 const MAX_COMMANDS_PER_MESSAGE: usize = 3 * MAX_RECIPIENTS;
 
-pub(super) async fn run_session<R: Receiver>(
-    stream: TcpStream,
+/// Serves one connection.
+pub async fn run_session<R: Receiver>(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     options: Arc<ServerOptions>,
     receiver: Arc<R>,
 ) -> io::Result<()> {
-    stream.set_nodelay(true)?;
     let mut connection = Connection::new(stream, options.timeout);
     connection.queue_reply(220, &format!("{} ESMTP", options.hostname));
     let end = Session::new(&mut connection, &options, &*receiver, options.tls.is_some()).run();

@@ -394,5 +394,12 @@ async fn refuses_deeply_nested_messages() {
     let nested = level.repeat(6000) + "Subject: text\n\ntext";
     let headers = "Content-Type: message/rfc822\r\nContent-Transfer-Encoding: quoted-printable";
     let message = format!("{headers}\r\n\r\n{}{nested}", level.repeat(2800));
-    assert_eq!(Fixture::start().await.get_refusal(&message).await, Some(MalformedMessage));
+    let multiparts: String = (0..4000)
+        .map(|depth| format!("Content-Type:multipart/a;boundary={depth}.\r\n\r\n--{depth}.\r\n"))
+        .chain((0..4000).rev().map(|depth| format!("\r\n--{depth}.--")))
+        .collect();
+    let fixture = Fixture::start().await;
+    for entity in [message, multiparts] {
+        assert_eq!(fixture.get_refusal(&replace_entity(&entity)).await, Some(AlteredText));
+    }
 }
