@@ -52,6 +52,10 @@ impl Drafts {
         self.progress_by_id.lock().get(draft_id).copied()
     }
 
+    pub fn has_running_send(&self) -> bool {
+        !self.progress_by_id.lock().is_empty()
+    }
+
     pub fn set_feedback(&self, draft_id: Digest, feedback: Option<Feedback>) {
         match feedback {
             Some(feedback) => self.feedback_by_id.lock().insert(draft_id, feedback),

@@ -69,6 +69,9 @@ impl App {
             })
             .await?;
         let content = html! {
+            @if self.client.get_profile().is_temporary() {
+                p.status { (render_badge(Tone::Caution, "Temporary")) " All of this ends with qcf ui. To read replies later, you need a codename: see Profile." }
+            }
             @for notice in notices.iter().rev().take(MAX_NOTICE_BANNER_COUNT) {
                 .banner.danger role="alert" {
                     (describe_foreign_registration(notice).unwrap_or_default()) " "

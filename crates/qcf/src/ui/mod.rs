@@ -40,6 +40,8 @@ struct App {
     registration: Registration,
     drafts: Drafts,
     searches: Searches,
+    /// Held while the codename's missing backups are being sent.
+    backup_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Ui {
@@ -83,6 +85,7 @@ impl Ui {
             registration: Registration::default(),
             drafts: Drafts::default(),
             searches: Searches::default(),
+            backup_lock: Arc::default(),
         });
         let router = Router::new()
             .route("/{token}", get(async |uri: Uri| Redirect::to(&format!("{}/", uri.path()))))

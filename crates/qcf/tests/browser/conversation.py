@@ -1,6 +1,6 @@
 """Drives two instances of `qcf ui` in Chromium, by keyboard and without JavaScript.
 
-Arguments: QCF_PROGRAM CLUSTER_DIRECTORY REPORTER_URL SOURCE_URL
+Arguments: QCF_PROGRAM CLUSTER_DIRECTORY REPORTER_URL SOURCE_URL TEMPORARY_URL
 With SCREENSHOT_DIRECTORY set, it saves an image of each page there.
 """
 
@@ -16,7 +16,7 @@ from pathlib import Path
 from playwright.sync_api import Locator, Page, expect, sync_playwright
 
 QCF_PROGRAM, CLUSTER_DIRECTORY = sys.argv[1], Path(sys.argv[2])
-REPORTER_URL, SOURCE_URL = sys.argv[3:]
+REPORTER_URL, SOURCE_URL, TEMPORARY_URL = sys.argv[3:]
 ADDRESS = "ada@news.example"
 NOTE = '<img src="missing.png"><b>bold</b>\n\u202egnp.exe ' + "W" * 150
 PHONE_WIDTH = 360
@@ -163,6 +163,38 @@ def follow_up_and_triage(reporter: Page, source: Page) -> None:
     expect(reporter.get_by_text("No message matches.")).to_be_visible()
 
 
+def restore_from_codename(source: Page, page: Page) -> None:
+    click(source, "Profile")
+    click(source, "Create a codename")
+    expect(source.get_by_role("status")).to_contain_text("Ready")
+    words = source.locator(".codename li").all_inner_texts()
+
+    def submit_form(address: str, words: list[str]) -> None:
+        page.get_by_label("The address that you wrote to").fill(address)
+        page.get_by_label("Your ten words").fill(" ".join(words))
+        click(page, "Restore")
+
+    page.goto(TEMPORARY_URL)
+    expect(page.get_by_text("ends with qcf ui")).to_be_visible()
+    click(page, "enter your codename")
+    submit_form(ADDRESS, [*words[:9], "xyzzy"])
+    expect(page.get_by_role("alert")).to_contain_text("word 10")
+    assert page.get_by_label("Your ten words").input_value().endswith("xyzzy")
+    submit_form("bob@news.example", words)
+    expect(page.get_by_role("alert")).to_contain_text("no request to that address")
+    submit_form(ADDRESS, words)
+    expect(page.get_by_role("status")).to_contain_text("Found 2")
+    open_message(page, "Reply to your request")
+    assert "Go on." in page.locator(".note").all_inner_texts()
+    page.get_by_label("Your reply").fill("From another device.")
+    click(page, "Send reply")
+    expect(page.get_by_role("status")).to_contain_text("Saved")
+    click(page, "Sent")
+    page.get_by_text("Delete", exact=True).first.press("Enter")
+    click(page, "Delete permanently")
+    expect(page.get_by_role("article")).to_have_count(1)
+
+
 def send_named_and_delete(page: Page) -> None:
     click(page, "Write")
     page.get_by_label("To", exact=True).fill(ADDRESS)
@@ -214,10 +246,11 @@ def main() -> None:
         send_request(source)
         read_and_reply(reporter, source)
         follow_up_and_triage(reporter, source)
+        restore_from_codename(source, context.new_page())
         send_named_and_delete(reporter)
         check_notice_warning(reporter)
 
-        assert all(url.startswith((REPORTER_URL, SOURCE_URL)) for url in urls), urls
+        assert all(url.startswith(tuple(sys.argv[3:])) for url in urls), urls
         assert not any("missing.png" in url for url in urls)
         assert context.cookies() == []
 

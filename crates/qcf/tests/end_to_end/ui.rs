@@ -251,6 +251,28 @@ fn refused_form_is_delivered_once_however_often_it_is_posted_again() {
 }
 
 #[test]
+fn codename_is_ready_only_once_its_backups_have_receipts() {
+    let cluster = TestCluster::launch(4);
+    let ui = TestUi::launch(&cluster.create_client("source"));
+    let form_page = ui.follow_redirects(ui.get("write")).1;
+    let draft_id = form_page.find_between("name=\"draft_id\" value=\"", "\"");
+    ui.submit_draft(&format!("draft_id={draft_id}&address={REPORTER}&note=x"))
+        .expect(200, ">Saved<");
+    ui.get("codename").expect(303, "location: profile");
+    let back_up_requests = || {
+        ui.post("codename", "").expect(303, "location: codename");
+        wait_until("the backups end", || !ui.get("codename").text.contains(">Backing up<"));
+        ui.get("codename")
+    };
+
+    cluster.kill_servers(&[0, 1, 2, 3]);
+    back_up_requests().expect(200, "may not restore 1 of your requests");
+    cluster.start_all();
+    (0..4).for_each(|index| cluster.wait_for_server(index, ServerState::Active));
+    back_up_requests().expect(200, ">Ready<");
+}
+
+#[test]
 fn form_from_before_a_restart_on_a_fixed_port_returns_its_text_and_changes_nothing() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
@@ -369,7 +391,14 @@ fn listed_domain_gets_the_one_email_until_the_registration_is_cancelled() {
 #[test]
 fn reporter_and_source_converse_in_chromium() {
     let cluster = TestCluster::launch(4);
-    let uis = ["reporter", "source"].map(|name| TestUi::launch(&cluster.create_client(name)));
+    let uis = [("reporter", &[][..]), ("source", &[]), ("temporary", &["--temporary"])].map(
+        |(name, options)| {
+            TestUi::launch_with_options(
+                &cluster.create_client(name),
+                &[&["--interval-s", "1"], options].concat(),
+            )
+        },
+    );
     crate::harness::run_program(
         std::process::Command::new("python3")
             .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser/conversation.py"))

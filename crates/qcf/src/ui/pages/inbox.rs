@@ -58,7 +58,9 @@ pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageRes
                 h2 { "Nothing here yet" }
                 p { a href="register" { "Register your email address" } " so that sources can reach you, or "
                     a href="write" { "write to someone" } " without giving yours." }
-                @if !app.client.get_profile().has_passphrase() {
+                p { "If you wrote from another device, " a href="restore" { "enter your codename" } "." }
+                @let profile = app.client.get_profile();
+                @if !profile.has_passphrase() && !profile.is_temporary() {
                     p { "First " a href="profile" { "set a passphrase" } ", or whoever gets this device can read what you write and receive." }
                 }
             }

@@ -1,6 +1,7 @@
 //! The routes. A GET changes nothing but a read mark, and a POST that succeeds redirects to a GET.
 
 mod bulk;
+mod codename;
 mod devices;
 mod inbox;
 mod inbox_view;
@@ -44,6 +45,8 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/autosave", post(write::autosave_form))
         .route("/profile", get(profile::show_profile))
         .route("/passphrase", post(profile::set_passphrase))
+        .route("/codename", get(codename::show_codename).post(codename::start_backups))
+        .route("/restore", get(codename::show_restore_form).post(codename::restore_requests))
         .route("/fetch", post(inbox::fetch_now))
         .route("/dismiss", post(inbox::dismiss_warning))
         .route("/message", get(message::show_message))

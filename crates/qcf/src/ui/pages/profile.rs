@@ -7,11 +7,11 @@ use zeroize::Zeroizing;
 use super::AppState;
 use crate::ui::{
     form::PostedForm,
-    layout::{PageResult, Section, Tone, render_badge},
+    layout::{PageError, PageResult, Section, Tone, render_action, render_badge},
 };
 
 pub async fn show_profile(app: AppState) -> PageResult {
-    app.render_page(Section::Profile, render_profile(&app)).await
+    app.render_page(Section::Profile, render_profile(&app).await?).await
 }
 
 /// Only sets a first passphrase, so that an open tab cannot lock the owner out.
@@ -28,12 +28,28 @@ pub async fn set_passphrase(app: AppState, form: PostedForm) -> PageResult {
         app.use_profile(move |profile| Ok(profile.set_passphrase(Some(&passphrase))?)).await?;
         return Ok(Redirect::to("profile").into_response());
     };
-    app.render_rejected_form(Section::Profile, cause, render_profile(&app)).await
+    app.render_rejected_form(Section::Profile, cause, render_profile(&app).await?).await
 }
 
-fn render_profile(app: &AppState) -> Markup {
-    html! {
+async fn render_profile(app: &AppState) -> Result<Markup, PageError> {
+    let has_codename = app.use_profile(|profile| Ok(profile.has_codename()?)).await?;
+    Ok(html! {
         .heading { h1 { "Profile" } }
+        @if !app.client.get_profile().is_temporary() { (render_encryption(app)) }
+        .card {
+            h2 { "Codename" }
+            p { "With ten words, you can read the replies to your anonymous requests on another device, and so can whoever gets them." }
+            @if has_codename { a.button.secondary href="codename" { "Show the codename" } } @else {
+                p.hint { "A codename cannot be withdrawn, and doubles the work of each request." }
+                (render_action("codename", "Create a codename"))
+            }
+            p { a href="restore" { "Restore from a codename" } }
+        }
+    })
+}
+
+fn render_encryption(app: &AppState) -> Markup {
+    html! {
         @if app.client.get_profile().has_passphrase() {
             p.status role="status" {
                 (render_badge(Tone::Good, "Encrypted")) " qcf ui asks for the passphrase at each start. " code { "qcf passphrase" } " changes it."

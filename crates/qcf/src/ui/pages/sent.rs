@@ -5,7 +5,10 @@ use axum::{
     response::{IntoResponse, Redirect, Response},
 };
 use maud::{Markup, html};
-use qcf_client::{Digest, DraftStatus, OutboxEntry, Receipt, Recipient, SendStatus, SessionKey};
+use qcf_client::{
+    Digest, DraftStatus, Error, OutboxEntry, Profile, Receipt, Recipient, SendStatus, SentNote,
+    SessionKey, ThreadEntry,
+};
 use serde::Deserialize;
 
 use super::{
@@ -46,13 +49,19 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
         Ok((filter_drafts(&drafts, true), entries, sent_drafts, pagination))
     });
     let (sending_drafts, entries, sent_drafts, pagination) = read_page.await?;
+    let restored = match pagination.get_offset() {
+        0 => app.use_profile(list_restored_requests).await?,
+        _ => Vec::new(),
+    };
     let content = html! {
         .heading {
             h1 { "Sent" }
         }
-        p.status { "This device keeps each entry until you delete it. The note of a saved one is erased after a month." }
+        @if !app.client.get_profile().is_temporary() {
+            p.status { "This device keeps each entry until you delete it. The note of a saved one is erased after a month." }
+        }
         (render_draft_list("Being sent", &sending_drafts))
-        @if entries.is_empty() && sending_drafts.is_empty() {
+        @if entries.is_empty() && sending_drafts.is_empty() && restored.is_empty() {
             .card.empty { p.muted { "Nothing has been sent." } }
         } @else if !entries.is_empty() {
             ol.list {
@@ -66,6 +75,14 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             }
         }
         (pagination.render(""))
+        @if !restored.is_empty() { h2 { "Restored from a codename" } }
+        @for request in &restored {
+            article.card {
+                @if let Some(address) = &request.address { strong { "To " (render_address(address)) } }
+                (render_note(&request.note))
+                (render_delete_form(&format!("delete-record?id={}", request.id), "This device reads no more replies to it. The codename can restore it again."))
+            }
+        }
     };
     Ok(refresh_while_pending(app.render_page(Section::Sent, content).await?, &entries))
 }
@@ -85,6 +102,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
         _ => None,
     };
+    let missing_backups = app.use_profile(|profile| Ok(profile.list_missing_backups()?)).await?;
     let consequence = match entry.session_key {
         _ if entry.status == SendStatus::Refused => "The note is overwritten on this device.",
         Some(_) => {
@@ -121,6 +139,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                 }
                 @if let Some(receipt) = &receipt { (render_receipt(receipt)) }
                 @if let Some(session_key) = &entry.session_key { (render_session_key(session_key)) }
+                @if missing_backups.contains(&id) { dt { "Codename" } dd { a href="codename" { "May not restore this yet" } } }
                 dt { "Id" } dd { code { (id) } }
             }
             @if receipt.is_some() { a.button.secondary href={ "receipt?id=" (id) } { "Download the receipt" } }
@@ -153,6 +172,20 @@ pub fn render_session_key(key: &SessionKey) -> Markup {
         dt { "Session key" }
         dd { details { summary { "Show" } code.copyable { (encode_session_key(key)) } } }
     }
+}
+
+fn list_restored_requests(profile: &Profile) -> Result<Vec<SentNote>, Error> {
+    let mut requests = Vec::new();
+    for id in profile.list_restored_ids()? {
+        let Some(thread_id) = profile.get_thread_id(&id)? else { continue };
+        requests.extend(profile.list_thread(&thread_id)?.into_iter().find_map(
+            |entry| match entry {
+                ThreadEntry::Sent(sent) if sent.id == id => Some(sent),
+                _ => None,
+            },
+        ));
+    }
+    Ok(requests)
 }
 
 /// Returns the entry, and its receipt verified again.

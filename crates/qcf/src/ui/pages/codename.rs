@@ -1,0 +1,139 @@
+//! Showing the profile's codename, and restoring requests from one.
+
+use axum::response::{IntoResponse, Redirect};
+use maud::{Markup, html};
+use qcf_client::{Address, Client, Codename, Error, Freshness, RestoreReport};
+use serde::Deserialize;
+use zeroize::Zeroizing;
+
+use super::{AppState, Query};
+use crate::{
+    describe::describe_outage,
+    describe_send::CODENAME_ADVICE,
+    ui::{
+        form::PostedForm,
+        layout::{
+            PageResult, Section, Tone, add_refresh_header, render_action, render_badge,
+            render_banner,
+        },
+    },
+};
+
+const REFRESH_INTERVAL_S: u64 = 5;
+
+/// The result of the restore that redirected to the page.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct RestoreQuery {
+    request_count: usize,
+    has_other_codename: bool,
+}
+
+/// Creates the codename unless there is one, and starts sending the missing backups.
+pub async fn start_backups(app: AppState) -> PageResult {
+    app.client.get_codename().await?;
+    if let Ok(guard) = app.backup_lock.clone().try_lock_owned() {
+        tokio::spawn(async move {
+            // After any failure, the page counts the backups that are still missing.
+            let _ = app.client.back_up_requests().await;
+            drop(guard);
+        });
+    }
+    Ok(Redirect::to("codename").into_response())
+}
+
+pub async fn show_codename(app: AppState) -> PageResult {
+    let is_running = app.backup_lock.try_lock().is_err() || app.drafts.has_running_send();
+    let read_state =
+        app.use_profile(|profile| Ok((profile.has_codename()?, profile.list_missing_backups()?)));
+    let (true, missing_ids) = read_state.await? else {
+        return Ok(Redirect::to("profile").into_response());
+    };
+    let words = app.client.get_codename().await?.to_words();
+    let is_waiting = is_running && !missing_ids.is_empty();
+    let content = html! {
+        .heading { h1 { "Your codename" } }
+        p.status role="status" {
+            @if missing_ids.is_empty() {
+                (render_badge(Tone::Good, "Ready")) " It restores your anonymous requests. Write it down on paper."
+            } @else if is_running {
+                (render_badge(Tone::Neutral, "Backing up")) " This takes as long as a send. Keep qcf ui running until this says Ready."
+            } @else {
+                (render_badge(Tone::Caution, "Incomplete")) " It may not restore " (missing_ids.len()) " of your requests: the backup has no receipt."
+            }
+        }
+        @if !is_running && !missing_ids.is_empty() { (render_action("codename", "Back up again")) }
+        .card {
+            ol.codename { @for word in words.split(' ') { li { (word) } } }
+            p.hint { (CODENAME_ADVICE) }
+        }
+    };
+    let response = app.render_page(Section::Profile, content).await?;
+    Ok(if is_waiting { add_refresh_header(response, REFRESH_INTERVAL_S) } else { response })
+}
+
+pub async fn show_restore_form(app: AppState, Query(query): Query<RestoreQuery>) -> PageResult {
+    let content = html! {
+        @if query.request_count == 0 { (render_restore_form("", "")) } @else {
+            .heading { h1 { "Restored" } }
+            p.status role="status" { "Found " (query.request_count) " of your requests. " a href="./" { "See the replies" } }
+            @if query.has_other_codename {
+                (render_banner(Tone::Caution, "This profile has another codename. Only that one restores what you send from here."))
+            }
+        }
+    };
+    app.render_page(Section::Profile, content).await
+}
+
+pub async fn restore_requests(app: AppState, form: PostedForm) -> PageResult {
+    let (address, words) = (form.get_text("address"), Zeroizing::new(form.get_text("codename")));
+    match find_requests(&app.client, &address, &words).await {
+        Ok(RestoreReport { request_ids, has_other_codename, .. }) => {
+            app.polling.fetch_now(&app.client).await?;
+            let count = request_ids.len();
+            let link =
+                format!("restore?request_count={count}&has_other_codename={has_other_codename}");
+            Ok(Redirect::to(&link).into_response())
+        }
+        Err(cause) => {
+            let form = render_restore_form(&address, &words);
+            app.render_rejected_form(Section::Profile, &cause, form).await
+        }
+    }
+}
+
+/// Fails with the reason unless the search was complete and found a request.
+async fn find_requests(
+    client: &Client,
+    address: &str,
+    words: &str,
+) -> Result<RestoreReport, String> {
+    let address =
+        Address::parse(address).map_err(|error| format!("The address is not valid: {error}."))?;
+    let codename =
+        Codename::parse(words).map_err(|error| format!("Nothing was restored: {error}."))?;
+    match client.restore_requests(&address, &codename).await {
+        Ok(report) if report.freshness != Freshness::Fresh => {
+            Err("The search did not finish, so requests may be missing. Try again.".to_owned())
+        }
+        Ok(report) if report.request_ids.is_empty() => Err(
+            "This codename has no request to that address. Check the address; the servers keep a backup for 30 days.".to_owned(),
+        ),
+        Ok(report) => Ok(report),
+        Err(Error::Unanswered(error)) => Err(describe_outage(&error).to_owned()),
+        Err(error) => Err(format!("Nothing was restored: {error}.")),
+    }
+}
+
+fn render_restore_form(address: &str, words: &str) -> Markup {
+    html! {
+        .heading { h1 { "Restore your requests" } }
+        form.card method="post" action="restore" autocomplete="off" spellcheck="false" autocapitalize="off" {
+            label for="address" { "The address that you wrote to" }
+            input #address type="text" name="address" value=(address) inputmode="email" required;
+            label for="codename" { "Your ten words" }
+            textarea #codename name="codename" rows="3" required { (words) }
+            button { "Restore" }
+        }
+    }
+}
