@@ -135,3 +135,24 @@ shown nothing.
 The difference was microseconds, around zero. Cover returns as soon as it has its receipt, so the audit already waited for
 the connection's end, and each further event woke that thread. A real send first stores its outcome, which is quick only on a
 tmpfs. With one wake-up after the last event, the rows are 0.506 and 0.500. The client did not change.
+
+## Observers that act
+
+P9's experiment gives each of up to 255 sources her own suspect in her own mailbox, so one slot of a second yields many trials. The figures are
+in [privacy.md](../docs/privacy.md#a-watched-source). The rows that compared a send with a server's cover went, since the two no longer take one path.
+Nothing now measures the timing of a notice against that cover.
+
+A control without cover shows only that the count works. To see whether the other features do, one run had mixes that neither sort nor shuffle:
+
+| Observer, about 50 pairs (± 0.2) | Advantage | Failed the audit |
+|---|---|---|
+| The link | 0.19 | No, and he sees no order |
+| A lying entry | 0.60 | No: so few pairs need 0.66 |
+| A lying exit | 0.77 | Yes |
+
+Writing the lying entry found a leak that no experiment shows. The exit sealed a receipt for each repeat of an envelope, once that record's group
+was committed. With 500,000 repeats that takes seconds, so the time of the answers would have named her group. A repeat now gets no receipt.
+That came from reading, and the attack was not run.
+
+The model of relay timing gave 13 servers half of all records, but gossip shows each server all of them. With that, the chance of linking a record
+to its client is close to its closed form. It now applies only to notices.

@@ -14,7 +14,9 @@ pub struct Advantage {
     pub pairs: usize,
     /// The better of the likelihood-ratio test of the count, and the classifier over every feature.
     pub advantage: f64,
-    /// Half of its 95% confidence interval, at most.
+    /// The test of the count alone. If `advantage` is clearly higher, another feature leaks.
+    pub count_advantage: f64,
+    /// Half of their 95% confidence interval, at most.
     pub margin: f64,
     /// The likelihood-ratio test of five sends, from a fifth as many pairs.
     pub five_send_advantage: f64,
@@ -47,6 +49,7 @@ impl Advantage {
         Self {
             pairs,
             advantage: test_counts(1).max(measure_advantage(samples)),
+            count_advantage: test_counts(1),
             margin: 1.96 * (0.5 / pairs as f64).sqrt(),
             five_send_advantage: test_counts(REPEATED_SEND_COUNT),
             mean_cover,
