@@ -31,13 +31,21 @@ enum TurnResult {
     RetryAt(Digest, Instant),
 }
 
+/// What a collection does if the servers give no fresh checkpoint within a timeout.
+#[derive(PartialEq, Eq)]
+enum OutagePolicy {
+    AskMixes,
+    /// An entry holds each request for an unanswered slot, which would exceed a sync's timeout.
+    RetryLater,
+}
+
 impl Client {
     /// Collects the receipts that are due, repeats interrupted uploads, and returns the whole
     /// outbox, oldest first. It uses the network only if a receipt is pending, and for
     /// [`MAX_CALL_DURATION`] at most.
     pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>, Error> {
         self.check_proxy().await?;
-        self.collect_due_receipts(None).await?;
+        self.collect_due_receipts(None, OutagePolicy::AskMixes).await?;
         Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
     }
 
@@ -47,7 +55,8 @@ impl Client {
         read: impl Future<Output = Result<FetchReport, Error>>,
         time_budget: Option<Duration>,
     ) -> Result<FetchReport, Error> {
-        let (report, results) = tokio::join!(read, self.collect_due_receipts(time_budget));
+        let (report, results) =
+            tokio::join!(read, self.collect_due_receipts(time_budget, OutagePolicy::RetryLater));
         let mut report = report?;
         // An error must not discard the report's messages. The next call repeats the collection.
         for result in results.unwrap_or_default() {
@@ -68,11 +77,12 @@ impl Client {
     async fn collect_due_receipts(
         &self,
         time_budget: Option<Duration>,
+        policy: OutagePolicy,
     ) -> Result<Vec<TurnResult>, Error> {
         let entries = self
             .profile
             .run_blocking(|profile| profile.read(|transaction| transaction.list_pending_entries()));
-        self.run_turns(entries.await?, time_budget.unwrap_or(MAX_CALL_DURATION)).await
+        self.run_turns(entries.await?, time_budget.unwrap_or(MAX_CALL_DURATION), policy).await
     }
 
     /// Collects each receipt when it is due, unless the call that sent it is still waiting for it.
@@ -88,8 +98,13 @@ impl Client {
             let entries = self.profile.run_blocking(move |profile| {
                 profile.read(|transaction| transaction.list_unattended_entries(&waiting_ids))
             });
-            let results =
-                self.run_turns(entries.await.unwrap_or_default(), MAX_CALL_DURATION).await;
+            let results = self
+                .run_turns(
+                    entries.await.unwrap_or_default(),
+                    MAX_CALL_DURATION,
+                    OutagePolicy::AskMixes,
+                )
+                .await;
             let interval = if results.is_ok() { RESCAN_INTERVAL } else { OUTAGE_RETRY_INTERVAL };
             for result in results.unwrap_or_default() {
                 match result {
@@ -107,6 +122,7 @@ impl Client {
         &self,
         entries: Vec<OutboxEntry>,
         time_budget: Duration,
+        policy: OutagePolicy,
     ) -> Result<Vec<TurnResult>, Error> {
         if entries.is_empty() {
             return Ok(Vec::new());
@@ -118,7 +134,10 @@ impl Client {
             let Ok(checkpoint) = timeout_at(timer.deadline(), get_checkpoint).await else {
                 return Ok(Vec::new());
             };
-            if checkpoint.as_ref().is_err_and(|error| error.is_link_failure()) {
+            if checkpoint
+                .as_ref()
+                .is_err_and(|error| error.is_link_failure() || policy == OutagePolicy::RetryLater)
+            {
                 let time = Instant::now() + OUTAGE_RETRY_INTERVAL;
                 return Ok(entries
                     .iter()

@@ -16,7 +16,7 @@ use tokio::time::{Instant, advance, sleep, timeout};
 use super::{
     outbox::send_into,
     simulated_mixes::MixBehavior,
-    simulation::Simulation,
+    simulation::{Behavior, Simulation},
     user::{DAY_MS, User, create_draft, create_note, get_ada, list_notes},
 };
 use crate::{
@@ -186,6 +186,18 @@ async fn sync_collects_a_receipt_once_it_is_due_and_says_when_that_is() {
     let report = user.sync(&FetchOptions::default()).await.unwrap();
     assert!(matches!(user.get_profile().list_outbox().unwrap()[0].status, SendStatus::Saved(_)));
     assert_eq!((report.finished_sends.len(), report.completeness.next_collection_ms), (1, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_without_a_quorum_leaves_a_receipt_to_the_outbox() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let _ = send_without_waiting(&user).await;
+    take_mix_requests(&simulation);
+    simulation.set_all(Behavior::NoQuorum);
+    let _ = user.sync(&FetchOptions::default()).await;
+    assert_eq!(take_mix_requests(&simulation), []);
+    assert!(matches!(resolve_status(&user).await, SendStatus::Saved(_)));
 }
 
 #[tokio::test(start_paused = true)]
