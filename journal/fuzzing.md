@@ -9,6 +9,7 @@ short runs. The table gives each target's last run; none of those found anything
 | `address` | 201 | 1,763,867 |
 | `ceremony_file` | 201 | 309,399 |
 | `ceremony_message` | 201 | 13,374,273 |
+| `intake` | 241 | 2,080,791 |
 | `mail` | 241 | 530,049 |
 | `message` | 201 | 3,001,378 |
 | `network_file` | 201 | 664,282 |
