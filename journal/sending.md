@@ -25,3 +25,11 @@ recipient's mailbox after an unknown outcome.
 Two of its rules assumed the direct send. A sender that is killed before its upload can no longer learn that its record is in
 no log, so `outbox` accepts a final `unknown` then, and checks the logs itself. The new rule `accepted` demands a receipt for every
 acknowledged envelope. Receipts come once in a slot, so `stalls` keeps its 3 s and does not count that slot.
+
+## Collecting a full slot
+The first run of a full slot on separate machines saved all 346,200 records within about 60 s of its end, and then gave
+almost no receipt for two minutes. Senders who were told that the slot is pending asked again every 4 s, which is 87,000
+requests a second at an entry that serves about 10,000. The entry had yet to copy 1 GB of answers from the exit, and finished
+that 7 s after the senders gave up. We infer that their requests starved the copy; nothing was logged. The wrong guess was
+that the answers are in place before the first request, so that the retry interval does not matter. It is now a tenth of the
+slot, so retries arrive no faster than the first requests, with 33 s between the waves.

@@ -17,8 +17,11 @@ use crate::blocking::run_blocking;
 /// The time from a slot's end to the first request, in slot lengths: 54 to 81 s by default. That
 /// leaves time for the largest release, and spreads its 300,000 requests.
 const FIRST_DELAY_SLOT_FRACTIONS: Range<f64> = 0.09..0.135;
-/// The first intervals are a quarter of the slot, and this at most.
+/// With short slots the first intervals are a quarter of the slot, and this at most.
 const MAX_FIRST_INTERVAL_MS: u64 = 4000;
+/// No interval is shorter than one part in this many of the slot: 60 s by default. The requests of a
+/// full slot saturate its entry for half of that, and it needs the rest to copy the answers.
+const MAX_REQUEST_COUNT_PER_SLOT: u64 = 10;
 /// A later interval is one part in this many of the time since the first requests.
 const LATENESS_PER_INTERVAL: u64 = 16;
 const MAX_INTERVAL_MS: u64 = 3600 * 1000;
@@ -97,15 +100,45 @@ pub fn draw_first_collection_ms(slot: &Slot, rng: &mut impl Rng) -> u64 {
 
 /// Returns how long to wait after a request at agreed time `time_ms` has left `slot` unanswered.
 pub fn get_collection_interval(slot: &Slot, time_ms: u64) -> Duration {
-    let first_interval_ms = ((slot.end_ms - slot.start_ms) / 4).min(MAX_FIRST_INTERVAL_MS);
+    let slot_ms = slot.end_ms - slot.start_ms;
+    let first_interval_ms =
+        (slot_ms / 4).min(MAX_FIRST_INTERVAL_MS).max(slot_ms / MAX_REQUEST_COUNT_PER_SLOT);
     let lateness_ms =
         time_ms.saturating_sub(add_slot_fraction(slot, FIRST_DELAY_SLOT_FRACTIONS.end));
     Duration::from_millis(
-        (lateness_ms / LATENESS_PER_INTERVAL).clamp(first_interval_ms, MAX_INTERVAL_MS),
+        (lateness_ms / LATENESS_PER_INTERVAL).max(first_interval_ms).min(MAX_INTERVAL_MS),
     )
 }
 
 /// Returns the agreed time that lies `fraction` slot lengths after the end of `slot`.
 fn add_slot_fraction(slot: &Slot, fraction: f64) -> u64 {
     slot.end_ms + ((slot.end_ms - slot.start_ms) as f64 * fraction) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use qcf_protocol::testing::TestNetwork;
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn repeated_requests_of_a_full_slot_do_not_add_up_and_leave_the_entry_idle_in_between() {
+        let slot = TestNetwork::with_mixes(4, 0, 4, 1).network.get_slot(1).unwrap();
+        let slot = Slot { end_ms: slot.start_ms + 600_000, ..slot };
+        let (mut rng, mut counts_by_second) =
+            (StdRng::seed_from_u64(1), BTreeMap::<u64, u32>::new());
+        for _ in 0..300_000 {
+            let mut time_ms = draw_first_collection_ms(&slot, &mut rng);
+            while time_ms < slot.end_ms + 300_000 {
+                *counts_by_second.entry(time_ms / 1000).or_default() += 1;
+                time_ms += get_collection_interval(&slot, time_ms).as_millis() as u64;
+            }
+        }
+        let peak_rate = *counts_by_second.values().max().unwrap();
+        assert!(peak_rate < 12_000, "{peak_rate} requests a second");
+        assert!(counts_by_second.len() < 150, "{} busy seconds of 300", counts_by_second.len());
+    }
 }
