@@ -1,5 +1,7 @@
 // Keeps what the user types in a note's form. Every page also works without this script.
 const AUTOSAVE_DELAY_MS = 500;
+// The draft was sent or deleted elsewhere. Only a post of the form stores its text, as a new draft.
+const STATUS_CONFLICT = 409;
 
 const form = document.getElementById("editor");
 const encodeForm = () => new URLSearchParams(new FormData(form)).toString();
@@ -7,14 +9,15 @@ let savedContent = encodeForm();
 let autosaveTimer;
 let isSubmitting = false;
 
-// Returns whether this launch of `qcf ui` has stored the form's text.
+// Returns whether this launch of `qcf ui` has stored the form's text, or will when it is posted.
 async function saveDraft() {
   const content = encodeForm();
   const request = fetch("autosave", { method: "POST", body: content });
-  const isSaved = await request.then((response) => response.ok, () => false);
-  if (isSaved) savedContent = content;
-  document.getElementById("unsaved").hidden = isSaved;
-  return isSaved;
+  const response = await request.catch(() => Response.error());
+  if (response.ok) savedContent = content;
+  const canPost = response.ok || response.status === STATUS_CONFLICT;
+  document.getElementById("unsaved").hidden = canPost;
+  return canPost;
 }
 
 form.addEventListener("input", () => {

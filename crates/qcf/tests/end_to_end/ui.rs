@@ -320,6 +320,7 @@ fn send_during_an_outage_is_shown_everywhere_and_cancelled_by_its_deletion() {
 
     let response = ui.post(&format!("delete-draft?id={}", ids[0]), "");
     ui.follow_redirects(response).1.expect(200, "The send is cancelled");
+    ui.post("autosave", &format!("draft_id={}&note=typed", ids[0])).expect(409, "");
     assert_eq!(source.run(&["delete", &ids[1][..8]]).expect_json(0)["cancelled"], json!([ids[1]]));
     cluster.start_all();
     let sent = source.run(&["send", "--draft", &ids[2][..8]]).expect_json(0);

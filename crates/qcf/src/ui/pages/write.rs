@@ -71,8 +71,11 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
 
 pub async fn autosave_form(app: AppState, form: PostedForm) -> Result<StatusCode, PageError> {
     let draft = parse_draft(&form);
-    app.use_profile(move |profile| Ok(profile.save_draft(&draft)?)).await?;
-    Ok(StatusCode::NO_CONTENT)
+    Ok(match app.use_profile(move |profile| Ok(profile.save_draft(&draft)?)).await? {
+        DraftStatus::Unsent(_) => StatusCode::NO_CONTENT,
+        // Another tab or command has sent or deleted the draft, so nothing was stored.
+        _ => StatusCode::CONFLICT,
+    })
 }
 
 pub async fn send_form(app: AppState, form: PostedForm) -> Response {
