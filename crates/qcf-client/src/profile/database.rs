@@ -21,7 +21,7 @@ use super::{
 
 pub(super) const FILE_NAME: &str = "profile.db";
 /// "qcfp" in ASCII.
-const APPLICATION_ID: u32 = 0x7163_6670;
+pub(super) const APPLICATION_ID: u32 = 0x7163_6670;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 /// Fewer rows are decrypted in less time than starting the threads takes.
 const MIN_PARALLEL_ROW_COUNT: usize = 1024;

@@ -104,3 +104,41 @@ fn wipe_overwrites_the_profile_and_leaves_other_files() {
     assert!(profile.set_proxy_address(Some("127.0.0.1:1")).is_err());
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 }
+
+#[cfg(unix)]
+#[test]
+fn wipe_leaves_other_files_that_are_named_like_those_of_a_profile() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name| directory.path().join(name);
+    Profile::open(&directory, None).unwrap();
+    fs::copy(get_path("profile.db"), get_path(".profile-killed")).unwrap();
+    for (name, text) in [(".send-killed", ""), (".profile-backup", "kept"), ("notes", "kept")] {
+        fs::write(get_path(name), text).unwrap();
+    }
+    std::os::unix::fs::symlink("notes", get_path(".send-linked")).unwrap();
+    Profile::wipe(&directory).unwrap();
+    for name in [".profile-backup", "notes", ".send-linked"] {
+        assert_eq!(fs::read_to_string(get_path(name)).ok().as_deref(), Some("kept"), "{name}");
+    }
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 3);
+}
+
+#[cfg(unix)]
+#[test]
+fn wipe_removes_a_damaged_profile_and_refuses_a_foreign_database_or_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, other_path] = ["profile.db", "notes"].map(|name| directory.path().join(name));
+    fs::write(&other_path, "kept").unwrap();
+    fs::write(&path, "damaged").unwrap();
+    Profile::wipe(&directory).unwrap();
+
+    std::os::unix::fs::symlink(&other_path, &path).unwrap();
+    assert!(Profile::wipe(&directory).is_err());
+    assert_eq!(fs::read(other_path).unwrap(), b"kept");
+
+    fs::remove_file(&path).unwrap();
+    rusqlite::Connection::open(&path).unwrap().execute_batch("CREATE TABLE t (c)").unwrap();
+    let expected = fs::read(&path).unwrap();
+    assert!(Profile::wipe(&directory).is_err());
+    assert_eq!(fs::read(path).unwrap(), expected);
+}
