@@ -234,6 +234,16 @@ impl Transaction<'_> {
         if self.get::<InboxEntry>(&id)?.is_some() {
             return Ok(None);
         }
+        let content = match content {
+            // The recipient of a request knows its token too, and could send it to a guessed address
+            // to make the source answer from that address.
+            Content::FollowUp { note, thread_id, ticket }
+                if self.is_outgoing_thread(&thread_id)? =>
+            {
+                Content::Request { note, sender: None, ticket }
+            }
+            content => content,
+        };
         let thread_id = match &content {
             Content::Request { ticket, .. } => {
                 Some(ticket.derive_thread_token().compute_thread_id())
@@ -297,6 +307,15 @@ impl Transaction<'_> {
             device,
         };
         Ok(Some(InboxEntry { message, ticket }))
+    }
+
+    /// Returns whether this profile is the source of `thread_id`, and another address its recipient.
+    fn is_outgoing_thread(&self, thread_id: &Digest) -> StorageResult<bool> {
+        let own_address = self.get::<Identity>(&())?.map(|identity| identity.address.clone());
+        Ok(self.list::<SentRequest>()?.iter().any(|request| {
+            request.token.compute_thread_id() == *thread_id
+                && Some(&request.address) != own_address.as_ref()
+        }))
     }
 
     /// Returns whether the keys of `ownership` opened nothing by the profile's latest registration.

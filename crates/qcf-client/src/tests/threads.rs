@@ -2,9 +2,12 @@
 
 use super::{
     pair::Pair,
-    user::{DAY_MS, User, create_note, get_bob},
+    user::{DAY_MS, User, create_note, get_ada, get_bob},
 };
-use crate::{Digest, Error, InputError, Message, MessageKind, ThreadEntry};
+use crate::{
+    Digest, Error, InputError, Message, MessageKind, ThreadEntry,
+    profile::{InboxEntry, SentRequest},
+};
 
 /// Marks each sent note with `>`.
 pub fn list_thread_notes(user: &User, id: &Digest) -> Vec<String> {
@@ -69,4 +72,26 @@ async fn follow_up_has_240_bytes_and_needs_its_request_but_not_its_reply() {
     assert_eq!(exchange_note(&bob, &follow_up.id, "c", &ada).await.thread_id, replies[1].thread_id);
     let result = ada.reply(&replies[1].id, &create_note("late")).await;
     assert!(matches!(result, Err(Error::Input(InputError::RequestDeleted))));
+}
+
+/// An answer to it would tell the recipient that the anonymous source owns the address.
+#[tokio::test(start_paused = true)]
+async fn follow_up_to_the_address_of_a_source_does_not_join_her_thread() {
+    let Pair { ada, bob, .. } = Pair::new();
+    let id = ada.send_saved(&get_bob(), "tip").await.id.unwrap();
+    let other_id = bob.send_saved(&get_ada(), "hello").await.id.unwrap();
+    bob.fetch_fresh().await;
+    ada.fetch_fresh().await;
+    let reply = exchange_note(&ada, &other_id, "hello", &bob).await;
+    let replaced_token = bob.get_profile().write(|transaction| {
+        let ticket = transaction.get::<InboxEntry>(&id)?.unwrap().ticket.unwrap();
+        let token = ticket.derive_thread_token();
+        transaction.put(&SentRequest { id: other_id, address: get_ada(), token })
+    });
+    replaced_token.unwrap();
+
+    let probe = exchange_note(&bob, &reply.id, "go on", &ada).await;
+    assert_eq!(list_thread_notes(&ada, &id), [">tip"]);
+    assert_eq!(list_thread_notes(&ada, &probe.id), ["go on"]);
+    assert!(!probe.is_follow_up);
 }
