@@ -27,7 +27,7 @@ pub(super) fn begins_with_proof(raw_message: &[u8], proof: &ProofText) -> bool {
     for part in message.parts() {
         let decode = || part.get_body().unwrap_or_default();
         let text = match part.ctype.mimetype.as_str() {
-            _ if !part.subparts.is_empty() && has_standard_preamble(part) => continue,
+            _ if is_standard_multipart(part) => continue,
             "text/plain" => remove_invisible(skip_cleartext_header(&decode())),
             "text/html" => remove_invisible(&remove_markup(&decode())),
             _ => return false,
@@ -74,26 +74,30 @@ fn remove_markup(html: &str) -> String {
     html_to_text(&(text + &html[offset..]))
 }
 
-/// An unsigned Content-Type header could name a boundary inside quoted text, which would turn an
-/// automatic responder's own words into an ignored preamble.
-fn has_standard_preamble(part: &ParsedMail) -> bool {
-    let (Some(boundary), Ok((_, body_offset))) =
-        (part.ctype.params.get("boundary"), parse_headers(part.raw_bytes))
+/// An unsigned Content-Type header could name a boundary inside quoted text, or a separator line,
+/// which would turn an automatic responder's own words into a preamble or into a part's headers. So
+/// the delimiter must be the whole first line that starts with `--`, and MIME headers must follow it.
+fn is_standard_multipart(part: &ParsedMail) -> bool {
+    let (Some(first_part), Some(boundary), Ok((_, body_offset))) =
+        (part.subparts.first(), part.ctype.params.get("boundary"), parse_headers(part.raw_bytes))
     else {
         return false;
     };
-    let body = &part.raw_bytes[body_offset..];
-    let delimiter = format!("--{boundary}");
-    let letters: Vec<u8> = body
-        .split(|&byte| byte == b'\n')
-        .take_while(|line| !line.starts_with(delimiter.as_bytes()))
+    let lines = part.raw_bytes[body_offset..].split(|&byte| byte == b'\n');
+    let first_boundary = lines.clone().find_map(|line| line.trim_ascii_end().strip_prefix(b"--"));
+    let letters: Vec<u8> = lines
+        .take_while(|line| !line.starts_with(b"--"))
         .flatten()
         .filter(|byte| !byte.is_ascii_whitespace() && !byte.is_ascii_punctuation())
         .map(u8::to_ascii_lowercase)
         .take(64)
         .collect();
-    let is_standard = letters.is_empty()
+    let has_standard_preamble = letters.is_empty()
         || PREAMBLE_PREFIXES.iter().any(|prefix| letters.starts_with(prefix.as_bytes()));
-    // A boundary with a space could be a separator such as "-----Original Message-----".
-    is_standard && !boundary.contains(' ')
+    let first_header = first_part.headers.first().map(|header| header.get_key().to_lowercase());
+    has_standard_preamble
+        && first_boundary == Some(boundary.as_bytes())
+        // A boundary with a space could be a separator such as "-----Original Message-----".
+        && !boundary.contains(' ')
+        && first_header.is_none_or(|name| name.starts_with("content-") || name == "mime-version")
 }

@@ -13,13 +13,14 @@ use super::body::begins_with_proof;
 use crate::proof::{ProofError, ProofText};
 
 /// A verifier and a reader may pick different instances of a repeated header (RFC 6376, 8.15).
-const SINGLE_HEADERS: [&str; 8] = [
+const SINGLE_HEADERS: [&str; 9] = [
     "from",
     "to",
     "cc",
     "subject",
     "sender",
     "reply-to",
+    "message-id",
     "content-type",
     "content-transfer-encoding",
 ];
@@ -125,7 +126,9 @@ fn check_recipients(message: &Message, intakes: &[&str]) -> Result<(), ProofErro
         .ok_or(ProofError::WrongRecipient)?;
     let recipients: BTreeSet<_> = to.iter().chain(&cc).map(Address::as_str).collect();
     let intakes: BTreeSet<_> = intakes.iter().copied().collect();
-    let has_enough = recipients.len() >= intakes.len().clamp(1, MIN_RECIPIENT_COUNT);
+    // Few providers sign an absent `Cc`, so a presenter could add one.
+    let to_count = BTreeSet::from_iter(to.iter().map(Address::as_str)).len();
+    let has_enough = to_count >= intakes.len().clamp(1, MIN_RECIPIENT_COUNT);
     (has_enough && recipients.is_subset(&intakes)).then_some(()).ok_or(ProofError::WrongRecipient)
 }
 

@@ -107,6 +107,7 @@ impl Verifier {
     async fn verify_signature(&self, message: &AuthenticatedMessage<'_>) -> Result<(), ProofError> {
         let signature = &message.dkim_headers[0].header;
         check_coverage(signature)?;
+        check_self_reference(message, signature)?;
         let records = self.0.look_up_text(&signature.domain_key()).await;
         let records = records.map_err(|_| ProofError::DnsFailure)?;
         let keys: Vec<_> = records
@@ -192,6 +193,23 @@ fn check_coverage(signature: &Signature) -> Result<(), ProofError> {
     }
     if !REQUIRED_HEADERS.iter().all(|name| contains_name(&signature.h, name.as_bytes())) {
         return Err(ProofError::UnsignedHeader);
+    }
+    Ok(())
+}
+
+/// A presenter could set an unsigned Message-ID to the signed In-Reply-To of a reply. This cannot
+/// apply to References, which Yahoo signs in a new message without its Message-ID.
+fn check_self_reference(
+    message: &AuthenticatedMessage,
+    signature: &Signature,
+) -> Result<(), ProofError> {
+    let has_signed_parent = message.headers.iter().any(|(name, value)| {
+        name.eq_ignore_ascii_case(b"in-reply-to")
+            && !value.trim_ascii().is_empty()
+            && contains_name(&signature.h, name)
+    });
+    if has_signed_parent && !contains_name(&signature.h, b"message-id") {
+        return Err(ProofError::NotOriginal);
     }
     Ok(())
 }

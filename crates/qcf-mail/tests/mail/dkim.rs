@@ -257,6 +257,35 @@ async fn signed_replies_and_list_copies_prove_nothing() {
     }
 }
 
+/// Each response fails one condition only, and its presenter changes an unsigned header to meet it.
+#[tokio::test]
+async fn unsigned_headers_do_not_turn_a_response_into_a_proof() {
+    let fixture = Fixture::start().await;
+    let (message, body) = (build_proof_message(), PROOF.get_body());
+    let with_boundary = |boundary: &str, text: String| {
+        let header = format!("Content-Type: multipart/mixed; boundary=\"{boundary}\"");
+        (header, replace_body("", &format!("{text}\r\n{body}--{boundary}--\r\n")), AlteredText)
+    };
+    let preamble = "This is a multi-part message in MIME format.";
+    let cases = [
+        with_boundary("quoted", format!("{preamble}\r\n--real\r\n\r\nYou wrote:\r\n--quoted\r\n")),
+        with_boundary("---", "-----Original Message-----\r\n".into()),
+        with_boundary("---", "-----\r\nTicket: 7\r\nContent-Type: text/plain\r\n".into()),
+        ("Message-ID: <1@a>".into(), format!("In-Reply-To: <1@a>\r\n{message}"), NotOriginal),
+        (
+            format!("Cc: {}", INTAKES[1]),
+            message.replace(&format!(",\r\n {}", INTAKES[1]), ""),
+            WrongRecipient,
+        ),
+    ];
+    let mut refusals = Vec::new();
+    for (header, response, _) in &cases {
+        let signed = fixture.sign_as_provider("From:To:Subject:Date:In-Reply-To", response);
+        refusals.push(fixture.get_refusal(&format!("{header}\r\n{signed}")).await);
+    }
+    assert_eq!(refusals, cases.map(|(_, _, expected)| Some(expected)));
+}
+
 #[tokio::test]
 async fn altered_proofs_are_refused() {
     let fixture = Fixture::start().await;
