@@ -6,7 +6,10 @@ use qcf_crypto::ed25519::Signature;
 use qcf_fuzz::{CHECKPOINT, NETWORK};
 use qcf_protocol::read::{Index, ReadChunk, ReadRequest, StreamProgress};
 use qcf_protocol::registration::verify_notice;
-use qcf_protocol::{Address, EpochRange, GroupReceipts, LogId, Nonce, ReceiptFile, Record, RecordGroup, Request, Response};
+use qcf_protocol::{
+    Address, EpochRange, GroupReceipts, LogId, Nonce, ReceiptFile, Record, RecordGroup, Request,
+    Response,
+};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(request) = Request::decode(bytes) {
@@ -62,14 +65,18 @@ fn check_response(response: Response) {
             let record = (LogId { period: 0, mailbox: 0 }, Record([0; _]));
             let records = vec![record; receipts.proofs.len()];
             let group = RecordGroup { slot: 0, records, pass: Signature([0; _]) };
-            let receipts = GroupReceipts { checkpoint: CHECKPOINT.get_checkpoint().clone(), ..*receipts };
+            let receipts =
+                GroupReceipts { checkpoint: CHECKPOINT.get_checkpoint().clone(), ..*receipts };
             let _ = receipts.verify_under(&NETWORK, CHECKPOINT.clone(), &group);
         }
         Response::Transitions(links) => {
             let mut network = NETWORK.clone();
             _ = links.into_iter().try_for_each(|link| network.add_link(link));
         }
-        Response::Mix(_) | Response::Registration(_) | Response::Readiness(_) | Response::Rejected(_) => {}
+        Response::Mix(_)
+        | Response::Registration(_)
+        | Response::Readiness(_)
+        | Response::Rejected(_) => {}
     }
 }
 

@@ -10,8 +10,7 @@ use qcf_protocol::{Request, Response, codec};
 
 static IDENTITY: LazyLock<ed25519::SigningKey> =
     LazyLock::new(|| ed25519::SigningKey::from_bytes(&[1; 32]));
-static SECRET: LazyLock<GatewaySecret> =
-    LazyLock::new(|| GatewaySecret::generate(0, &IDENTITY));
+static SECRET: LazyLock<GatewaySecret> = LazyLock::new(|| GatewaySecret::generate(0, &IDENTITY));
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let identity_key = IDENTITY.get_public_key();
@@ -20,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let _ = codec::decode(bytes, usize::MAX).map(|list: KeyList| list.find_key(&identity_key));
     assert!(SECRET.open_request(bytes).is_err());
 
-    let key = SECRET.get_signed_key().clone().verify(&identity_key).unwrap();
+    let key = SECRET.get_signed_key().verify(&identity_key).unwrap();
     let (request, opener) = key.seal_request(&Request::Transitions(1)).unwrap();
     if let Ok((opened, _)) = SECRET.open_request(&apply_mask(&request, bytes)) {
         assert_eq!(opened.unwrap(), Request::Transitions(1));

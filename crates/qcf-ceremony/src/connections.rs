@@ -8,6 +8,7 @@ use std::{io, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use qcf_crypto::Digest;
+use qcf_tasks::retry::Backoff;
 use tokio::{
     net::TcpListener,
     sync::{mpsc, watch},
@@ -81,7 +82,7 @@ impl Connections {
     }
 
     async fn dial_peer(self: Arc<Self>, peer: usize) {
-        let mut delay = MIN_REDIAL_DELAY;
+        let mut backoff = Backoff::new(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
         loop {
             let connect = async {
                 let stream = qcf_dial::connect_endpoint(&self.addresses[peer]).await?;
@@ -92,8 +93,8 @@ impl Connections {
             {
                 return;
             }
-            sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            delay = MAX_REDIAL_DELAY.min(delay * 2);
+            let delay = backoff.draw_upper_half_delay(&mut rand::rng());
+            sleep(delay).await;
         }
     }
 

@@ -2,15 +2,16 @@
 
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
-    io::{self, Read, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
-    path::{Path, PathBuf},
+    io::{self, Read},
+    os::unix::fs::DirBuilderExt,
+    path::Path,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ed25519;
 use qcf_files::{
-    MAX_SETTINGS_FILE_SIZE, read_bytes, read_document, read_network_file, verify_network_file,
+    MAX_SETTINGS_FILE_SIZE, read_bytes, read_document, read_network_file, sync_parent,
+    verify_network_file, write_atomically,
 };
 use qcf_protocol::Network;
 use serde::{Serialize, de::DeserializeOwned};
@@ -152,23 +153,4 @@ fn erase_existing_path(path: &Path) -> io::Result<()> {
         fs::remove_file(path)?;
     }
     sync_parent(path)
-}
-
-pub(crate) fn write_atomically(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    let temporary_path: PathBuf = path.with_added_extension("tmp");
-    let mut file = OpenOptions::new()
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(mode)
-        .open(&temporary_path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(&temporary_path, path)?;
-    sync_parent(path)
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }

@@ -16,6 +16,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, multisig};
+use qcf_files::write_atomically;
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
 use zeroize::Zeroizing;
 
@@ -24,7 +25,7 @@ use crate::{
     attempt::{Attempt, Terms},
     files::{
         create_private_directory, create_signing_key, load_network, load_signing_key, read_private,
-        write_atomically, write_private,
+        write_private,
     },
     plan::Plan,
 };

@@ -37,8 +37,7 @@ mod send;
 #[cfg(test)]
 mod tests;
 
-use qcf_net::blocking;
-pub use qcf_net::{core, retry, transport};
+pub use qcf_net::{blocking, core, retry, transport};
 pub use qcf_protocol::{Address, Digest, Network, NetworkFile, Receipt, reply::SessionKey};
 
 pub use self::{

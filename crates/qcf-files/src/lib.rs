@@ -1,6 +1,8 @@
-//! Bounded reads of the files that people hand to qcf. Any of them may hold a secret.
+//! Bounded reads of the files that people hand to qcf, and atomic writes. Any file may hold a secret.
 
 mod network;
+#[cfg(unix)]
+mod write;
 
 use std::{
     fs::File,
@@ -11,6 +13,8 @@ use std::{
 use zeroize::Zeroizing;
 
 pub use self::network::{DocumentError, read_document, read_network_file, verify_network_file};
+#[cfg(unix)]
+pub use self::write::{check_parent_is_writable, sync_parent, write_atomically};
 
 /// The limit of a configuration, key, password or certificate file, in bytes.
 pub const MAX_SETTINGS_FILE_SIZE: usize = 1024 * 1024;

@@ -26,6 +26,14 @@ const MAX_INPUT_BYTES: usize = 8192;
 
 /// An email address in canonical form. It has no `Display` and a redacted `Debug`, so that it
 /// cannot reach a log by accident.
+///
+/// ```
+/// use qcf_protocol::Address;
+///
+/// assert_eq!(Address::parse("Ada <ADA@News.Example>")?, Address::parse("ada@news.example")?);
+/// assert!(Address::parse("ada@news.example, bob@news.example").is_err());
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, serde::Serialize)]
 #[serde(transparent)]
 pub struct Address(String);

@@ -34,6 +34,16 @@ pub struct Receipt {
 }
 
 /// A receipt with the links that any network file of its network needs to verify it.
+///
+/// ```
+/// use qcf_protocol::{Network, ReceiptFile};
+///
+/// # std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors"))?;
+/// let network = Network::parse(&std::fs::read_to_string("network.toml")?)?;
+/// let receipt = ReceiptFile::decode(&std::fs::read("receipt.bin")?)?.verify(&network)?;
+/// assert_eq!(receipt.get_proof().position, 1);
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiptFile {
     pub network_id: Digest,

@@ -18,7 +18,7 @@ use qcf_protocol::{
     },
     version::{RELEASE, WIRE_VERSION},
 };
-use rand::{Rng, RngExt};
+use qcf_tasks::retry::draw_poisson_interval;
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
@@ -107,7 +107,7 @@ impl Forwarder {
         if class.kind == RequestKind::Stream {
             let segments = session.open_stream(sealed_request, reservation.create_sibling());
             let segments = segments.map(|bytes| Segment::new(bytes?, reservation));
-            let delay = sample_delay(self.mean_delay, &mut rand::rng());
+            let delay = draw_poisson_interval(self.mean_delay, &mut rand::rng());
             // The records follow the first chunk at once, and the wait for a block is no load.
             let mut permits = Some(permits);
             let send_segment = |segment| {
@@ -175,7 +175,7 @@ impl Forwarder {
     async fn wait_for_delay(&self) {
         // A timer of zero would still wait for the next millisecond.
         if !self.mean_delay.is_zero() {
-            let delay = sample_delay(self.mean_delay, &mut rand::rng());
+            let delay = draw_poisson_interval(self.mean_delay, &mut rand::rng());
             sleep(delay).await;
         }
     }
@@ -222,33 +222,6 @@ impl Service for Forwarder {
 
     /// A client cancels all its hedged requests at one instant, which would link them.
     fn sample_cancellation_delay(&self) -> Duration {
-        sample_delay(self.mean_delay, &mut rand::rng())
-    }
-}
-
-/// Samples the exponential distribution by inversion. The result is at most 37 times `mean`.
-pub fn sample_delay(mean: Duration, rng: &mut impl Rng) -> Duration {
-    mean.mul_f64((1.0 - rng.random::<f64>()).ln().abs())
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{SeedableRng, rngs::StdRng};
-
-    use super::*;
-
-    #[test]
-    fn delay_has_an_exponential_tail() {
-        let (mean, mut rng) = (Duration::from_millis(50), StdRng::seed_from_u64(1));
-        let delays: Vec<_> = (0..100_000).map(|_| sample_delay(mean, &mut rng)).collect();
-        for multiple in [0.1, 1.0, 3.0] {
-            let count = delays.iter().filter(|&&delay| delay > mean.mul_f64(multiple)).count();
-            let fraction = count as f64 / delays.len() as f64;
-            assert!(
-                (fraction - f64::exp(-multiple)).abs() < 0.005,
-                "{fraction} above {multiple} means"
-            );
-        }
-        assert_eq!(sample_delay(Duration::ZERO, &mut rng), Duration::ZERO);
+        draw_poisson_interval(self.mean_delay, &mut rand::rng())
     }
 }

@@ -21,7 +21,6 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::Context;
 pub use config::RelayConfig;
 use forward::Forwarder;
-pub use forward::sample_delay;
 pub use key_file::{create_key_file, load_key_file};
 use qcf_channel::{Limits, Listener, get_spare_descriptor_count};
 use qcf_crypto::ed25519;

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    io::Write,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -12,6 +11,7 @@ use std::{
 use anyhow::Context;
 use qcf_crypto::ed25519;
 use qcf_protocol::{EpochTransition, Network};
+use qcf_tasks::blocking::run_blocking;
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
@@ -126,15 +126,14 @@ impl RosterFollower {
         }
         let mut network = Network::clone(&self.get_network());
         let known_epoch = network.get_config().epoch;
-        let verify_links = tokio::task::spawn_blocking(move || {
+        let network = run_blocking(move || {
             if let Err(error) = links.into_iter().try_for_each(|link| network.add_link(link)) {
                 tracing::warn!(%error, "received an invalid link");
             }
             network
-        });
-        let verified = verify_links.await.ok();
-        let Some(network) = verified.filter(|network| network.get_config().epoch > known_epoch)
-        else {
+        })
+        .await;
+        if network.get_config().epoch == known_epoch {
             return false;
         };
         tracing::info!(epoch = network.get_config().epoch, "verified a new configuration");
@@ -177,18 +176,12 @@ impl RosterFollower {
         while self.tasks.try_join_next().is_some() {}
     }
 
-    async fn save_state(&self) -> anyhow::Result<()> {
-        let (path, network) = (std::path::absolute(&self.state_file)?, self.get_network());
-        tokio::task::spawn_blocking(move || {
-            let mut file = tempfile::NamedTempFile::new_in(
-                path.parent().context("the path has no directory")?,
-            )?;
-            file.write_all(network.to_toml().as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            Ok(())
+    async fn save_state(&self) -> std::io::Result<()> {
+        let (path, network) = (self.state_file.clone(), self.get_network());
+        run_blocking(move || {
+            qcf_files::write_atomically(&path, network.to_toml().as_bytes(), 0o600)
         })
-        .await?
+        .await
     }
 }
 

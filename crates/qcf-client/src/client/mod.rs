@@ -16,6 +16,24 @@ use crate::{Core, Decryptor, Error, Profile};
 /// Dropping a method's future cancels it, at any moment and without loss: a record that may have
 /// been sent is in the outbox, and the next fetch continues at the last stored page. No result depends on the
 /// clock.
+///
+/// ```no_run
+/// use qcf_client::{Address, Client, FetchOptions, Network, Profile, register};
+///
+/// # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+/// let network = Network::parse(&std::fs::read_to_string("network.toml")?)?;
+/// let client = Client::open(network, Profile::open("profile", None)?)?;
+///
+/// let address = Address::parse("ada@news.example")?;
+/// let mut codes = register::MaildirCodes::new("Maildir".into());
+/// let proof = register::Proof::Challenge(&mut codes);
+/// client.register(&address, proof, &register::RegisterOptions::default(), |_event| {}).await?;
+///
+/// let report = client.fetch(&FetchOptions::default()).await?;
+/// println!("{} new messages, {:?}", report.messages.len(), report.freshness);
+/// # Ok(())
+/// # }
+/// ```
 #[derive(Clone)]
 pub struct Client {
     pub(crate) core: Core,

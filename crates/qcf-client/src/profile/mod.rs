@@ -53,6 +53,18 @@ pub(crate) use self::{
 use crate::read::{Mailbox, Subscription};
 
 /// An open profile. Clones share one connection. Every method blocks on the disk.
+///
+/// ```
+/// use qcf_client::{Draft, Profile, Recipient};
+///
+/// let directory = tempfile::tempdir()?;
+/// let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
+/// let draft = Draft::new(recipient, "I have the documents.");
+/// Profile::open(directory.path(), None)?.save_draft(&draft)?;
+///
+/// assert_eq!(Profile::open(directory.path(), None)?.list_drafts()?, [draft]);
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone)]
 pub struct Profile {
     directory: Arc<PathBuf>,

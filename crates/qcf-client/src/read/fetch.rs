@@ -17,6 +17,16 @@ use crate::{
 
 /// How to fetch or sync. The default downloads for 15 minutes at most, and decrypts all that it has
 /// downloaded.
+///
+/// ```no_run
+/// # async fn run(client: qcf_client::Client) -> Result<(), Box<dyn std::error::Error>> {
+/// let options = qcf_client::FetchOptions::default()
+///     .with_time_budget(std::time::Duration::from_secs(25))
+///     .with_message_listener(|messages| println!("{} more messages", messages.len()));
+/// println!("{:?}", client.sync(&options).await?.freshness);
+/// # Ok(())
+/// # }
+/// ```
 #[derive(Clone, Default)]
 pub struct FetchOptions {
     mailbox: Option<Mailbox>,

@@ -7,7 +7,7 @@ use qcf_mail::read::imap::{ImapReader, is_loopback_host};
 use tokio::time::sleep;
 
 use super::{Code, CodeSource, ImapConfig, ImapError, SourceError, TlsMode};
-use crate::transport::Socks5Dialer;
+use crate::{retry::Backoff, transport::Socks5Dialer};
 
 /// Providers throttle accounts that search more often.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,11 +56,12 @@ impl ImapCodes {
 #[async_trait]
 impl CodeSource for ImapCodes {
     async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError> {
-        let (mut delay, mut refusal_count) = (POLL_INTERVAL, 0);
+        let create_backoff = || Backoff::new(POLL_INTERVAL, MAX_RECONNECT_DELAY);
+        let (mut backoff, mut refusal_count) = (create_backoff(), 0);
         loop {
             match self.poll_account().await {
                 Ok(codes) if !codes.is_empty() => return Ok(Some(codes)),
-                Ok(_) => (delay, refusal_count) = (POLL_INTERVAL, 0),
+                Ok(_) => (backoff, refusal_count) = (create_backoff(), 0),
                 Err(error) => {
                     refusal_count += usize::from(!error.is_temporary());
                     if refusal_count == MAX_REFUSED_LOGIN_COUNT {
@@ -68,8 +69,7 @@ impl CodeSource for ImapCodes {
                     }
                 }
             }
-            sleep(delay).await;
-            delay = (2 * delay).min(MAX_RECONNECT_DELAY);
+            sleep(backoff.take_ceiling()).await;
         }
     }
 }

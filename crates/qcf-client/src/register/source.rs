@@ -8,6 +8,7 @@ use qcf_mail::read::{MaildirReader, extract_codes_from_message, read_codes};
 use tokio::time::{Instant, sleep};
 
 use super::Code;
+use crate::blocking::run_blocking;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,7 +70,7 @@ impl CodeSource for MaildirCodes {
             sleep((self.last_arrival.elapsed() / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
                 .await;
             let reader = self.reader.clone();
-            let codes = tokio::task::spawn_blocking(move || reader.lock().read_new_codes()).await?;
+            let codes = run_blocking(move || reader.lock().read_new_codes()).await;
             let codes =
                 codes.map_err(|error| format!("Maildir {}: {error}", self.directory.display()))?;
             if !codes.is_empty() {

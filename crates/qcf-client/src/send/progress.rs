@@ -5,6 +5,16 @@ use std::{fmt, sync::Arc, time::Duration};
 use qcf_protocol::Digest;
 
 /// How to send. The default waits for the receipt.
+///
+/// ```no_run
+/// # use qcf_client::{Client, Draft, SendOptions};
+/// # async fn run(client: Client, draft: Draft) -> Result<(), Box<dyn std::error::Error>> {
+/// // Returns once the entry has the envelope. A later `Client::sync` collects the receipt.
+/// let options = SendOptions::default().without_waiting();
+/// let report = client.send_with_options(&draft, &options, std::future::pending()).await?;
+/// # Ok(())
+/// # }
+/// ```
 #[derive(Clone, Default)]
 pub struct SendOptions {
     pub(super) skips_receipt: bool,

@@ -13,6 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use qcf_tasks::retry::Backoff;
 use tokio::{
     sync::{Notify, mpsc},
     time::{Instant, sleep, sleep_until},
@@ -135,7 +136,8 @@ impl Peer {
     }
 
     async fn run_dialed_connections(&self, network: &PeerNetwork) {
-        let (index, mut interval) = (self.get_dialed_index(network), MIN_REDIAL_INTERVAL);
+        let create_backoff = || Backoff::new(MIN_REDIAL_INTERVAL, MAX_REDIAL_INTERVAL);
+        let (index, mut backoff) = (self.get_dialed_index(network), create_backoff());
         loop {
             while let Some(outbox) = self.get_open_outbox(1 - index) {
                 outbox.wait_until_closed().await;
@@ -146,10 +148,9 @@ impl Peer {
                 Err(error) => tracing::debug!(address, %error, "cannot connect to a peer"),
             }
             if start_time.elapsed() > MAX_REDIAL_INTERVAL {
-                interval = MIN_REDIAL_INTERVAL;
+                backoff = create_backoff();
             }
-            sleep_until(start_time + interval).await;
-            interval = (2 * interval).min(MAX_REDIAL_INTERVAL);
+            sleep_until(start_time + backoff.take_ceiling()).await;
         }
     }
 

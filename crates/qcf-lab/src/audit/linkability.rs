@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use qcf_client::{Timing, retry::draw_poisson_interval};
-use qcf_relay::sample_delay;
 use rand::rngs::StdRng;
 use serde::Serialize;
 
@@ -70,8 +69,8 @@ impl Point {
     ) -> Self {
         let copy_count = Timing::default().hedge_width;
         let guesses = std::iter::repeat_with(|| {
-            let delays =
-                (0..copy_count).map(|_| sample_delay(Duration::from_millis(actual_delay_ms), rng));
+            let delays = (0..copy_count)
+                .map(|_| draw_poisson_interval(Duration::from_millis(actual_delay_ms), rng));
             let first_arrival = delays.min().unwrap_or_default();
             first_arrival < draw_poisson_interval(Duration::from_secs(1) / sends_per_s, rng)
         });

@@ -30,6 +30,7 @@ use qcf::{
     progress::Progress,
 };
 use qcf_ceremony::{Document, Founding};
+use qcf_client::blocking::run_blocking;
 use qcf_crypto::hash::hash_parts;
 use qcf_protocol::{Address, Digest, Network};
 use tokio::{net::TcpListener, runtime::Runtime, sync::OnceCell, task::JoinSet};
@@ -309,12 +310,6 @@ impl Host {
     fn get_part_path(&self, topic: Topic) -> PathBuf {
         self.work_directory.join(topic.format_name(0)).with_extension("jsonl")
     }
-}
-
-async fn run_blocking<T: Send + 'static>(
-    action: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    tokio::task::spawn_blocking(action).await?
 }
 
 /// Fails once `process` has exited, with the end of its log.

@@ -31,8 +31,8 @@ pub struct ServerProbe<'a> {
 impl ServerProbe<'_> {
     async fn measure_disk_bytes(self) -> Option<u64> {
         let directories = [self.config.data_directory.clone(), self.config.key_directory.clone()];
-        let measure = move || Ok(directories.iter().map(|path| measure_disk_bytes(path)).sum());
-        run_blocking(measure).await.ok()
+        let measure = move || directories.iter().map(|path| measure_disk_bytes(path)).sum();
+        Some(run_blocking(measure).await)
     }
 }
 

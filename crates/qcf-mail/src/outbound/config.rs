@@ -2,6 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
+use qcf_tasks::retry::Backoff;
 use serde::{Deserialize, Serialize};
 
 use super::SmtpConfigError;
@@ -79,12 +80,10 @@ impl SmtpConfig {
         Ok(())
     }
 
-    /// Returns a delay between a half of the backoff and all of it.
-    pub(super) fn draw_retry_delay(&self, failure_count: u32) -> Duration {
-        let backoff_ms = self
-            .first_retry_delay_ms
-            .saturating_mul(2u64.saturating_pow(failure_count))
-            .min(self.max_retry_delay_ms);
-        Duration::from_millis(rand::random_range(backoff_ms / 2..=backoff_ms))
+    pub(super) fn create_backoff(&self) -> Backoff {
+        Backoff::new(
+            Duration::from_millis(self.first_retry_delay_ms),
+            Duration::from_millis(self.max_retry_delay_ms),
+        )
     }
 }

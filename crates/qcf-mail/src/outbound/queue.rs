@@ -106,7 +106,7 @@ impl QueueState {
     async fn deliver(&self, recipient: &Address, message: &[u8]) {
         let queued_at = Instant::now();
         let max_queue_time = Duration::from_millis(self.config.max_queue_time_ms);
-        let mut failure_count = 0;
+        let mut backoff = self.config.create_backoff();
         // Boxed so that a mail that waits for its retry does not hold the SMTP state's memory.
         while let Err(error) = Box::pin(self.client.send(&self.sender, recipient, message)).await {
             if !error.is_temporary() {
@@ -116,8 +116,8 @@ impl QueueState {
                 return count_failure(&self.expired, error, "a mail passed max_queue_time_ms");
             }
             count_failure(&self.retried, error, "sending mail failed and will be retried");
-            tokio::time::sleep(self.config.draw_retry_delay(failure_count)).await;
-            failure_count += 1;
+            let delay = backoff.draw_upper_half_delay(&mut rand::rng());
+            tokio::time::sleep(delay).await;
         }
         self.sent.fetch_add(1, Relaxed);
     }

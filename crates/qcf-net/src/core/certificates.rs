@@ -12,8 +12,9 @@ use qcf_protocol::{
 /// for each of the few blocks that are current at once, and about as many attestations.
 const CAPACITY: usize = 512;
 
+/// Holds public checkpoints and attestations only, and nothing of the requests that showed them.
 #[derive(Default)]
-pub(super) struct CertificateCache {
+pub struct CertificateCache {
     checkpoints: RwLock<VecDeque<VerifiedCheckpoint>>,
     attestations: RwLock<VecDeque<VerifiedAttestation>>,
 }
@@ -26,6 +27,17 @@ impl CertificateCache {
     ) -> Result<VerifiedCheckpoint, VerifyError> {
         let is_same = |known: &VerifiedCheckpoint| known.get_checkpoint() == checkpoint;
         find_or_verify(&self.checkpoints, is_same, || checkpoint.clone().verify(network))
+    }
+
+    /// Returns a verified checkpoint with the header of `checkpoint`. It may have another
+    /// certificate, since each server aggregates the votes that reached it first.
+    pub fn verify_header(
+        &self,
+        network: &Network,
+        checkpoint: &Checkpoint,
+    ) -> Result<VerifiedCheckpoint, VerifyError> {
+        let has_header = |known: &VerifiedCheckpoint| *known.get_header() == checkpoint.header;
+        find_or_verify(&self.checkpoints, has_header, || checkpoint.clone().verify(network))
     }
 
     pub fn verify_attestation(

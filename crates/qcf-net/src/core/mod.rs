@@ -29,7 +29,7 @@ use qcf_protocol::{EpochTransition, Network, VerifyError};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 
-use self::certificates::CertificateCache;
+pub use self::certificates::CertificateCache;
 pub use self::{
     collection::{PendingReceipt, draw_first_collection_ms, get_collection_interval},
     heads::{FreshCheckpoint, MailboxHeads},

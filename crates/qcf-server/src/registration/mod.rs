@@ -3,7 +3,6 @@
 //! Nothing here writes to disk or logs a request. `docs/registration.md` describes the exchange.
 
 mod challenge;
-mod checkpoints;
 mod config;
 mod email;
 mod expiring_map;
@@ -19,16 +18,14 @@ use std::sync::{
 use qcf_ceremony::RosterKeys;
 use qcf_crypto::{ed25519, multisig};
 use qcf_mail::outbound::{MailQueue, QueueStatistics, SmtpConfigError};
+use qcf_net::core::CertificateCache;
 use qcf_protocol::{
     Network, Rejection, Response, ServerIndex,
     registration::{Claim, Refusal, RegistrationRequest, RegistrationResponse, Step, to_seconds},
 };
 
 pub use self::config::{IntakeConfig, MailConfig};
-use self::{
-    challenge::Challenger, checkpoints::CheckpointCache, email::EmailVerifier, intake::ProofStore,
-    step_pool::StepPool,
-};
+use self::{challenge::Challenger, email::EmailVerifier, intake::ProofStore, step_pool::StepPool};
 
 /// The concurrent operations that hold sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +58,7 @@ pub struct Context {
 
 struct State {
     challenger: Challenger,
-    checkpoints: CheckpointCache,
+    checkpoints: CertificateCache,
     email_verifier: EmailVerifier,
     /// `None` unless this server is an intake server.
     proof_store: Option<ProofStore>,
@@ -97,7 +94,7 @@ impl Registrar {
             config.get_outbound()?.map(|(smtp, sender)| MailQueue::new(smtp, sender.clone()));
         Ok(Self(Arc::new(State {
             challenger: Challenger::new(identity_key, queue.transpose()?),
-            checkpoints: CheckpointCache::default(),
+            checkpoints: CertificateCache::default(),
             email_verifier: EmailVerifier::new(config.dns.clone(), limits.verification_count),
             proof_store: config.intake.as_ref().map(|_| ProofStore::default()),
             limits,

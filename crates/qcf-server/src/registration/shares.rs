@@ -1,13 +1,14 @@
 //! The only code that uses the master share.
 
 use qcf_crypto::threshold::MasterShare;
+use qcf_net::core::CertificateCache;
 use qcf_protocol::{
     Rejection,
     registration::{Claim, Refusal, RegistrationResponse, ShareRequest},
 };
 use subtle::ConstantTimeEq;
 
-use super::{Context, StepResult, checkpoints::CheckpointCache};
+use super::{Context, StepResult};
 
 /// Releases key shares and the sender token, for this server's own token and a saved notice. The
 /// cheap checks come first.
@@ -15,7 +16,7 @@ pub(super) fn release_shares(
     claim: &Claim,
     request: &ShareRequest,
     context: &Context,
-    checkpoints: &CheckpointCache,
+    checkpoints: &CertificateCache,
 ) -> StepResult {
     let network = &context.network;
     // A BLS signature is unique, and signing again takes a fifth of the time of verifying.

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
+use qcf_client::retry::Backoff;
 
 const FIRST_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_INTERVAL: Duration = Duration::from_millis(100);
@@ -16,13 +17,12 @@ pub fn poll_until<T>(
     mut probe: impl FnMut() -> Result<Option<T>>,
 ) -> Result<Option<T>> {
     let deadline = Instant::now() + timeout;
-    let mut interval = FIRST_INTERVAL;
+    let mut backoff = Backoff::new(FIRST_INTERVAL, MAX_INTERVAL);
     loop {
         let value = probe()?;
         if value.is_some() || Instant::now() >= deadline {
             return Ok(value);
         }
-        thread::sleep(interval);
-        interval = (interval * 2).min(MAX_INTERVAL);
+        thread::sleep(backoff.take_ceiling());
     }
 }

@@ -109,9 +109,7 @@ impl Cluster {
         wait_for_all("Generating the master key", &self.list_servers(), &mut observe, || {
             Ok(paths.iter().map(|path| path.exists()).collect())
         })?;
-        let partial_file = client_file.with_extension("partial");
-        fs::write(&partial_file, fs::read(&paths[0])?)
-            .and_then(|()| fs::rename(&partial_file, &client_file))
+        qcf_files::write_atomically(&client_file, &fs::read(&paths[0])?, 0o644)
             .with_context(|| format!("cannot write {}", client_file.display()))
     }
 

@@ -108,6 +108,6 @@ impl App {
         task: impl FnOnce(&Profile) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, PageError> {
         let profile = self.client.get_profile().clone();
-        Ok(tokio::task::spawn_blocking(move || task(&profile)).await??)
+        Ok(qcf_client::blocking::run_blocking(move || task(&profile)).await?)
     }
 }

@@ -7,11 +7,12 @@ use std::{
 
 use qcf_client::{
     Content, Credential, Decryptor, Keyring,
+    blocking::join_blocking,
     core::{FetchEvent, FetchPlan, Fetched, Freshness},
 };
 use qcf_protocol::{Digest, FreshnessProof, LogId, VerifiedPage};
 
-use super::{PendingCredential, Shard, send::join_blocking, workload::Task};
+use super::{PendingCredential, Shard, workload::Task};
 use crate::history::{
     DecryptedMessage, Encoded, Entry, FetchEntry, FetchOutcome, FetchedRange, Inbox, digest_leaves,
     digest_note,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use qcf_client::{Note, RecordBuilder, core::Operation};
+use qcf_client::{Note, RecordBuilder, blocking::run_blocking, core::Operation};
 use qcf_protocol::{Address, LogId, Network, Receipt, Record, Slot};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::{Instant, timeout_at};
@@ -87,7 +87,7 @@ impl Shard {
                     (self.core.get_network(), task.address.clone(), draw_note(body_size));
                 let note_digest = digest_note(note.as_str().as_bytes());
                 let encrypt = move || encrypt_note(&network, &slot, &recipient, &note);
-                (join_blocking(tokio::task::spawn_blocking(encrypt)).await, Some(note_digest))
+                (run_blocking(encrypt).await, Some(note_digest))
             }
         };
         let send = SealedSend::new(&checkpoint, &offer, record);
@@ -129,13 +129,4 @@ pub(super) fn encrypt_note(
 ) -> (LogId, Record) {
     let (submission, _) = RecordBuilder::new(network, slot).create_request(recipient, note);
     (submission.log, submission.record)
-}
-
-/// Returns the task's output, and passes on its panic. It never returns if the runtime shuts down.
-pub(super) async fn join_blocking<T>(task: tokio::task::JoinHandle<T>) -> T {
-    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(output) => output,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        Err(Err(_)) => std::future::pending().await,
-    }
 }

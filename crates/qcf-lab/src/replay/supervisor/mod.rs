@@ -165,7 +165,7 @@ impl Supervisor {
 
     async fn evict_data(&self) -> Result<()> {
         let directory = self.config.data_directory.clone();
-        let result = run_blocking(move || Ok(evict_from_page_cache(&directory)?)).await;
+        let result = run_blocking(move || evict_from_page_cache(&directory)).await;
         result.with_context(|| format!("cannot evict the data of server {}", self.index))
     }
 

@@ -97,7 +97,7 @@ impl<'a> Schedule<'a> {
         self.supervisor.start_server().await?;
         for index in list_kills_before_rollback(&self.faults, self.supervisor.index) {
             let snapshot = self.get_snapshot_path(index);
-            run_blocking(move || Ok(remove_directory(&snapshot)?)).await?;
+            run_blocking(move || remove_directory(&snapshot)).await?;
         }
         Ok(self.get_own_faults().mode.is_none())
     }
@@ -148,7 +148,7 @@ impl<'a> Schedule<'a> {
             Action::Pause if !before.is_stopped && !before.is_paused => process.pause()?,
             Action::Resume if before.is_paused => process.resume()?,
             Action::Wipe if before.is_stopped => {
-                run_blocking(move || Ok(remove_directory(&data_directory)?)).await?;
+                run_blocking(move || remove_directory(&data_directory)).await?;
             }
             Action::Rollback if before.is_stopped => {
                 let snapshot = self.last_kill.map(|kill| self.get_snapshot_path(kill));
@@ -159,7 +159,7 @@ impl<'a> Schedule<'a> {
                 };
                 run_blocking(move || {
                     remove_directory(&data_directory)?;
-                    Ok(std::fs::rename(snapshot, data_directory)?)
+                    std::fs::rename(snapshot, data_directory)
                 })
                 .await?;
             }
@@ -205,7 +205,7 @@ impl<'a> Schedule<'a> {
         if source.exists() {
             run_blocking(move || {
                 remove_directory(&destination)?;
-                Ok(copy_directory(&source, &destination)?)
+                copy_directory(&source, &destination)
             })
             .await?;
         }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
 };
 
@@ -11,7 +11,6 @@ use clap::Subcommand;
 use qcf_client::{InputError, Network, Receipt};
 use qcf_protocol::{ReceiptFile, constants::MAX_FILE_SIZE};
 use serde_json::json;
-use tempfile::NamedTempFile;
 
 use super::context::{ClientArguments, ProfileArguments, convert_error};
 use crate::{
@@ -46,22 +45,18 @@ pub fn run(command: Command) -> CommandResult {
 
 /// Checks that [`write_receipt`] can create `path`, and creates nothing.
 pub fn check_receipt_path(path: &Path) -> Result<(), CommandError> {
-    create_temporary_file(path)
-        .map(drop)
+    check_file_type(path)
+        .and_then(|()| Ok(qcf_files::check_parent_is_writable(path)?))
         .with_context(|| describe_write_failure(path))
         .or_bad_input()
 }
 
 /// Replaces `path` atomically, with a file that only its owner can read.
 pub fn write_receipt(path: &Path, receipt: &Receipt, network: &Network) -> anyhow::Result<()> {
-    let write = || {
-        let mut file = create_temporary_file(path)?;
-        file.write_all(&receipt.to_file(network).encode())?;
-        file.as_file().sync_all()?;
-        file.persist(path).map_err(|error| error.error)?;
-        anyhow::Ok(())
-    };
-    write().with_context(|| describe_write_failure(path))
+    let bytes = receipt.to_file(network).encode();
+    check_file_type(path)
+        .and_then(|()| Ok(qcf_files::write_atomically(path, &bytes, 0o600)?))
+        .with_context(|| describe_write_failure(path))
 }
 
 pub fn describe_receipt(receipt: &Receipt) -> String {
@@ -133,14 +128,10 @@ fn create_report(receipt: &Receipt, title: &str) -> Report {
     )
 }
 
-fn create_temporary_file(path: &Path) -> anyhow::Result<NamedTempFile> {
+fn check_file_type(path: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(!path.as_os_str().as_encoded_bytes().ends_with(b"/"), "it names a directory");
     anyhow::ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
-    let path = std::path::absolute(path)?;
-    Ok(NamedTempFile::with_prefix_in(
-        ".receipt-",
-        path.parent().context("it has no parent directory")?,
-    )?)
+    Ok(())
 }
 
 fn describe_write_failure(path: &Path) -> String {
