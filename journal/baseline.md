@@ -1,6 +1,8 @@
 # The baseline, and first use through the CLI
 
-The tag `baseline` is commit 6ffc66941d0adfaadbdf0ff76eaaa13292ea533c. It sends votes and certificates
+Both commits send straight to the servers, which also sent all cover. Mixes replaced that; see [sending.md](sending.md) and [passes.md](passes.md).
+
+The baseline is commit 6ffc66941d0adfaadbdf0ff76eaaa13292ea533c. It sends votes and certificates
 to everyone, and whole blocks. This entry compares it with 095d990, both as release builds.
 
 ```sh

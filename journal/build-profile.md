@@ -1,5 +1,7 @@
 # The profile that tests are built with
 
+The allowance of the failed test below no longer exists; see [passes.md](passes.md).
+
 ## Problem
 CI should end within 15 minutes on two cores, from a cold cache. The workspace has about 630 build
 units, and its tests run real clusters with real timeouts.
@@ -34,7 +36,7 @@ A fresh clone at commit 90ace9f under `taskset`, with the crates already downloa
 | `cargo test --workspace` | 28 min, of which the build took 17 | 39 min |
 
 One test failed: the lab's `flood` mode. The flood uses up the allowance, so one process solves the proof of work of about
-30 senders (6.9 s of Argon2) beside four flooded servers (18 s of CPU), and some sends pass their 12 s. By hand on two
+30 senders (6.9 s of Argon2) beside four flooded servers (18 s of CPU), and some sends pass their 12 s. When a model ran it on two
 cores, that trace failed in 2 of 4 runs. Once a single server could no longer take the whole allowance, the unchanged trace
 passed 4 of 4, with a slowest send of 1.2 s.
 

@@ -1,5 +1,7 @@
 # The consensus engine and how it is wired
 
+The fence later got a mark for restored servers ([restore-fence.md](restore-fence.md)), and a faster rule for stalls ([outage-recovery.md](outage-recovery.md)).
+
 **Problem.** Forty servers at 100 ms must finalize a block in three hops, name the signers of a receipt, and survive 13 liars. Writing a BFT engine would have been the riskiest code in the project.
 
 **Choice.** Commonware Simplex 2026.10.0, for ordering digests only. Everything below was decided by reading its source, not by building both sides, except where a number is given.

@@ -1,5 +1,7 @@
 # What the engine's messages and the peer connections may cost
 
+The network library of the section Connections was later replaced; see [peer-connections.md](peer-connections.md).
+
 ## Forged certificates stopped the network
 
 **Problem.** After a restart of all 7 servers, two that forged certificates stopped all receipts until the trace ended, 75 s later.

@@ -23,7 +23,7 @@ short runs. The table gives each target's last run; none of those found anything
 | Found by | Problem | Fix |
 |---|---|---|
 | `mail`, after 8,864 executions | A debug assertion in `mail-parser`, on a malformed nested message | Off for that crate in the dev profile; a release build never had it |
-| A hand-written input, after reading that crash | 130,000 nested `message/rfc822` headers (3.9 MB) overflowed the stack of code extraction. Anyone could have mailed that to a reporter. | Extraction uses `mailparse`, which limits depth and leaves attached messages closed |
+| An input that a model wrote after reading that crash | 130,000 nested `message/rfc822` headers (3.9 MB) overflowed the stack of code extraction. Anyone could have mailed that to a reporter. | Extraction uses `mailparse`, which limits depth and leaves attached messages closed |
 | The test of nested proofs, once the dev profile optimized less | The proof parser survived 1,500 levels only because its stack frames were small | It runs on a thread whose stack is sized for the largest message |
 | `receipt_file`, after 29,039 | Borsh accepted a set in any order, so one receipt had several encodings | Borsh's `de_strict_order` |
 | `store`, after 2,700 | A snapshot with a valid CRC and an impossible log length panicked a read | The index checks lengths and the extent count against the file |

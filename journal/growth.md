@@ -1,5 +1,7 @@
 # Ten times the backlog
 
+These figures predate the stored replay index ([fast-start.md](fast-start.md)) and the higher rate of a copy ([state-transfer.md](state-transfer.md)).
+
 Only the store had been measured at 18 million records. This is the whole server, through the real write path.
 
 ## Method

@@ -1,7 +1,7 @@
 # A handover needs recent statements from the new roster
 
 ## Problem
-A review of release 0.1 found three faults in changes of the roster.
+A model's review of release 0.1 found three faults in changes of the roster.
 - New members could not connect before the handover. After replacing 13 of 40, one more faulty server
   stopped the service until a state transfer had ended.
 - Approvals and endorsements never expired. The last member to endorse can keep its signature, let the

@@ -43,3 +43,13 @@ servers were killed, and a send, a registration and a fetch of every request suc
 The 4.96 s gap began 7 s into the command, 8 s before the handover; the gap at that handover was 2.85 s.
 With everything pinned to 2 of the shared cores and 2 clients, the command took 83 s, no send failed, and
 the longest gaps were 3.5 s between blocks and 7.3 s between receipts.
+
+## The operator's guide on separate machines
+
+This run predates the mixes. The operator's guide was followed on 40 server machines, under 10 sends a second through the `qcf` command: found the network, delete 13 servers with their keys, replace them on other machines, partition the servers 19 to 20 for 6 s, cut the power of the 26 remaining original servers, and stop 13 of the originals. All 2,552 sends were saved, every receipt verified, and each note arrived once at its position.
+
+| Event | Effect on receipts |
+|---|---|
+| Handover to the new roster | No gap above 0.9 s |
+| Partition | Resumed 4.8 s after it healed |
+| Power loss | Resumed 3 s after the servers started |

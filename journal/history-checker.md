@@ -1,5 +1,7 @@
 # The history checker and the Byzantine modes
 
+The free allowance and the paged reads of this entry no longer exist; see [passes.md](passes.md) and [read-stream.md](read-stream.md).
+
 ## Problem
 A client that accepts a forged receipt also reports `saved`, so outcomes prove nothing. The check needs
 evidence that does not come from the party that it judges, and it must handle a full `storm`.

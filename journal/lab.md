@@ -1,5 +1,7 @@
 # The lab's replay
 
+The lab now sends through mixes, without allowances ([passes.md](passes.md)), and its main figure comes from real processes ([reference-phone.md](reference-phone.md)).
+
 ## Problem
 One tool has to drive 4 servers in a test and 56 machines in a benchmark, keep 5,000 fetches a second
 on schedule, and leave a history that someone else can check.

@@ -1,5 +1,7 @@
 # The size of a mailbox
 
+The fetches of this entry were paged, and its cover came from the servers; see [read-stream.md](read-stream.md) and [mix-process.md](mix-process.md).
+
 **Problem.** A phone downloads and trial-decrypts its whole mailbox, so that servers learn only the
 mailbox index. The users of one mailbox are therefore both the recipient's anonymity set and the
 phone's workload. Each further bit halves both.

@@ -1,5 +1,7 @@
 # What a faulty peer may cost
 
+Fixed quotas later replaced the refunds, the adaptive limit and the allowances of this entry; see [passes.md](passes.md).
+
 **Problem.** In 0.1 one lying server of 7 stopped all receipts for as long as it liked. It sent responses that nobody had asked for, full of addresses, and the replica's one task decoded each with IDNA before any check. The quota counted bytes, and a byte costs anything from 0.2 ns (a record) to 80 ns (an address). The same task verified proofs of work, so a leader's invalid block of 8,192 paid records stopped a voter for 3.7 s. The replica had 33 fields and 80 methods that all reached each other, so no part could be tested alone.
 
 ## What to charge
@@ -8,7 +10,7 @@
 |---|---|
 | Bytes, with lower quotas | The costliest byte sets the quota. 6.4 MiB/s of addresses is half a core for one peer, and a quota that is safe for addresses is too small for records. |
 | Measured thread time | Exact, but a simulation cannot replay it, and a starved machine would throttle honest peers. |
-| A price for each kind of message, declared by hand | Wrong as soon as a handler changes, and nothing notices. |
+| A price for each kind of message, declared in a table | Wrong as soon as a handler changes, and nothing notices. |
 | **The primitives count themselves, at fixed prices** | Chosen. A handler is charged whatever it called. Loops that call no primitive still need a declared price (`costs.rs`). |
 
 The cost is known only afterwards, so a budget is a debt: work starts while the debt is below the burst. One item can overshoot, which is why every kind needs a bounded worst cost, and why the decoders limit each list and allow one change or link in a message.
@@ -56,7 +58,7 @@ The simulation passed at 40 servers, and `hostile` on real machines missed badly
 
 With these changes and lower reading rates, one run had no violation, a gap of 2.8 s and a submit p99 of 2.7 s. The gap came from liars whose block had ended: they flooded for a second, were blocked again, and their leftovers were proposed for 10 s. A blocked peer is now left out for a minute. The onset of a flood cost two views, since 13 bursts arrive at once, so the bursts were halved.
 
-A review by reading found that a faulty leader could raise every honest leader's limit: the held counts came from its proposal, whatever block was committed, and included work that nobody had verified. They now belong to one digest and count verified work only, one commit raises the limit by one step, and the work in a block has a cap.
+A model's review of the code found that a faulty leader could raise every honest leader's limit: the held counts came from its proposal, whatever block was committed, and included work that nobody had verified. They now belong to one digest and count verified work only, one commit raises the limit by one step, and the work in a block has a cap.
 
 That cap was 250 ms for all origins together. But refunds let four liars with work to spare make every server verify 900 records a second, so each origin now gets an n-th of 100 ms. One run then had, while service was expected, a gap of 1.3 s and a submit p99 of 1.53 s. The price is that one honest server passes on only 27 paid records a second at 40 servers, or 330 with work that verifies in 50 µs. A sender of thousands a second must spread them over many servers.
 

@@ -1,5 +1,7 @@
 # Measuring privacy
 
+The sections on sends and cover describe sends straight to the servers. Mixes replaced those; see [sending.md](sending.md) and [mix-process.md](mix-process.md).
+
 The design says what each party must not learn. `qcf-lab audit` tries to learn it. All runs were on a
 shared 32-core machine, in the dev profile.
 

@@ -1,5 +1,7 @@
 # Profile storage, and why pages are spooled
 
+Pages are now decrypted from memory [as they arrive](../docs/reading.md#decryption-and-commits), the spool is called the page queue, and an encrypted profile hides its rows ([locked-profiles.md](locked-profiles.md)).
+
 ## Problem
 A profile must survive `kill -9` and concurrent commands, stay quick at 100,000 messages, delete for real,
 and optionally be encrypted. And nothing that a server sees may depend on what decrypts.

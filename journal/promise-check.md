@@ -6,7 +6,7 @@ Every check and review in this entry was done by a model that wrote none of the 
 
 The scripts of the first check were not kept, so nobody could repeat it. This one is `promise-check/`, which
 [docs/promise-check.md](../docs/promise-check.md) describes, and CI runs a part of it. Its rules come from the
-brief and the docs. Product code was read only for the lab's undocumented control files, its
+project's requirements and the docs. Product code was read only for the lab's undocumented control files, its
 difficulty for free work, and the cause of the stale fetch below.
 
 ### Choices
@@ -94,7 +94,7 @@ The recorder and the checker shared nothing with `qcf-lab check`. Both were Pyth
 |---|---|
 | P1 | Each saved record has n - f signers, a receipt that verifies offline, and the same position in the period files of every server, which the checker parses itself. No log holds a record twice. Each note reaches its recipient once, and nobody else. |
 | P2 | The ranges of a profile's fetches have no gap and never move back. A fresh fetch covers every receipt that existed when it began. Deleted periods are reported. |
-| P3 | Sizes and latencies of sends to registered and unregistered addresses, compared by eye only |
+| P3 | Sizes and latencies of sends to registered and unregistered addresses, compared by a model, without a statistical test |
 | P4 | A registration has n - f valid shares, and names no honest server |
 | P5 | Without a quorum a send is refused and a fetch is not fresh. A refused record is on no disk. The outbox resolves each unknown or killed send truthfully, unless its period was deleted. |
 | P6 | With a quorum, every command succeeds, and receipts are never 3 s apart |
@@ -157,7 +157,7 @@ Seeds 0 to 103 of the simulation pass with these fixes.
 
 ### Repeat after the last fixes
 
-A second reviewer, who also wrote none of the code, ran the unchanged recorder and checker once on the
+A second model, which also wrote none of the code, ran the unchanged recorder and checker once on the
 release build of 9ce1470. The five scenarios and the privacy audit ran concurrently, at a load average of
 35 to 92.
 
@@ -174,7 +174,7 @@ No run lost a record or gave a wrong answer, and no server logged an error.
 **Both violations are of "the outbox resolves", and come from a defect in the recorder.** Two replies ended
 as `unknown` during an outage. The recorder runs `qcf outbox` only for the profiles of sends, so it never
 queried these two. The run was not repeated and the rule was not changed. Instead, the same cluster was
-restarted and `qcf outbox` was run by hand on the replying profile. It reported the first reply as saved at
+restarted and `qcf outbox` was run by the model on the replying profile. It reported the first reply as saved at
 the position that all ten servers already held. It resubmitted the second, which was on no disk, and the
 source then fetched it once, with the matching session key.
 
@@ -190,12 +190,12 @@ The README's "Try it yourself" commands all succeeded on 40 servers, with the pr
 ### Review of a later test change
 
 Commit 6cbfc61 makes the lying peer the only source of a wiped server for four seconds, because a small
-transfer could end before that peer had connected. Reviewed by someone other than its author: it keeps
+transfer could end before that peer had connected. Reviewed by a model other than its author: it keeps
 every assertion and adds a partition, so it is at least as strict.
 
 ### Repeat after admission control and the failure detector
 
-A third reviewer, who wrote none of the code, extended the recorder and the checker, read the changes since
+A third model, which wrote none of the code, extended the recorder and the checker, read the changes since
 90ace9f, and ran everything once on the release build of a767aab, at a load average of up to 130. That run found
 finding 5. After its fix everything ran once more, on de4b095, at up to 70.
 
@@ -240,7 +240,7 @@ periods scenario exercises a refusal after a record has left.
 
 | # | Found by | Finding |
 |---|---|---|
-| 5 | The record | Two of 7 servers resumed after an 8 s pause and reported `active`, and 0.1 s later two others were killed. Nothing was saved for 4.1 s. The resumed replicas had the latest block within 0.5 s, but their engines worked through every missed view in order, with journal syncs in each. With 15 ms added to each fsync, the same faults delay a send by 4.4 to 5.0 s, in the build before this round's changes too; on an idle disk, by 0.9 to 1.4 s. de4b095 replaces an engine that is more than 8 views behind the committed state, and the send then takes 1.5 to 1.8 s with the slow fsync. That experiment is the evidence for the fix, since the scenario hits the case only on a busy disk. |
+| 5 | The record | Two of 7 servers resumed after an 8 s pause and reported `active`, and 0.1 s later two others were killed. Nothing was saved for 4.1 s. The resumed replicas had the latest block within 0.5 s, but their engines worked through every missed view in order, with journal syncs in each. With 15 ms added to each fsync, the same faults delay a send by 4.4 to 5.0 s, in the build before these changes too; on an idle disk, by 0.9 to 1.4 s. de4b095 replaces an engine that is more than 8 views behind the committed state, and the send then takes 1.5 to 1.8 s with the slow fsync. That experiment is the evidence for the fix, since the scenario hits the case only on a busy disk. |
 | 6 | Reading | Servers admitted a record up to 3 s before it became valid. About 2,700 unpaid calls could then look like a backlog at most gateways, and make every relay limit sends for a few seconds in every 30. Not reproduced. 45179e1 refuses such records. |
 | 7 | The record | Refusing costs a relay CPU time. With the relays on a quarter of a core, the lab got no receipt for 49 s and 48 s, though its generator fell behind too. The recorded clients, which have their own connections, still saved 165 of 199 and 173 of 210 sends. No promise is broken, but far beyond a relay's CPU capacity admission control is not shown to preserve goodput. |
 | 8 | The record | Open. With those relays, and f + 1 servers killed for a part of the time, one fetch ended fresh and correct after 31.3 s. The rule allows every command 30 s; the interface promises that only when no quorum answers. The rule was not changed and the run not repeated. By reading, a fetch has no overall deadline without `--time-budget-s`: it waits up to 18 s for admission, and then up to 24 s for each page. So overload without a quorum could also take more than 30 s. |

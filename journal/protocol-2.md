@@ -1,6 +1,6 @@
 # Protocol version 2: syncs, slots, prices and notices
 
-Status: dropped after a second review, except for threads, codenames and notices. [designs-set-aside.md](designs-set-aside.md) says why.
+Status: dropped after a second review by a model, except for threads, codenames and notices. [designs-set-aside.md](designs-set-aside.md) says why.
 Figures marked [C] are computed; none is measured.
 
 ## The problem
@@ -283,7 +283,7 @@ only six periods after an upgrade.
 To measure first: a release of 450,000 proofs costs each server 22 core-seconds, against the budgets of
 `docs/peer-messages.md`.
 
-## What the review of the first draft found
+## What a model's review of the first draft found
 
 It had 26 findings, and P9 failed as written. Each is answered above. These were the wrong guesses:
 

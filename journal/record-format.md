@@ -1,5 +1,7 @@
 # The record format
 
+The replay filter is now stored ([fast-start.md](fast-start.md)), and the work of a request is in its envelope ([passes.md](passes.md)). The record is unchanged.
+
 **Problem.** Every phone downloads and tries every record of its mailbox, so each byte and each microsecond is paid about 977 times. The limit was 336 bytes with a 256-byte note.
 
 | Question | Options | Choice |

@@ -1,5 +1,7 @@
 # Registration: one claim, a notice that cannot be hidden, and mail that cannot be replayed
 
+A notice is now two records, and sender tokens come with the shares; see [devices.md](devices.md).
+
 ## One message for all tokens
 
 Tokens must aggregate, so no server may contribute a field. The client fixes (address, device key, time),
@@ -96,7 +98,7 @@ older than its Byzantine modes, and had accepted the fault lines without effect.
 ## 100 registrations a second, and slack under the p99 goal
 
 The reference runs had a p99 of 2.65 to 2.8 s at 20 a second, against a goal of 3 s, and had raised the SMTP
-pool by hand. Nobody had run 100 a second.
+pool in their configuration. Nobody had run 100 a second.
 
 ### Rooflines
 
@@ -159,7 +161,7 @@ computation, 48 connections alone give 120 mails a second and 400 ms, and the ex
   was 128, and `nstat` showed 2,659 overflows. In SMTP the server speaks first, so a client whose last handshake
   packet was dropped has nothing to retransmit. The SMTP server now sizes its backlog.
 - Postfix 3.7 took pipelined BDAT over STARTTLS, with SMTPUTF8 too, and refused a recipient cleanly. That was
-  one run by hand; the automated test against other software uses Mailpit.
+  one run by a model, outside the tests; the automated test against other software uses Mailpit.
 
 ### Whole registrations
 

@@ -1,5 +1,7 @@
 # Replies
 
+The server now finds the day's position, and the client verifies it ([read-stream.md](read-stream.md)). A send through mixes never searches a log ([sending.md](sending.md)).
+
 ## Problem
 A source without an address must read an answer, both sides need one forward-secret session key, and
 polling must not reveal the request.

@@ -11,7 +11,7 @@
 | A second copy of the journal | Repairs anything, for twice the syncs and files in every view |
 | **Correct one bit by the page's CRC-32C, and never sign in the view after worse damage** | Chosen. It costs nothing while the server runs. The header is constant, so any damage to it is repaired. |
 
-**Wrong guess.** The first version also took a torn write for worse damage, because that seemed to cost one server one view. A review showed that with 13 silent servers the view needs that server, so one power loss would have halted the network. A page is now recognized as torn if whole sectors still hold the zeros from before its last write. So a page that reads as zeros, or a missing file, looks like a write that never happened, as with a restored disk image.
+**Wrong guess.** The first version also took a torn write for worse damage, because that seemed to cost one server one view. A model's review showed that with 13 silent servers the view needs that server, so one power loss would have halted the network. A page is now recognized as torn if whole sectors still hold the zeros from before its last write. So a page that reads as zeros, or a missing file, looks like a write that never happened, as with a restored disk image.
 
 **Left.** The journal is checked when the process starts. A later engine of the same process reads it again unchecked, so a bit that flips on disk in the seconds that a file lives, just before such a restart, is still truncated.
 

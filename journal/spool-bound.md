@@ -1,5 +1,7 @@
 # Bounding the spool without showing what decrypts
 
+The spool is now called the page queue, and holds only the pages that are not decrypted [at a commit](../docs/reading.md#decryption-and-commits).
+
 ## Problem
 A fetch stored every page before decrypting it. On a 20 MB tmpfs and a mailbox of 100,000 records (33 MB), three
 fetches of release 0.1 in a row failed with a full disk and left a 17 MB profile. SQLite also kept the freed pages.
@@ -47,5 +49,5 @@ The file uses incremental vacuum, once the spool is empty and 1 MiB is free. A f
 moment instead of during its migration, which must succeed on a full disk.
 
 ## What remains
-`docs/client.md` lists the cases in which the next download still depends on decryption. No bounded spool can avoid
+`docs/reading.md` lists the cases in which the next download still depends on decryption. No bounded spool can avoid
 them all: a reader who decrypts more slowly than records arrive must at some point download less.

@@ -1,5 +1,7 @@
 # Following the storm's bottleneck
 
+These runs had paged reads, sends without mixes and phones without a modelled link; see [read-stream.md](read-stream.md), [sending.md](sending.md) and [reference-phone.md](reference-phone.md).
+
 **Roofline.** 5,000 fetches a second of a mean 880 records are 1.45 GB/s: 54 MB/s from each of 27 servers. At 142 µs for a small call and 299 µs for a page, that is about 0.3 core for each server. The 99th-percentile phone reads 5,500 records: 1.8 MB, and 0.9 s of pairings on 4 cores. A fresh checkpoint takes 3 round trips plus half a block interval, 375 ms, and overlaps both.
 
 Each row is one full-size run on separate machines, with a new seed. Times are p50 / p99.

@@ -13,7 +13,7 @@ in all three. The setting is `consensus.vote_routing`, which only `qcf-lab serve
 
 | Option | Votes | Certificates | Messages from each server |
 |---|---|---|---|
-| `all_to_all` (tag `baseline`) | To everyone | To everyone | 4(n - 1) |
+| `all_to_all` (the baseline, 6ffc669) | To everyone | To everyone | 4(n - 1) |
 | `lazy_certificates` (the default since 9dabc90) | To everyone | After one round trip, to servers whose votes do not show a later view | 2(n - 1) |
 | `collectors` | To the next three leaders, and to everyone if no certificate comes in two round trips | From those three to everyone | About 13 on average |
 

@@ -120,8 +120,7 @@ impl Request {
 }
 
 impl Response {
-    /// Everything but a large page or links takes [`RESPONSE_SIZE`] bytes. Pages have eight more
-    /// sizes.
+    /// Heads, receipts and rejections take [`RESPONSE_SIZE`] bytes.
     pub fn encode(&self) -> Vec<u8> {
         encode_padded(self, RESPONSE_SIZE, CURSOR_ALIGNMENT as usize * RECORD_SIZE)
     }
