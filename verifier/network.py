@@ -135,7 +135,7 @@ class Checkpoint:
 
 
 class Network:
-    """A genesis, and the configuration of each epoch whose link has been verified."""
+    """A genesis, and the configuration of each epoch whose transition has been verified."""
 
     def __init__(self, network_file: str) -> None:
         file = tomllib.loads(network_file)
@@ -157,26 +157,26 @@ class Network:
             self.id == bytes.fromhex(file["network_id"]),
             "network_id does not match the genesis",
         )
-        for link in file.get("links", []):
-            encoding = encode_checkpoint(link["checkpoint"])
-            self.read_link(Reader(encoding + encode_config(link["config"])))
+        for transition in file.get("links", []):
+            encoding = encode_checkpoint(transition["checkpoint"])
+            self.read_transition(Reader(encoding + encode_config(transition["config"])))
 
-    def read_link(self, reader: Reader) -> None:
-        """Verifies a link and adds its epoch, or compares it with the known one."""
+    def read_transition(self, reader: Reader) -> None:
+        """Verifies a transition and adds its epoch, or compares it with the known one."""
         checkpoint, config = Checkpoint.read(reader), Config.read(reader)
         self.verify_checkpoint(checkpoint)
         require(
             checkpoint.config_digest == hash_labeled("qcf-v1-config", config.encoding),
-            "a link's checkpoint does not commit to its configuration",
+            "a transition's checkpoint does not commit to its configuration",
         )
-        require(config.epoch == checkpoint.epoch + 1, "a link skips an epoch")
+        require(config.epoch == checkpoint.epoch + 1, "a transition skips an epoch")
         require(
             config.master_public_key == self.configs[0].master_public_key,
-            "a link changes the master public key",
+            "a transition changes the master public key",
         )
         require(
             all(item.mailbox_bits <= self.max_mailbox_bits for item in config.layouts),
-            "a link exceeds max_mailbox_bits",
+            "a transition exceeds max_mailbox_bits",
         )
         if config.epoch == len(self.configs):
             self.configs.append(config)
@@ -187,7 +187,7 @@ class Network:
 
     def verify_checkpoint(self, checkpoint: Checkpoint) -> None:
         epoch, signers = checkpoint.epoch, checkpoint.signers
-        require(epoch < len(self.configs), f"no link leads to epoch {epoch}")
+        require(epoch < len(self.configs), f"no transition leads to epoch {epoch}")
         keys = self.configs[epoch].signing_keys
         quorum = len(keys) - (len(keys) - 1) // 3
         require(len(signers) >= quorum, f"{len(signers)} signers, expected {quorum}")

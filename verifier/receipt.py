@@ -34,11 +34,11 @@ class Receipt:
 
 
 def verify_receipt(network: Network, receipt_file: bytes) -> Receipt:
-    """Returns what `receipt_file` proves. Adds the epochs of its links to `network`."""
+    """Returns what `receipt_file` proves. Adds the epochs of its transitions to `network`."""
     reader = Reader(receipt_file)
     require(reader.read_bytes(12) == b"qcf-receipt\x01", "not a receipt of version 1")
     require(reader.read_bytes(32) == network.id, "the receipt is of another network")
-    reader.read_list(lambda: network.read_link(reader))
+    reader.read_list(lambda: network.read_transition(reader))
     checkpoint = Checkpoint.read(reader)
     period, mailbox = reader.read_integer(4), reader.read_integer(4)
     head, head_path = reader.read_bytes(8 + 32 + 8), reader.read_digests()

@@ -153,7 +153,8 @@ class VectorTest(unittest.TestCase):
         start = RECEIPT_FILE.index(checkpoint)
         end = start + len(checkpoint)
         offsets = {
-            "does not commit to its configuration": start - 1,  # A link's share_index.
+            "does not commit to its configuration": start
+            - 1,  # A transition's share_index.
             "signature is invalid": start + 17,  # The header's height.
             "head is not in the checkpoint": end + 8,  # The head's length.
             "record is not at position": len(RECEIPT_FILE) - 1,

@@ -45,7 +45,9 @@ fn check_request(request: Request) {
             let _ = submission.group.verify_pass(&NETWORK, &submission.group.compute_id());
         }
         Request::SubmitChange(change) => _ = change.verify(&NETWORK),
-        Request::Transitions(epoch) => _ = EpochRange::starting_at(epoch).collect_links(&NETWORK),
+        Request::Transitions(epoch) => {
+            _ = EpochRange::starting_at(epoch).collect_transitions(&NETWORK)
+        }
         Request::Mix(_) | Request::Registration(_) | Request::Readiness(_) => {}
     }
 }
@@ -69,9 +71,11 @@ fn check_response(response: Response) {
                 GroupReceipts { checkpoint: CHECKPOINT.get_checkpoint().clone(), ..*receipts };
             let _ = receipts.verify_under(&NETWORK, CHECKPOINT.clone(), &group);
         }
-        Response::Transitions(links) => {
+        Response::Transitions(transitions) => {
             let mut network = NETWORK.clone();
-            _ = links.into_iter().try_for_each(|link| network.add_link(link));
+            _ = transitions
+                .into_iter()
+                .try_for_each(|transition| network.add_transition(transition));
         }
         Response::Mix(_)
         | Response::Registration(_)

@@ -71,8 +71,9 @@ impl ChangeFile {
             parameters,
             descriptors,
         };
-        let links = network.list_links();
-        let file = Self { proposal, new_servers, approvals: Vec::new(), result: None, links };
+        let transitions = network.list_transitions();
+        let file =
+            Self { proposal, new_servers, approvals: Vec::new(), result: None, links: transitions };
         file.verify_proposal(network)?;
         Ok(file)
     }
@@ -96,7 +97,7 @@ impl ChangeFile {
             return Err(Error::Invalid("the proposal is for another network".into()));
         }
         let mut network = trusted.clone();
-        self.links.iter().try_for_each(|link| network.add_link(link.clone()))?;
+        self.links.iter().try_for_each(|transition| network.add_transition(transition.clone()))?;
         self.proposal.check_epoch(&network)?;
         self.proposal.parameters.validate(network.get_genesis().max_mailbox_bits)?;
         network.get_schedule().check_slot_length(self.proposal.parameters.slot_s)?;
@@ -155,7 +156,9 @@ impl ChangeFile {
         options: JoinOptions,
     ) -> Result<Linger, Error> {
         let mut trusted = trusted.clone();
-        keys.load_links()?.into_iter().try_for_each(|link| trusted.add_link(link))?;
+        keys.load_transitions()?
+            .into_iter()
+            .try_for_each(|transition| trusted.add_transition(transition))?;
         let network = self.verify_proposal(&trusted)?;
         self.require_quorum(&network)?;
         let plan = self.build_plan(&network).ok_or_else(|| {
@@ -170,7 +173,7 @@ impl ChangeFile {
         }
         if network.get_config().roster.find_index(&identity_key).is_none() {
             // A new server must know the current roster to copy the logs from it.
-            keys.save_links(&network)?;
+            keys.save_transitions(&network)?;
         }
         let attempt = keys.create_attempt(&plan)?;
         attempt.store_terms(&terms)?;

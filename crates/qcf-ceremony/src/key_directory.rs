@@ -153,22 +153,25 @@ impl KeyDirectory {
         Ok(false)
     }
 
-    /// Returns the links of the network that was last saved here.
-    pub fn load_links(&self) -> Result<Vec<EpochTransition>, Error> {
+    /// Returns the transitions of the network that was last saved here.
+    pub fn load_transitions(&self) -> Result<Vec<EpochTransition>, Error> {
         let path = self.path.join(NETWORK_FILE);
         if !path.try_exists().map_err(Error::wrap_io(&path))? {
             return Ok(Vec::new());
         }
-        Ok(load_network(&path)?.list_links())
+        Ok(load_network(&path)?.list_transitions())
     }
 
-    /// Does nothing if the saved network has as many links. The server's tasks and `qcf change join`
+    /// Does nothing if the saved network has as many transitions. The server's tasks and `qcf change join`
     /// may call it at the same time.
-    pub fn save_links(&self, network: &Network) -> Result<(), Error> {
+    pub fn save_transitions(&self, network: &Network) -> Result<(), Error> {
         let lock =
             File::open(&self.path).and_then(|directory| directory.lock().map(|()| directory));
         let _lock = lock.map_err(Error::wrap_io(&self.path))?;
-        if self.load_links().is_ok_and(|links| links.len() as u64 >= network.get_config().epoch) {
+        if self
+            .load_transitions()
+            .is_ok_and(|transitions| transitions.len() as u64 >= network.get_config().epoch)
+        {
             return Ok(());
         }
         let path = self.path.join(NETWORK_FILE);

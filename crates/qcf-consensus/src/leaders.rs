@@ -2,7 +2,7 @@
 //!
 //! The penalties follow from the finalized chain alone: a view counts against its leader only if
 //! the chain skips it. While honest servers reach each other within `round_trip_ms`, the timeouts
-//! cover every delay that liars can add (`docs/architecture.md`), so an honest leader's view is not
+//! cover every delay that Byzantine servers can add (`docs/architecture.md`), so an honest leader's view is not
 //! skipped. On a slower network it may be, so at most f servers are ever excluded. Servers that
 //! disagree on a leader lose that view and nothing else.
 
@@ -152,7 +152,7 @@ mod tests {
     }
 
     #[test]
-    fn old_penalties_make_room_for_servers_that_fail_later() {
+    fn old_penalties_are_evicted_for_servers_that_fail_later() {
         const CHANGE_VIEW: u64 = 600;
         let is_down = |server, view| server / 13 == ServerIndex::from(view >= CHANGE_VIEW);
         run_views(CHANGE_VIEW + 200, is_down, |penalties, view| {

@@ -134,8 +134,8 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
         Some(directory) => Profile::open_with_secret(directory, secret)?,
         None => Profile::open_temporary()?,
     };
-    let links = profile.list_verified_links(file.get_claimed_id())?;
-    let network = file.verify(links).map_err(describe_error)?;
+    let transitions = profile.list_verified_links(file.get_claimed_id())?;
+    let network = file.verify(transitions).map_err(describe_error)?;
     let client =
         qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
     Ok(client.with_thread_count(config.thread_count.into()))

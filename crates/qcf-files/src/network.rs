@@ -42,7 +42,7 @@ pub fn read_network_file(path: &Path) -> Result<NetworkFile, DocumentError> {
 pub fn verify_network_file(
     path: &Path,
     file: NetworkFile,
-    trusted_links: Vec<EpochTransition>,
+    trusted_transitions: Vec<EpochTransition>,
 ) -> Result<Network, DocumentError> {
-    file.verify(trusted_links).map_err(|error| DocumentError::from_reason(path, error))
+    file.verify(trusted_transitions).map_err(|error| DocumentError::from_reason(path, error))
 }

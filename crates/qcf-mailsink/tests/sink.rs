@@ -89,8 +89,8 @@ async fn provider_signs_forwards_and_serves_its_key() {
         (parse_address("ada@news.example"), parse_address("proof@intake.example"));
     let text = ProofText { digest: [3; 32] };
     let message = text.build_message(&author, std::slice::from_ref(&intake), SystemTime::now());
-    let stranger = parse_address("bo@other.example");
-    assert_eq!(client.send(&stranger, &intake, &message).await, Err(SendError::Refused(550)));
+    let unknown_sender = parse_address("bo@other.example");
+    assert_eq!(client.send(&unknown_sender, &intake, &message).await, Err(SendError::Refused(550)));
     client.send(&author, &intake, &message).await.unwrap();
 
     let verifier = Verifier::new(&ResolverSettings { name_servers: vec![dns_address.unwrap()] });

@@ -73,7 +73,10 @@ impl MixConfig {
                 self.data_directory.display(),
                 self.network_file.display()
             );
-            saved.list_links().into_iter().try_for_each(|link| network.add_link(link))?;
+            saved
+                .list_transitions()
+                .into_iter()
+                .try_for_each(|transition| network.add_transition(transition))?;
         }
         Ok(network)
     }

@@ -1,4 +1,4 @@
-//! The links of many epochs in one message.
+//! The transitions of many epochs in one message.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -22,16 +22,17 @@ impl EpochRange {
         Self { first, last: u64::MAX }
     }
 
-    /// Returns the links that start the first of these epochs: as many as `network` knows and one
+    /// Returns the transitions that start the first of these epochs: as many as `network` knows and one
     /// message holds.
-    pub fn collect_links(self, network: &Network) -> Vec<EpochTransition> {
+    pub fn collect_transitions(self, network: &Network) -> Vec<EpochTransition> {
         let mut batch_size = 0;
-        let fits = |link: &EpochTransition| {
-            batch_size += borsh::object_length(link).expect("measuring a link cannot fail");
+        let fits = |transition: &EpochTransition| {
+            batch_size +=
+                borsh::object_length(transition).expect("measuring a transition cannot fail");
             batch_size <= MAX_BATCH_SIZE
         };
         (self.first..=self.last)
-            .map_while(|epoch| network.get_link(epoch))
+            .map_while(|epoch| network.get_transition(epoch))
             .take_while(fits)
             .collect()
     }

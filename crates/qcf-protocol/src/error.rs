@@ -20,7 +20,7 @@ pub enum FormatError {
 /// A well-formed value that breaks a rule of the protocol. Whoever supplied it is at fault.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerifyError {
-    /// Not a fault by itself: the verifier may lack links, which a relay supplies.
+    /// Not a fault by itself: the verifier may lack transitions, which a relay supplies.
     #[error("epoch {0} is later than every known configuration")]
     UnknownEpoch(u64),
     #[error("{count} distinct valid signers are fewer than the {required} required")]

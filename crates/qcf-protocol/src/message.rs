@@ -26,7 +26,7 @@ pub enum Request {
     Submit(Box<Submission>),
     /// Answered with a stream of [`ReadChunk`](crate::ReadChunk)s, and not with a [`Response`].
     Read(ReadRequest),
-    /// Asks for the links that start this epoch and the following ones. Only relays and operators
+    /// Asks for the transitions that start this epoch and the following ones. Only relays and operators
     /// send it: a client's epoch would tell it from other clients, and from cover.
     Transitions(u64),
     Registration(Box<RegistrationRequest>),
@@ -46,7 +46,7 @@ pub enum Response {
     Heads(Heads),
     Fresh(Heads, NonceProof),
     Receipt(Box<ReceiptProof>),
-    /// The links of consecutive epochs, as many as fit. Empty if the server knows no such epoch.
+    /// The transitions of consecutive epochs, as many as fit. Empty if the server knows no such epoch.
     Transitions(Vec<EpochTransition>),
     Registration(RegistrationResponse),
     Rejected(Rejection),

@@ -53,7 +53,7 @@ pub struct Genesis {
     pub config: Config,
 }
 
-/// One link of the chain of changes: a configuration, and the last checkpoint of the epoch before
+/// One transition of the chain of changes: a configuration, and the last checkpoint of the epoch before
 /// it, which commits to it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -88,7 +88,7 @@ pub struct Network {
 struct Epoch {
     config: Config,
     slot_table: SlotTable,
-    /// The checkpoint of the link; epoch 0 has none.
+    /// The checkpoint of the transition; epoch 0 has none.
     checkpoint: Option<Checkpoint>,
     /// Shared with the epoch before, if that has the same roster.
     signing_keys: Arc<OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>>,
@@ -153,26 +153,28 @@ impl NetworkFile {
         &self.network_id
     }
 
-    /// `trusted_links` must be [`Network::list_links`] of a network with the claimed id, as the caller
+    /// `trusted_transitions` must be [`Network::list_transitions`] of a network with the claimed id, as the caller
     /// has stored them. They are added without a check of their signatures, which takes a phone about
-    /// 20 ms for each link.
-    pub fn verify(self, trusted_links: Vec<EpochTransition>) -> Result<Network, FormatError> {
+    /// 20 ms for each transition.
+    pub fn verify(self, trusted_transitions: Vec<EpochTransition>) -> Result<Network, FormatError> {
         let mut network = Network::new(self.genesis, self.relays).map_err(to_malformed)?;
         if network.id != self.network_id {
             return Err(to_malformed("the genesis does not hash to network_id"));
         }
-        network.file_epoch = self.links.last().map_or(0, |link| link.config.epoch);
-        for link in trusted_links {
-            network.push_epoch(link.config, Some(link.checkpoint)).map_err(to_malformed)?;
+        network.file_epoch = self.links.last().map_or(0, |transition| transition.config.epoch);
+        for transition in trusted_transitions {
+            network
+                .push_epoch(transition.config, Some(transition.checkpoint))
+                .map_err(to_malformed)?;
         }
-        for link in self.links {
-            let epoch = link.config.epoch;
-            if network.get_config_at(epoch).is_ok_and(|known| *known != link.config) {
+        for transition in self.links {
+            let epoch = transition.config.epoch;
+            if network.get_config_at(epoch).is_ok_and(|known| *known != transition.config) {
                 return Err(to_malformed(format!(
                     "epoch {epoch} differs from its verified configuration"
                 )));
             }
-            network.add_link(link).map_err(to_malformed)?;
+            network.add_transition(transition).map_err(to_malformed)?;
         }
         Ok(network)
     }
@@ -215,30 +217,30 @@ impl Network {
             network_id: self.id,
             relays: self.relays.clone(),
             genesis: Genesis::clone(&self.genesis),
-            links: self.list_links(),
+            links: self.list_transitions(),
         };
         toml::to_string(&file).expect("every field has a TOML form")
     }
 
-    /// Verifies and adds the link to the next epoch. A link to a known epoch changes nothing.
-    pub fn add_link(&mut self, link: EpochTransition) -> Result<(), VerifyError> {
-        if link.config.epoch <= self.get_config().epoch {
+    /// Verifies and adds the transition to the next epoch. A transition to a known epoch changes nothing.
+    pub fn add_transition(&mut self, transition: EpochTransition) -> Result<(), VerifyError> {
+        if transition.config.epoch <= self.get_config().epoch {
             return Ok(());
         }
-        let header = link.checkpoint.clone().verify(self)?.get_header().clone();
+        let header = transition.checkpoint.clone().verify(self)?.get_header().clone();
         require(
             header.epoch == self.get_config().epoch,
-            "the link does not start at the latest known epoch",
+            "the transition does not start at the latest known epoch",
         )?;
         require(
-            header.config_digest == link.config.compute_digest(),
+            header.config_digest == transition.config.compute_digest(),
             "the checkpoint commits to another configuration",
         )?;
-        self.push_epoch(link.config, Some(link.checkpoint))
+        self.push_epoch(transition.config, Some(transition.checkpoint))
     }
 
-    /// Returns the link that starts `epoch`.
-    pub fn get_link(&self, epoch: u64) -> Option<EpochTransition> {
+    /// Returns the transition that starts `epoch`.
+    pub fn get_transition(&self, epoch: u64) -> Option<EpochTransition> {
         let epoch = self.get_epoch(epoch).ok()?;
         Some(EpochTransition {
             checkpoint: epoch.checkpoint.clone()?,
@@ -246,8 +248,8 @@ impl Network {
         })
     }
 
-    pub fn list_links(&self) -> Vec<EpochTransition> {
-        (1..self.epochs.len() as u64).filter_map(|epoch| self.get_link(epoch)).collect()
+    pub fn list_transitions(&self) -> Vec<EpochTransition> {
+        (1..self.epochs.len() as u64).filter_map(|epoch| self.get_transition(epoch)).collect()
     }
 
     pub fn get_id(&self) -> &Digest {

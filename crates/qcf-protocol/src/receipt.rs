@@ -33,7 +33,7 @@ pub struct Receipt {
     checkpoint: VerifiedCheckpoint,
 }
 
-/// A receipt with the links that any network file of its network needs to verify it.
+/// A receipt with the transitions that any network file of its network needs to verify it.
 ///
 /// ```
 /// use qcf_protocol::{Network, ReceiptFile};
@@ -94,10 +94,10 @@ impl Receipt {
     }
 
     pub fn to_file(&self, network: &Network) -> ReceiptFile {
-        let links = (1..=self.checkpoint.get_header().epoch)
-            .filter_map(|epoch| network.get_link(epoch))
+        let transitions = (1..=self.checkpoint.get_header().epoch)
+            .filter_map(|epoch| network.get_transition(epoch))
             .collect();
-        ReceiptFile { network_id: *network.get_id(), links, proof: self.proof.clone() }
+        ReceiptFile { network_id: *network.get_id(), links: transitions, proof: self.proof.clone() }
     }
 }
 
@@ -116,12 +116,15 @@ impl ReceiptFile {
 
     pub fn verify(self, network: &Network) -> Result<Receipt, VerifyError> {
         require(self.network_id == *network.get_id(), "the receipt is from another network")?;
-        // Starting at the genesis verifies every link in the file, including those that `network`
+        // Starting at the genesis verifies every transition in the file, including those that `network`
         // knows.
         let mut network = Network::new(network.get_genesis().clone(), Vec::new())?;
-        for link in self.links {
-            require(link.config.epoch > network.get_config().epoch, "the receipt repeats a link")?;
-            network.add_link(link)?;
+        for transition in self.links {
+            require(
+                transition.config.epoch > network.get_config().epoch,
+                "the receipt repeats a transition",
+            )?;
+            network.add_transition(transition)?;
         }
         self.proof.verify(&network)
     }

@@ -24,7 +24,7 @@ use crate::{
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// The day of the request and 30 more.
 const POLLING_DAY_COUNT: u64 = 31;
-/// One U in this many passes [`ReplyTicket::has_hint`].
+/// One U in this many passes [`ReplyCapability::has_hint`].
 const HINT_MODULUS: u8 = 16;
 
 /// The key that both sides hand to their messenger.
@@ -33,7 +33,7 @@ pub struct SessionKey([u8; 32]);
 
 /// What the recipient of a request needs to answer it.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
-pub struct ReplyTicket {
+pub struct ReplyCapability {
     secret: [u8; 32],
     request_point: [u8; 48],
     request_expiry_s: u32,
@@ -42,7 +42,7 @@ pub struct ReplyTicket {
 /// What the sender of a request needs to read its replies.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 pub struct ReplyKey {
-    ticket: ReplyTicket,
+    capability: ReplyCapability,
     request_scalar: [u8; 32],
 }
 
@@ -58,7 +58,7 @@ impl fmt::Debug for SessionKey {
     }
 }
 
-impl ReplyTicket {
+impl ReplyCapability {
     /// `shared_secret` is the one that encrypting or decrypting `request` returned.
     pub fn new(request: &Record, shared_secret: &[u8; 32]) -> Self {
         Self::from_fields(&request.get_point(), request.get_expiry_s(), shared_secret)
@@ -132,14 +132,14 @@ impl ReplyTicket {
 }
 
 impl ReplyKey {
-    /// `ephemeral` is the one that the request of `ticket` was encrypted with.
-    pub fn new(ticket: ReplyTicket, ephemeral: &Ephemeral) -> Self {
-        Self { ticket, request_scalar: *ephemeral.as_bytes() }
+    /// `ephemeral` is the one that the request of `capability` was encrypted with.
+    pub fn new(capability: ReplyCapability, ephemeral: &Ephemeral) -> Self {
+        Self { capability, request_scalar: *ephemeral.as_bytes() }
     }
 
     /// Returns the scalar and the expiry of the request.
     pub(crate) fn get_request_inputs(&self) -> (&[u8; 32], u32) {
-        (&self.request_scalar, self.ticket.request_expiry_s)
+        (&self.request_scalar, self.capability.request_expiry_s)
     }
 
     pub(crate) fn from_request_inputs(
@@ -148,20 +148,20 @@ impl ReplyKey {
         shared_secret: &[u8; 32],
     ) -> Self {
         Self::new(
-            ReplyTicket::from_fields(&ephemeral.get_point(), expiry_s, shared_secret),
+            ReplyCapability::from_fields(&ephemeral.get_point(), expiry_s, shared_secret),
             ephemeral,
         )
     }
 
-    pub fn get_ticket(&self) -> &ReplyTicket {
-        &self.ticket
+    pub fn get_capability(&self) -> &ReplyCapability {
+        &self.capability
     }
 
     /// Trial-decrypts. Returns `None` for every record but a reply to this key's request.
     pub fn open_reply(&self, record: &Record, log: LogId) -> Option<(Plaintext, SessionKey)> {
-        let point = Some(record.get_point()).filter(|point| self.ticket.has_hint(point))?;
+        let point = Some(record.get_point()).filter(|point| self.capability.has_hint(point))?;
         let agreed = Ephemeral::from_bytes(&self.request_scalar).ok()?.agree(&point).ok()?;
-        let (secret, session_key) = self.ticket.derive_keys(&agreed, &point);
+        let (secret, session_key) = self.capability.derive_keys(&agreed, &point);
         let plaintext = record
             .open(&secret, log)
             .filter(|plaintext| plaintext.get_kind() == RecordKind::Reply)?;
@@ -182,12 +182,12 @@ mod tests {
         let ephemeral = Ephemeral::from_seed(&[seed; 32]);
         let request =
             Record::create_cover(&ephemeral.get_point(), EXPIRY_S, &mut StdRng::seed_from_u64(0));
-        ReplyKey::new(ReplyTicket::new(&request, &shared_secret), &ephemeral)
+        ReplyKey::new(ReplyCapability::new(&request, &shared_secret), &ephemeral)
     }
 
     fn seal_answer(key: &ReplyKey, kind: RecordKind, seed: u64) -> (Record, SessionKey) {
         let plaintext = Plaintext::new(kind, b"answer").unwrap();
-        key.get_ticket()
+        key.get_capability()
             .seal_reply(LOG, EXPIRY_S, &plaintext, &mut StdRng::seed_from_u64(seed))
             .unwrap()
     }
@@ -207,7 +207,8 @@ mod tests {
         let key = create_reply_key([1; 32], 1);
         let (record, _) = seal_answer(&key, RecordKind::Reply, 1);
         assert!(create_reply_key([2; 32], 1).open_reply(&record, LOG).is_none());
-        let seized_key = ReplyKey::new(key.get_ticket().clone(), &Ephemeral::from_seed(&[9; 32]));
+        let seized_key =
+            ReplyKey::new(key.get_capability().clone(), &Ephemeral::from_seed(&[9; 32]));
         assert!(seized_key.open_reply(&record, LOG).is_none());
     }
 
@@ -221,7 +222,7 @@ mod tests {
 
     #[test]
     fn polling_window_spans_whole_days_around_the_request() {
-        let window = create_reply_key([1; 32], 1).get_ticket().get_polling_window();
+        let window = create_reply_key([1; 32], 1).get_capability().get_polling_window();
         assert_eq!(window, 1_799_971_200_000..1_799_971_200_000 + 31 * DAY_MS);
     }
 }

@@ -270,7 +270,7 @@ impl TestNetwork {
             Change::create_approved(proposal, &self.servers).apply(&self.network, self.time_ms)?;
         let header = self.prove_mailbox(0).checkpoint.header;
         let checkpoint = self.certify(Header { config_digest: config.compute_digest(), ..header });
-        self.network.add_link(EpochTransition { checkpoint, config })
+        self.network.add_transition(EpochTransition { checkpoint, config })
     }
 
     /// Appends the records of `group` that `logs` lack, without any check, and returns what a

@@ -133,7 +133,7 @@ impl Forwarder {
         if self.congestion.is_congested(RequestKind::Stream) { &[] } else { &PADDING }
     }
 
-    fn look_up_links(
+    fn look_up_transitions(
         &self,
         body: &[u8],
         reservation: &mut Reservation,
@@ -141,9 +141,9 @@ impl Forwarder {
         let epochs: EpochRange =
             codec::decode(body, size_of::<EpochRange>()).map_err(|_| StatusCode::BAD_REQUEST)?;
         let network = self.network.borrow().clone();
-        let links = codec::encode(&epochs.collect_links(&network));
-        reservation.reserve_bytes(links.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
-        Ok(HttpResponse::from_body(links))
+        let transitions = codec::encode(&epochs.collect_transitions(&network));
+        reservation.reserve_bytes(transitions.len()).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+        Ok(HttpResponse::from_body(transitions))
     }
 
     async fn find_session(&self, server: &ed25519::PublicKey) -> Result<Arc<Session>, StatusCode> {
@@ -214,7 +214,7 @@ impl Service for Forwarder {
             None if path == KEY_PATH => self.look_up_key(&body).await,
             None if path == QUEUE_PATH => self.wait_in_queue(reservation).await,
             None if path == PADDING_PATH => Ok(HttpResponse::from_body(self.get_padding())),
-            None if path == TRANSITIONS_PATH => self.look_up_links(&body, reservation),
+            None if path == TRANSITIONS_PATH => self.look_up_transitions(&body, reservation),
             None => Err(StatusCode::BAD_REQUEST),
         };
         result.inspect_err(|status| self.requests.count_error(*status))

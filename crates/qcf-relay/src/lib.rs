@@ -10,10 +10,10 @@ mod delay;
 mod destinations;
 mod forward;
 mod key_file;
-mod link_source;
 mod roster;
 mod status;
 mod stream_delay;
+mod transition_source;
 mod upstream;
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};

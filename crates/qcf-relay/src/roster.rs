@@ -22,11 +22,11 @@ use tokio::{
 use crate::{
     RelayConfig,
     destinations::{UpstreamMap, list_destinations},
-    link_source::LinkSource,
+    transition_source::TransitionSource,
     upstream::Upstream,
 };
 
-/// One random server is asked for later links this often, whether or not the last has answered.
+/// One random server is asked for later transitions this often, whether or not the last has answered.
 /// Clients wait for them after a change. No client's request causes a poll, whose time would show
 /// a server that client's round trip.
 const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -52,7 +52,10 @@ impl RosterFollower {
         let state_file = config.get_state_file();
         if state_file.exists() {
             let restore = |saved: Network| {
-                Ok(saved.list_links().into_iter().try_for_each(|link| network.add_link(link))?)
+                Ok(saved
+                    .list_transitions()
+                    .into_iter()
+                    .try_for_each(|transition| network.add_transition(transition))?)
             };
             if let Err(error) = read_network(&state_file).and_then(restore) {
                 tracing::warn!("ignoring the state file {}: {error:#}", state_file.display());
@@ -90,14 +93,14 @@ impl RosterFollower {
             let source = tokio::select! {
                 _ = server_timer.tick() => self.choose_server(),
                 _ = relay_timer.tick() => self.choose_relay(&own_key),
-                // A source that had links may have more.
-                Some(Ok((source, links))) = polls.join_next() => self.adopt_links(links).await.then_some(source),
+                // A source that had transitions may have more.
+                Some(Ok((source, transitions))) = polls.join_next() => self.adopt_transitions(transitions).await.then_some(source),
             };
             if let Some(source) = source {
                 let first_epoch = self.get_network().get_config().epoch + 1;
                 polls.spawn(async move {
-                    let links = source.fetch_links(first_epoch).await;
-                    (source, links)
+                    let transitions = source.fetch_transitions(first_epoch).await;
+                    (source, transitions)
                 });
             }
         }
@@ -107,28 +110,31 @@ impl RosterFollower {
         self.network.borrow().clone()
     }
 
-    fn choose_server(&self) -> Option<LinkSource> {
+    fn choose_server(&self) -> Option<TransitionSource> {
         let upstreams = self.upstreams.borrow();
         let sessions = upstreams.list_server_sessions();
-        sessions.choose(&mut rand::rng()).map(LinkSource::Server)
+        sessions.choose(&mut rand::rng()).map(TransitionSource::Server)
     }
 
-    fn choose_relay(&self, own_key: &ed25519::PublicKey) -> Option<LinkSource> {
+    fn choose_relay(&self, own_key: &ed25519::PublicKey) -> Option<TransitionSource> {
         let (network, is_needed) = (self.get_network(), !self.upstreams.borrow().reaches_quorum());
         let relays = network.get_relays().iter().filter(|relay| is_needed && relay.key != *own_key);
-        relays.choose(&mut rand::rng()).cloned().map(LinkSource::Relay)
+        relays.choose(&mut rand::rng()).cloned().map(TransitionSource::Relay)
     }
 
-    /// Verifies `links`, and returns whether they lead to a later epoch.
-    async fn adopt_links(&mut self, links: Vec<EpochTransition>) -> bool {
-        if links.is_empty() {
+    /// Verifies `transitions`, and returns whether they lead to a later epoch.
+    async fn adopt_transitions(&mut self, transitions: Vec<EpochTransition>) -> bool {
+        if transitions.is_empty() {
             return false;
         }
         let mut network = Network::clone(&self.get_network());
         let known_epoch = network.get_config().epoch;
         let network = run_blocking(move || {
-            if let Err(error) = links.into_iter().try_for_each(|link| network.add_link(link)) {
-                tracing::warn!(%error, "received an invalid link");
+            if let Err(error) = transitions
+                .into_iter()
+                .try_for_each(|transition| network.add_transition(transition))
+            {
+                tracing::warn!(%error, "received an invalid transition");
             }
             network
         })

@@ -5,12 +5,12 @@ pub mod config;
 pub mod cover;
 mod hooks;
 mod ledger;
-mod link_fetcher;
 mod process;
 pub mod registration;
 pub mod replica;
 pub mod resources;
 mod service;
+mod transition_fetcher;
 
 #[cfg(feature = "fault-injection")]
 pub use hooks::{Hooks, NoHooks};

@@ -29,10 +29,10 @@ use crate::{
     config::ServerConfig,
     cover,
     hooks::{Hooks, NoHooks},
-    link_fetcher,
     registration::Registrar,
     replica::{Replica, ReplicaConfig},
     resources::{ConnectionLimits, check_key_disk},
+    transition_fetcher,
 };
 
 /// Eight threads serve far more than a server's share of the reference load.
@@ -59,8 +59,10 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     }
     let (key_directory, vote_directory) = (config.key_directory.clone(), keys.get_vote_directory());
     let mut known_network = network.clone();
-    for link in keys.load_links()? {
-        known_network.add_link(link).context("key_directory belongs to another network")?;
+    for transition in keys.load_transitions()? {
+        known_network
+            .add_transition(transition)
+            .context("key_directory belongs to another network")?;
     }
     let client_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(available_parallelism()?.get().min(MAX_CLIENT_THREAD_COUNT))
@@ -85,7 +87,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         };
         let replica =
             Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
-        client_runtime.spawn(link_fetcher::run(known_network, replica.get_handle()));
+        client_runtime.spawn(transition_fetcher::run(known_network, replica.get_handle()));
         let clients = client_runtime.spawn(serve_clients(
             config,
             identity,

@@ -34,7 +34,7 @@ SCENARIOS = {
         Scenario("lies", byzantine.apply_lying_modes, 7, (*BYZANTINE_RULES, "blocks")),
         Scenario(
             "recovery",
-            byzantine.recover_beside_liars,
+            byzantine.recover_beside_byzantine_servers,
             7,
             (*BYZANTINE_RULES, "recovery"),
         ),

@@ -38,7 +38,7 @@ def apply_lying_modes(context: Context) -> None:
         time.sleep(LYING_MODE_DURATION_S)
 
 
-def recover_beside_liars(context: Context) -> None:
+def recover_beside_byzantine_servers(context: Context) -> None:
     """f - 1 servers lie while another copies the logs, repairs a record, or is replaced."""
     cluster = context.cluster
     *byzantine_servers, recovering = context.draw_servers(cluster.fault_limit)

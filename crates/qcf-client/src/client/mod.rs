@@ -1,6 +1,6 @@
 //! The client of one user: a [`Core`] and a [`Profile`].
 
-mod links;
+mod transitions;
 
 use std::{
     sync::{Arc, OnceLock},

@@ -76,7 +76,7 @@ impl Client {
             let fetched = operation.fetch(&plan, collect_page).await?;
             Ok::<_, Error>((fetched.freshness, operation.get_traffic()))
         };
-        let (freshness, traffic) = self.store_links_during(Box::pin(download)).await?;
+        let (freshness, traffic) = self.store_transitions_during(Box::pin(download)).await?;
 
         let (network, recipient) = (self.core.get_network(), recipient.clone());
         let report = self.profile.run_blocking(move |profile| {

@@ -8,7 +8,7 @@ use qcf_protocol::{
     archive::is_archive,
     record::compute_record_id,
     registration::VerifiedOwnership,
-    reply::{ReplyTicket, SessionKey},
+    reply::{ReplyCapability, SessionKey},
 };
 
 use super::{
@@ -77,24 +77,26 @@ pub enum MessageKind {
     Notice { is_own_device: bool, time_s: u32, first_period: u32, last_period: u32 },
 }
 
-/// The skipped fields of `message` follow `ticket`. Rows of format version 2 lack them, and are not
+/// The skipped fields of `message` follow `capability`. Rows of format version 2 lack them, and are not
 /// rewritten, which would need as much free disk as the inbox takes.
 pub(crate) struct InboxEntry {
     pub message: Message,
     /// Present for a request.
-    pub ticket: Option<ReplyTicket>,
+    pub capability: Option<ReplyCapability>,
 }
 
 impl BorshSerialize for InboxEntry {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Message { time_ms, thread_id, is_follow_up, device, .. } = &self.message;
-        (&self.message, &self.ticket, time_ms, thread_id, is_follow_up, device).serialize(writer)
+        (&self.message, &self.capability, time_ms, thread_id, is_follow_up, device)
+            .serialize(writer)
     }
 }
 
 impl BorshDeserialize for InboxEntry {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (mut message, ticket) = <(Message, Option<ReplyTicket>)>::deserialize_reader(reader)?;
+        let (mut message, capability) =
+            <(Message, Option<ReplyCapability>)>::deserialize_reader(reader)?;
         let mut extension = Vec::new();
         reader.read_to_end(&mut extension)?;
         if !extension.is_empty() {
@@ -104,11 +106,11 @@ impl BorshDeserialize for InboxEntry {
             message.time_ms = Some(u64::from(time_s) * 1000);
             message.device = Some(DeviceLabel::from_id(message.id));
         } else {
-            let token = ticket.as_ref().map(ReplyTicket::derive_thread_token);
+            let token = capability.as_ref().map(ReplyCapability::derive_thread_token);
             message.thread_id = token.map(|it| it.compute_thread_id()).or(message.get_request_id());
         }
-        message.reply_deadline_ms = ticket.as_ref().map(get_reply_deadline_ms);
-        Ok(Self { message, ticket })
+        message.reply_deadline_ms = capability.as_ref().map(get_reply_deadline_ms);
+        Ok(Self { message, capability })
     }
 }
 
@@ -237,16 +239,16 @@ impl Transaction<'_> {
         let content = match content {
             // The recipient of a request knows its token too, and could send it to a guessed address
             // to make the source answer from that address.
-            Content::FollowUp { note, thread_id, ticket }
+            Content::FollowUp { note, thread_id, capability }
                 if self.is_outgoing_thread(&thread_id)? =>
             {
-                Content::Request { note, sender: None, ticket }
+                Content::Request { note, sender: None, capability }
             }
             content => content,
         };
         let thread_id = match &content {
-            Content::Request { ticket, .. } => {
-                Some(ticket.derive_thread_token().compute_thread_id())
+            Content::Request { capability, .. } => {
+                Some(capability.derive_thread_token().compute_thread_id())
             }
             Content::FollowUp { thread_id, .. } => Some(*thread_id),
             Content::Reply { request_id, .. } => Some(self.get_reply_thread_id(request_id)?),
@@ -254,12 +256,12 @@ impl Transaction<'_> {
         };
         let (mut time_ms, mut device) = (record.estimate_time_ms(network, log.period), None);
         let is_follow_up = matches!(content, Content::FollowUp { .. });
-        let (note, kind, ticket) = match content {
-            Content::FollowUp { note, ticket, .. } => {
-                (note, MessageKind::Request { sender: None }, Some(ticket))
+        let (note, kind, capability) = match content {
+            Content::FollowUp { note, capability, .. } => {
+                (note, MessageKind::Request { sender: None }, Some(capability))
             }
-            Content::Request { note, sender, ticket } => {
-                (note, MessageKind::Request { sender }, Some(ticket))
+            Content::Request { note, sender, capability } => {
+                (note, MessageKind::Request { sender }, Some(capability))
             }
             Content::Reply { note, request_id, session_key } => {
                 (note, MessageKind::Reply { request_id, session_key }, None)
@@ -301,12 +303,12 @@ impl Transaction<'_> {
             time_ms,
             thread_id,
             is_follow_up,
-            reply_deadline_ms: ticket.as_ref().map(get_reply_deadline_ms),
+            reply_deadline_ms: capability.as_ref().map(get_reply_deadline_ms),
             is_read: false,
             is_answered: false,
             device,
         };
-        Ok(Some(InboxEntry { message, ticket }))
+        Ok(Some(InboxEntry { message, capability }))
     }
 
     /// Returns whether this profile is the source of `thread_id`, and another address its recipient.

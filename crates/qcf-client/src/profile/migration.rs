@@ -167,7 +167,7 @@ fn add_threads(transaction: &Transaction) -> StorageResult<()> {
             transaction.put(&SentRequest {
                 id,
                 address,
-                token: key.get_ticket().derive_thread_token(),
+                token: key.get_capability().derive_thread_token(),
             })?;
         }
     }

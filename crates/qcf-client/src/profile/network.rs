@@ -9,7 +9,7 @@ use crate::Core;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredNetwork {
     id: Digest,
-    links: Vec<EpochTransition>,
+    transitions: Vec<EpochTransition>,
 }
 
 impl Entry for StoredNetwork {
@@ -20,7 +20,7 @@ impl Entry for StoredNetwork {
 }
 
 impl Profile {
-    /// Returns the links that the profile has verified, or none if it is not of `network_id`. Pass
+    /// Returns the transitions that the profile has verified, or none if it is not of `network_id`. Pass
     /// them to [`NetworkFile::verify`](qcf_protocol::NetworkFile::verify), so that a start verifies no
     /// signature.
     pub fn list_verified_links(
@@ -28,7 +28,9 @@ impl Profile {
         network_id: &Digest,
     ) -> Result<Vec<EpochTransition>, ProfileError> {
         let stored = self.read(|transaction| transaction.get::<StoredNetwork>(&()))?;
-        Ok(stored.filter(|stored| stored.id == *network_id).map_or_else(Vec::new, |it| it.links))
+        Ok(stored
+            .filter(|stored| stored.id == *network_id)
+            .map_or_else(Vec::new, |it| it.transitions))
     }
 }
 
@@ -40,7 +42,7 @@ impl Transaction<'_> {
         if stored.id != *core.get_network().get_id() {
             return Err(ProfileErrorKind::WrongNetwork);
         }
-        core.add_links(stored.links).map_err(|error| {
+        core.add_transitions(stored.transitions).map_err(|error| {
             ProfileErrorKind::Damaged(format!("a stored configuration is invalid: {error}"))
         })
     }
@@ -49,8 +51,11 @@ impl Transaction<'_> {
     pub(crate) fn store_network(&self, network: &Network) -> StorageResult<()> {
         match self.get::<StoredNetwork>(&())? {
             Some(stored) if stored.id != *network.get_id() => Err(ProfileErrorKind::WrongNetwork),
-            Some(stored) if stored.links.len() as u64 >= network.get_config().epoch => Ok(()),
-            _ => self.put(&StoredNetwork { id: *network.get_id(), links: network.list_links() }),
+            Some(stored) if stored.transitions.len() as u64 >= network.get_config().epoch => Ok(()),
+            _ => self.put(&StoredNetwork {
+                id: *network.get_id(),
+                transitions: network.list_transitions(),
+            }),
         }
     }
 }

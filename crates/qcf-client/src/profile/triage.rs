@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Digest,
     constants::{MAX_SLOT_S, SLOT_LIFETIME_MS},
-    reply::ReplyTicket,
+    reply::ReplyCapability,
 };
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
@@ -194,8 +194,8 @@ impl Transaction<'_> {
 }
 
 /// Returns the agreed time until which a reply is accepted, whatever the length of its slot.
-pub(super) fn get_reply_deadline_ms(ticket: &ReplyTicket) -> u64 {
-    ticket.get_polling_window().end - SLOT_LIFETIME_MS - u64::from(MAX_SLOT_S) * 1000
+pub(super) fn get_reply_deadline_ms(capability: &ReplyCapability) -> u64 {
+    capability.get_polling_window().end - SLOT_LIFETIME_MS - u64::from(MAX_SLOT_S) * 1000
 }
 
 fn has_words(message: &Message, folded_words: &str) -> bool {

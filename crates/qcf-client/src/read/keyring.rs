@@ -7,7 +7,7 @@ use qcf_protocol::{
     Address, Digest, LogId, Network, Record, RecordKind,
     archive::is_archive,
     registration::{NamedRequest, VerifiedOwnership, verify_notice},
-    reply::{ReplyKey, ReplyTicket, SessionKey},
+    reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::ThreadToken,
 };
 use rayon::prelude::*;
@@ -27,13 +27,13 @@ pub enum Content {
     Request {
         note: String,
         sender: Option<Address>,
-        ticket: ReplyTicket,
+        capability: ReplyCapability,
     },
     /// A further request by whoever knows the secret of the thread.
     FollowUp {
         note: String,
         thread_id: Digest,
-        ticket: ReplyTicket,
+        capability: ReplyCapability,
     },
     Reply {
         note: String,
@@ -106,9 +106,9 @@ impl Keyring {
             }
             RecordKind::FollowUp => {
                 let (token, note) = ThreadToken::parse_follow_up(body)?;
-                let (thread_id, ticket) =
-                    (token.compute_thread_id(), ReplyTicket::new(record, &secret));
-                return Some(Content::FollowUp { note: decode_note(note), thread_id, ticket });
+                let (thread_id, capability) =
+                    (token.compute_thread_id(), ReplyCapability::new(record, &secret));
+                return Some(Content::FollowUp { note: decode_note(note), thread_id, capability });
             }
             RecordKind::Notice => {
                 return verify_notice(network, address, body).ok().map(Content::Notice);
@@ -120,7 +120,7 @@ impl Keyring {
         Some(Content::Request {
             note: decode_note(note),
             sender,
-            ticket: ReplyTicket::new(record, &secret),
+            capability: ReplyCapability::new(record, &secret),
         })
     }
 }

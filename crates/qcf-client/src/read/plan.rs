@@ -138,11 +138,11 @@ fn create_target(
         }
         Mailbox::Reply(_) => {
             let Some(request) = transaction.get_polled_request(mailbox)? else { return Ok(None) };
-            let ticket = request.key.get_ticket();
+            let capability = request.key.get_capability();
             (
-                ticket.select_mailbox(),
+                capability.select_mailbox(),
                 request.get_last_period(network.get_schedule()),
-                Some(ticket.get_polling_window().start),
+                Some(capability.get_polling_window().start),
             )
         }
     };

@@ -58,7 +58,7 @@ impl FetchReport {
         for Downloaded { mailbox, end, traffic } in session.downloads {
             let (logs, failure) = match end {
                 Ok(end) => (end.logs, None),
-                Err(unanswered) => (Vec::new(), Some(unanswered)),
+                Err(timeout_error) => (Vec::new(), Some(timeout_error)),
             };
             reads.push(MailboxRead { mailbox, logs, failure });
             total += traffic;

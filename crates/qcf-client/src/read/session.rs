@@ -114,7 +114,7 @@ impl Client {
             targets.into_iter().partition(|target| target.due_time_ms.is_none());
         let mut result = SessionResult::new(selection, first_mailbox);
         if immediate.is_empty() && !deferred.is_empty() {
-            self.store_links_during(session.fetch_time(&mut result)).await;
+            self.store_transitions_during(session.fetch_time(&mut result)).await;
         }
         let immediate_delays = session.draw_start_delays(immediate.len());
         let run_immediate = async {
@@ -132,7 +132,7 @@ impl Client {
             session.run_downloads(deferred, delays).await
         };
         let (immediate_results, deferred_results) =
-            self.store_links_during(join(run_immediate, run_deferred)).await;
+            self.store_transitions_during(join(run_immediate, run_deferred)).await;
         for downloaded in immediate_results.into_iter().chain(deferred_results) {
             match downloaded {
                 Some(downloaded) => result.downloads.push(downloaded),

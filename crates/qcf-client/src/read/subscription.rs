@@ -181,7 +181,7 @@ impl OpenRequest {
     }
 
     fn get_polling_end_ms(&self) -> u64 {
-        self.key.get_ticket().get_polling_window().end
+        self.key.get_capability().get_polling_window().end
     }
 }
 

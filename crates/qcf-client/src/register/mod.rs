@@ -162,7 +162,7 @@ impl Client {
             run::run_registration(&operation, Some(profile), address, proof, options, on_event)
                 .await
         };
-        let registered = self.store_links_during(register).await?;
+        let registered = self.store_transitions_during(register).await?;
         let (network, credential) = (self.get_core().get_network(), registered.credential.clone());
         let name = registered.device_name.clone();
         profile

@@ -42,7 +42,7 @@ impl State {
             && !has_received_email
             && operation.has_expired(stopwatch, operation.get_timeout())
         {
-            return Err(blame_link(operation).unwrap_or(RegisterError::NoIntake));
+            return Err(find_link_failure(operation).unwrap_or(RegisterError::NoIntake));
         }
         let is_proof_final = self.is_source_exhausted
             || stopwatch.get_elapsed_time() > proof_timeout
@@ -86,8 +86,10 @@ impl State {
             }
             _ => None,
         });
-        common_refusal.map(RegisterError::Refused).or_else(|| blame_link(operation)).unwrap_or_else(
-            || RegisterError::NoQuorum {
+        common_refusal
+            .map(RegisterError::Refused)
+            .or_else(|| find_link_failure(operation))
+            .unwrap_or_else(|| RegisterError::NoQuorum {
                 fault_limit,
                 unresponsive_servers: self.list_servers(|_, server| {
                     server.is_unanswered_for(operation, operation.get_timeout())
@@ -95,15 +97,14 @@ impl State {
                 refusing_servers: self
                     .list_servers(|_, server| matches!(server.status, Status::Refused(_))),
                 rejected_servers: self.list_servers(|_, server| server.is_rejected),
-            },
-        )
+            })
     }
 }
 
 /// Returns an error if the servers are silent because the link, the proxy or the relays have failed.
-fn blame_link(operation: &Operation) -> Option<RegisterError> {
-    let unanswered = operation.describe_timeout("a response from the servers");
-    unanswered.is_link_failure().then(|| unanswered.into())
+fn find_link_failure(operation: &Operation) -> Option<RegisterError> {
+    let timeout_error = operation.describe_timeout("a response from the servers");
+    timeout_error.is_link_failure().then(|| timeout_error.into())
 }
 
 impl Server {

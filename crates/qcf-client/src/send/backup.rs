@@ -42,7 +42,7 @@ impl Client {
             join_all(uploads.into_iter().map(|upload| self.wait_for_backup(upload, false))).await;
             Ok::<_, Error>(())
         };
-        self.store_links_during(Box::pin(send_backups)).await?;
+        self.store_transitions_during(Box::pin(send_backups)).await?;
         Ok(self.profile.run_blocking(|profile| profile.list_missing_backups()).await?)
     }
 

@@ -150,7 +150,7 @@ impl Client {
                 entries.into_iter().map(|entry| self.run_turn(entry, checkpoint, &connections));
             FuturesUnordered::from_iter(turns).take_until(timer).try_collect().await
         };
-        self.store_links_during(Box::pin(run_all)).await
+        self.store_transitions_during(Box::pin(run_all)).await
     }
 
     /// Without a `checkpoint` the time is unknown, but the mix may hold an answer from before the

@@ -3,7 +3,7 @@
 use qcf_protocol::{
     Address, Submission,
     registration::NamedSender,
-    reply::{ReplyKey, ReplyTicket, SessionKey},
+    reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::ThreadToken,
 };
 
@@ -26,7 +26,7 @@ pub(super) enum CheckedDraft {
     /// `recipient` is the sender of a named request.
     Reply {
         recipient: Option<Address>,
-        ticket: ReplyTicket,
+        capability: ReplyCapability,
         note: Note,
     },
 }
@@ -83,16 +83,16 @@ impl CheckedDraft {
                     })?,
                     None => builder.create_request(recipient, note),
                 };
-                let token = key.get_ticket().derive_thread_token();
+                let token = key.get_capability().derive_thread_token();
                 Ok(SealedDraft::from_request((submission, key), recipient, token, sender.is_some()))
             }
             Self::FollowUp { request: SentRequest { address, token, .. }, note } => {
                 let record = builder.create_follow_up(address, token, note)?;
                 Ok(SealedDraft::from_request(record, address, token.clone(), false))
             }
-            Self::Reply { recipient, ticket, note } => {
+            Self::Reply { recipient, capability, note } => {
                 let (submission, session_key) =
-                    builder.create_reply(ticket, recipient.as_ref(), note)?;
+                    builder.create_reply(capability, recipient.as_ref(), note)?;
                 Ok(SealedDraft { submission, request: None, session_key: Some(session_key) })
             }
         }
@@ -139,9 +139,9 @@ fn check_request(
 }
 
 fn check_reply(request: InboxEntry, note: Note) -> Result<CheckedDraft, InputError> {
-    match (request.message.kind, request.ticket) {
-        (MessageKind::Request { sender }, Some(ticket)) => {
-            Ok(CheckedDraft::Reply { recipient: sender, ticket, note })
+    match (request.message.kind, request.capability) {
+        (MessageKind::Request { sender }, Some(capability)) => {
+            Ok(CheckedDraft::Reply { recipient: sender, capability, note })
         }
         _ => Err(InputError::NotARequest),
     }

@@ -65,7 +65,7 @@ impl Client {
         let mut delivery =
             Delivery::new(self, options.clone(), draft.id, checked_draft.get_recipient().cloned());
         let steps = Box::pin(delivery.run_steps(draft, &checked_draft, &attempt, stop));
-        self.store_links_during(steps).await?;
+        self.store_transitions_during(steps).await?;
         let mut report = delivery.report;
         report.session_key.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
         report.is_backed_up.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));

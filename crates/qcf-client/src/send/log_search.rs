@@ -41,7 +41,8 @@ impl Client {
         let deadline = Instant::now() + MAX_CALL_DURATION;
         for entry in self.profile.run_blocking(|profile| profile.list_outbox()).await? {
             if entry.status == SendStatus::Unknown && Instant::now() < deadline {
-                let outcome = self.store_links_during(self.search_record(&entry, deadline)).await?;
+                let outcome =
+                    self.store_transitions_during(self.search_record(&entry, deadline)).await?;
                 if let Some(event) = outcome.as_ref().and_then(SendEvent::from_outcome) {
                     self.record_event(entry.get_id(), event).await?;
                 }

@@ -8,7 +8,7 @@ use qcf_protocol::{
     backup::{BackupKey, RequestBackup},
     constants::MAX_NOTE_SIZE,
     registration::NamedSender,
-    reply::{ReplyKey, ReplyTicket, SessionKey},
+    reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::ThreadToken,
 };
 use zeroize::Zeroizing;
@@ -102,20 +102,22 @@ impl<'a> RecordBuilder<'a> {
         Ok(self.encrypt_request(recipient, &ephemeral, &plaintext))
     }
 
-    /// Seals a reply to the request of `ticket`. `sender` is that of a named request.
+    /// Seals a reply to the request of `capability`. `sender` is that of a named request.
     pub fn create_reply(
         &self,
-        ticket: &ReplyTicket,
+        capability: &ReplyCapability,
         sender: Option<&Address>,
         note: &Note,
     ) -> Result<(Submission, SessionKey), InputError> {
-        if self.slot.get_expiry_ms() > ticket.get_polling_window().end {
+        if self.slot.get_expiry_ms() > capability.get_polling_window().end {
             return Err(InputError::ReplyTooLate);
         }
-        let selector = sender
-            .map_or_else(|| ticket.select_mailbox(), |sender| self.network.select_mailbox(sender));
+        let selector = sender.map_or_else(
+            || capability.select_mailbox(),
+            |sender| self.network.select_mailbox(sender),
+        );
         let log = self.select_log(&selector);
-        let (record, session_key) = ticket
+        let (record, session_key) = capability
             .seal_reply(
                 log,
                 self.slot.expiry_s,
@@ -143,7 +145,7 @@ impl<'a> RecordBuilder<'a> {
             Record::encrypt(self.network, recipient, log, self.slot.expiry_s, ephemeral, plaintext);
         (
             Submission { log, record, work: None },
-            ReplyKey::new(ReplyTicket::new(&record, &secret), ephemeral),
+            ReplyKey::new(ReplyCapability::new(&record, &secret), ephemeral),
         )
     }
 

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fs, sync::Arc, time::Duration};
 
-use qcf_protocol::{Submission, reply::ReplyTicket};
+use qcf_protocol::{Submission, reply::ReplyCapability};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::{
@@ -30,7 +30,7 @@ struct SavedRecord {
 /// A request by Ada that Bob can answer.
 struct SentRequest {
     mailbox: Mailbox,
-    ticket: ReplyTicket,
+    capability: ReplyCapability,
     sender: Option<Address>,
 }
 
@@ -238,20 +238,21 @@ impl Scenario {
         let mut keyring = Keyring::new(&self.simulation.initial_network);
         let key = self.simulation.lock().ledger.extract_key(log.period, &get_bob());
         keyring.add_identity_key(&get_bob(), log.period, &key);
-        let Some(Content::Request { sender, ticket, .. }) = keyring.decrypt_record(log, &record)
+        let Some(Content::Request { sender, capability, .. }) =
+            keyring.decrypt_record(log, &record)
         else {
             panic!("Bob cannot read the request");
         };
         let mailbox = if sender.is_some() { Mailbox::Own } else { Mailbox::Reply(id) };
-        self.requests.push(SentRequest { mailbox, ticket, sender });
+        self.requests.push(SentRequest { mailbox, capability, sender });
     }
 
     fn send_reply(&mut self) {
         let latest_requests = &self.requests[self.requests.len().saturating_sub(2)..];
         let Some(request) = latest_requests.choose(&mut self.rng) else { return };
-        let (ticket, sender) = (request.ticket.clone(), request.sender.clone());
+        let (capability, sender) = (request.capability.clone(), request.sender.clone());
         self.save_record(request.mailbox, |builder| {
-            let reply = builder.create_reply(&ticket, sender.as_ref(), &create_note("reply"));
+            let reply = builder.create_reply(&capability, sender.as_ref(), &create_note("reply"));
             reply.ok().map(|(submission, _)| submission)
         });
     }

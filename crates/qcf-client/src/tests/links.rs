@@ -75,14 +75,14 @@ async fn founding_file_works_after_200_epochs_in_one_send_on_the_slowest_link() 
     simulation.lock().link_delay = SLOWEST_ROUND_TRIP;
     let (source, start) = (User::new(&simulation), Instant::now());
     let _ = source.send_saved(&get_ada(), "note").await;
-    // Two round trips connect, and one each gets the links, the checkpoint and the offer.
+    // Two round trips connect, and one each gets the transitions, the checkpoint and the offer.
     let upload_delay = simulation.lock().mixes.calls[1].0 - start;
     assert!(upload_delay < 6 * SLOWEST_ROUND_TRIP, "{upload_delay:?}");
     assert_eq!(get_stored_epoch(&source), 200);
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_slice_of_a_send_or_a_fetch_stores_further_links() {
+async fn every_slice_of_a_send_or_a_fetch_stores_further_transitions() {
     let simulation = Simulation::new(7);
     let user = User::register(&simulation, &get_ada());
     add_epochs(&simulation, 200);
@@ -100,11 +100,11 @@ async fn every_slice_of_a_send_or_a_fetch_stores_further_links() {
         epochs.push(get_stored_epoch(&user));
         assert!(epochs.is_sorted_by(|earlier, later| earlier < later), "{epochs:?}");
     }
-    assert!(epochs.len() > 3, "the links fit in two slices: {epochs:?}");
+    assert!(epochs.len() > 3, "the transitions fit in two slices: {epochs:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_server_is_asked_for_links_after_a_false_or_a_true_new_epoch() {
+async fn no_server_is_asked_for_transitions_after_a_false_or_a_true_new_epoch() {
     let simulation = Simulation::new(4);
     simulation.set_behavior(1, Behavior::FalseEpoch);
     for _ in 0..10 {
@@ -231,7 +231,7 @@ async fn error_blames_the_servers_only_if_the_relay_is_reached() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn start_verifies_only_the_links_that_are_new_to_the_profile() {
+async fn start_verifies_only_the_transitions_that_are_new_to_the_profile() {
     let simulation = Simulation::new(4);
     let reporter = User::register(&simulation, &get_ada());
     let founding_text = simulation.initial_network.to_toml();
@@ -243,15 +243,16 @@ async fn start_verifies_only_the_links_that_are_new_to_the_profile() {
     // Returns the latest epoch, and the cost of the public-key operations.
     let open_network = |text: &str| {
         let file = crate::NetworkFile::parse(text).unwrap();
-        let links = reporter.get_profile().list_verified_links(file.get_claimed_id()).unwrap();
-        qcf_crypto::meter::measure(|| file.verify(links).ok().map(|it| it.get_config().epoch))
+        let transitions =
+            reporter.get_profile().list_verified_links(file.get_claimed_id()).unwrap();
+        qcf_crypto::meter::measure(|| file.verify(transitions).ok().map(|it| it.get_config().epoch))
     };
     let genesis_cost = qcf_crypto::meter::measure(|| crate::Network::parse(&founding_text)).1;
     let (_, known_cost) = open_network(&known_text);
     for text in [&founding_text, &known_text] {
         assert_eq!(open_network(text), (Some(2), known_cost));
     }
-    // A known link costs only the decoding of its Ed25519 keys.
+    // A known transition costs only the decoding of its Ed25519 keys.
     let (epoch, latest_cost) = open_network(&latest_text);
     assert!(epoch == Some(3) && latest_cost - known_cost > 10 * (known_cost - genesis_cost));
     assert_eq!(open_network(&Simulation::new(7).initial_network.to_toml()).0, Some(0));

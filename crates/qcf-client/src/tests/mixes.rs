@@ -301,10 +301,10 @@ async fn relay_that_withholds_the_epoch_of_a_receipt_only_delays_it() {
     let user = User::new(&simulation);
     let withhold_epoch = async {
         sleep(Duration::from_secs(60)).await;
-        simulation.lock().is_relay_withholding_links = true;
+        simulation.lock().is_relay_withholding_transitions = true;
         simulation.change_parameters(|_| {});
         sleep(Duration::from_secs(660)).await;
-        simulation.lock().is_relay_withholding_links = false;
+        simulation.lock().is_relay_withholding_transitions = false;
     };
     let (report, ()) =
         tokio::join!(send_into(&simulation, &user, MixBehavior::Honest), withhold_epoch);

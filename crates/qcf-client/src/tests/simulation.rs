@@ -122,8 +122,8 @@ pub struct State {
     pub link_delay: Duration,
     /// Whether the relay sends bytes without end that belong to no response.
     pub is_relay_trickling: bool,
-    /// Whether the relay supplies no links.
-    pub is_relay_withholding_links: bool,
+    /// Whether the relay supplies no transitions.
+    pub is_relay_withholding_transitions: bool,
     pub calls: Vec<Call>,
     /// Includes responses to calls that the client cancels while they are on the downlink.
     pub response_bytes: u64,
@@ -151,7 +151,7 @@ impl Simulation {
             bytes_per_s: None,
             link_delay: Duration::ZERO,
             is_relay_trickling: false,
-            is_relay_withholding_links: false,
+            is_relay_withholding_transitions: false,
             calls: Vec::new(),
             response_bytes: 0,
             next_seed: std::env::var("QCF_CLIENT_SEED").map_or(0, |seed| seed.parse().unwrap()),
@@ -227,7 +227,7 @@ impl Simulation {
             state.create_heads(&Nonce([0; 32]), &MailboxQuery(Vec::new())).0.checkpoint.header;
         header.config_digest = config.compute_digest();
         let checkpoint = state.ledger.certify(header);
-        state.ledger.network.add_link(EpochTransition { checkpoint, config }).unwrap();
+        state.ledger.network.add_transition(EpochTransition { checkpoint, config }).unwrap();
     }
 }
 
@@ -251,7 +251,7 @@ impl Transport for Simulation {
                 }
             });
         }
-        if !self.lock().is_relay_withholding_links {
+        if !self.lock().is_relay_withholding_transitions {
             context.record_relay_epoch(self.lock().ledger.network.get_config().epoch);
         }
         Ok(())
@@ -306,11 +306,11 @@ impl Transport for Simulation {
     ) -> Result<TransportResponse, TransportError> {
         let link_delay = self.lock().link_delay;
         sleep(ROUND_TRIP / 2 + link_delay).await;
-        let mut links = epochs.collect_links(&self.lock().ledger.network);
-        if self.lock().is_relay_withholding_links {
-            links.clear();
+        let mut transitions = epochs.collect_transitions(&self.lock().ledger.network);
+        if self.lock().is_relay_withholding_transitions {
+            transitions.clear();
         }
-        Ok(self.receive(Response::Transitions(links), context).await)
+        Ok(self.receive(Response::Transitions(transitions), context).await)
     }
 }
 

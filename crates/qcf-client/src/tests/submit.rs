@@ -34,10 +34,10 @@ fn expect_position(outcome: Outcome) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn no_lie_prevents_a_receipt_or_saves_a_record_twice() {
-    for (server_count, liar_count) in [(40, 13), (4, 1)] {
+    for (server_count, byzantine_server_count) in [(40, 13), (4, 1)] {
         let simulation = Simulation::new(server_count);
         for (lie, expected_position) in LIES.into_iter().cycle().zip(0..48) {
-            simulation.set_behavior(liar_count, lie);
+            simulation.set_behavior(byzantine_server_count, lie);
             let (operation, submission) = prepare_submission(&simulation).await;
             assert_eq!(
                 expect_position(operation.submit(&submission).await),

@@ -84,8 +84,8 @@ async fn follow_up_to_the_address_of_a_source_does_not_join_her_thread() {
     ada.fetch_fresh().await;
     let reply = exchange_note(&ada, &other_id, "hello", &bob).await;
     let replaced_token = bob.get_profile().write(|transaction| {
-        let ticket = transaction.get::<InboxEntry>(&id)?.unwrap().ticket.unwrap();
-        let token = ticket.derive_thread_token();
+        let capability = transaction.get::<InboxEntry>(&id)?.unwrap().capability.unwrap();
+        let token = capability.derive_thread_token();
         transaction.put(&SentRequest { id: other_id, address: get_ada(), token })
     });
     replaced_token.unwrap();

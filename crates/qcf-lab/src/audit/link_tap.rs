@@ -67,7 +67,10 @@ impl LinkTap {
         let relay = network.get_relays()[0].clone();
         let entry = RelayEntry { address: listener.local_addr()?.to_string(), key: relay.key };
         let mut tapped_network = Network::new(network.get_genesis().clone(), vec![entry])?;
-        network.list_links().into_iter().try_for_each(|link| tapped_network.add_link(link))?;
+        network
+            .list_transitions()
+            .into_iter()
+            .try_for_each(|transition| tapped_network.add_transition(transition))?;
         let view = watch::Sender::default();
         let listener_task = tokio::spawn(accept_connections(
             listener,

@@ -48,7 +48,7 @@ const FOCUS_PROBABILITY: f64 = 0.75;
 const QUOTA_BYTES_PER_S: f64 = 0.9 * 2.0 * 1024.0 * 1024.0 / 6.0;
 /// A dropped message counts as at least this many bytes.
 const MIN_DROPPED_SIZE: usize = 4 << 10;
-/// Leaves room for the parts of a change or a link that are no addresses.
+/// Leaves room for the parts of a change or a transition that are no addresses.
 const ADDRESS_LIST_SIZE: usize = MAX_CHANGE_SIZE - 8192;
 const MAX_REMEMBERED_VIEW_COUNT: usize = 256;
 /// Outlasts the views in which the engine voted before the server got this mode.
@@ -180,7 +180,7 @@ enum Small {
     EmptyResponse,
 }
 
-/// Each is as large as its receiver accepts. A change, and the link of a status, are full of
+/// Each is as large as its receiver accepts. A change, and the transition of a status, are full of
 /// addresses.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Large {
@@ -215,7 +215,7 @@ impl Behavior for Exhaust {
         {
             return;
         }
-        // A receiver decodes only responses to its queries. Other blocks or a link would prove a fault.
+        // A receiver decodes only responses to its queries. Other blocks or a transition would prove a fault.
         server.send_falsified_answer(channel, peers, bytes, |response| {
             let builder = MessageBuilder::new(server, &tip);
             match response {
@@ -389,7 +389,7 @@ impl<'a> MessageBuilder<'a> {
             Small::PagesQuery => encode_query(Query::Pages(self.create_page_requests()?)),
             Small::SummaryQuery => encode_query(Query::Summary),
             Small::BlocksQuery => encode_query(Query::Blocks { digest, above_height: 0 }),
-            // The response holds the link to the latest epoch.
+            // The response holds the transition to the latest epoch.
             Small::StatusQuery => {
                 encode_query(Query::Status { epoch: self.epoch.saturating_sub(1) })
             }
@@ -453,7 +453,7 @@ impl<'a> MessageBuilder<'a> {
             Large::StatusResponse => {
                 let mut config = self.tip.network.get_config().clone();
                 config.parameters = self.create_parameters();
-                let link =
+                let transition =
                     Some(EpochTransition { checkpoint: self.tip.checkpoint.clone(), config });
                 let (epoch, held_votes) = (self.epoch, Vec::new());
                 let status = PeerStatus {
@@ -461,7 +461,7 @@ impl<'a> MessageBuilder<'a> {
                     epoch,
                     wall_clock_ms: 0,
                     checkpoint: None,
-                    link,
+                    transition,
                     held_votes,
                 };
                 QueryResponse::Status(status.into())

@@ -143,7 +143,7 @@ impl FaultSchedule {
     pub fn build_chaos(mut self, duration_ms: u64) -> Vec<Event> {
         use Episode::*;
         let faulty = self.draw_servers(self.fault_limit);
-        let (liars, disk_losers) = faulty.split_at(self.fault_limit / 2);
+        let (byzantine_servers, disk_losers) = faulty.split_at(self.fault_limit / 2);
         let mut modes = Mode::IN_PROFILES;
         modes.shuffle(&mut self.rng);
         let mut modes = modes.into_iter().cycle();
@@ -161,8 +161,13 @@ impl FaultSchedule {
             if end_ms >= duration_ms {
                 return self.events;
             }
-            for liar in liars {
-                self.push(start_ms, Action::Byzantine, Target::Indexes(vec![*liar]), modes.next());
+            for byzantine_server in byzantine_servers {
+                self.push(
+                    start_ms,
+                    Action::Byzantine,
+                    Target::Indexes(vec![*byzantine_server]),
+                    modes.next(),
+                );
             }
             self.push_episode(episode, start_ms..end_ms, disk_losers);
             start_ms = end_ms + CHAOS_GAP_MS;

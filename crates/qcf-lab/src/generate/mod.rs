@@ -379,14 +379,14 @@ mod tests {
         let trace = generate_trace(Profile::Onboarding, 1.0, 1, 40);
         assert_eq!(count_events(&trace, |op| matches!(op, Operation::Register { .. })), 6_000);
         assert_eq!(count_events(&trace, |op| matches!(op, Operation::Send { .. })), 30_000);
-        let (mut liars, mut modes) = (BTreeSet::new(), Vec::new());
+        let (mut byzantine_servers, mut modes) = (BTreeSet::new(), Vec::new());
         for (at_ms, fault) in trace.list_faults() {
             let Some(Target::Indexes(indexes)) = fault.nodes else { panic!("{fault:?}") };
             modes.push((at_ms, fault.mode.unwrap(), indexes.len()));
-            liars.extend(indexes);
+            byzantine_servers.extend(indexes);
         }
         assert_eq!(modes, [(0, Mode::ForgeShare, 7), (0, Mode::SlowShare, 6)]);
-        assert_eq!(liars.len(), 13);
+        assert_eq!(byzantine_servers.len(), 13);
     }
 
     #[test]

@@ -61,7 +61,7 @@ pub enum Entry {
 pub struct Run {
     pub version: u32,
     pub trace: trace::Header,
-    /// The text of the network file, with every link up to the end of the replay.
+    /// The text of the network file, with every transition up to the end of the replay.
     pub network: String,
     /// Time 0 of the trace. Every other time in the history is relative to it.
     pub start_unix_ms: u64,

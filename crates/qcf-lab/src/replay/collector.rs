@@ -191,7 +191,7 @@ impl Collector<'_> {
         let cluster = self.host.cluster.clone();
         let change = run_blocking(move || cluster.change_parameters(|current| *current = expected));
         change.await.context("cannot change the parameters")?;
-        // A fresh checkpoint shows that the epoch runs, and gives the core its link.
+        // A fresh checkpoint shows that the epoch runs, and gives the core its transition.
         self.wait_for_quorum().await.map(drop)
     }
 

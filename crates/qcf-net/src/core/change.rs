@@ -8,28 +8,30 @@ use super::{
 };
 
 impl Operation {
-    /// Submits `change` until a verified link starts its epoch, and returns that epoch's
+    /// Submits `change` until a verified transition starts its epoch, and returns that epoch's
     /// configuration. Another change may have taken the epoch, so the caller compares the two.
     pub async fn submit_change(&self, change: &Change) -> Result<Config, TimeoutError> {
         let epoch = change.proposal.epoch;
-        let (submit, get_link) =
+        let (submit, get_transition) =
             (&Request::SubmitChange(Box::new(change.clone())), &Request::Transitions(epoch));
         let attempt = |server| async move {
             let response = match self.call(server, submit).await {
-                // A server that is past the epoch refuses the change, and has the link.
-                Err(fault @ Fault::Rejected(_)) => match self.call(server, get_link).await? {
-                    Response::Transitions(links) if links.is_empty() => return Err(fault),
+                // A server that is past the epoch refuses the change, and has the transition.
+                Err(fault @ Fault::Rejected(_)) => match self.call(server, get_transition).await? {
+                    Response::Transitions(transitions) if transitions.is_empty() => {
+                        return Err(fault);
+                    }
                     response => response,
                 },
                 result => result?,
             };
-            let Response::Transitions(links) = response else {
+            let Response::Transitions(transitions) = response else {
                 return Err(Fault::UNEXPECTED_RESPONSE);
             };
-            self.core.add_links(links)?;
+            self.core.add_transitions(transitions)?;
             Ok(self.get_network().get_config_at(epoch)?.clone())
         };
-        Ok(self.run_hedged("the link to the new epoch", COMMIT_DELAY, attempt).await?.1)
+        Ok(self.run_hedged("the transition to the new epoch", COMMIT_DELAY, attempt).await?.1)
     }
 
     /// Returns one server's list of statements on the handover of the proposal `digest`. It is not

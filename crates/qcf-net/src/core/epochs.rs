@@ -1,6 +1,6 @@
 //! Connecting, and following the network from any earlier epoch to the relay's.
 //!
-//! Links come from the relay alone. It knows the roster when no server of an old network file is
+//! Transitions come from the relay alone. It knows the roster when no server of an old network file is
 //! left, and a server that asked a client for them with a false epoch would measure its link.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{blocking::run_blocking, transport::ErrorKind};
 
-/// The size of one request's links: 8 s on the slowest link, so every 30 s slice stores some.
+/// The size of one request's transitions: 8 s on the slowest link, so every 30 s slice stores some.
 const BATCH_SIZE: usize = 32 << 10;
 /// The batches in flight: 1 MiB for each round trip.
 const BATCH_WINDOW: usize = 32;
@@ -29,13 +29,13 @@ const BATCH_WINDOW: usize = 32;
 pub(super) struct EpochWitnesses(BTreeSet<ServerIndex>);
 
 impl Operation {
-    /// Connects to a relay, and verifies the links up to that relay's epoch. Every other method
+    /// Connects to a relay, and verifies the transitions up to that relay's epoch. Every other method
     /// does so first.
     pub async fn update_network(&self) -> Result<(), TimeoutError> {
         self.connect("the network's latest configuration", self.start_stopwatch()).await
     }
 
-    /// Verifies a checkpoint from `server`. If its epoch is new, the relay supplies the links.
+    /// Verifies a checkpoint from `server`. If its epoch is new, the relay supplies the transitions.
     pub async fn verify_checkpoint(
         &self,
         server: ServerIndex,
@@ -45,7 +45,7 @@ impl Operation {
         if epoch > self.get_epoch() {
             let mut witnesses = self.state.epoch_witnesses.lock().await;
             // One batch shows whether there is a new epoch at all.
-            let _ = self.download_links(epoch, 1).await;
+            let _ = self.download_transitions(epoch, 1).await;
             if epoch > self.get_epoch() {
                 witnesses.0.insert(server);
                 if witnesses.0.len() > self.get_fault_limit() {
@@ -57,12 +57,12 @@ impl Operation {
         Ok(self.core.0.certificates.verify(&self.get_network(), checkpoint)?)
     }
 
-    /// Gets the links up to `epoch`, which a mix says has started. A relay learns of an epoch a
+    /// Gets the transitions up to `epoch`, which a mix says has started. A relay learns of an epoch a
     /// moment after the servers, so it is asked twice.
     pub(super) async fn follow_claimed_epoch(&self, epoch: u64) -> Result<(), ErrorKind> {
-        if self.download_links(epoch, 1).await.is_err() {
+        if self.download_transitions(epoch, 1).await.is_err() {
             sleep(self.get_delay(super::hedge::COMMIT_DELAY)).await;
-            self.download_links(epoch, 1).await?;
+            self.download_transitions(epoch, 1).await?;
         }
         Ok(())
     }
@@ -102,7 +102,7 @@ impl Operation {
     ) -> TimeoutError {
         if !self.describe_timeout(subject).is_link_failure() {
             self.record_link_failure(ErrorKind::RelayUnavailable(format!(
-                "connecting and downloading the links after epoch {} took over {timeout:.0?}",
+                "connecting and downloading the transitions after epoch {} took over {timeout:.0?}",
                 self.get_epoch()
             )));
         }
@@ -117,7 +117,7 @@ impl Operation {
             return Ok(());
         };
         let _witnesses = self.state.epoch_witnesses.lock().await;
-        let result = self.download_links(claim.epoch, BATCH_WINDOW).await;
+        let result = self.download_transitions(claim.epoch, BATCH_WINDOW).await;
         result.inspect_err(|_| self.get_context().reject_epoch_claim(claim))
     }
 
@@ -129,17 +129,20 @@ impl Operation {
         self.follow_relay_epoch().await
     }
 
-    /// Verifies and adopts the links up to `last_epoch`, with `window` batches in flight.
-    async fn download_links(&self, last_epoch: u64, window: usize) -> Result<(), ErrorKind> {
+    /// Verifies and adopts the transitions up to `last_epoch`, with `window` batches in flight.
+    async fn download_transitions(&self, last_epoch: u64, window: usize) -> Result<(), ErrorKind> {
         while self.get_epoch() < last_epoch {
             let config_size = codec::encode(self.get_network().get_config()).len();
-            let link_count = (BATCH_SIZE / config_size).max(1);
+            let transition_count = (BATCH_SIZE / config_size).max(1);
             let ranges =
-                (self.get_epoch() + 1..=last_epoch).step_by(link_count).map(|first| EpochRange {
-                    first,
-                    last: last_epoch.min(first.saturating_add(link_count as u64 - 1)),
+                (self.get_epoch() + 1..=last_epoch).step_by(transition_count).map(|first| {
+                    EpochRange {
+                        first,
+                        last: last_epoch.min(first.saturating_add(transition_count as u64 - 1)),
+                    }
                 });
-            let fetch_batch = |epochs| async move { (epochs, self.fetch_links(epochs).await) };
+            let fetch_batch =
+                |epochs| async move { (epochs, self.fetch_transitions(epochs).await) };
             let mut batches = stream::iter(ranges).map(fetch_batch).buffered(window);
             loop {
                 let (start, stopwatch) = (Instant::now(), self.start_stopwatch());
@@ -147,13 +150,13 @@ impl Operation {
                 let Some(batch) =
                     self.run_with_timeout(stopwatch, get_timeout, batches.next()).await
                 else {
-                    return Err(describe_bad_links(format_args!(
+                    return Err(describe_bad_transitions(format_args!(
                         "none within {:.1?}",
                         get_timeout()
                     )));
                 };
                 let Some((epochs, response)) = batch else { break };
-                self.adopt_links(epochs.first, response?, start).await?;
+                self.adopt_transitions(epochs.first, response?, start).await?;
                 // The configurations have grown, so the batch was cut short.
                 if self.get_epoch() < epochs.last {
                     break;
@@ -164,24 +167,26 @@ impl Operation {
     }
 
     /// Fails unless `first_epoch` is known afterwards.
-    async fn adopt_links(
+    async fn adopt_transitions(
         &self,
         first_epoch: u64,
         response: Response,
         start: Instant,
     ) -> Result<(), ErrorKind> {
-        if let Response::Transitions(links) = response {
+        if let Response::Transitions(transitions) = response {
             let core = self.core.clone();
-            run_blocking(move || core.add_links(links)).await.map_err(describe_bad_links)?;
+            run_blocking(move || core.add_transitions(transitions))
+                .await
+                .map_err(describe_bad_transitions)?;
         }
         if self.get_epoch() < first_epoch {
-            return Err(describe_bad_links(VerifyError::UnknownEpoch(first_epoch)));
+            return Err(describe_bad_transitions(VerifyError::UnknownEpoch(first_epoch)));
         }
         self.add_link_time(start.elapsed());
         Ok(())
     }
 
-    async fn fetch_links(&self, epochs: EpochRange) -> Result<Response, ErrorKind> {
+    async fn fetch_transitions(&self, epochs: EpochRange) -> Result<Response, ErrorKind> {
         let fetch = self.core.0.transport.fetch_transitions(epochs, self.get_context());
         self.count_call(fetch).await.map_err(|error| error.kind)
     }
@@ -191,6 +196,8 @@ impl Operation {
     }
 }
 
-fn describe_bad_links(cause: impl std::fmt::Display) -> ErrorKind {
-    ErrorKind::RelayUnavailable(format!("the relay gave no valid link to the next epoch: {cause}"))
+fn describe_bad_transitions(cause: impl std::fmt::Display) -> ErrorKind {
+    ErrorKind::RelayUnavailable(format!(
+        "the relay gave no valid transition to the next epoch: {cause}"
+    ))
 }

@@ -96,24 +96,25 @@ impl Core {
         self.0.network.borrow().clone()
     }
 
-    /// Returns a receiver that is notified whenever links have been verified.
+    /// Returns a receiver that is notified whenever transitions have been verified.
     pub fn subscribe_to_network(&self) -> watch::Receiver<Arc<Network>> {
         self.0.network.subscribe()
     }
 
-    /// Verifies and adopts the link to the next epoch. A link to a known epoch changes nothing.
-    pub fn add_link(&self, link: EpochTransition) -> Result<(), VerifyError> {
-        self.add_links([link])
+    /// Verifies and adopts the transition to the next epoch. A transition to a known epoch changes nothing.
+    pub fn add_transition(&self, transition: EpochTransition) -> Result<(), VerifyError> {
+        self.add_transitions([transition])
     }
 
-    /// Like [`Self::add_link`] for each of `links`. Those before an invalid one are adopted.
-    pub fn add_links(
+    /// Like [`Self::add_transition`] for each of `transitions`. Those before an invalid one are adopted.
+    pub fn add_transitions(
         &self,
-        links: impl IntoIterator<Item = EpochTransition>,
+        transitions: impl IntoIterator<Item = EpochTransition>,
     ) -> Result<(), VerifyError> {
-        // Verification runs outside the lock, so a forged link delays no other operation.
+        // Verification runs outside the lock, so a forged transition delays no other operation.
         let mut extended = Network::clone(&self.get_network());
-        let result = links.into_iter().try_for_each(|link| extended.add_link(link));
+        let result =
+            transitions.into_iter().try_for_each(|transition| extended.add_transition(transition));
         self.0.network.send_if_modified(|network| {
             let is_later = extended.get_config().epoch > network.get_config().epoch;
             if is_later {

@@ -33,9 +33,9 @@ pub(super) struct State {
     pub suspension: SuspensionMeter,
     traffic: Mutex<Traffic>,
     last_fault: Mutex<Option<LastFault>>,
-    /// The time that connecting and downloading links have taken.
+    /// The time that connecting and downloading transitions have taken.
     setup_time: Mutex<Duration>,
-    /// Locked while links are downloaded, so that concurrent calls download them once.
+    /// Locked while transitions are downloaded, so that concurrent calls download them once.
     pub epoch_witnesses: tokio::sync::Mutex<EpochWitnesses>,
 }
 

@@ -36,12 +36,12 @@ impl Operation {
             Ok((_, None)) => match self.search_log(submission, Default::default(), drop).await {
                 Ok(Some(outcome)) => outcome,
                 Ok(None) => Outcome::Unknown(self.describe_timeout("a receipt").into()),
-                Err(unanswered) => Outcome::Unknown(unanswered.into()),
+                Err(timeout_error) => Outcome::Unknown(timeout_error.into()),
             },
-            Err(unanswered) if attempts.exposure_count.load(Ordering::Relaxed) == 0 => {
-                Outcome::Refused(Refusal::NeverSent(unanswered))
+            Err(timeout_error) if attempts.exposure_count.load(Ordering::Relaxed) == 0 => {
+                Outcome::Refused(Refusal::NeverSent(timeout_error))
             }
-            Err(unanswered) => Outcome::Unknown(unanswered.into()),
+            Err(timeout_error) => Outcome::Unknown(timeout_error.into()),
         }
     }
 

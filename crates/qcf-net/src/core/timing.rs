@@ -3,7 +3,7 @@
 //! [`Timing`] describes a fast link. The *excess* is what the measured round trip to the relay adds
 //! to [`Timing::round_trip`]. A wait crosses the client's link once, however many round trips the
 //! servers need, so the excess is added to a delay and does not multiply it. A timeout also does
-//! not count the *link time*: connecting, downloading epoch links, receiving responses, and any time
+//! not count the *link time*: connecting, downloading epoch transitions, receiving responses, and any time
 //! during which the process was suspended.
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use super::Operation;
 use crate::retry::Backoff;
 
 /// The overall deadline of a call whose work has no fixed size: a fetch without a time budget, the
-/// outbox, and a registration beyond its wait for mail. It allows a full spool window at 2.4 Mbit/s.
+/// outbox, and a registration beyond its wait for mail. It allows a full page queue window at 2.4 Mbit/s.
 pub const MAX_CALL_DURATION: Duration = Duration::from_secs(15 * 60);
 /// Link time extends one timeout by this much at most, whatever a relay sends.
 pub(super) const MAX_LINK_TIME: Duration = Duration::from_secs(5 * 60);

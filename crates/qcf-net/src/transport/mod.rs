@@ -81,7 +81,7 @@ pub trait Transport: Send + Sync {
         Vec::new()
     }
 
-    /// Returns [`Response::Transitions`] with the first links of `epochs`. No server may learn of
+    /// Returns [`Response::Transitions`] with the first transitions of `epochs`. No server may learn of
     /// this call.
     async fn fetch_transitions(
         &self,
@@ -90,7 +90,7 @@ pub trait Transport: Send + Sync {
     ) -> Result<TransportResponse, TransportError>;
 }
 
-/// A response, with the bytes that its call transferred: sealed messages, links and gateway keys,
+/// A response, with the bytes that its call transferred: sealed messages, transitions and gateway keys,
 /// without TLS and HTTP/2 framing.
 #[derive(Clone, Debug)]
 pub struct TransportResponse {

@@ -85,9 +85,9 @@ pub struct Pool {
 
 /// The connections that one operation owns, by relay index.
 #[derive(Default)]
-pub struct Connections(Mutex<HashMap<usize, Slot>>);
+pub struct Connections(Mutex<HashMap<usize, ConnectionState>>);
 
-enum Slot {
+enum ConnectionState {
     /// The dial ends with the last call that waits for it.
     Dialing(WeakShared<BoxFuture<'static, DialResult>>),
     Open(Arc<RelayConnection>),
@@ -173,12 +173,12 @@ impl Pool {
             return dial.await;
         }
         let dial = {
-            let mut slots = context.connections.0.lock();
-            let running_dial = match slots.get(&relay_index) {
-                Some(Slot::Open(connection)) if !connection.channel.is_closed() => {
+            let mut states = context.connections.0.lock();
+            let running_dial = match states.get(&relay_index) {
+                Some(ConnectionState::Open(connection)) if !connection.channel.is_closed() => {
                     return Ok(connection.clone());
                 }
-                Some(Slot::Dialing(dial)) => dial.upgrade(),
+                Some(ConnectionState::Dialing(dial)) => dial.upgrade(),
                 _ => None,
             };
             running_dial.unwrap_or_else(|| {
@@ -189,12 +189,14 @@ impl Pool {
                 });
                 let relay = self.get_relay(relay_index);
                 let dial = relay.dial(proxy, context.get_meter().clone()).boxed().shared();
-                slots.extend(dial.downgrade().map(|dial| (relay_index, Slot::Dialing(dial))));
+                states.extend(
+                    dial.downgrade().map(|dial| (relay_index, ConnectionState::Dialing(dial))),
+                );
                 dial
             })
         };
         let connection = dial.await?;
-        context.connections.0.lock().insert(relay_index, Slot::Open(connection.clone()));
+        context.connections.0.lock().insert(relay_index, ConnectionState::Open(connection.clone()));
         Ok(connection)
     }
 
@@ -251,10 +253,10 @@ impl RelayConnection {
 
 impl Connections {
     pub fn are_all_silent(&self) -> bool {
-        let slots = self.0.lock();
-        let is_silent = slots.values().filter_map(|slot| match slot {
-            Slot::Open(connection) => Some(!connection.channel.is_responsive()),
-            Slot::Dialing(_) => None,
+        let states = self.0.lock();
+        let is_silent = states.values().filter_map(|state| match state {
+            ConnectionState::Open(connection) => Some(!connection.channel.is_responsive()),
+            ConnectionState::Dialing(_) => None,
         });
         is_silent.reduce(|left, right| left && right).unwrap_or(false)
     }

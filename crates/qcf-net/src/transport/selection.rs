@@ -10,13 +10,13 @@ use qcf_protocol::Roster;
 
 /// Once an operation has left this many relays, or all, it takes their reports for a real outage.
 /// More would multiply the handshakes of every client during one.
-const MAX_LEFT_RELAY_COUNT: usize = 3;
+const MAX_EXCLUDED_RELAY_COUNT: usize = 3;
 
 #[derive(Default)]
 pub struct RelaySelection {
     /// The relay indexes, most preferred first. Empty before the first call.
     order: Vec<usize>,
-    left_relays: Vec<usize>,
+    excluded_relays: Vec<usize>,
     /// Whether the relays that were left are used again, for a stale read.
     is_outage: bool,
     /// By relay index and server: whether the last call reached that server.
@@ -52,20 +52,20 @@ impl RelaySelection {
     /// Returns the relays that a call may use, most preferred first.
     pub fn list_candidates(&self, excluded: &[usize]) -> Vec<usize> {
         let is_candidate = |index: &usize| {
-            !excluded.contains(index) && (self.is_outage || !self.left_relays.contains(index))
+            !excluded.contains(index) && (self.is_outage || !self.excluded_relays.contains(index))
         };
         self.order.iter().copied().filter(is_candidate).collect()
     }
 
     /// Returns whether [`Self::list_candidates`] omits a relay because it was left.
     pub fn is_avoiding_relays(&self) -> bool {
-        !self.is_outage && !self.left_relays.is_empty()
+        !self.is_outage && !self.excluded_relays.is_empty()
     }
 
     pub fn get_generation(&self) -> Option<usize> {
         let has_alternative =
-            !self.is_outage && self.left_relays.len() + 1 < self.get_leave_limit();
-        has_alternative.then_some(self.left_relays.len())
+            !self.is_outage && self.excluded_relays.len() + 1 < self.get_exclusion_limit();
+        has_alternative.then_some(self.excluded_relays.len())
     }
 
     /// Makes later calls start at the relay, unless it was left.
@@ -87,10 +87,10 @@ impl RelaySelection {
 
     pub fn exclude_relay(&mut self, relay_index: usize) {
         self.demote_relay(relay_index);
-        if !self.left_relays.contains(&relay_index) {
-            self.left_relays.push(relay_index);
+        if !self.excluded_relays.contains(&relay_index) {
+            self.excluded_relays.push(relay_index);
         }
-        if self.left_relays.len() >= self.get_leave_limit() {
+        if self.excluded_relays.len() >= self.get_exclusion_limit() {
             self.accept_outage();
         }
     }
@@ -98,7 +98,7 @@ impl RelaySelection {
     /// Returns to the relays that were left, which are connected.
     pub fn accept_outage(&mut self) {
         if !std::mem::replace(&mut self.is_outage, true) {
-            self.order.sort_by_key(|index| !self.left_relays.contains(index));
+            self.order.sort_by_key(|index| !self.excluded_relays.contains(index));
         }
     }
 
@@ -145,7 +145,7 @@ impl RelaySelection {
         keys.filter(is_unreachable).count() > roster.get_fault_limit()
     }
 
-    fn get_leave_limit(&self) -> usize {
-        self.order.len().min(MAX_LEFT_RELAY_COUNT)
+    fn get_exclusion_limit(&self) -> usize {
+        self.order.len().min(MAX_EXCLUDED_RELAY_COUNT)
     }
 }

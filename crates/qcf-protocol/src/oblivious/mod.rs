@@ -31,7 +31,7 @@ pub const STREAM_PATH: &str = "/stream";
 pub const KEY_PATH: &str = "/key";
 /// At a relay: waits in its queue of reads, and returns its current [`RelayGreeting`].
 pub const QUEUE_PATH: &str = "/queue";
-/// At a relay: takes an [`EpochRange`](crate::EpochRange), and returns its links.
+/// At a relay: takes an [`EpochRange`](crate::EpochRange), and returns its transitions.
 pub const TRANSITIONS_PATH: &str = "/transitions";
 /// Returns zeros, whose acknowledgements grow the listener's congestion window before a read needs it.
 pub const PADDING_PATH: &str = "/padding";

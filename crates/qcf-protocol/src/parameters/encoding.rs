@@ -1,6 +1,6 @@
 //! The Borsh and TOML forms of the parameters, by version.
 //!
-//! Version 1 is frozen: its bytes enter network ids, links and approvals. It starts with
+//! Version 1 is frozen: its bytes enter network ids, transitions and approvals. It starts with
 //! `overall_allowance_per_s`, which is never 0, so later versions start with 0 and their number.
 //! Version 3 is version 2 with a list of relays, and is used only if that list has an entry.
 

@@ -97,7 +97,7 @@ fn readiness_covers_its_signer_proposal_and_roster_and_expires() {
 }
 
 #[test]
-fn change_needs_a_quorum_of_operators_and_a_link_needs_its_checkpoint() {
+fn change_needs_a_quorum_of_operators_and_a_transition_needs_its_checkpoint() {
     let (test, receipt) = create_receipt();
     assert_eq!(
         approve_proposal(&test, create_proposal(&test), 4).verify(&test.network),
@@ -107,12 +107,16 @@ fn change_needs_a_quorum_of_operators_and_a_link_needs_its_checkpoint() {
         approve_proposal(&test, create_proposal(&test), 5).apply(&test.network, START_MS).unwrap();
 
     let mut network = test.network.clone();
-    let link = EpochTransition { checkpoint: receipt.checkpoint.clone(), config: config.clone() };
-    assert!(network.add_link(link).is_err());
+    let transition =
+        EpochTransition { checkpoint: receipt.checkpoint.clone(), config: config.clone() };
+    assert!(network.add_transition(transition).is_err());
     let mut header = receipt.checkpoint.header.clone();
     header.config_digest = config.compute_digest();
     network
-        .add_link(EpochTransition { checkpoint: test.certify(header), config: config.clone() })
+        .add_transition(EpochTransition {
+            checkpoint: test.certify(header),
+            config: config.clone(),
+        })
         .unwrap();
     let network = Network::parse(&network.to_toml()).unwrap();
     assert_eq!(network.get_config(), &config);

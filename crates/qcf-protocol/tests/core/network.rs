@@ -50,7 +50,8 @@ fn the_later_of_a_network_file_and_a_change_of_relays_applies() {
     test_network.change_parameters(Parameters { challenge_difficulty: 7, ..parameters }).unwrap();
 
     for (file, expected) in [(genesis_file, "agreed:1"), (edited_file, "own:1")] {
-        let network = NetworkFile::parse(&file).unwrap().verify(test_network.network.list_links());
+        let network =
+            NetworkFile::parse(&file).unwrap().verify(test_network.network.list_transitions());
         let saved = Network::parse(&network.unwrap().to_toml()).unwrap();
         assert_eq!(saved.get_relays(), list_relay(expected));
     }

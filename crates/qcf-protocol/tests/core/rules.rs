@@ -77,18 +77,18 @@ fn a_receipt_holds_the_checkpoint_that_it_is_verified_under() {
 }
 
 #[test]
-fn a_receipt_file_holds_each_link_once() {
+fn a_receipt_file_holds_each_transition_once() {
     let (test, proof) = create_receipt();
-    let link = create_link(&test, &proof.checkpoint.header, |_| ());
+    let transition = create_transition(&test, &proof.checkpoint.header, |_| ());
     let mut file = proof.verify(&test.network).unwrap().to_file(&test.network);
-    file.links.push(link.clone());
+    file.links.push(transition.clone());
     assert!(file.clone().verify(&test.network).is_ok());
-    file.links.push(link);
-    assert_refused(file.verify(&test.network), "repeats a link");
+    file.links.push(transition);
+    assert_refused(file.verify(&test.network), "repeats a transition");
 }
 
 #[test]
-fn a_certified_link_to_an_invalid_configuration_is_refused() {
+fn a_certified_transition_to_an_invalid_configuration_is_refused() {
     let (test, proof) = create_receipt();
     let cases: [Case<Config>; 3] = [
         (|config| config.epoch += 1, "skips an epoch"),
@@ -96,21 +96,21 @@ fn a_certified_link_to_an_invalid_configuration_is_refused() {
         (|config| config.roster.polynomial.swap(0, 1), "master public key"),
     ];
     for (change, expected_reason) in cases {
-        let link = create_link(&test, &proof.checkpoint.header, change);
-        assert_refused(test.network.clone().add_link(link), expected_reason);
+        let transition = create_transition(&test, &proof.checkpoint.header, change);
+        assert_refused(test.network.clone().add_transition(transition), expected_reason);
     }
 }
 
 /// The servers of a retired roster may all be faulty.
 #[test]
-fn a_link_that_an_earlier_epoch_certified_is_refused() {
+fn a_transition_that_an_earlier_epoch_certified_is_refused() {
     let (mut test, proof) = create_receipt();
     let old_header = proof.checkpoint.header;
-    test.network.add_link(create_link(&test, &old_header, |_| ())).unwrap();
-    let stale_link = create_link(&test, &old_header, |_| ());
-    assert_refused(test.network.add_link(stale_link), "latest known epoch");
-    let link = create_link(&test, &Header { epoch: 1, ..old_header }, |_| ());
-    test.network.add_link(link).unwrap();
+    test.network.add_transition(create_transition(&test, &old_header, |_| ())).unwrap();
+    let stale_transition = create_transition(&test, &old_header, |_| ());
+    assert_refused(test.network.add_transition(stale_transition), "latest known epoch");
+    let transition = create_transition(&test, &Header { epoch: 1, ..old_header }, |_| ());
+    test.network.add_transition(transition).unwrap();
     assert_eq!(test.network.get_config().epoch, 2);
 }
 
@@ -208,9 +208,13 @@ fn a_signer_index_is_below_128() {
     assert_refused(Signers::try_from(vec![128]), "above 127");
 }
 
-/// Returns a link whose checkpoint is `header`, made to commit to the next configuration after
+/// Returns a transition whose checkpoint is `header`, made to commit to the next configuration after
 /// `change`.
-fn create_link(test: &TestNetwork, header: &Header, change: fn(&mut Config)) -> EpochTransition {
+fn create_transition(
+    test: &TestNetwork,
+    header: &Header,
+    change: fn(&mut Config),
+) -> EpochTransition {
     let mut config = test.network.get_config().clone();
     config.epoch += 1;
     change(&mut config);

@@ -88,8 +88,11 @@ fn the_first_mixes_serve_at_once_and_a_removed_one_stays_reachable_for_its_answe
         assert_eq!(encode(history).len(), encode(&SlotHistory::default()).len());
 
         let parsed = Network::parse(&test.network.to_toml()).unwrap();
-        assert_eq!(parsed.list_links(), test.network.list_links());
-        assert_eq!(decode(&encode(&parsed.list_links()), usize::MAX), Ok(parsed.list_links()));
+        assert_eq!(parsed.list_transitions(), test.network.list_transitions());
+        assert_eq!(
+            decode(&encode(&parsed.list_transitions()), usize::MAX),
+            Ok(parsed.list_transitions())
+        );
     }
 }
 

@@ -67,11 +67,11 @@ pub struct Cluster {
 
 /// The handler of every gateway.
 pub struct Script {
-    /// Signs fresh checkpoints, and supplies links.
+    /// Signs fresh checkpoints, and supplies transitions.
     pub ledger: Mutex<TestNetwork>,
     /// What every gateway returns for an epoch that `ledger` lacks.
-    pub links: Mutex<Vec<EpochTransition>>,
-    pub link_request_count: AtomicUsize,
+    pub transitions: Mutex<Vec<EpochTransition>>,
+    pub transition_request_count: AtomicUsize,
     pub read_count: AtomicUsize,
     pub is_serving: AtomicBool,
     /// Each withheld request holds a clone until it is canceled.
@@ -113,8 +113,8 @@ impl Cluster {
         ledger.network = keys.network.clone();
         let script = Arc::new(Script {
             ledger: Mutex::new(ledger),
-            links: Mutex::default(),
-            link_request_count: AtomicUsize::new(0),
+            transitions: Mutex::default(),
+            transition_request_count: AtomicUsize::new(0),
             read_count: AtomicUsize::new(0),
             is_serving: AtomicBool::new(true),
             withheld: Arc::default(),
@@ -226,13 +226,13 @@ impl Handler for Script {
                 Response::Fresh(heads, proof)
             }
             Request::Transitions(first_epoch) => {
-                self.link_request_count.fetch_add(1, SeqCst);
-                let links =
-                    EpochRange::starting_at(first_epoch).collect_links(&self.ledger.lock().network);
-                Response::Transitions(if links.is_empty() {
-                    self.links.lock().clone()
+                self.transition_request_count.fetch_add(1, SeqCst);
+                let transitions = EpochRange::starting_at(first_epoch)
+                    .collect_transitions(&self.ledger.lock().network);
+                Response::Transitions(if transitions.is_empty() {
+                    self.transitions.lock().clone()
                 } else {
-                    links
+                    transitions
                 })
             }
             request => panic!("unexpected {request:?}"),

@@ -3,10 +3,10 @@
 mod failover;
 mod forwarding;
 mod harness;
+mod hidden_servers;
 mod keys;
 mod metrics;
 mod mixes;
-mod narrowing;
 mod node;
 mod overload;
 mod roster;

@@ -43,18 +43,18 @@ async fn relay_follows_a_replacement_and_remembers_it() {
 
     // This checkpoint is authentic, but commits to the old configuration.
     let checkpoint = cluster.keys.create_heads(&Nonce([0; 32]), &create_query()).0.checkpoint;
-    *cluster.script.links.lock() =
+    *cluster.script.transitions.lock() =
         vec![EpochTransition { checkpoint: checkpoint.clone(), config: config.clone() }];
-    let request_count = cluster.script.link_request_count.load(SeqCst);
-    wait_until("the relay has judged the link", async || {
-        cluster.script.link_request_count.load(SeqCst) >= request_count + 2
+    let request_count = cluster.script.transition_request_count.load(SeqCst);
+    wait_until("the relay has judged the transition", async || {
+        cluster.script.transition_request_count.load(SeqCst) >= request_count + 2
     })
     .await;
     assert!(is_served(&old_server).await && !is_served(&new_server).await);
 
     let mut header = checkpoint.header;
     header.config_digest = config.compute_digest();
-    *cluster.script.links.lock() =
+    *cluster.script.transitions.lock() =
         vec![EpochTransition { checkpoint: cluster.keys.certify(header), config }];
     wait_until("the new server is served", async || is_served(&new_server).await).await;
     assert!(!is_served(&old_server).await);
@@ -63,7 +63,7 @@ async fn relay_follows_a_replacement_and_remembers_it() {
         cluster.relay_configs[0].get_state_file().exists()
     })
     .await;
-    cluster.script.links.lock().clear();
+    cluster.script.transitions.lock().clear();
     cluster.start_relay(0);
     assert!(is_served(&new_server).await);
 }
@@ -96,7 +96,10 @@ async fn offline_relay_and_founding_file_follow_200_epochs_to_a_wholly_new_roste
         }
         (header.epoch, header.config_digest) = (epoch - 1, config.compute_digest());
         network
-            .add_link(EpochTransition { checkpoint: cluster.keys.certify(header.clone()), config })
+            .add_transition(EpochTransition {
+                checkpoint: cluster.keys.certify(header.clone()),
+                config,
+            })
             .unwrap();
     }
     cluster.script.ledger.lock().network = network;

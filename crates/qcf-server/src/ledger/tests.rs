@@ -252,7 +252,7 @@ fn a_change_ends_its_epoch_and_the_next_starts_at_view_1_without_penalties() {
     chain
         .test
         .network
-        .add_link(EpochTransition { checkpoint, config: last.next_config.unwrap() })
+        .add_transition(EpochTransition { checkpoint, config: last.next_config.unwrap() })
         .unwrap();
     let first = chain.build_from_body(1, START_MS + 2, Body::default()).unwrap();
     assert_eq!((first.block.header.epoch, first.block.header.height), (1, 2));

@@ -133,7 +133,8 @@ impl Registrar {
         let state = self.0.clone();
         match step {
             Step::Challenge(work) => {
-                self.run_blocking(move || state.challenger.send_code(&claim, &work, &context)).await
+                self.run_on_step_pool(move || state.challenger.send_code(&claim, &work, &context))
+                    .await
             }
             Step::RedeemCode(candidates) => {
                 state.challenger.check_code(&claim, &candidates, &context)?;
@@ -150,7 +151,7 @@ impl Registrar {
             Step::CollectShares(request) => {
                 let release =
                     move || shares::release_shares(&claim, &request, &context, &state.checkpoints);
-                let response = self.run_blocking(release).await?;
+                let response = self.run_on_step_pool(release).await?;
                 self.0.registration_count.fetch_add(1, Ordering::Relaxed);
                 Ok(response)
             }
@@ -158,10 +159,14 @@ impl Registrar {
     }
 
     async fn issue_token(&self, claim: Claim, context: Context) -> StepResult {
-        self.run_blocking(move || Ok(RegistrationResponse::Token(context.sign_token(&claim)))).await
+        self.run_on_step_pool(move || Ok(RegistrationResponse::Token(context.sign_token(&claim))))
+            .await
     }
 
-    async fn run_blocking(&self, step: impl FnOnce() -> StepResult + Send + 'static) -> StepResult {
+    async fn run_on_step_pool(
+        &self,
+        step: impl FnOnce() -> StepResult + Send + 'static,
+    ) -> StepResult {
         self.0.step_pool.run(step).await?
     }
 }

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     KeySource, Tip,
-    disk::{Disk, LogEntry, run_blocking},
+    disk::{Disk, LogEntry, spawn_blocking_task},
     nonces::NonceReply,
 };
 use crate::ledger::{Executed, IndexChecksum, IndexUpdate};
@@ -76,7 +76,7 @@ impl Committer {
                 entries.into_iter().try_for_each(|entry| disk.append_entry(&entry))?;
                 Ok(append_records(&disk, &blocks)?)
             };
-            run_blocking(&context, write).await?;
+            spawn_blocking_task(&context, write).await?;
             self.tip.send_replace(Some(tip.clone()));
             for (reply, proof) in nonce_proofs {
                 let _ = reply.send((tip.clone(), proof));
@@ -88,7 +88,8 @@ impl Committer {
                 // not reached.
                 if tip.network.get_config().epoch > 0 {
                     let keys = self.keys.clone();
-                    run_blocking(&context, move || keys.save_links(&tip.network)).await?;
+                    spawn_blocking_task(&context, move || keys.save_transitions(&tip.network))
+                        .await?;
                 }
             } else if snapshot.is_none()
                 && (tip.ledger.time_ms >= snapshot_time_ms + SNAPSHOT_INTERVAL_MS
@@ -111,7 +112,7 @@ impl Committer {
             disk.save_snapshot(&tip, index_checksum)?;
             keys.erase_retired_keys(&tip.network.get_config().roster)
         };
-        run_blocking(context, save).boxed()
+        spawn_blocking_task(context, save).boxed()
     }
 }
 

@@ -48,8 +48,8 @@ pub fn record_disk_reads(page_count: usize, size: usize) {
 }
 
 /// Each of its strings is an allocation.
-pub fn record_link_copy(link: &EpochTransition) {
-    let Config { parameters, roster, slot_history, .. } = &link.config;
+pub fn record_transition_copy(transition: &EpochTransition) {
+    let Config { parameters, roster, slot_history, .. } = &transition.config;
     let desk_count: usize = parameters.layouts.iter().map(|layout| layout.desks.len()).sum();
     let string_count = desk_count
         + parameters.intake_addresses.len()

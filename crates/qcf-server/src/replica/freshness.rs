@@ -8,7 +8,7 @@ use qcf_protocol::attestation::Statement;
 
 use super::{
     Completion, Replica, admission::Violation, attester::AttestationCheckResult, costs,
-    disk::run_blocking, messages::Query,
+    disk::spawn_blocking_task, messages::Query,
 };
 
 impl<E: Runtime> Replica<E> {
@@ -44,7 +44,7 @@ impl<E: Runtime> Replica<E> {
         for check in self.attester.take_checks(&self.epoch, finalized_view) {
             costs::record_job();
             let run = move || Ok(Completion::AttestationChecked(check.run()));
-            self.tasks.push(run_blocking(&self.context, run).boxed());
+            self.tasks.push(spawn_blocking_task(&self.context, run).boxed());
         }
         self.attester.get_deadline_ms()
     }

@@ -158,10 +158,10 @@ impl ReplicaHandle {
         self.read_stored_page(request)
     }
 
-    /// Returns the link that starts the epoch of `change`, which another change may have won.
+    /// Returns the transition that starts the epoch of `change`, which another change may have won.
     pub async fn submit_change(&self, change: Box<Change>) -> Result<EpochTransition, Rejection> {
         let (tip, epoch) = (self.get_serving_tip()?, change.proposal.epoch);
-        if tip.network.get_link(epoch).is_none() {
+        if tip.network.get_transition(epoch).is_none() {
             let is_valid = !change.is_legacy()
                 && change.check_time(&tip.network, tip.ledger.time_ms).is_ok()
                 && change.verify(&tip.network).is_ok();
@@ -171,7 +171,7 @@ impl ReplicaHandle {
             self.send_command(Command::ProposeChange(change))?;
         }
         let tip = self.wait_for_tip(|tip| tip.network.get_config().epoch >= epoch).await?;
-        tip.network.get_link(epoch).ok_or(Rejection::Invalid)
+        tip.network.get_transition(epoch).ok_or(Rejection::Invalid)
     }
 
     /// Returns the latest statement, not verified, of each member of the roster that the proposal
@@ -182,7 +182,7 @@ impl ReplicaHandle {
         receiver.await.map_err(|_| Rejection::Overloaded)
     }
 
-    /// Passes on links that did not come from a peer. `network` has this server's genesis.
+    /// Passes on transitions that did not come from a peer. `network` has this server's genesis.
     pub async fn adopt_network(&self, network: Network) {
         let _ = self.commands.send(Command::AdoptNetwork(Box::new(network))).await;
     }

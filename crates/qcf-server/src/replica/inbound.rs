@@ -17,7 +17,7 @@ use super::{
     candidate::{Candidate, Payload},
     chain::Chain,
     costs,
-    disk::run_blocking,
+    disk::spawn_blocking_task,
     jobs::{Checked, Job, decode_pending, decode_query, decode_readiness},
     messages::{PeerStatus, ProposalMessage, Query, QueryKind, QueryResponse},
     peers::{Peers, PendingQuery, Requester},
@@ -149,7 +149,7 @@ impl<E: Runtime> Replica<E> {
                     let (checked, cost) = meter::measure(|| job.run(&network));
                     Ok(Completion::Job { lane, peer, checked: checked?, cost: loop_cost + cost })
                 };
-                self.tasks.push(run_blocking(&self.context, run).boxed());
+                self.tasks.push(spawn_blocking_task(&self.context, run).boxed());
                 return Ok(());
             }
         };
@@ -279,9 +279,9 @@ impl<E: Runtime> Replica<E> {
     fn create_status(&self, peer: &PeerKey, peer_epoch: u64) -> Box<PeerStatus> {
         let engine = self.supervisor.get_engine(&self.epoch);
         let held_votes = engine.zip(self.epoch.find_index(peer));
-        let link = self.epoch.network.get_link(peer_epoch.saturating_add(1));
-        if let Some(link) = &link {
-            costs::record_link_copy(link);
+        let transition = self.epoch.network.get_transition(peer_epoch.saturating_add(1));
+        if let Some(transition) = &transition {
+            costs::record_transition_copy(transition);
         }
         Box::new(PeerStatus {
             epoch: self.epoch.number,
@@ -289,7 +289,7 @@ impl<E: Runtime> Replica<E> {
             checkpoint: self.finalizer.get_checkpoint().cloned(),
             stalled_height: (!self.fence.is_lifted() || self.is_network_stalled())
                 .then(|| self.chain.get_committed().height),
-            link,
+            transition,
             held_votes: held_votes
                 .map_or(Vec::new(), |(engine, index)| engine.list_held_votes(index)),
         })

@@ -74,7 +74,7 @@ pub struct VerifiedStatus {
     pub wall_clock_ms: u64,
     /// `None` unless it is above the known height.
     pub checkpoint: Option<Checkpoint>,
-    /// The network with the link that follows `checked_epoch`.
+    /// The network with the transition that follows `checked_epoch`.
     pub next_epoch: Option<Network>,
     pub stalled_height: Option<u64>,
     /// Not verified.
@@ -203,7 +203,8 @@ fn verify_status(
         Some(RecoveryMessage::Response(_, None)) => return Ok(Checked::Nothing),
         _ => return Err(Violation::Malformed(Channel::Recovery)),
     };
-    let next_epoch = status.link.map(|link| extend_network(network, link)).transpose()?;
+    let next_epoch =
+        status.transition.map(|transition| extend_network(network, transition)).transpose()?;
     let checkpoint = (status.checkpoint)
         .filter(|checkpoint| next_epoch.is_none() && checkpoint.header.height > known_height);
     match checkpoint.clone().map(|checkpoint| checkpoint.verify(network)) {
@@ -223,10 +224,12 @@ fn verify_status(
     })))
 }
 
-fn extend_network(network: &Network, link: EpochTransition) -> Result<Network, Violation> {
+fn extend_network(network: &Network, transition: EpochTransition) -> Result<Network, Violation> {
     let mut next = network.clone();
-    if link.config.epoch != network.get_config().epoch + 1 || next.add_link(link).is_err() {
-        return Err(Violation::ForgedLink);
+    if transition.config.epoch != network.get_config().epoch + 1
+        || next.add_transition(transition).is_err()
+    {
+        return Err(Violation::ForgedTransition);
     }
     Ok(next)
 }

@@ -19,11 +19,11 @@ pub trait KeySource: Send + Sync + 'static {
         time_ms: u64,
     ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>>;
 
-    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>>;
+    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>>;
 
-    /// Keeps the links of `network`, so that a server that loses its data still knows its peers.
-    /// It never replaces more links with fewer.
-    fn save_links(&self, network: &Network) -> anyhow::Result<()>;
+    /// Keeps the transitions of `network`, so that a server that loses its data still knows its peers.
+    /// It never replaces more transitions with fewer.
+    fn save_transitions(&self, network: &Network) -> anyhow::Result<()>;
 
     fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>>;
 
@@ -58,12 +58,12 @@ impl KeySource for KeyDirectory {
         }
     }
 
-    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {
-        Ok(Self::load_links(self)?)
+    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>> {
+        Ok(Self::load_transitions(self)?)
     }
 
-    fn save_links(&self, network: &Network) -> anyhow::Result<()> {
-        Ok(Self::save_links(self, network)?)
+    fn save_transitions(&self, network: &Network) -> anyhow::Result<()> {
+        Ok(Self::save_transitions(self, network)?)
     }
 
     fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>> {

@@ -1,5 +1,5 @@
 //! The event loop's steps for changes of the roster: preparing a handover, adopting a verified
-//! link, and erasing the keys of a removed server.
+//! transition, and erasing the keys of a removed server.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use qcf_protocol::Network;
 
 use super::{
     Completion, Replica,
-    disk::run_blocking,
+    disk::spawn_blocking_task,
     handover::{CopyConditions, Report},
     messages::{RecoveryMessage, encode_message},
     transfer::MAX_FETCHED_BLOCK_COUNT,
@@ -29,7 +29,7 @@ impl<E: Runtime> Replica<E> {
                 let result = keys.refresh_handover(network.get_config(), time_ms);
                 Ok(Completion::HandoverRefreshed(Box::new(result)))
             };
-            self.tasks.push(run_blocking(&self.context, refresh).boxed());
+            self.tasks.push(spawn_blocking_task(&self.context, refresh).boxed());
         }
     }
 
@@ -79,15 +79,17 @@ impl<E: Runtime> Replica<E> {
     /// `network` is verified. It is ignored unless it has a later epoch than the current one.
     pub(super) fn adopt_network(&mut self, network: Network) -> anyhow::Result<()> {
         let number = network.get_config().epoch;
-        let Some(link) = network.get_link(number).filter(|_| number > self.epoch.number) else {
+        let Some(transition) =
+            network.get_transition(number).filter(|_| number > self.epoch.number)
+        else {
             return Ok(());
         };
-        let height = link.checkpoint.header.height;
+        let height = transition.checkpoint.header.height;
         self.transfer.record_checkpoint(height);
-        self.finalizer.add_checkpoint(&self.epoch, link.checkpoint);
+        self.finalizer.add_checkpoint(&self.epoch, transition.checkpoint);
         self.poll_finalizer()?;
         // Fetching the epoch's last blocks avoids a state transfer. If that stalls, the next status
-        // brings the link again.
+        // brings the transition again.
         let is_fetching = number == self.epoch.number + 1
             && height <= self.chain.get_committed().height + MAX_FETCHED_BLOCK_COUNT
             && self.get_mode().commits_blocks()
@@ -100,16 +102,16 @@ impl<E: Runtime> Replica<E> {
     }
 
     /// A member erases its old keys after the snapshot of the new epoch. A server outside the roster
-    /// may never get that state, and has no use for it, so the stored links suffice.
+    /// may never get that state, and has no use for it, so the stored transitions suffice.
     pub(super) fn erase_keys_if_removed(&mut self) {
         if self.epoch.index.is_none() && self.epoch.number > 0 {
             let (keys, network) = (self.keys.clone(), self.epoch.network.clone());
             let erase = move || {
-                keys.save_links(&network)?;
+                keys.save_transitions(&network)?;
                 keys.erase_retired_keys(&network.get_config().roster)?;
                 Ok(Completion::Nothing)
             };
-            self.tasks.push(run_blocking(&self.context, erase).boxed());
+            self.tasks.push(spawn_blocking_task(&self.context, erase).boxed());
         }
     }
 

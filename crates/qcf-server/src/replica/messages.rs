@@ -156,8 +156,8 @@ pub struct PeerStatus {
     pub checkpoint: Option<Checkpoint>,
     /// The committed height, if the peer is fenced or takes the network for stalled.
     pub stalled_height: Option<u64>,
-    /// The link that follows the epoch in the query.
-    pub link: Option<EpochTransition>,
+    /// The transition that follows the epoch in the query.
+    pub transition: Option<EpochTransition>,
     /// The latest votes that the asking server sent.
     #[borsh(deserialize_with = "read_list::<_, _, MAX_HELD_VOTE_COUNT>")]
     pub held_votes: Vec<Vec<u8>>,

@@ -232,8 +232,10 @@ impl<E: Runtime> Replica<E> {
             wall_clock,
             peer_sender,
         } = config;
-        for link in keys.load_links()? {
-            network.add_link(link).context("key_directory belongs to another network")?;
+        for transition in keys.load_transitions()? {
+            network
+                .add_transition(transition)
+                .context("key_directory belongs to another network")?;
         }
         let (
             disk,

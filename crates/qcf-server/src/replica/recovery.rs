@@ -10,7 +10,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
     Completion, Mode, Replica,
-    disk::run_blocking,
+    disk::spawn_blocking_task,
     fence::{FenceAction, FenceConditions},
     jobs::VerifiedStatus,
     messages::Query,
@@ -176,7 +176,7 @@ impl<E: Runtime> Replica<E> {
         if let Some(mark) = self.fence.resolve_restore_mark(self.epoch.number) {
             let keys = self.keys.clone();
             let save = move || keys.save_restore_mark(mark).map(|()| Completion::Nothing);
-            self.tasks.push(run_blocking(&self.context, save).boxed());
+            self.tasks.push(spawn_blocking_task(&self.context, save).boxed());
         }
         let engine = self.supervisor.get_engine(&self.epoch);
         let Some(engine) = engine.filter(|_| self.get_mode() == Mode::Fenced) else { return };

@@ -34,7 +34,7 @@ impl StatusPoller {
         if urgency == Urgency::AllPeers { usize::MAX } else { SAMPLE_PEER_COUNT }
     }
 
-    /// Makes the next round due at once, as when another link may follow the one just received.
+    /// Makes the next round due at once, as when another transition may follow the one just received.
     pub fn request_round(&mut self) {
         self.last_round_ms = None;
     }

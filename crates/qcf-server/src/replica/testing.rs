@@ -194,7 +194,7 @@ impl Fixture {
         let checkpoint = self.test.certify(last_block.block.header.clone());
         let config = last_block.next_config.clone().unwrap();
         let mut network = self.test.network.clone();
-        network.add_link(EpochTransition { checkpoint, config }).unwrap();
+        network.add_transition(EpochTransition { checkpoint, config }).unwrap();
         Epoch::new(network, &self.get_key(0), Some(create_roster_keys(&self.test)))
     }
 

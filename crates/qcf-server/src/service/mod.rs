@@ -43,7 +43,7 @@ impl Service {
         Ok(match request {
             Request::Head(query) => Response::Heads(tip.prove_heads(&query)),
             Request::Transitions(first_epoch) => Response::Transitions(
-                EpochRange::starting_at(first_epoch).collect_links(&tip.network),
+                EpochRange::starting_at(first_epoch).collect_transitions(&tip.network),
             ),
             Request::Fresh(nonce, query) => {
                 let (tip, proof) = self.wait_for_commit(self.replica.commit_nonce(nonce)).await?;

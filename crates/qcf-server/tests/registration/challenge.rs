@@ -26,7 +26,7 @@ fn start_next_epoch(fixture: &Fixture) {
     let mut header = ledger.create_heads(&Nonce([0; 32]), &query_mailbox(0)).0.checkpoint.header;
     header.config_digest = config.compute_digest();
     let checkpoint = ledger.certify(header);
-    ledger.network.add_link(EpochTransition { checkpoint, config }).unwrap();
+    ledger.network.add_transition(EpochTransition { checkpoint, config }).unwrap();
 }
 
 fn solve_challenge(fixture: &Fixture, claim: &Claim) -> Step {

@@ -302,8 +302,8 @@ impl Transport for Fixture {
         epochs: EpochRange,
         _: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        let links = epochs.collect_links(&self.get_network());
-        Ok(TransportResponse::from_response(Response::Transitions(links)))
+        let transitions = epochs.collect_transitions(&self.get_network());
+        Ok(TransportResponse::from_response(Response::Transitions(transitions)))
     }
 
     async fn call(

@@ -51,7 +51,7 @@ pub fn set_readiness(change: &mut Change, current: &Roster, mut statements: Read
 
 /// Replaces the first f servers while one more sends nothing, so that the new roster has no quorum
 /// without a new server. No page arrives for 5 s, as if the logs were large. With
-/// `drops_epoch_ends`, the new servers get the link before the epoch's last block.
+/// `drops_epoch_ends`, the new servers get the transition before the epoch's last block.
 fn replace_servers_during_a_slow_copy(roster_size: usize, drops_epoch_ends: bool) {
     let spare_count = (roster_size - 1) / 3;
     Setup { spare_count, ..Setup::new(roster_size) }.run(async |cluster| {
@@ -123,7 +123,7 @@ fn removed_server_erases_its_keys_without_getting_the_state() {
         cluster.wait_until("the handover", 10_000, |cluster| cluster.is_active(4)).await;
         cluster.run_for(1000).await;
 
-        // Server 0 gets the link from a status, and neither blocks nor a summary.
+        // Server 0 gets the transition from a status, and neither blocks nor a summary.
         cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
             let is_status = matches!(
                 decode_message(&message.bytes),
@@ -137,7 +137,7 @@ fn removed_server_erases_its_keys_without_getting_the_state() {
 }
 
 #[test]
-fn removed_server_that_no_peer_accepts_erases_its_keys_on_links_from_elsewhere() {
+fn removed_server_that_no_peer_accepts_erases_its_keys_on_transitions_from_elsewhere() {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
         cluster.peers.lock().conditions.cut_links =
@@ -163,5 +163,5 @@ async fn wait_for_erasure(cluster: &mut Cluster, version: u32) {
             && tip.is_none_or(|tip| tip.membership.is_none())
     };
     cluster.wait_until("server 0 has no keys on disk or in memory", 3000, is_erased).await;
-    assert_eq!(cluster.servers[0].disk.keys.lock().links.len(), version as usize);
+    assert_eq!(cluster.servers[0].disk.keys.lock().transitions.len(), version as usize);
 }

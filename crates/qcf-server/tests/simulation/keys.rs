@@ -10,7 +10,7 @@ use qcf_server::replica::KeySource;
 
 #[derive(Clone, Default)]
 pub struct KeyFiles {
-    pub links: Vec<EpochTransition>,
+    pub transitions: Vec<EpochTransition>,
     /// The keys of the roster versions below this one have been erased.
     pub first_version: u32,
     pub pending: Option<PendingHandover>,
@@ -66,13 +66,13 @@ impl KeySource for SimulatedKeys {
         Ok(())
     }
 
-    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {
-        Ok(self.files.lock().links.clone())
+    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>> {
+        Ok(self.files.lock().transitions.clone())
     }
 
-    fn save_links(&self, network: &Network) -> anyhow::Result<()> {
-        let links = &mut self.files.lock().links;
-        links.extend(network.list_links().into_iter().skip(links.len()));
+    fn save_transitions(&self, network: &Network) -> anyhow::Result<()> {
+        let transitions = &mut self.files.lock().transitions;
+        transitions.extend(network.list_transitions().into_iter().skip(transitions.len()));
         Ok(())
     }
 }

@@ -190,9 +190,9 @@ async fn heal_quorum(cluster: &mut Cluster) -> u64 {
                 .disk
                 .keys
                 .lock()
-                .links
+                .transitions
                 .iter()
-                .any(|link| link.config.roster.version > 0)
+                .any(|transition| transition.config.roster.version > 0)
     };
     if !members[..quorum].iter().any(knows_new_roster) {
         members.retain(|&server| server != spare);

@@ -81,12 +81,12 @@ fn servers_repair_each_other_when_all_are_damaged_in_one_extent_or_one_record() 
     let records = create_log(50);
     for offset_step in [RECORD_FRAME_SIZE, 1] {
         let servers = [(); 3].map(|()| Server::create(&records));
-        let liar = Server::create(&create_records(&mut StdRng::seed_from_u64(2), 50));
+        let byzantine_server = Server::create(&create_records(&mut StdRng::seed_from_u64(2), 50));
         for (index, server) in (0..).zip(&servers) {
             server.invert_byte(get_record_offset(40) + index * offset_step);
             assert!(server.read_log(&records).is_err());
         }
-        assert!(repair_from(&servers[0], &records, &[&liar, &servers[1], &servers[2]]));
+        assert!(repair_from(&servers[0], &records, &[&byzantine_server, &servers[1], &servers[2]]));
         servers[0].read_log(&records).unwrap();
     }
 }
@@ -110,11 +110,11 @@ fn a_forged_copy_changes_nothing() {
     let records = create_log(140);
     let mut forged_records = records.clone();
     forged_records[40].0[7] ^= 1;
-    let (server, liar) = (Server::create(&records), Server::create(&forged_records));
+    let (server, byzantine_server) = (Server::create(&records), Server::create(&forged_records));
     server.invert_byte(get_record_offset(40));
     assert!(server.read_log(&records).is_err());
     let expected = server.read_period_file();
-    let forged = liar.store.read_copy(get_extent(1), 140).unwrap().unwrap();
+    let forged = byzantine_server.store.read_copy(get_extent(1), 140).unwrap().unwrap();
     let copies = [forged.clone(), forged[1..].to_vec(), Vec::new(), forged.repeat(2), forged];
     assert!(!server.store.repair_extent(get_extent(1), &compute_head(&records), &copies).unwrap());
     assert!(server.read_period_file() == expected);

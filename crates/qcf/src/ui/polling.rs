@@ -54,7 +54,7 @@ impl Polling {
     pub async fn run(&self, client: &Client) -> Infallible {
         let record_event = |event| match event {
             WatchEvent::Fetched(_) => self.record_end(),
-            WatchEvent::Unreachable(_, unanswered) => self.record_failure(&unanswered.into()),
+            WatchEvent::Unreachable(_, timeout_error) => self.record_failure(&timeout_error.into()),
             _ => {}
         };
         loop {

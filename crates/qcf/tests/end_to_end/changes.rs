@@ -333,8 +333,8 @@ fn cluster_restarts_with_a_replacement_that_had_taken_over_but_not_moved() {
         Ok(())
     };
     cluster.replace_servers(&[3], interrupt).unwrap_err();
-    wait_until("a server has stored the link", || {
-        !open_keys(&cluster, 0).load_links().unwrap().is_empty()
+    wait_until("a server has stored the transition", || {
+        !open_keys(&cluster, 0).load_transitions().unwrap().is_empty()
     });
     let replacement = cluster.get_layout().get_replacement(3);
     assert!(replacement.is_running().unwrap());
@@ -469,7 +469,7 @@ fn servers_that_were_stopped_through_two_reshares_erase_their_shares() {
     };
     let relay_state = cluster.list_relays()[0].get_config_file();
     let relay_state = qcf_relay::RelayConfig::load(&relay_state).unwrap().get_state_file();
-    wait_until("relay 0 has stored both links", || {
+    wait_until("relay 0 has stored both transitions", || {
         load_network(&relay_state).is_ok_and(|network| network.get_config().epoch == 2)
     });
 

@@ -19,7 +19,7 @@ fn verifier_agrees_with_the_vectors() {
 }
 
 #[test]
-fn verifier_follows_a_link_and_decrypts_a_live_record() {
+fn verifier_follows_a_transition_and_decrypts_a_live_record() {
     let (address, note) = ("ada@news.example", "Können wir reden?");
     let cluster = TestCluster::launch(4);
     let [network_file, receipt_file, key_file] =

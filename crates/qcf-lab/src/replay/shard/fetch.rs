@@ -71,8 +71,8 @@ impl Shard {
         entry.bytes_received = operation.get_traffic().bytes_received;
         match result {
             Ok(fetched) => self.record_fetched(fetched, &plan, deliveries, &mut entry),
-            Err(unanswered) => {
-                entry.call.error = Some(format!("no server gave {}", unanswered.subject))
+            Err(timeout_error) => {
+                entry.call.error = Some(format!("no server gave {}", timeout_error.subject))
             }
         }
         if let Some(decryption) = decryption {

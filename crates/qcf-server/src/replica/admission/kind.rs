@@ -116,7 +116,7 @@ impl MessageKind {
                 | Self::Query(_)
                 | Self::Response(QueryKind::Attestation)
                 | Self::Refusal => 0,
-                // A link holds the parameters of one change and the roster of another.
+                // A transition holds the parameters of one change and the roster of another.
                 Self::Response(QueryKind::Status) => 2 * MAX_CHANGE_SIZE + 2 * FRAMING_SIZE,
                 Self::Response(QueryKind::Blocks | QueryKind::Summary) => {
                     MAX_PEER_MESSAGE_SIZE - FRAMING_SIZE

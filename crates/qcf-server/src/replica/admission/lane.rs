@@ -27,7 +27,7 @@ pub enum Lane {
     BlockDecoding,
     /// The work of gossiped records, and gossiped changes.
     GossipChecks,
-    /// Checkpoints and links.
+    /// Checkpoints and transitions.
     RecoveryChecks,
     /// Queries for pages and summaries.
     Reads,

@@ -107,8 +107,8 @@ pub enum Violation {
     Flooding,
     #[error("a checkpoint is forged")]
     ForgedCheckpoint,
-    #[error("a link is forged")]
-    ForgedLink,
+    #[error("a transition is forged")]
+    ForgedTransition,
     #[error("a signature on a root of nonces is forged")]
     ForgedAttestation,
     #[error("a change is forged")]

@@ -241,7 +241,7 @@ pub fn is_corrupt(error: &anyhow::Error) -> bool {
 }
 
 /// Starts `operation` on a thread that may block.
-pub fn run_blocking<
+pub fn spawn_blocking_task<
     T: Send + 'static,
     E: Runtime,
     F: FnOnce() -> anyhow::Result<T> + Send + 'static,
@@ -319,7 +319,7 @@ mod tests {
         runtime::Runner::new(config).start(|context| async move {
             let barrier = Arc::new(Barrier::new(3));
             let start_read = |barrier: Arc<Barrier>| {
-                run_blocking(&context, move || Ok([barrier.wait(), barrier.wait()]))
+                spawn_blocking_task(&context, move || Ok([barrier.wait(), barrier.wait()]))
             };
             let reads = [start_read(barrier.clone()), start_read(barrier.clone())];
             barrier.wait();

@@ -19,7 +19,7 @@ const VERSION: u8 = 2;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
     network_id: Digest,
-    links: Vec<EpochTransition>,
+    transitions: Vec<EpochTransition>,
     summary: Summary,
 }
 
@@ -33,7 +33,7 @@ struct DerivedState {
 pub fn encode_snapshot(tip: &Tip, index_checksum: IndexChecksum) -> Vec<u8> {
     let snapshot = Snapshot {
         network_id: *tip.network.get_id(),
-        links: tip.network.list_links(),
+        transitions: tip.network.list_transitions(),
         summary: Summary::new(&tip.checkpoint, &tip.ledger),
     };
     encode(&(VERSION, snapshot, DerivedState { peaks: tip.ledger.list_peaks(), index_checksum }))
@@ -59,10 +59,10 @@ pub fn recover_snapshot(
         index_log.clear()?;
         return Ok(recovered);
     };
-    let (Snapshot { network_id, links, summary }, derived) = decode_snapshot(metadata)?;
+    let (Snapshot { network_id, transitions, summary }, derived) = decode_snapshot(metadata)?;
     let network = &mut recovered.network;
     ensure!(network_id == *network.get_id(), "the data belongs to network {network_id}");
-    links.into_iter().try_for_each(|link| network.add_link(link))?;
+    transitions.into_iter().try_for_each(|transition| network.add_transition(transition))?;
     summary.verify(network)?;
     let header = &summary.checkpoint.header;
     let state = if let Some(DerivedState { peaks, index_checksum }) = derived

@@ -12,7 +12,7 @@ use qcf_protocol::LogId;
 
 use self::repairer::RepairAction;
 pub use self::{repairer::Repairer, restore::restore_state, scrub::run_scrub};
-use super::{Completion, Replica, disk::run_blocking, messages::Query};
+use super::{Completion, Replica, disk::spawn_blocking_task, messages::Query};
 
 impl<E: Runtime> Replica<E> {
     /// A state that waits for its restoration has later heads than the tip, if there is a tip.
@@ -51,7 +51,7 @@ impl<E: Runtime> Replica<E> {
                         }
                         Ok(Completion::RepairAttempted { extent, is_repaired })
                     };
-                    self.tasks.push(run_blocking(&self.context, attempt).boxed());
+                    self.tasks.push(spawn_blocking_task(&self.context, attempt).boxed());
                 }
             }
         }

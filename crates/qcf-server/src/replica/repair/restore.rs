@@ -8,7 +8,7 @@ use qcf_protocol::Network;
 use crate::{
     ledger::{Ledger, Summary},
     replica::{
-        disk::{Disk, is_corrupt, read_state, run_blocking},
+        disk::{Disk, is_corrupt, read_state, spawn_blocking_task},
         time::RoundTrips,
         transfer::Transferred,
     },
@@ -37,7 +37,7 @@ pub async fn restore_state(
             let (ledger, index) = read_state(&network, &store, &base, &summary)?;
             Ok(Some(Transferred { checkpoint: summary.checkpoint.clone(), ledger, index }))
         };
-        match run_blocking(context, restore).await {
+        match spawn_blocking_task(context, restore).await {
             Err(error) if is_corrupt(&error) => {}
             result => break result,
         }

@@ -7,7 +7,7 @@ use qcf_consensus::Runtime;
 use qcf_protocol::{Head, LogId};
 use qcf_store::{Scrubber, Store};
 
-use crate::replica::disk::{Disk, run_blocking};
+use crate::replica::disk::{Disk, spawn_blocking_task};
 
 /// A pass over 40 GB takes under 3 hours, and about 3% of what a hard disk can read.
 const SCRUB_SIZE_PER_S: u64 = 4 << 20;
@@ -30,7 +30,7 @@ pub async fn run_scrub(
         check_heads(&loading_disk.store, &unchecked_heads)?;
         Ok(scrubber)
     };
-    let (mut scrubber, mut delay) = (run_blocking(&context, load).await?, START_DELAY);
+    let (mut scrubber, mut delay) = (spawn_blocking_task(&context, load).await?, START_DELAY);
     loop {
         context.sleep(delay).await;
         let disk = disk.clone();
@@ -39,7 +39,7 @@ pub async fn run_scrub(
             disk.publish_scrub_progress(scrubber.get_progress())?;
             Ok((scrubber, if has_ended { PASS_INTERVAL } else { step_interval }))
         };
-        (scrubber, delay) = run_blocking(&context, scrub).await?;
+        (scrubber, delay) = spawn_blocking_task(&context, scrub).await?;
     }
 }
 

@@ -37,18 +37,18 @@ fn encode_costly_change(fixture: &Fixture) -> Bytes {
     encode_message(&PendingMessage { change: Some(change), ..PendingMessage::default() })
 }
 
-/// Returns a response with a forged link.
+/// Returns a response with a forged transition.
 fn encode_costly_status(fixture: &Fixture, id: u64) -> Bytes {
     let mut config = fixture.test.network.get_config().clone();
     config.parameters = create_costly_parameters(fixture);
     let checkpoint = fixture.test.certify(fixture.build_branch(1)[0].block.header.clone());
-    let link = Some(EpochTransition { checkpoint, config });
+    let transition = Some(EpochTransition { checkpoint, config });
     let status = PeerStatus {
         stalled_height: None,
         epoch: 0,
         wall_clock_ms: 0,
         checkpoint: None,
-        link,
+        transition,
         held_votes: Vec::new(),
     };
     encode_message(&RecoveryMessage::Response(id, Some(QueryResponse::Status(Box::new(status)))))

@@ -367,7 +367,7 @@ impl Scenario<'_> {
                     parameters,
                     ..self.harness.fixture.test.network.get_config().clone()
                 };
-                let link = Some(EpochTransition {
+                let transition = Some(EpochTransition {
                     checkpoint: self
                         .harness
                         .fixture
@@ -380,7 +380,7 @@ impl Scenario<'_> {
                     epoch: 2,
                     wall_clock_ms: 0,
                     checkpoint: None,
-                    link,
+                    transition,
                     held_votes: Vec::new(),
                 };
                 (Query::Status { epoch: 1 }, QueryResponse::Status(Box::new(status)))

@@ -162,11 +162,11 @@ impl KeySource for FixedKeys {
         Ok(())
     }
 
-    fn load_links(&self) -> anyhow::Result<Vec<EpochTransition>> {
+    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>> {
         Ok(Vec::new())
     }
 
-    fn save_links(&self, _network: &Network) -> anyhow::Result<()> {
+    fn save_transitions(&self, _network: &Network) -> anyhow::Result<()> {
         Ok(())
     }
 }

@@ -23,7 +23,7 @@ use rand::seq::SliceRandom;
 use super::window::{Batch, Outcome, Window};
 use crate::ledger::{Ledger, RecordIndex, Summary};
 use crate::replica::{
-    disk::{Disk, run_blocking},
+    disk::{Disk, spawn_blocking_task},
     messages::{Query, QueryResponse},
     peers::Peers,
     repair::restore_state,
@@ -111,7 +111,7 @@ impl Download {
             {
                 let network = self.network.clone();
                 let verify = move || Ok(summary.verify(&network).is_ok().then_some(*summary));
-                if let Some(summary) = run_blocking(context, verify).await? {
+                if let Some(summary) = spawn_blocking_task(context, verify).await? {
                     return Ok(Some(summary));
                 }
             }
@@ -187,7 +187,7 @@ impl Download {
             }
             if unsynced_count >= SYNC_RECORD_COUNT && syncs.is_empty() {
                 let store = self.disk.store.clone();
-                syncs.push(run_blocking(context, move || Ok(store.sync()?)));
+                syncs.push(spawn_blocking_task(context, move || Ok(store.sync()?)));
                 unsynced_count = 0;
             }
         }
@@ -211,7 +211,7 @@ impl Download {
                     let outcome = batch.verify_pages(pages);
                     Ok((peer, batch, outcome))
                 };
-                run_blocking(context, verify).await
+                spawn_blocking_task(context, verify).await
             }
             _ => Ok((peer, batch, Outcome::Unavailable)),
         }
@@ -230,6 +230,6 @@ impl Download {
             }
             Ok(pages.iter().map(|(_, page)| page.records.len()).sum())
         };
-        run_blocking(context, append).await
+        spawn_blocking_task(context, append).await
     }
 }

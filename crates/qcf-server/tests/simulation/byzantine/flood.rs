@@ -185,7 +185,7 @@ impl Attack for Flood {
     }
 }
 
-/// Returns a status whose link is forged, and holds about `address_size` bytes of addresses.
+/// Returns a status whose transition is forged, and holds about `address_size` bytes of addresses.
 pub fn create_costly_status(cluster: &Cluster, address_size: usize) -> Option<Box<PeerStatus>> {
     let (mut checkpoint, mut config) =
         (cluster.find_latest_checkpoint()?, cluster.network.get_config().clone());
@@ -193,13 +193,13 @@ pub fn create_costly_status(cluster: &Cluster, address_size: usize) -> Option<Bo
     add_addresses(&mut config.parameters, address_size);
     checkpoint.header.config_digest = config.compute_digest();
     let epoch = config.epoch;
-    let link = Some(EpochTransition { checkpoint, config });
+    let transition = Some(EpochTransition { checkpoint, config });
     Some(Box::new(PeerStatus {
         stalled_height: None,
         epoch,
         wall_clock_ms: 0,
         checkpoint: None,
-        link,
+        transition,
         held_votes: Vec::new(),
     }))
 }

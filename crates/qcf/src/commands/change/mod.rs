@@ -214,7 +214,10 @@ fn submit_file(
     let core = connection.connect()?;
     let network = file.verify_proposal(&core.get_network()).or_bad_input()?;
     let change = file.build_change(&network).or_bad_input()?;
-    network.list_links().into_iter().try_for_each(|link| core.add_link(link))?;
+    network
+        .list_transitions()
+        .into_iter()
+        .try_for_each(|transition| core.add_transition(transition))?;
     let progress = Progress::start("Submitting the change");
     let (start_time, mut last_line) = (Instant::now(), String::new());
     let observe = |line: &str| {

@@ -63,13 +63,14 @@ impl ProfileArguments {
             .or_bad_input()
     }
 
-    /// Verifies only those links of the network file that are new to the profile.
+    /// Verifies only those transitions of the network file that are new to the profile.
     fn open_network_and_profile(&self) -> Result<(Network, Profile), CommandError> {
         let path = self.get_network_file()?;
         let file = qcf_files::read_network_file(path).context(NETWORK_FILE_ERROR).or_bad_input()?;
         let profile = self.open_profile()?;
-        let links = profile.list_verified_links(file.get_claimed_id()).map_err(convert_error)?;
-        let network = qcf_files::verify_network_file(path, file, links);
+        let transitions =
+            profile.list_verified_links(file.get_claimed_id()).map_err(convert_error)?;
+        let network = qcf_files::verify_network_file(path, file, transitions);
         Ok((network.context(NETWORK_FILE_ERROR).or_bad_input()?, profile))
     }
 

@@ -35,8 +35,10 @@ pub fn run(Arguments { server, output }: Arguments) -> CommandResult {
 pub(super) fn load_latest_network(config: &ServerConfig) -> Result<Network> {
     let mut network = load_network(&config.network_file)?;
     if let Ok(keys) = KeyDirectory::open(&config.key_directory) {
-        for link in keys.load_links()? {
-            network.add_link(link).context("key_directory belongs to another network")?;
+        for transition in keys.load_transitions()? {
+            network
+                .add_transition(transition)
+                .context("key_directory belongs to another network")?;
         }
     }
     Ok(network)

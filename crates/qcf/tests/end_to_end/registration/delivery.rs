@@ -59,8 +59,8 @@ fn greylisted_mail_is_retried_from_memory_and_refused_mail_is_not() {
     }
     cluster.start_all();
 
-    let [stranger, owner] = ["stranger", "owner"].map(|name| cluster.create_client(name));
-    let refused = stranger.run(&["register", UNKNOWN_RECIPIENT]).expect_json(1);
+    let [unknown_user, owner] = ["unknown_user", "owner"].map(|name| cluster.create_client(name));
+    let refused = unknown_user.run(&["register", UNKNOWN_RECIPIENT]).expect_json(1);
     let deferred = owner.run(&["register", REPORTER]).expect_json(1);
     assert_eq!(refused, deferred, "the answer depends on the result of SMTP");
     let get_state = || mail_server.0.lock().unwrap();

@@ -1,4 +1,4 @@
-//! Where a relay gets the links to later epochs.
+//! Where a relay gets the transitions to later epochs.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,15 +13,15 @@ use crate::upstream::{CONNECTION_OPTIONS, Session};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub enum LinkSource {
+pub enum TransitionSource {
     Server(Arc<Session>),
     /// Another relay knows the chain even if no server of this relay's roster is left.
     Relay(RelayEntry),
 }
 
-impl LinkSource {
-    /// Returns unverified links from `first_epoch` on, or none after any failure.
-    pub async fn fetch_links(&self, first_epoch: u64) -> Vec<EpochTransition> {
+impl TransitionSource {
+    /// Returns unverified transitions from `first_epoch` on, or none after any failure.
+    pub async fn fetch_transitions(&self, first_epoch: u64) -> Vec<EpochTransition> {
         let fetch = async {
             match self {
                 Self::Server(session) => fetch_from_server(session, first_epoch).await,
@@ -36,7 +36,7 @@ async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<Ep
     let (sealed, opener) =
         session.get_key().seal_request(&Request::Transitions(first_epoch)).ok()?;
     match opener.open_response(&session.send_request(sealed.into(), None).await.ok()?).ok()? {
-        Response::Transitions(links) => Some(links),
+        Response::Transitions(transitions) => Some(transitions),
         _ => None,
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Servers connect only to the last two rosters. One that was stopped through later reshares would
 //! never learn that it was removed, and would keep its share. Relays and gateways answer anyone, and
-//! links verify themselves.
+//! transitions verify themselves.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::ReplicaHandle;
 
-/// A server that commits nothing for this long asks for links. The interval then doubles while
+/// A server that commits nothing for this long asks for transitions. The interval then doubles while
 /// nobody has any.
 const MIN_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
@@ -38,11 +38,11 @@ pub async fn run(network: Network, replica: ReplicaHandle) -> Infallible {
             continue;
         }
         if let Some(tip) = replica.get_tip() {
-            let _ = core.add_links(tip.network.list_links());
+            let _ = core.add_transitions(tip.network.list_transitions());
         }
-        // Links are kept as they arrive, so a silent source only delays the end of the round.
-        let _ = timeout(ROUND_TIMEOUT, fetch_links(&core, &replica)).await;
-        interval = match pass_links(&core, &replica).await {
+        // Transitions are kept as they arrive, so a silent source only delays the end of the round.
+        let _ = timeout(ROUND_TIMEOUT, fetch_transitions(&core, &replica)).await;
+        interval = match pass_transitions(&core, &replica).await {
             true => MIN_INTERVAL,
             false => (2 * interval).min(MAX_INTERVAL),
         };
@@ -50,17 +50,17 @@ pub async fn run(network: Network, replica: ReplicaHandle) -> Infallible {
 }
 
 /// Asks one relay and some gateways. The relays may have been replaced, and so may the servers.
-async fn fetch_links(core: &Core, replica: &ReplicaHandle) {
+async fn fetch_transitions(core: &Core, replica: &ReplicaHandle) {
     let network = core.get_network();
     let config = network.get_config();
     let gateways: Vec<_> = config.roster.members.sample(&mut rand::rng(), GATEWAY_COUNT).collect();
     let ask_gateway = async |server| {
         let _ = fetch_from_gateway(core, server, config.epoch + 1).await;
-        pass_links(core, replica).await;
+        pass_transitions(core, replica).await;
     };
     let ask_relay = async {
         let _ = core.start_operation().update_network().await;
-        pass_links(core, replica).await;
+        pass_transitions(core, replica).await;
     };
     tokio::join!(
         join_all(gateways.iter().map(|member| ask_gateway(&member.descriptor))),
@@ -80,14 +80,14 @@ async fn fetch_from_gateway(
     let key = VerifiedGatewayKey::decode(connection.get_greeting(), &server.identity_key)?;
     let (sealed, opener) = key.seal_request(&Request::Transitions(first_epoch))?;
     let answer = connection.post(REQUEST_PATH, sealed.into()).await?;
-    if let Response::Transitions(links) = opener.open_response(&answer.body)? {
-        core.add_links(links)?;
+    if let Response::Transitions(transitions) = opener.open_response(&answer.body)? {
+        core.add_transitions(transitions)?;
     }
     Ok(())
 }
 
 /// Returns whether `core` knows a later epoch than the replica does.
-async fn pass_links(core: &Core, replica: &ReplicaHandle) -> bool {
+async fn pass_transitions(core: &Core, replica: &ReplicaHandle) -> bool {
     let network = core.get_network();
     let is_later = network.get_config().epoch > replica.get_status().epoch;
     if is_later {
