@@ -39,7 +39,7 @@ pub struct ServerConfig {
     pub round_trip_ms: u64,
     #[serde(default)]
     pub log_level: LogLevel,
-    /// Only `qcf-lab serve` runs with other values than the defaults; see [`Self::check_tuning`].
+    /// Only `qcf-lab serve` runs with other values than the defaults; see `check_tuning`.
     #[serde(default, skip_serializing_if = "is_default_tuning")]
     pub consensus: Tuning,
     #[serde(default)]

@@ -1,6 +1,6 @@
 //! Replays traces against real processes. A local replay is one host that has every role.
 //!
-//! The roles run independently, and meet only through the files of [`exchange`].
+//! The roles run independently, and meet only through the files of `exchange`.
 
 mod clock;
 mod collector;

@@ -140,7 +140,7 @@ impl Summary {
 }
 
 impl Ledger {
-    /// Returns the frontiers of all logs, concatenated in the order of [`Summary::list_heads`].
+    /// Returns the frontiers of all logs, concatenated in the order of `Summary::list_heads`.
     pub fn list_peaks(&self) -> Vec<Digest> {
         let mailboxes = self.periods.iter().flat_map(|state| &state.mailboxes);
         mailboxes.flat_map(|mailbox| mailbox.frontier.get_peaks()).copied().collect()

@@ -1,6 +1,6 @@
 //! The replica: one event loop that connects the engine, the peers, the disk and the clients.
 //!
-//! Each decision belongs to a component that owns its state, takes the [`Time`] from its caller and
+//! Each decision belongs to a component that owns its state, takes the `Time` from its caller and
 //! returns an action. The loop, here and in `inbound`, `agreement`, `freshness`, `recovery` and
 //! `membership`, passes events to the components and runs their actions. It takes timers, randomness
 //! and tasks only from its runtime, so a simulation runs the same code.
