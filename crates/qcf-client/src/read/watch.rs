@@ -19,7 +19,7 @@ use super::{
     plan::{ReadPlan, Selection},
 };
 use crate::{
-    Client, Error, FetchReport, Mailbox, Message, OutboxEntry,
+    Client, Error, FetchReport, Mailbox, Message, OutboxEntry, ProfileError, ProfileErrorKind,
     core::{MAX_CALL_DURATION, TimeoutError},
     retry::draw_poisson_interval,
 };
@@ -52,6 +52,7 @@ struct Watch<F> {
 
 impl Client {
     /// Fetches every mailbox and collects receipts until the future is dropped or the profile fails.
+    /// It waits for a profile that another process has locked.
     ///
     /// Each mailbox has its own Poisson schedule with a mean of `mean_interval`, and each fetch its
     /// own connection and nonces. `on_event` must return at once, or messages would delay the
@@ -60,6 +61,22 @@ impl Client {
         &self,
         mean_interval: Duration,
         on_event: impl Fn(WatchEvent) + Sync,
+    ) -> Result<Infallible, Error> {
+        loop {
+            match self.run_watch(mean_interval, &on_event).await {
+                // As after a cancellation, the next run continues from what is stored.
+                Err(Error::Profile(ProfileError { kind: ProfileErrorKind::Locked, .. })) => {
+                    tokio::time::sleep(RESCAN_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn run_watch(
+        &self,
+        mean_interval: Duration,
+        on_event: &(impl Fn(WatchEvent) + Sync),
     ) -> Result<Infallible, Error> {
         self.profile
             .run_blocking(|profile| profile.write(|transaction| transaction.mark_all_due()))

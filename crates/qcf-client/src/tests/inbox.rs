@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_protocol::{Record, constants::RECORD_SIZE};
+use tokio::time::{sleep, timeout};
 
 use super::{
     simulation::{Behavior, Simulation},
@@ -11,6 +12,7 @@ use super::{
 };
 use crate::{
     Address, Client, Error, FetchOptions, Freshness, Profile, ProfileError, ProfileErrorKind,
+    WatchEvent,
 };
 
 fn create_users() -> (Arc<Simulation>, User, User) {
@@ -186,4 +188,28 @@ async fn profile_keeps_to_its_network_address_and_configurations() {
     simulation.change_parameters(|parameters| parameters.record_difficulty += 1);
     reporter.fetch_fresh().await;
     assert_eq!(reporter.reopen().get_core().get_network().get_config().epoch, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_continues_after_the_profile_was_locked() {
+    let (_, reporter, source) = create_users();
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let watch = reporter.watch(Duration::from_secs(5), |event| {
+        if let WatchEvent::Messages(messages) = event {
+            messages.into_iter().for_each(|message| sender.send(message.note).unwrap());
+        }
+    });
+    let lock_and_receive = async {
+        sleep(Duration::from_secs(10)).await;
+        // Every transaction now fails as it does after the lock's timeout.
+        reporter.get_profile().kill_after_writes(0);
+        let _ = source.send_saved(&get_ada(), "while locked").await;
+        sleep(Duration::from_secs(30)).await;
+        reporter.get_profile().kill_after_writes(usize::MAX);
+        timeout(Duration::from_secs(300), receiver.recv()).await.unwrap().unwrap()
+    };
+    tokio::select! {
+        Err(error) = watch => panic!("{error}"),
+        note = lock_and_receive => assert_eq!(note, "while locked"),
+    }
 }
