@@ -63,7 +63,8 @@ development build, on 32 cores that other work kept at a load of 50 to 100. Seco
 | The same | 1.8 | 19.5 | 31.9 | 36.0 | 10 s; 52 s |
 
 The entry peaked at 410 MB and the exit at 500 MB. Opening the envelopes is one X25519 exchange and one HPKE key
-schedule each, and is half of the time on 2 cores. Clients first ask 54 to 81 s after the slot's end, so more speed would not show.
+schedule each, and is half of the time on 2 cores. These runs had no senders who collect, and so missed the real limit: their requests,
+from 54 s after the slot's end, compete with the entry's copy of the answers ([sending.md](sending.md)).
 
 ## The lab
 

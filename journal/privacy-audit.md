@@ -152,6 +152,9 @@ A control without cover shows only that the count works. To see whether the othe
 | A lying entry | 0.60 | No: so few pairs need 0.66 |
 | A lying exit | 0.77 | Yes |
 
+The two full runs gave 0.153 and 0.144 for the link, 0.219 and 0.218 for the lying entry, and 0.193 and 0.205 for the lying exit. The entry's
+mean is three standard errors above 0.195. In the second run the count alone gave all of it, so the place to look is that experiment's count, and not timing or order.
+
 Writing the lying entry found a leak that no experiment shows. The exit sealed a receipt for each repeat of an envelope, once that record's group
 was committed. With 500,000 repeats that takes seconds, so the time of the answers would have named her group. A repeat now gets no receipt.
 That came from reading, and the attack was not run.
