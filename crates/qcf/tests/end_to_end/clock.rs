@@ -10,10 +10,10 @@ use crate::harness::{TestClient, TestCluster};
 const DAY_S: i64 = 86_400;
 
 /// The environment of a process whose wall clock is off by a fixed time.
-struct WrongClock([(&'static str, String); 3]);
+pub struct WrongClock(pub [(&'static str, String); 3]);
 
 impl WrongClock {
-    fn new(offset_s: i64) -> Self {
+    pub fn new(offset_s: i64) -> Self {
         let library =
             read_output(Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]));
         let variables = [
