@@ -14,8 +14,8 @@ DURATION_S = 60
 FAULT_S = 10
 # The operation in the report, its label and its color.
 OPERATIONS = [
-    ("fetch", "Reconnect to verified pages", "#0072b2"),
-    ("submit", "Submit to receipt", "#d55e00"),
+    ("phone", "Reference phone to inbox", "#0072b2"),
+    ("submit", "End of slot to receipt", "#d55e00"),
 ]
 
 
@@ -31,7 +31,7 @@ def draw_plot(report_file: Path, output_file: Path) -> None:
     axes.axvline(FAULT_S, color="gray", linewidth=1)
     axes.text(FAULT_S + 0.4, 60, "13 of 40 servers killed", color="gray")
     axes.set(xlabel="Second in which the operation started", ylabel="ms", ylim=0)
-    axes.legend(frameon=False, fontsize=9)
+    axes.legend(frameon=False, fontsize=9, loc="lower right")
     axes.spines[["top", "right"]].set_visible(False)
     figure.savefig(output_file)
 
