@@ -185,7 +185,8 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         sent = await reporter.send("di@news.example", "Anonymous")
         assert sent.id is not None
         page = await reporter.list_inbox()
-        self.assertEqual(page.completeness.unchecked_mailbox_count, 2)
+        # The own mailbox, the reply mailbox and, after a registration, the notice archive.
+        self.assertEqual(page.completeness.unchecked_mailbox_count, 3)
         report = await reporter.sync()
         self.assertTrue(report.is_fresh)
         self.assertGreater(report.completeness.next_sync_ms or 0, report.time_ms)
