@@ -137,3 +137,13 @@ In `chaos`†, the outages of more than 13 servers led to 4,128 to 6,465 refused
 Why a cluster's later traces do worse is not known. Every honest server is needed, so the slowest sets the pace: while one machine lost 1.7 of its 4 cores to its host, two more runs had a p99 of 3.5 and 4.3 s, and 40 and 950 violations ([journal](hostile-modes.md)).
 
 At f8a9efa, one run of `leader-crash` had no violation, a longest gap of 0.66 s, and submits of 448 / 707 ms. One of `peak` had no violation, and submits of 427 / 531 ms.
+
+### Overload
+
+Relays refuse new operations so that admitted ones finish ([transport.md](../docs/transport.md#overload)). At about twice the capacity of 7 servers on one machine, three runs of `benchmarks/overload.py`:
+
+| Saturated | Completed a second | Failed | Recovery |
+|---|---|---|---|
+| The relays' link, by 400 fetches a second | 159 to 168, of a capacity of about 200 | 27% | 15 to 16 s |
+| The servers' cores, by 700 fetches a second | 318 to 343 | 11 to 16% | 12 to 13 s |
+| The servers' cores, by 2,800 sends a second | 1,242 to 1,322 | 10 to 16%, all `refused` | 4 to 5 s |
