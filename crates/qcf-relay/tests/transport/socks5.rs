@@ -70,6 +70,8 @@ async fn relay_that_hangs_behind_the_proxy_is_replaced_in_time_on_another_circui
     let targets = [hanging_relay.local_addr().unwrap(), cluster.relays[0].get_address()];
     proxy.start(|listener| serve_socks5(listener, targets.into(), sender));
     cluster.relay_entries.push(cluster.relay_entries[0].clone());
+    // Equal entries count as one relay. The proxy ignores this name.
+    cluster.relay_entries[1].address = "relay.invalid:443".into();
 
     let transport =
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
