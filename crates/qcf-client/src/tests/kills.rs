@@ -340,7 +340,7 @@ async fn run_scenario(seed: u64, coverage: &mut Coverage) {
 /// `QCF_KILL_SEED_COUNT` runs more seeds.
 #[tokio::test(start_paused = true)]
 async fn each_saved_record_is_delivered_once_or_covered_by_a_warning() {
-    let seed_count = std::env::var("QCF_KILL_SEED_COUNT").map_or(10, |it| it.parse().unwrap());
+    let seed_count = std::env::var("QCF_KILL_SEED_COUNT").map_or(14, |it| it.parse().unwrap());
     let mut coverage = Coverage::default();
     for seed in 0..seed_count {
         run_scenario(seed, &mut coverage).await;
