@@ -2,7 +2,76 @@
 
 Every check and review in this entry was done by a model that wrote none of the product's code.
 
-## Release 0.2
+## Under load, with mixes
+
+Earlier runs had 20 sends a second at most, because each is a process.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| `qcf-lab load` beside the commands | A replay | A replay starts its own cluster of the lab's servers, and not of the shipped binary |
+| The checker judges every result of the load | Unchecked traffic | Most receipts and fetches are then evidence, at the cost of one JSON line each |
+| More mailboxes as the load rises | The scenario's 1 or 4 | Each newcomer would decrypt thousands of records |
+| Partitions through the lab's hook | A packet filter | It needs no privilege. It cannot separate relays or mixes |
+
+### Results on f958840
+
+Release build, seed 0, two scenarios at once on 32 cores, each run once: 5 commands' sends, and 100 sends and 100 fetches of the load, a second.
+One more run had 500 of each. **All passed.** The counts are the load's.
+
+| Scenario | Sends saved; refused; unknown | Fetches fresh; other | Longest gap of receipts; of registrations, s |
+|---|---|---|---|
+| `short` | 5,647; 0; 0 | 5,624; 0 | 1.74; 0.68 |
+| `crashes` | 9,946; 0; 0 | 10,167; 0 | 0.98; 0.91 |
+| `outages` | 12,543; 4,429; 0 | 12,530; 4,181 | 0.51; 0.34 |
+| `mixes` | 8,978; 0; 0 | 8,839; 0 | 0.73; 0.76 |
+| `mix_disks` | 7,306; 0; 218 | 7,437; 0 | 0.02; 0.93 |
+| `partitions` | 8,929; 884; 0 | 8,964; 834 | 1.23; 1.49 |
+| `damage` | 10,646; 0; 0 | 10,751; 0 | 1.00; 0.40 |
+| `periods` | 12,732; 0; 0 | 12,694; 0 | 0.76; 0.50 |
+| `roster` | 11,296; 0; 0 | 11,535; 0 | 2.13; 1.60 |
+| `links` | 24,184; 0; 0 | 24,104; 0 | 0.97; 0.82 |
+| `lies` | 11,101; 0; 0 | 10,940; 0 | 0.82; 1.09 |
+| `recovery` | 6,350; 0; 0 | 6,536; 0 | 1.80; 1.01 |
+| `exhaust` | 8,482; 0; 0 | 8,538; 0 | 2.38; 1.65 |
+| `forge_certificate` | 7,739; 0; 0 | 7,871; 0 | 1.40; 1.82 |
+| `flood_records` | 7,800; 0; 0 | 7,623; 0 | 0.85; 0.99 |
+| `invalid_block` | 7,712; 0; 0 | 7,732; 0 | 1.80; 0.57 |
+| `crashes` at 500 | 50,349; 0; 0 | 50,452; 0 | 2.03; 0.95 |
+
+A gap of receipts omits the wait for a slot. The unknown sends are those of mixes that lost their disks. No run had more than 10 servers.
+
+### Findings
+
+| # | Finding |
+|---|---|
+| 1 | Without any server, a fetch took 18 s and not 12. The first guess was congestion. In fact the relay holds a read for 6 s, which the client took for link time. Fixed. |
+| 2 | In a partition, a sync with a pending receipt took 17.5 s: 12 s for a checkpoint, and then 5 s at the entry. Fixed: it now leaves that receipt to a later call. |
+| 3 | A sender that takes an offer and uploads nothing delays that slot's receipts by 10 s, at no cost. The longest send of most runs is therefore 12 s. It is by design, and 2% of a real slot. |
+| 4 | Open. Once a request for an offer takes longer than a slot, the client asks for one closed slot after another and is refused. Seen only with slots of 1 s on a starved host. |
+
+### A starved host
+
+A first pass used debug builds beside compilers, with 120 to 250 runnable tasks and about 4 cores for a whole cluster, at 100 or 200 a second. It lost no
+record and gave no wrong answer, but most scenarios failed P6 as `unproven`, with gaps of up to 38 s. Nine uploads of commands missed their slots and stayed
+`unknown`, which failed `outbox` in `crashes` and `roster`. A release build of 0ccac65 failed `roster` at 200 a second as `unproven` too.
+
+The evidence for starvation: the generator got 0.5 to 0.8 of a core, and its fetches took 4 s while those of commands took 0.5 s. In the longest stall of `lies`,
+views kept ending, and a block followed within 2 s of the servers doubling their timeouts. The runs above have the same limits and seed, a release build, and a
+higher scheduler weight.
+
+### Changes to the rules
+
+| Rule | Change | Assessment |
+|---|---|---|
+| `fresh`, `accepted`, `files` | By the authors of `sync` and the mixes | Stricter |
+| `outbox` | An interrupted upload may stay unknown, if it is in no log | Needed, since no client searches a log any more. The checker does that itself |
+| `stalls`, `timeouts` | 1 s more, or 3 s beside a stopped mix; 3 s more with reply mailboxes | Looser, by what slots and the start window add |
+| Hostile scenarios | None, but a new price now applies after 120 s, so their liars never got free work | Weakened unnoticed. They now found the cluster with that price |
+| `availability` | A fetch with expired keys may be stale | `expiry` demands that, so the two contradicted each other. Another model checked it |
+| `stalls` | After the last command has started, the load's receipts count | Finding 3 looked like a stall once no later slot had a command. Another model checked it. Without a load it can still fail so |
+| `load_outcomes` | An unacknowledged upload that is in no log can be `unproven` | It still fails the run |
+
+## Before the mixes
 
 The scripts of the first check were not kept, so nobody could repeat it. This one is `promise-check/`, which
 [docs/promise-check.md](../docs/promise-check.md) describes, and CI runs a part of it. Its rules come from the

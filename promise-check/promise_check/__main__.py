@@ -29,8 +29,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--load-per-s",
         type=int,
-        default=200,
-        help="background sends a second, and as many fetches; 0 for none (default: 200)",
+        default=100,
+        help="background sends a second, and as many fetches; 0 for none (default: 100)",
     )
     parser.add_argument("--seed", type=int, default=0, help="default: 0")
     parser.add_argument(
