@@ -79,7 +79,7 @@ of 346,200 sends had no answer 172 s after the slot's end. The exit was idle fro
 99 answers in 115 s. Once only 6,000 senders asked at a time, it gave 10,000 a second. Senders now poll less often. No smaller run had shown this.
 
 **Runs that measured the lab.** 8 hours offline at a quarter of the size gave 6.3 / 50 s, because 250 phones needed 14 of their two hosts' 16 cores.
-The whole slot at 7916da2 gave 1.45 / 5.57 s, with 1,000 phones on two saturated hosts; its simulated phones took 0.43 / 0.80 s, as in any storm.
+The whole slot at 7916da2 gave 1.45 / 5.57 s, with 1,000 phones on two hosts, of which one was over 95% busy for 20 s; its simulated phones took 0.43 / 0.80 s, as in any storm.
 `ramp` at e9e4174 ended at 1,000 sends a second, because its limit of 1.5 s is the p99 of an idle network.
 
 **One phone** on an 8-core virtual machine, with the code of the second row above: 0.89 and 1.11 s for 560 and 970 records, against 1.78 and 2.12 s
