@@ -19,6 +19,11 @@ const ARGON2_LANE_COUNT: u32 = 4;
 
 const NONCE_SIZE: usize = 16;
 
+/// The upgrade to format version 5 changes the header. That stops a running process of an earlier
+/// release, which would write rows without the manifest.
+const KEY_CHECK_LABEL: &str = "qcf-v2-profile-check";
+const VERSION_4_KEY_CHECK_LABEL: &str = "qcf-v1-profile-check";
+
 /// What unlocks an encrypted profile.
 #[derive(Clone, Copy)]
 pub enum ProfileSecret<'a> {
@@ -57,6 +62,11 @@ impl Header {
         header.ok_or_else(|| ProfileErrorKind::Damaged("the header fails its checksum".into()))
     }
 
+    /// Returns whether both headers are of one key, in whichever format version.
+    pub fn has_same_key(&self, other: &Self) -> bool {
+        (self.secret_kind, self.salt) == (other.secret_kind, other.salt)
+    }
+
     fn get_checksum(&self) -> [u8; 32] {
         qcf_crypto::hash::hash_labeled(
             "qcf-v1-profile-header",
@@ -75,11 +85,14 @@ impl Cipher {
             Some(ProfileSecret::Key(_)) => SecretKind::Key,
         };
         let salt = rand::rng().random();
-        let key = derive_profile_key(&salt, secret);
-        let key_check = derive_key_check(&key);
+        Ok(Self::new(secret_kind, salt, derive_profile_key(&salt, secret)))
+    }
+
+    fn new(secret_kind: SecretKind, salt: [u8; 32], key: Zeroizing<[u8; 32]>) -> Self {
+        let key_check = derive_key_check(KEY_CHECK_LABEL, &key);
         let mut header = Header { secret_kind, salt, key_check, checksum: [0; 32] };
         header.checksum = header.get_checksum();
-        Ok(Self { header, key })
+        Self { header, key }
     }
 
     /// Ignores `secret` if the profile has none.
@@ -94,10 +107,11 @@ impl Cipher {
             (SecretKind::Key, _) => return Err(ProfileErrorKind::WrongKey),
         };
         let key = derive_profile_key(&header.salt, secret);
-        if derive_key_check(&key) != header.key_check {
+        let labels = [KEY_CHECK_LABEL, VERSION_4_KEY_CHECK_LABEL];
+        if labels.iter().all(|label| derive_key_check(label, &key) != header.key_check) {
             return Err(mismatch);
         }
-        Ok(Self { header, key })
+        Ok(Self::new(header.secret_kind, header.salt, key))
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -155,6 +169,6 @@ pub(crate) fn hash_passphrase(passphrase: &str, salt: &[u8; 32]) -> Zeroizing<[u
     key
 }
 
-fn derive_key_check(key: &[u8; 32]) -> [u8; 32] {
-    *derive_key("qcf-v1-profile-check", key, &[])
+fn derive_key_check(label: &'static str, key: &[u8; 32]) -> [u8; 32] {
+    *derive_key(label, key, &[])
 }

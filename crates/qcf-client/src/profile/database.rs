@@ -2,6 +2,7 @@
 
 use std::{
     cell::{OnceCell, RefCell},
+    collections::HashSet,
     fs,
     io::{self, Seek, Write},
     path::{Path, PathBuf},
@@ -9,12 +10,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
+use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 use zeroize::Zeroizing;
 
 use super::{
     ProfileErrorKind,
     cipher::{Cipher, Header, ProfileSecret},
+    manifest::{Manifest, RowIndex},
     message_store::InboxIndex,
     migration::{FORMAT_VERSION, upgrade_rows},
     vault::{Vaults, get_padded_size},
@@ -40,8 +42,6 @@ const SETTINGS: &str = "
     PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON;
     PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON; PRAGMA trusted_schema = OFF;
     PRAGMA cache_size = -16384;";
-
-pub(super) const PUT_STATEMENT: &str = "INSERT INTO entry (kind, key, value) VALUES (?1, ?2, ?3) ON CONFLICT (key) DO UPDATE SET value = ?3";
 
 pub(crate) type StorageResult<T> = Result<T, ProfileErrorKind>;
 
@@ -69,6 +69,7 @@ pub(super) struct Database {
 pub(super) struct Cache {
     /// The value of `PRAGMA data_version`.
     data_version: u64,
+    pub manifest: OnceCell<RefCell<Manifest>>,
     pub vaults: Vaults,
     pub inbox_index: OnceCell<RefCell<InboxIndex>>,
 }
@@ -77,7 +78,7 @@ pub(super) struct Cache {
 pub(crate) struct Transaction<'a> {
     pub(super) inner: &'a Connection,
     pub(super) cipher: &'a Cipher,
-    directory: &'a Path,
+    pub(super) directory: &'a Path,
     pub(super) cache: Cache,
 }
 
@@ -101,6 +102,7 @@ impl Database {
         let mut database = Self::new(std::path::absolute(directory)?, connection, cipher);
         if version < FORMAT_VERSION {
             database.run_transaction(TransactionBehavior::Immediate, |it| it.upgrade_format())?;
+            database.normalize_layout();
         }
         Ok(database)
     }
@@ -143,7 +145,7 @@ impl Database {
             *count = count.checked_sub(1).ok_or(ProfileErrorKind::Locked)? + usize::from(!is_write);
         }
         let inner = self.connection.transaction_with_behavior(behavior)?;
-        if read_header(&inner)? != self.cipher.header {
+        if !read_header(&inner)?.has_same_key(&self.cipher.header) {
             return Err(ProfileErrorKind::PassphraseChanged);
         }
         let (mut cache, data_version) =
@@ -156,6 +158,7 @@ impl Database {
         let result = body(&transaction)?;
         transaction.write_vaults()?;
         transaction.write_inbox()?;
+        transaction.write_manifest()?;
         let cache = transaction.cache;
         inner.commit()?;
         self.cache = cache;
@@ -181,7 +184,17 @@ impl Database {
             transaction.reencrypt(&cipher)
         })?;
         (self.cipher, self.cache) = (cipher, Cache::default());
+        self.normalize_layout();
         Ok(())
+    }
+
+    /// Rewrites an encrypted file, so that its row ids and its allocation of pages depend on the
+    /// number of its rows alone. A failure changes nothing, and must not hide the preceding commit.
+    fn normalize_layout(&mut self) {
+        if self.is_encrypted() {
+            let _ = self.run_transaction(TransactionBehavior::Immediate, |it| it.renumber_rows());
+            let _ = self.connection.execute_batch("VACUUM");
+        }
     }
 
     /// Shrinks the file if it has many free pages.
@@ -212,50 +225,36 @@ impl Transaction<'_> {
     }
 
     pub(super) fn get_sealed<E: Entry>(&self, key: &E::Key) -> StorageResult<Option<Vec<u8>>> {
-        if let Some(vault) = self.get_vault(E::TABLE)? {
-            return Ok(vault.borrow().rows.get(&self.get_index::<E>(key)).map(|row| row.1.clone()));
-        }
-        let mut statement = self.inner.prepare_cached("SELECT value FROM entry WHERE key = ?")?;
-        Ok(statement.query_row([self.get_index::<E>(key)], |row| row.get(0)).optional()?)
+        self.find_sealed(E::TABLE, &self.get_index::<E>(key))
     }
 
     /// Returns every entry of the table in the order of first insertion.
     pub fn list<E: Entry>(&self) -> StorageResult<Vec<E>> {
-        self.list_while(0, |_| true)
+        self.iterate::<E>(self.list_indexes::<E>()?).collect()
     }
 
-    /// Like [`Self::list`] for the entries after the oldest `offset`, up to the first that fails
+    /// Like [`Self::list`] for the entries without `skipped_keys`, up to the first that fails
     /// `predicate`.
     pub fn list_while<E: Entry>(
         &self,
-        offset: u32,
+        skipped_keys: &[E::Key],
         mut predicate: impl FnMut(&E) -> bool,
     ) -> StorageResult<Vec<E>> {
-        let mut statement = self.inner.prepare_cached(
-            "SELECT value FROM entry WHERE kind = ? ORDER BY id LIMIT -1 OFFSET ?",
-        )?;
-        let rows =
-            statement.query_map(params![E::TABLE, offset], |row| row.get::<_, Vec<u8>>(0))?;
-        let vault_rows = self.list_vault_rows::<E>()?.into_iter().flatten();
-        let rows = rows.chain(vault_rows.skip(offset as usize).map(Ok));
-        let entries = rows.map(|sealed| decode_entry(self.cipher, &sealed?));
+        let skipped: HashSet<_> = skipped_keys.iter().map(|key| self.get_index::<E>(key)).collect();
+        let indexes = self.list_indexes::<E>()?.into_iter().filter(|it| !skipped.contains(it));
+        let entries = self.iterate(indexes);
         entries.take_while(|entry| entry.as_ref().map_or(true, &mut predicate)).collect()
     }
 
     /// Returns at most `max_count` entries, newest first, after the newest `offset`. Decrypts no
     /// others.
     pub fn list_newest<E: Entry>(&self, offset: u32, max_count: u32) -> StorageResult<Vec<E>> {
-        let rows = self.select_rows::<E>("DESC", offset, max_count)?;
-        rows.iter().map(|sealed| decode_entry(self.cipher, sealed)).collect()
+        let indexes = self.list_indexes::<E>()?.into_iter().rev();
+        self.iterate(indexes.skip(offset as usize).take(max_count as usize)).collect()
     }
 
     pub fn count<E: Entry>(&self) -> StorageResult<u32> {
-        if let Some(rows) = self.list_vault_rows::<E>()? {
-            return Ok(rows.len() as u32);
-        }
-        let mut statement =
-            self.inner.prepare_cached("SELECT count(*) FROM entry WHERE kind = ?")?;
-        Ok(statement.query_row([E::TABLE], |row| row.get(0))?)
+        Ok(self.list_indexes::<E>()?.len() as u32)
     }
 
     /// Inserts `entry`, or replaces the one with the same key.
@@ -272,9 +271,7 @@ impl Transaction<'_> {
             vault.is_changed = true;
             return Ok(());
         }
-        let mut statement = self.inner.prepare_cached(PUT_STATEMENT)?;
-        statement.execute(params![E::TABLE, self.get_index::<E>(&key), sealed])?;
-        Ok(())
+        self.write_row(E::TABLE, self.get_index::<E>(&key), &sealed)
     }
 
     /// Overwrites the entry in the file, and returns whether it existed.
@@ -285,8 +282,7 @@ impl Transaction<'_> {
             vault.is_changed |= has_row;
             return Ok(has_row);
         }
-        let mut statement = self.inner.prepare_cached("DELETE FROM entry WHERE key = ?")?;
-        Ok(statement.execute([self.get_index::<E>(key)])? > 0)
+        self.delete_row(E::TABLE, &self.get_index::<E>(key))
     }
 
     /// Overwrites every entry of the table.
@@ -296,12 +292,21 @@ impl Transaction<'_> {
             vault.rows.retain(|_, (table, _)| table != E::TABLE);
             vault.is_changed = true;
         }
-        self.inner.prepare_cached("DELETE FROM entry WHERE kind = ?")?.execute([E::TABLE])?;
+        let indexes = self.list_row_indexes(E::TABLE)?;
+        indexes.iter().try_for_each(|index| self.delete_row(E::TABLE, index).map(drop))
+    }
+
+    /// Checks the file's structure, and that each row of the manifest is present and authentic.
+    pub fn check_rows(&self) -> StorageResult<()> {
+        self.check_structure()?;
+        for (table, index) in self.list_file_rows()? {
+            let sealed = self.read_row(&table, &index)?.unwrap_or_default();
+            self.cipher.open(&table, &sealed).ok_or_else(|| describe_damage(&table))?;
+        }
         Ok(())
     }
 
-    /// Checks the file's trees and indexes, where damage could hide an entry instead of altering
-    /// it.
+    /// Checks SQLite's trees and indexes.
     pub fn check_structure(&self) -> StorageResult<()> {
         let verdict: String =
             self.inner.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
@@ -331,74 +336,63 @@ impl Transaction<'_> {
         has_many_free_pages(self.inner)
     }
 
+    pub(super) fn write_header(&self) -> StorageResult<()> {
+        let header = encode(&self.cipher.header);
+        self.inner.execute("UPDATE header SET value = ?", [header.as_slice()])?;
+        Ok(())
+    }
+
     fn upgrade_format(&self) -> StorageResult<()> {
         // A concurrent command may have upgraded the file since it was opened.
         upgrade_rows(self, read_format_version(self.inner)?)?;
+        self.write_header()?;
         Ok(self.inner.pragma_update(None, "user_version", FORMAT_VERSION)?)
     }
 
-    fn get_index<E: Entry>(&self, key: &E::Key) -> [u8; 32] {
+    /// Closes the gaps that deleted rows have left in the row ids.
+    fn renumber_rows(&self) -> StorageResult<()> {
+        let mut select = self.inner.prepare("SELECT id FROM entry ORDER BY id")?;
+        let ids: Vec<i64> = select.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        for (new_id, id) in (1..).zip(ids).filter(|(new_id, id)| new_id != id) {
+            self.inner.execute("UPDATE entry SET id = ? WHERE id = ?", [new_id, id])?;
+        }
+        Ok(())
+    }
+
+    fn get_index<E: Entry>(&self, key: &E::Key) -> RowIndex {
         self.cipher.derive_index(E::TABLE, &encode(key))
     }
 
-    /// Returns sealed entries by their first insertion, in the SQL `order`.
-    fn select_rows<E: Entry>(
-        &self,
-        order: &'static str,
-        offset: u32,
-        max_count: u32,
-    ) -> StorageResult<Vec<Vec<u8>>> {
-        if let Some(mut rows) = self.list_vault_rows::<E>()? {
-            if order == "DESC" {
-                rows.reverse();
-            }
-            return Ok(rows.into_iter().skip(offset as usize).take(max_count as usize).collect());
-        }
-        let mut statement = self.inner.prepare_cached(&format!(
-            "SELECT value FROM entry WHERE kind = ? ORDER BY id {order} LIMIT ? OFFSET ?"
-        ))?;
-        let rows = statement.query_map(params![E::TABLE, max_count, offset], |row| row.get(0))?;
-        Ok(rows.collect::<Result<_, _>>()?)
-    }
-
-    /// Returns `None` unless a vault holds the table.
-    fn list_vault_rows<E: Entry>(&self) -> StorageResult<Option<Vec<Vec<u8>>>> {
-        let Some(vault) = self.get_vault(E::TABLE)? else { return Ok(None) };
+    /// Returns them in the order of first insertion.
+    pub(super) fn list_indexes<E: Entry>(&self) -> StorageResult<Vec<RowIndex>> {
+        let Some(vault) = self.get_vault(E::TABLE)? else { return self.list_row_indexes(E::TABLE) };
         let rows = &vault.borrow().rows;
-        Ok(Some(rows.values().filter(|row| row.0 == E::TABLE).map(|row| row.1.clone()).collect()))
+        Ok(rows.iter().filter(|(_, row)| row.0 == E::TABLE).map(|(index, _)| *index).collect())
     }
 
-    fn reencrypt(&self, cipher: &Cipher) -> StorageResult<()> {
-        self.unpack_rows()?;
-        let mut select = self
-            .inner
-            .prepare("SELECT id, kind, value FROM entry WHERE id > ? ORDER BY id LIMIT 1")?;
-        let mut update = self.inner.prepare("UPDATE entry SET key = ?, value = ? WHERE id = ?")?;
-        let mut last_id = 0;
-        while let Some((id, table, sealed)) =
-            select.query_row([last_id], |row| <(i64, String, Vec<u8>)>::try_from(row)).optional()?
-        {
-            let plaintext =
-                self.cipher.open(&table, &sealed).ok_or_else(|| describe_damage(&table))?;
-            let key = Vec::<u8>::deserialize(&mut plaintext.as_slice())
-                .map_err(|_| describe_damage(&table))?;
-            update.execute(params![
-                cipher.derive_index(&table, &key),
-                cipher.seal(&table, &plaintext),
-                id
-            ])?;
-            last_id = id;
+    /// `indexes` are among those of [`Self::list_indexes`].
+    pub(super) fn iterate<E: Entry>(
+        &self,
+        indexes: impl IntoIterator<Item = RowIndex>,
+    ) -> impl Iterator<Item = StorageResult<E>> {
+        indexes.into_iter().map(|index| {
+            decode_entry(self.cipher, &self.find_sealed(E::TABLE, &index)?.unwrap_or_default())
+        })
+    }
+
+    fn find_sealed(&self, table: &str, index: &RowIndex) -> StorageResult<Option<Vec<u8>>> {
+        match self.get_vault(table)? {
+            Some(vault) => Ok(vault.borrow().rows.get(index).map(|row| row.1.clone())),
+            None => self.read_row(table, index),
         }
-        self.inner.execute("UPDATE header SET value = ?", [encode(&cipher.header).as_slice()])?;
-        Transaction { cipher, cache: Cache::default(), ..*self }.pack_rows()?;
-        // The number of free pages would show how many rows the vaults have taken.
-        Ok(self.inner.pragma_query(None, "incremental_vacuum", |_| Ok(()))?)
     }
 }
 
 /// Builds the file under a temporary name, so that an empty or partial `profile.db` always means
 /// damage.
 fn create_file(directory: &Path, cipher: &Cipher) -> StorageResult<()> {
+    let directory = &std::path::absolute(directory)?;
+    let new_directory_count = directory.ancestors().take_while(|path| !path.exists()).count();
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
@@ -415,8 +409,11 @@ fn create_file(directory: &Path, cipher: &Cipher) -> StorageResult<()> {
         Err(error) if error.error.kind() == io::ErrorKind::AlreadyExists => {}
         result => drop(result.map_err(|error| error.error)?),
     }
+    // The entries of new directories must be as durable as the file's.
     #[cfg(unix)]
-    fs::File::open(directory)?.sync_all()?;
+    for path in directory.ancestors().take(new_directory_count + 1) {
+        fs::File::open(path)?.sync_all()?;
+    }
     Ok(())
 }
 
@@ -432,8 +429,10 @@ fn create_schema(connection: &Connection, cipher: &Cipher) -> StorageResult<()> 
         directory: Path::new(""),
         cache: Cache::default(),
     };
+    transaction.create_manifest()?;
     transaction.create_inbox()?;
     transaction.pack_rows()?;
+    transaction.write_manifest()?;
     connection.execute_batch("COMMIT")?;
     Ok(())
 }

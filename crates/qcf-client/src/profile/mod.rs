@@ -12,11 +12,13 @@ mod devices;
 mod error;
 mod ids;
 mod inbox;
+mod manifest;
 mod message_store;
 mod migration;
 mod network;
 mod outbox;
 mod proxy;
+mod reencryption;
 #[cfg(test)]
 mod tests;
 mod thread;
@@ -136,10 +138,9 @@ impl Profile {
         self.database.lock().set_secret(secret).map_err(|kind| self.describe_error(kind))
     }
 
-    /// Checks the whole file for damage that could hide an entry. [`Self::list_messages`] does so
-    /// itself; an app that lists pages calls this once after opening the profile.
+    /// Checks the whole file for damage. Every other call checks only the rows that it reads.
     pub fn check_integrity(&self) -> Result<(), ProfileError> {
-        self.read(|transaction| transaction.check_structure())
+        self.read(|transaction| transaction.check_rows())
     }
 
     pub(crate) fn read<T>(

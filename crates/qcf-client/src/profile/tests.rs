@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, LogId, Record, constants::RECORD_SIZE};
 
 use super::*;
-use crate::read::QueuedPage;
+use crate::read::{QueueCounts, QueuedPage};
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Row(u32, String);
@@ -265,7 +265,11 @@ fn create_version_1_profile(directory: &Path, page_count: u64) {
     };
     profile.write(write_rows).unwrap();
     let connection = rusqlite::Connection::open(directory.join(database::FILE_NAME)).unwrap();
-    connection.execute_batch("PRAGMA auto_vacuum = NONE; VACUUM; PRAGMA user_version = 1").unwrap();
+    connection
+        .execute_batch(
+            "DROP TABLE manifest; PRAGMA auto_vacuum = NONE; VACUUM; PRAGMA user_version = 1",
+        )
+        .unwrap();
 }
 
 #[test]
@@ -291,6 +295,16 @@ fn version_1_keeps_its_cursors_and_page_queue_and_can_shrink() {
     profile.release_free_pages().unwrap();
     assert!(fs::metadata(directory.path().join(database::FILE_NAME)).unwrap().len() < 100_000);
     assert_eq!(open().list_mailboxes().unwrap(), [Mailbox::Own]);
+}
+
+#[test]
+fn upgrade_from_version_4_counts_the_page_queue_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let counts = QueueCounts { untried_count: 13_000, backlog_count: 0 };
+    Profile::open(&directory, None).unwrap().write(|it| it.put(&counts)).unwrap();
+    let connection = rusqlite::Connection::open(directory.path().join(database::FILE_NAME));
+    connection.unwrap().execute_batch("DROP TABLE manifest; PRAGMA user_version = 4").unwrap();
+    assert!(Profile::open(&directory, None).unwrap().get_completeness().unwrap().is_complete());
 }
 
 #[test]

@@ -7,12 +7,11 @@ use std::cell::{OnceCell, RefCell};
 
 use hashlink::LinkedHashMap;
 use qcf_protocol::constants::RECORD_SIZE;
-use rusqlite::params;
 
 use super::{
     Entry, StorageResult, Transaction,
     blocks::{BLOCK_TABLE, Blob, BlockKind},
-    database::PUT_STATEMENT,
+    manifest::RowIndex,
 };
 use crate::read::QueuedPage;
 
@@ -20,14 +19,14 @@ use crate::read::QueuedPage;
 const VAULT_KINDS: [BlockKind; 2] = [BlockKind::StateVault, BlockKind::SentVault];
 
 /// The index of a row, with its table and its sealed value.
-pub(super) type VaultRow = ([u8; 32], (String, Vec<u8>));
+pub(super) type VaultRow = (RowIndex, (String, Vec<u8>));
 
 /// Each vault is read at its first use.
 pub(super) type Vaults = [OnceCell<RefCell<Vault>>; VAULT_KINDS.len()];
 
 pub(super) struct Vault {
     /// In the order of first insertion.
-    pub rows: LinkedHashMap<[u8; 32], (String, Vec<u8>)>,
+    pub rows: LinkedHashMap<RowIndex, (String, Vec<u8>)>,
     pub is_changed: bool,
     blob: Blob,
 }
@@ -54,38 +53,41 @@ impl Transaction<'_> {
         if !self.cipher.is_encrypted() {
             return Ok(());
         }
-        let mut select_tables = self.inner.prepare("SELECT DISTINCT kind FROM entry")?;
-        let mut select_rows =
-            self.inner.prepare("SELECT key, value FROM entry WHERE kind = ? ORDER BY id")?;
-        let tables: Vec<String> =
-            select_tables.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-        let mut vaults = VAULT_KINDS.map(|kind| (kind, Vec::<VaultRow>::new()));
-        for table in tables {
-            let Some(kind) = select_vault(&table) else { continue };
-            for row in select_rows.query_map([&table], |row| row.try_into())? {
-                let (index, sealed) = row?;
-                vaults[kind as usize].1.push((index, (table.clone(), sealed)));
+        let mut rows = Vec::new();
+        for (table, index) in self.list_file_rows()? {
+            if is_vault_table(&table) {
+                let sealed = self.read_row(&table, &index)?.unwrap_or_default();
+                self.delete_row(&table, &index)?;
+                rows.push((index, (table, sealed)));
             }
-            self.inner.execute("DELETE FROM entry WHERE kind = ?", [&table])?;
         }
-        vaults.iter().try_for_each(|(kind, rows)| self.create_blob(*kind, rows))
+        self.put_vault_rows(rows)
     }
 
-    /// Replaces the vaults with their rows. They cannot be used afterwards.
-    pub(super) fn unpack_rows(&self) -> StorageResult<()> {
+    /// Deletes the vaults, which cannot be used afterwards, and returns their rows.
+    pub(super) fn take_vault_rows(&self) -> StorageResult<Vec<VaultRow>> {
+        let mut all_rows = Vec::new();
         for kind in VAULT_KINDS.into_iter().filter(|_| self.cipher.is_encrypted()) {
-            let (blob, rows) = self.read_blob(kind)?;
+            let (blob, rows) = self.read_blob::<Vec<VaultRow>>(kind)?;
             self.delete_blob(&blob)?;
-            self.insert_rows(rows)?;
+            all_rows.extend(rows);
         }
-        Ok(())
+        Ok(all_rows)
+    }
+
+    /// Stores `rows` in new vaults, or in the file if the profile is not encrypted.
+    pub(super) fn put_vault_rows(&self, rows: Vec<VaultRow>) -> StorageResult<()> {
+        if !self.cipher.is_encrypted() {
+            return self.insert_rows(rows);
+        }
+        VAULT_KINDS.into_iter().try_for_each(|kind| {
+            let is_member = |(_, (table, _)): &&VaultRow| select_vault(table) == Some(kind);
+            self.create_blob(kind, &Vec::from_iter(rows.iter().filter(is_member)))
+        })
     }
 
     pub(super) fn insert_rows(&self, rows: Vec<VaultRow>) -> StorageResult<()> {
-        for (index, (table, sealed)) in rows {
-            self.inner.prepare_cached(PUT_STATEMENT)?.execute(params![table, index, sealed])?;
-        }
-        Ok(())
+        rows.iter().try_for_each(|(index, (table, sealed))| self.write_row(table, *index, sealed))
     }
 
     fn load_vault(&self, kind: BlockKind) -> StorageResult<&RefCell<Vault>> {
@@ -103,6 +105,11 @@ impl Transaction<'_> {
 /// mailbox would be larger than one of the own mailbox, and so show that a request was sent.
 pub(super) fn get_padded_size(table: &str, size: usize) -> usize {
     if table == QueuedPage::TABLE { size.next_multiple_of(RECORD_SIZE) } else { size }
+}
+
+/// Returns whether an encrypted profile keeps `table` in a vault.
+pub(super) fn is_vault_table(table: &str) -> bool {
+    select_vault(table).is_some()
 }
 
 /// Part of the stored format.

@@ -144,11 +144,8 @@ impl Commit {
             }
         }
 
-        let loaded_pages =
-            transaction.load_pages(changes.skipped_page_count, changes.load_record_count)?;
-        let unskipped_count =
-            transaction.count::<QueuedPage>()?.saturating_sub(changes.skipped_page_count);
-        let has_more_pages = unskipped_count as usize > loaded_pages.len();
+        let (loaded_pages, has_more_pages) =
+            transaction.load_pages(&changes.skipped_page_keys, changes.load_record_count)?;
         Ok(CommitResult { keys, checks, loaded_pages, has_more_pages, summary: None })
     }
 

@@ -11,7 +11,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tokio::time::Instant;
 
-use super::{QueuedPage, commit::Update, decryption::TriedPage};
+use super::{QueuedPage, commit::Update, decryption::TriedPage, page_queue::PageKey};
+use crate::profile::Entry;
 
 /// An update waits this long for others, so a kill repeats this much of a download at most.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -36,7 +37,8 @@ pub(super) struct CommitPlanner {
     finish_end_index: u64,
     /// No earlier update will be decrypted from memory.
     next_trial_index: u64,
-    trial_page_count: usize,
+    /// The pages whose decryption is running, oldest first.
+    trial_page_keys: VecDeque<PageKey>,
     trial_record_count: usize,
     /// The results that no commit has taken, oldest first.
     tried_pages: Vec<TriedPage>,
@@ -56,8 +58,9 @@ pub(super) struct Changes {
     pub first_update_index: u64,
     /// Each is in the page queue or among `updates`.
     pub tried_pages: Vec<TriedPage>,
-    /// The oldest queued pages to pass over, because their decryption has started.
-    pub skipped_page_count: u32,
+    /// The queued pages to pass over, because their decryption has started. A concurrent call may
+    /// have dequeued any of them.
+    pub skipped_page_keys: Vec<PageKey>,
     /// The records to load from the page queue, rounded up to a page.
     pub load_record_count: usize,
     /// The `next_trial_index` before these changes were taken.
@@ -100,7 +103,7 @@ impl CommitPlanner {
     }
 
     pub fn add_result(&mut self, tried: TriedPage) {
-        self.trial_page_count -= 1;
+        self.trial_page_keys.pop_front();
         self.trial_record_count -= tried.page.records.len();
         self.tried_pages.push(tried);
     }
@@ -122,7 +125,7 @@ impl CommitPlanner {
         let needs_pages =
             self.has_queued_pages && 2 * self.count_free_records() >= self.batch_record_count;
         let has_last_results =
-            self.trial_page_count == 0 && self.tried_pages.iter().any(is_storable);
+            self.trial_page_keys.is_empty() && self.tried_pages.iter().any(is_storable);
         if update_count == 0 && !needs_pages && !has_last_results {
             return None;
         }
@@ -145,11 +148,12 @@ impl CommitPlanner {
             is_storable(tried)
         };
         let tried_pages = self.tried_pages.extract_if(.., is_taken).collect();
+        let tried_keys = self.tried_pages.iter().map(|tried| tried.page.get_key());
         Some(Changes {
             updates,
             first_update_index,
             tried_pages,
-            skipped_page_count: (self.trial_page_count + self.tried_pages.len()) as u32,
+            skipped_page_keys: tried_keys.chain(self.trial_page_keys.iter().copied()).collect(),
             load_record_count: self.count_free_records(),
             previous_trial_index,
         })
@@ -181,7 +185,7 @@ impl CommitPlanner {
     pub fn is_drained(&self) -> bool {
         self.finish_end_index > 0
             && self.pending_updates.is_empty()
-            && self.trial_page_count == 0
+            && self.trial_page_keys.is_empty()
             && self.tried_pages.is_empty()
     }
 
@@ -198,7 +202,7 @@ impl CommitPlanner {
 
     /// Returns the number of oldest updates that need no room in the page queue.
     fn count_tried_updates(&mut self) -> usize {
-        if self.trial_page_count > 0 {
+        if !self.trial_page_keys.is_empty() {
             let last_index = self.tried_pages.last().and_then(|tried| tried.update_index);
             return last_index
                 .map_or(0, |index| (index + 1).saturating_sub(self.first_pending_index))
@@ -215,7 +219,7 @@ impl CommitPlanner {
     }
 
     fn record_trial(&mut self, page: &QueuedPage) {
-        self.trial_page_count += 1;
+        self.trial_page_keys.push_back(page.get_key());
         self.trial_record_count += page.records.len();
     }
 

@@ -27,6 +27,9 @@ const DISK_SIZE_PER_WINDOW_SIZE: u64 = 4;
 /// The own mailbox leaves one part in this many of an allowance to the reply mailboxes.
 const ALLOWANCE_PER_REPLY_RESERVE: u64 = 8;
 
+/// The mailbox, log and first position of a page.
+pub(crate) type PageKey = (Mailbox, LogId, u64);
+
 /// Verified records that have not been trial-decrypted yet.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct QueuedPage {
@@ -65,7 +68,7 @@ pub(crate) struct QueueCounts {
 
 impl Entry for QueuedPage {
     const TABLE: &'static str = "spool";
-    type Key = (Mailbox, LogId, u64);
+    type Key = PageKey;
 
     fn get_key(&self) -> Self::Key {
         (self.mailbox, self.log, self.start)
@@ -167,22 +170,30 @@ impl Transaction<'_> {
     pub(super) fn enqueue_page(&self, page: &QueuedPage, start: u64) -> StorageResult<()> {
         let records = page.records[(start - page.start) as usize..].to_vec();
         let mut counts = self.get_queue_counts()?;
-        counts.untried_count += records.len() as u64;
-        self.put(&QueuedPage { start, records, ..*page })?;
+        let page = QueuedPage { start, records, ..*page };
+        // After a reset of the cursor, the page may replace one that is still queued.
+        let replaced_count =
+            self.get::<QueuedPage>(&page.get_key())?.map_or(0, |it| it.records.len());
+        counts.untried_count += page.records.len() as u64;
+        counts.untried_count -= replaced_count as u64;
+        self.put(&page)?;
         self.put(&counts)
     }
 
-    /// Returns the oldest pages after `skipped_page_count`, until they have `record_count` records.
+    /// Returns the oldest pages without `skipped_keys`, until they have `record_count` records, and
+    /// whether there are further ones.
     pub(super) fn load_pages(
         &self,
-        skipped_page_count: u32,
+        skipped_keys: &[PageKey],
         mut record_count: usize,
-    ) -> StorageResult<Vec<QueuedPage>> {
-        self.list_while(skipped_page_count, |page: &QueuedPage| {
-            let is_needed = record_count > 0;
+    ) -> StorageResult<(Vec<QueuedPage>, bool)> {
+        let mut has_more_pages = false;
+        let pages = self.list_while(skipped_keys, |page: &QueuedPage| {
+            has_more_pages = record_count == 0;
             record_count = record_count.saturating_sub(page.records.len());
-            is_needed
-        })
+            !has_more_pages
+        })?;
+        Ok((pages, has_more_pages))
     }
 
     /// Removes a page that has been tried, and returns whether it was still in the page queue.

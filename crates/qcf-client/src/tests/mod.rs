@@ -5,6 +5,7 @@
 
 mod codenames;
 mod completeness;
+mod damage;
 mod deletion;
 mod devices;
 mod fetch;

@@ -5,6 +5,7 @@
 //! that later changes to the current types leave it intact.
 
 mod version_3;
+mod version_4;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,15 +18,13 @@ use qcf_protocol::{
 use super::{
     Device, Entry, Mailbox, OpenRequest, SentRequest, StorageResult, Subscription, Transaction,
 };
-use crate::{
-    OutboxEntry,
-    read::{AgreedTime, QueueCounts, QueuedPage},
-};
+use crate::{OutboxEntry, read::AgreedTime};
 
 type Step = fn(&Transaction) -> StorageResult<()>;
 
 /// The step at index `i` upgrades version `i + 1`.
-const STEPS: [Step; 3] = [upgrade_version_1, upgrade_version_2, version_3::upgrade_rows];
+const STEPS: [Step; 4] =
+    [upgrade_version_1, upgrade_version_2, version_3::upgrade_rows, version_4::upgrade_rows];
 
 pub(super) const FORMAT_VERSION: u32 = STEPS.len() as u32 + 1;
 
@@ -115,6 +114,12 @@ impl Entry for RotationVersion2 {
 
 /// Upgrades the rows of a profile from `version`, which is 1 at least, to [`FORMAT_VERSION`].
 pub(super) fn upgrade_rows(transaction: &Transaction, version: u32) -> StorageResult<()> {
+    if version <= 4 {
+        // The manifest would omit a row that damage has hidden.
+        transaction.check_structure()?;
+        // This fails if the manifest exists, so a damaged version number repeats no step.
+        transaction.create_manifest()?;
+    }
     if version == 3 {
         version_3::unpack_vaults(transaction)?;
     }
@@ -126,7 +131,7 @@ pub(super) fn upgrade_rows(transaction: &Transaction, version: u32) -> StorageRe
     STEPS[version as usize - 1..].iter().try_for_each(|step| step(transaction))
 }
 
-/// Makes every mailbox unchecked, and counts the page queue.
+/// Makes every mailbox unchecked.
 fn upgrade_version_1(transaction: &Transaction) -> StorageResult<()> {
     for base in transaction.list::<SubscriptionVersion1>()? {
         transaction.put(&SubscriptionVersion2 {
@@ -138,13 +143,7 @@ fn upgrade_version_1(transaction: &Transaction) -> StorageResult<()> {
             is_unfinished: false,
         })?;
     }
-    // One page at a time, because version 1 had no bound on the page queue.
-    let mut untried_count = 0;
-    for offset in 0..transaction.count::<QueuedPage>()? {
-        let pages = transaction.list_newest::<QueuedPage>(offset, 1)?;
-        untried_count += pages.iter().map(|page| page.records.len() as u64).sum::<u64>();
-    }
-    transaction.put(&QueueCounts { untried_count, backlog_count: 0 })
+    Ok(())
 }
 
 fn upgrade_version_2(transaction: &Transaction) -> StorageResult<()> {

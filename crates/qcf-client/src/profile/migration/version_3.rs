@@ -105,13 +105,11 @@ pub(super) fn list_notices(transaction: &Transaction) -> StorageResult<Vec<Messa
 
 /// Replaces the two vault rows of an encrypted profile with the rows that they hold.
 pub(super) fn unpack_vaults(transaction: &Transaction) -> StorageResult<()> {
-    let Transaction { inner, cipher, .. } = transaction;
+    let cipher = transaction.cipher;
     for name in (0..2_u8).filter(|_| cipher.is_encrypted()) {
-        let (statement, index) = (
-            "DELETE FROM entry WHERE key = ? RETURNING value",
-            cipher.derive_index(VAULT_TABLE, &[name]),
-        );
-        let sealed: Vec<u8> = inner.query_row(statement, [index], |row| row.get(0))?;
+        let index = cipher.derive_index(VAULT_TABLE, &[name]);
+        let sealed = transaction.read_row(VAULT_TABLE, &index)?.unwrap_or_default();
+        transaction.delete_row(VAULT_TABLE, &index)?;
         let (_, rows) = (cipher.open(VAULT_TABLE, &sealed))
             .and_then(|bytes| <(u8, Vec<VaultRow>)>::deserialize(&mut bytes.as_slice()).ok())
             .ok_or_else(|| describe_damage(VAULT_TABLE))?;

@@ -95,7 +95,8 @@ impl Model {
         self.delivered.extend(delivered);
         self.cursors.extend((cursor > self.cursor).then_some(cursor));
         (self.queue, self.cursor) = (queue, cursor);
-        let mut unskipped = self.queue.iter().skip(changes.skipped_page_count as usize);
+        let is_skipped = |start: &u64| changes.skipped_page_keys.iter().any(|key| key.2 == *start);
+        let mut unskipped = self.queue.iter().filter(|start| !is_skipped(start));
         let loaded = unskipped.by_ref().take(changes.load_record_count);
         let loaded: Vec<_> = loaded.copied().map(create_page).collect();
         self.planner.record_commit(&loaded, unskipped.next().is_some());
