@@ -14,6 +14,9 @@ pub struct RestoreResult {
     pub request_ids: Vec<String>,
     /// Whether the profile has another codename, under which it will back up its follow-ups.
     pub has_other_codename: bool,
+    /// Whether these words are now the profile's codename, under which it will back up every later
+    /// request to any address. Tell the user.
+    pub is_codename_adopted: bool,
 }
 
 #[uniffi::export]
@@ -32,7 +35,7 @@ impl Client {
     }
 
     /// Finds the requests that were sent to `address` under `codename`. `fetch` then reads their replies.
-    /// Call it also if none was found, or the connection shows that.
+    /// Call it also if none was found, or the connection shows that. Each call continues the last.
     pub async fn restore_requests(
         &self,
         address: String,
@@ -48,6 +51,7 @@ impl Client {
             is_fresh: report.freshness == Freshness::Fresh,
             request_ids: encode_ids(&report.request_ids),
             has_other_codename: report.has_other_codename,
+            is_codename_adopted: report.is_codename_adopted,
         })
     }
 }

@@ -2,7 +2,9 @@
 //!
 //! `docs/codenames.md` has the formats, and `send::backup` uploads the records.
 
+mod repeat;
 mod restore;
+mod scan;
 mod words;
 
 use borsh::{BorshDeserialize, BorshSerialize};

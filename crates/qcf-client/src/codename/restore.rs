@@ -4,11 +4,11 @@
 //! their number up, and all have the same periods and schedule, so that without the codename or a
 //! request's secret the reads look the same whatever was found.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Digest, Schedule,
+    Address, Digest, Network, Schedule,
     backup::{BackupKey, RequestBackup},
     constants::SLOT_LIFETIME_MS,
     registration::to_seconds,
@@ -16,11 +16,11 @@ use qcf_protocol::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use super::{Codename, StoredCodename};
+use super::{Codename, SavedBackup, StoredCodename, scan::ScanResult};
 use crate::{
     Client, Error, Freshness, Mailbox, OutboxEntry, Profile, ProfileError, WarningCause,
     blocking::run_blocking,
-    core::{FetchEvent, FetchPlan, Traffic},
+    core::Traffic,
     profile::{Entry, OpenRequest, SentRequest, StorageResult, Transaction},
     read::Subscription,
 };
@@ -28,8 +28,6 @@ use crate::{
 /// A restore opens a multiple of this many reply mailboxes. Each is read from the start of its
 /// retention, which is 11 to 23 MB of cover on a real network.
 const MAILBOX_COUNT_STEP: usize = 4;
-/// A restore keeps the newest this many requests. Only a holder of the codename can add one.
-const MAX_REQUEST_COUNT: usize = 1024;
 /// A restore returns no sooner after its download, so that the start of the next fetch does not
 /// show how much it stored.
 const MIN_STORAGE_TIME: Duration = Duration::from_millis(500);
@@ -44,6 +42,9 @@ pub struct RestoreReport {
     pub request_ids: Vec<Digest>,
     /// Whether the profile has another codename, under which it will back up its follow-ups.
     pub has_other_codename: bool,
+    /// Whether these words are now the profile's codename, under which it will back up every later
+    /// request to any address. Tell the user.
+    pub is_codename_adopted: bool,
     pub traffic: Traffic,
 }
 
@@ -71,7 +72,9 @@ impl Client {
     /// after their backup. The next [`Self::fetch`] reads their replies, in a multiple of four
     /// mailboxes. Fetch also if nothing was found, or the connection shows that.
     ///
-    /// If it finds any, a profile without a codename adopts this one.
+    /// It runs for as long as pages arrive, and continues where an earlier call ended. The mailboxes
+    /// are opened once the search has reached the end. If it finds any request, a profile that has
+    /// never been used adopts the codename.
     pub async fn restore_requests(
         &self,
         recipient: &Address,
@@ -81,56 +84,13 @@ impl Client {
         let (network, codename) = (self.core.get_network(), codename.clone());
         let stored = run_blocking(move || StoredCodename::new(codename, &network)).await;
         let key = BackupKey::derive(&stored.seed, recipient);
-        let (plan, mut backups) = (FetchPlan::new(key.select_mailbox()), BTreeMap::new());
-        let mut is_truncated = false;
-        // A trial is symmetric, and takes the same microseconds whether or not it matches.
-        let open_backups = |event| {
-            let FetchEvent::Page(page) = event else { return };
-            let log = page.get_head().get_log();
-            for backup in page.get_records().iter().filter_map(|it| key.open_backup(it, log)) {
-                backups.insert((backup.expiry_s, backup.id), backup);
-                is_truncated |= backups.len() > MAX_REQUEST_COUNT && backups.pop_first().is_some();
-            }
-        };
-        let download = async {
-            let operation = self.core.start_operation();
-            Ok::<_, Error>((operation.fetch(&plan, open_backups).await?, operation.get_traffic()))
-        };
-        let (fetched, traffic) = self.store_transitions_during(Box::pin(download)).await?;
-        let freshness = if is_truncated { Freshness::Stale } else { fetched.freshness };
-        let (time_ms, download_end) = (fetched.mailbox_heads.get_time_ms(), Instant::now());
-
-        let (network, recipient) = (self.core.get_network(), recipient.clone());
-        let store_requests = move |transaction: &Transaction| {
-            let decoys =
-                Vec::from_iter((0..MAILBOX_COUNT_STEP as u32).map(|it| key.derive_decoy(it)));
-            let decoy_count =
-                backups.len().max(1).next_multiple_of(MAILBOX_COUNT_STEP) - backups.len();
-            let (decoys, surplus_decoys) = decoys.split_at(decoy_count);
-            surplus_decoys.iter().try_for_each(|decoy| transaction.close_request(&decoy.id))?;
-            let mut request_ids = Vec::new();
-            for (index, backup) in backups.values().chain(decoys).enumerate() {
-                let expiry_s = to_seconds(time_ms + SLOT_LIFETIME_MS);
-                let Some(key) = backup.restore_key(&network, &recipient, expiry_s) else {
-                    continue;
-                };
-                let is_sent_here = transaction.get::<OutboxEntry>(&backup.id)?.is_some();
-                if index < backups.len() {
-                    request_ids.push(backup.id);
-                    if is_sent_here {
-                        continue;
-                    }
-                    transaction.restore_request(backup, &recipient)?;
-                }
-                transaction.reopen_request(backup, key, network.get_schedule(), time_ms)?;
-            }
-            transaction.store_network(&network)?;
-            let codename = stored.codename.clone();
-            let has_other_codename = !request_ids.is_empty()
-                && transaction.adopt_codename(stored, &network)?.codename != codename;
-            Ok(RestoreReport { freshness, request_ids, has_other_codename, traffic })
-        };
-        let report = self.profile.run_blocking(|profile| profile.write(store_requests)).await;
+        let result = self.store_transitions_during(Box::pin(self.scan_backups(&key))).await?;
+        let (download_end, network, recipient) =
+            (Instant::now(), self.core.get_network(), recipient.clone());
+        let report = self.profile.run_blocking(move |profile| {
+            profile.write(|it| it.store_restore(result, stored, &recipient, &network))
+        });
+        let report = report.await;
         sleep_until(download_end + MIN_STORAGE_TIME).await;
         Ok(report?)
     }
@@ -149,6 +109,72 @@ impl Transaction<'_> {
         Ok(self.get::<SentRequest>(&id)?.is_none() && self.get::<OutboxEntry>(&id)?.is_none())
     }
 
+    fn store_restore(
+        &self,
+        ScanResult { scan, freshness, is_finished, time_ms, traffic }: ScanResult,
+        stored: StoredCodename,
+        recipient: &Address,
+        network: &Network,
+    ) -> StorageResult<RestoreReport> {
+        self.store_network(network)?;
+        let backups = scan.list_backups();
+        // The holder of the words could read whatever another user of the profile sends later.
+        let mut is_own = self.get::<StoredCodename>(&())?.map(|it| it.codename == stored.codename);
+        if is_own.is_none() && is_finished && !backups.is_empty() && !self.is_used()? {
+            self.put(&stored)?;
+            is_own = Some(true);
+        }
+        if is_finished {
+            let key = BackupKey::derive(&stored.seed, recipient);
+            self.open_mailboxes(&key, &backups, recipient, network, time_ms)?;
+        }
+        self.put(&scan)?;
+        let mut request_ids = Vec::new();
+        for id in backups.iter().map(|backup| backup.id) {
+            if !self.is_decoy(Mailbox::Reply(id))? {
+                request_ids.push(id);
+            }
+            if is_own == Some(true) && self.get::<OpenRequest>(&id)?.is_some() {
+                self.put(&SavedBackup(id))?;
+            }
+        }
+        let is_own = is_own.filter(|_| !request_ids.is_empty());
+        Ok(RestoreReport {
+            freshness: if scan.is_truncated { Freshness::Stale } else { freshness },
+            request_ids,
+            has_other_codename: is_own == Some(false),
+            is_codename_adopted: is_own == Some(true),
+            traffic,
+        })
+    }
+
+    /// Opens the reply mailboxes of `backups`, and decoys up to a multiple of [`MAILBOX_COUNT_STEP`].
+    fn open_mailboxes(
+        &self,
+        key: &BackupKey,
+        backups: &[RequestBackup],
+        recipient: &Address,
+        network: &Network,
+        time_ms: u64,
+    ) -> StorageResult<()> {
+        let decoys = Vec::from_iter((0..MAILBOX_COUNT_STEP as u32).map(|it| key.derive_decoy(it)));
+        let decoy_count = backups.len().max(1).next_multiple_of(MAILBOX_COUNT_STEP) - backups.len();
+        let (decoys, surplus_decoys) = decoys.split_at(decoy_count);
+        surplus_decoys.iter().try_for_each(|decoy| self.close_request(&decoy.id))?;
+        let expiry_s = to_seconds(time_ms + SLOT_LIFETIME_MS);
+        for (index, backup) in backups.iter().chain(decoys).enumerate() {
+            let Some(key) = backup.restore_key(network, recipient, expiry_s) else { continue };
+            if self.get::<OutboxEntry>(&backup.id)?.is_some() {
+                continue;
+            }
+            if index < backups.len() {
+                self.restore_request(backup, recipient)?;
+            }
+            self.reopen_request(backup, key, network.get_schedule(), time_ms)?;
+        }
+        Ok(())
+    }
+
     fn restore_request(&self, backup: &RequestBackup, recipient: &Address) -> StorageResult<()> {
         let id = backup.id;
         let time_ms = (u64::from(backup.expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
@@ -156,7 +182,8 @@ impl Transaction<'_> {
         self.put(&SentRequest { id, address: recipient.clone(), token: backup.token.clone() })
     }
 
-    /// Makes the next fetch read all that the reply mailbox retains at the agreed `time_ms`.
+    /// Makes the next fetch read all that the reply mailbox retains at the agreed `time_ms`, or
+    /// continue if the profile reads it already.
     fn reopen_request(
         &self,
         backup: &RequestBackup,
@@ -168,6 +195,9 @@ impl Transaction<'_> {
             (Mailbox::Reply(backup.id), schedule.get_retained_periods(time_ms));
         let first_period = *periods.start();
         self.put(&OpenRequest { id: backup.id, mailbox, key })?;
+        if let Some(subscription) = self.get::<Subscription>(&mailbox)? {
+            return self.put(&Subscription { due_time_ms: None, ..subscription });
+        }
         let cursors = periods.map(|period| (period, 0)).collect();
         self.put(&Subscription { cursors, ..Subscription::new(mailbox, first_period) })?;
         self.add_warning(mailbox, WarningCause::Deleted, backup.period..first_period, schedule)

@@ -230,7 +230,7 @@ impl Transaction<'_> {
 
     /// Returns every entry of the table in the order of first insertion.
     pub fn list<E: Entry>(&self) -> StorageResult<Vec<E>> {
-        self.iterate::<E>(self.list_indexes::<E>()?).collect()
+        self.iterate::<E>(self.list_indexes(E::TABLE)?).collect()
     }
 
     /// Like [`Self::list`] for the entries without `skipped_keys`, up to the first that fails
@@ -241,7 +241,7 @@ impl Transaction<'_> {
         mut predicate: impl FnMut(&E) -> bool,
     ) -> StorageResult<Vec<E>> {
         let skipped: HashSet<_> = skipped_keys.iter().map(|key| self.get_index::<E>(key)).collect();
-        let indexes = self.list_indexes::<E>()?.into_iter().filter(|it| !skipped.contains(it));
+        let indexes = self.list_indexes(E::TABLE)?.into_iter().filter(|it| !skipped.contains(it));
         let entries = self.iterate(indexes);
         entries.take_while(|entry| entry.as_ref().map_or(true, &mut predicate)).collect()
     }
@@ -249,12 +249,25 @@ impl Transaction<'_> {
     /// Returns at most `max_count` entries, newest first, after the newest `offset`. Decrypts no
     /// others.
     pub fn list_newest<E: Entry>(&self, offset: u32, max_count: u32) -> StorageResult<Vec<E>> {
-        let indexes = self.list_indexes::<E>()?.into_iter().rev();
+        let indexes = self.list_indexes(E::TABLE)?.into_iter().rev();
         self.iterate(indexes.skip(offset as usize).take(max_count as usize)).collect()
     }
 
     pub fn count<E: Entry>(&self) -> StorageResult<u32> {
-        Ok(self.list_indexes::<E>()?.len() as u32)
+        Ok(self.list_indexes(E::TABLE)?.len() as u32)
+    }
+
+    /// Returns whether anyone has registered, written or received anything in the profile, even if
+    /// she has deleted her notes since.
+    pub fn is_used(&self) -> StorageResult<bool> {
+        for table in
+            ["identity", "registration", "outbox", "draft", "draft_tombstone", "sent_request"]
+        {
+            if !self.list_indexes(table)?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(!self.get_summaries()?.is_empty())
     }
 
     /// Inserts `entry`, or replaces the one with the same key.
@@ -364,10 +377,10 @@ impl Transaction<'_> {
     }
 
     /// Returns them in the order of first insertion.
-    pub(super) fn list_indexes<E: Entry>(&self) -> StorageResult<Vec<RowIndex>> {
-        let Some(vault) = self.get_vault(E::TABLE)? else { return self.list_row_indexes(E::TABLE) };
+    pub(super) fn list_indexes(&self, table: &str) -> StorageResult<Vec<RowIndex>> {
+        let Some(vault) = self.get_vault(table)? else { return self.list_row_indexes(table) };
         let rows = &vault.borrow().rows;
-        Ok(rows.iter().filter(|(_, row)| row.0 == E::TABLE).map(|(index, _)| *index).collect())
+        Ok(rows.iter().filter(|(_, row)| row.0 == table).map(|(index, _)| *index).collect())
     }
 
     /// `indexes` are among those of [`Self::list_indexes`].

@@ -37,6 +37,7 @@ impl Transaction<'_> {
     pub(crate) fn close_request(&self, id: &Digest) -> StorageResult<()> {
         self.delete::<OpenRequest>(id)?;
         self.delete::<SavedBackup>(id)?;
+        self.erase_scans_of_request(id)?;
         if let Some(restored) = self.get(id)? {
             self.put(&RestoredRequest { note: String::new(), ..restored })?;
         }

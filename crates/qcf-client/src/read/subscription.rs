@@ -288,6 +288,7 @@ impl Transaction<'_> {
             let first_retained_period = *schedule.get_retained_periods(time_ms).start();
             self.erase_keys_before(first_retained_period)?;
             self.erase_devices_before(first_retained_period)?;
+            self.erase_scans_before(first_retained_period)?;
         }
         let requests = self.list_finished_requests()?;
         requests.iter().try_for_each(|request| self.close_request(&request.id))?;

@@ -20,6 +20,7 @@ mod pair;
 mod pipeline;
 mod privacy;
 mod replies;
+mod restore;
 mod schedule;
 mod simulated_mixes;
 mod simulated_stream;

@@ -1,7 +1,7 @@
 //! The upgrade from format version 4, which had no manifest.
 
 use crate::{
-    profile::{StorageResult, Transaction},
+    profile::{Entry, StorageResult, Transaction},
     read::{QueueCounts, QueuedPage},
 };
 
@@ -13,7 +13,7 @@ pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
 fn recount_page_queue(transaction: &Transaction) -> StorageResult<()> {
     // One page at a time, because version 1 had no bound on the page queue.
     let mut untried_count = 0;
-    for page in transaction.iterate::<QueuedPage>(transaction.list_indexes::<QueuedPage>()?) {
+    for page in transaction.iterate::<QueuedPage>(transaction.list_indexes(QueuedPage::TABLE)?) {
         untried_count += page?.records.len() as u64;
     }
     transaction.put(&QueueCounts { untried_count, ..transaction.get(&())?.unwrap_or_default() })

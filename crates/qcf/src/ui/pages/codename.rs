@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 use super::{AppState, Query};
 use crate::{
     describe::describe_outage,
-    describe_send::CODENAME_ADVICE,
+    describe_send::{ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, UNADOPTED_CODENAME_TEXT},
     ui::{
         form::PostedForm,
         layout::{
@@ -26,7 +26,7 @@ const REFRESH_INTERVAL_S: u64 = 5;
 #[serde(default)]
 pub struct RestoreQuery {
     request_count: usize,
-    has_other_codename: bool,
+    is_codename_adopted: bool,
 }
 
 /// Creates the codename unless there is one, and starts sending the missing backups.
@@ -77,9 +77,7 @@ pub async fn show_restore_form(app: AppState, Query(query): Query<RestoreQuery>)
         @if query.request_count == 0 { (render_restore_form("", "")) } @else {
             .heading { h1 { "Restored" } }
             p.status role="status" { "Found " (query.request_count) " of your requests. " a href="./" { "See the replies" } }
-            @if query.has_other_codename {
-                (render_banner(Tone::Caution, "This profile has another codename. Only that one restores what you send from here."))
-            }
+            (render_banner(Tone::Caution, if query.is_codename_adopted { ADOPTED_CODENAME_TEXT } else { UNADOPTED_CODENAME_TEXT }))
         }
     };
     app.render_page(Section::Profile, content).await
@@ -88,10 +86,10 @@ pub async fn show_restore_form(app: AppState, Query(query): Query<RestoreQuery>)
 pub async fn restore_requests(app: AppState, form: PostedForm) -> PageResult {
     let (address, words) = (form.get_text("address"), Zeroizing::new(form.get_text("codename")));
     match find_requests(&app, &address, &words).await {
-        Ok(RestoreReport { request_ids, has_other_codename, .. }) => {
+        Ok(RestoreReport { request_ids, is_codename_adopted, .. }) => {
             let count = request_ids.len();
             let link =
-                format!("restore?request_count={count}&has_other_codename={has_other_codename}");
+                format!("restore?request_count={count}&is_codename_adopted={is_codename_adopted}");
             Ok(Redirect::to(&link).into_response())
         }
         Err(cause) => {
@@ -117,7 +115,7 @@ async fn find_requests(
     };
     match restore.await {
         Ok(report) if report.freshness != Freshness::Fresh => {
-            Err("The search did not finish, so requests may be missing. Try again.".to_owned())
+            Err("The search did not finish, so requests may be missing. Try again: it continues where it stopped.".to_owned())
         }
         Ok(report) if report.request_ids.is_empty() => Err(
             "This codename has no request to that address. Check the address; the servers keep a backup for 30 days.".to_owned(),

@@ -1,0 +1,194 @@
+//! The search of a mailbox for the backups of one codename and address. The profile keeps its
+//! progress, so each restore continues the last.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use qcf_protocol::{
+    Digest, VerifiedPage,
+    backup::{BackupKey, RequestBackup},
+};
+use tokio::{sync::oneshot, time::timeout};
+
+use super::repeat::RepeatLimit;
+use crate::{
+    Client, Error, Freshness,
+    core::{FetchEvent, FetchPlan, Fetched, Traffic},
+    profile::{Entry, StorageResult, Transaction},
+};
+
+/// A scan keeps the newest this many requests. Only a holder of the codename can add one.
+const MAX_REQUEST_COUNT: usize = 1024;
+/// The servers retain this many periods.
+const MAX_CURSOR_COUNT: usize = 2;
+/// A kill repeats this much of a scan. The commits do not depend on what it finds.
+const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What has been found before `cursors`.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct BackupScan {
+    /// The hash that selects the mailbox.
+    id: Digest,
+    cursors: BTreeMap<u32, u64>,
+    /// By expiry and id, each with its note.
+    backups: BTreeMap<(u32, Digest), (RequestBackup, String)>,
+    /// Whether it has dropped a backup for [`MAX_REQUEST_COUNT`].
+    pub is_truncated: bool,
+}
+
+/// How a call of [`Client::scan_backups`] ended.
+pub(super) struct ScanResult {
+    pub scan: BackupScan,
+    pub freshness: Freshness,
+    /// Whether every record under the latest checkpoint has been read. That may be a stale one.
+    pub is_finished: bool,
+    /// The agreed time of that checkpoint.
+    pub time_ms: u64,
+    pub traffic: Traffic,
+}
+
+impl Entry for BackupScan {
+    const TABLE: &'static str = "backup_scan";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
+
+impl BackupScan {
+    /// Returns them oldest first.
+    pub fn list_backups(&self) -> Vec<RequestBackup> {
+        let add_note = |(backup, note): &(RequestBackup, String)| {
+            let mut backup = backup.clone();
+            backup.note.clone_from(note);
+            backup
+        };
+        self.backups.values().map(add_note).collect()
+    }
+
+    /// A trial is symmetric, and takes the same microseconds whether or not it matches.
+    fn add_page(&mut self, key: &BackupKey, page: &VerifiedPage) {
+        let log = page.get_head().get_log();
+        for backup in page.get_records().iter().filter_map(|it| key.open_backup(it, log)) {
+            let note = backup.note.clone();
+            self.backups.insert((backup.expiry_s, backup.id), (backup, note));
+            self.is_truncated |=
+                self.backups.len() > MAX_REQUEST_COUNT && self.backups.pop_first().is_some();
+        }
+        self.advance_cursor(log.period, page.get_positions().end);
+    }
+
+    fn advance_cursor(&mut self, period: u32, position: u64) {
+        let cursor = self.cursors.entry(period).or_default();
+        *cursor = position.max(*cursor);
+        if self.cursors.len() > MAX_CURSOR_COUNT {
+            self.cursors.pop_first();
+        }
+    }
+
+    fn has_read_all(&self, fetched: &Fetched) -> bool {
+        fetched.mailbox_heads.heads.iter().all(|head| {
+            self.cursors.get(&head.get_log().period).map_or(0, |it| *it) >= head.get_length()
+        })
+    }
+}
+
+impl Client {
+    /// Reads the mailbox of `key` from the stored cursors, for as long as pages arrive. Fails if no
+    /// server shows a checkpoint. The caller stores the result's scan.
+    pub(super) async fn scan_backups(&self, key: &BackupKey) -> Result<ScanResult, Error> {
+        let id = key.select_mailbox().hash;
+        let stored = self.profile.run_blocking(move |it| it.read(|it| it.get(&id))).await?;
+        let scan = Mutex::new(stored.unwrap_or_else(|| BackupScan {
+            id,
+            cursors: BTreeMap::new(),
+            backups: BTreeMap::new(),
+            is_truncated: false,
+        }));
+        let (end_sender, end_receiver) = oneshot::channel::<()>();
+        let download = async {
+            let _end_sender = end_sender;
+            self.download_backups(key, &scan).await
+        };
+        tokio::join!(download, self.commit_scan_until(&scan, end_receiver)).0
+    }
+
+    /// Starts another download after one that the link has ended.
+    async fn download_backups(
+        &self,
+        key: &BackupKey,
+        scan: &Mutex<BackupScan>,
+    ) -> Result<ScanResult, Error> {
+        let (mut last_result, mut traffic) = (None, Traffic::default());
+        let mut repeat_limit = RepeatLimit::new(&self.profile);
+        loop {
+            let plan = FetchPlan {
+                cursors: scan.lock().cursors.clone(),
+                time_budget: Some(Duration::MAX),
+                ..FetchPlan::new(key.select_mailbox())
+            };
+            let add_event = |event| {
+                if let FetchEvent::Page(page) = event {
+                    scan.lock().add_page(key, &page);
+                }
+            };
+            let operation = self.core.start_operation();
+            let fetched = operation.fetch(&plan, add_event).await;
+            traffic += operation.get_traffic();
+            let fetched = match fetched {
+                Ok(fetched) => fetched,
+                Err(_) if repeat_limit.allows_repeat(&[]) => continue,
+                Err(error) => return last_result.ok_or(error.into()),
+            };
+            let mut scan = scan.lock();
+            fetched.logs.iter().for_each(|it| scan.advance_cursor(it.log.period, it.positions.end));
+            let result = ScanResult {
+                scan: scan.clone(),
+                freshness: fetched.freshness,
+                is_finished: fetched.freshness == Freshness::Fresh || scan.has_read_all(&fetched),
+                time_ms: fetched.mailbox_heads.get_time_ms(),
+                traffic: traffic.clone(),
+            };
+            if result.is_finished || !repeat_limit.allows_repeat(&fetched.logs) {
+                return Ok(result);
+            }
+            last_result = Some(result);
+        }
+    }
+
+    async fn commit_scan_until(&self, scan: &Mutex<BackupScan>, mut end: oneshot::Receiver<()>) {
+        let mut committed_cursors = scan.lock().cursors.clone();
+        while timeout(COMMIT_INTERVAL, &mut end).await.is_err() {
+            let scan = scan.lock().clone();
+            if std::mem::replace(&mut committed_cursors, scan.cursors.clone()) != scan.cursors {
+                // The restore's last write reports a failing disk.
+                let _ = self
+                    .profile
+                    .run_blocking(move |it| it.write_repeatable(|it| it.put(&scan)))
+                    .await;
+            }
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// Erases the scans that hold a copy of the secrets of `request_id`.
+    pub(crate) fn erase_scans_of_request(&self, request_id: &Digest) -> StorageResult<()> {
+        self.erase_scans(|scan| scan.backups.keys().any(|(_, id)| id == request_id))
+    }
+
+    /// Erases the scans whose records the servers have all deleted.
+    pub(crate) fn erase_scans_before(&self, first_retained_period: u32) -> StorageResult<()> {
+        self.erase_scans(|scan| scan.cursors.keys().all(|period| *period < first_retained_period))
+    }
+
+    fn erase_scans(&self, predicate: impl Fn(&BackupScan) -> bool) -> StorageResult<()> {
+        let scans = self.list::<BackupScan>()?;
+        scans
+            .iter()
+            .filter(|it| predicate(it))
+            .try_for_each(|it| self.delete::<BackupScan>(&it.id).map(drop))
+    }
+}

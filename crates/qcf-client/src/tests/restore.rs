@@ -1,0 +1,130 @@
+//! A restore on a slow or failing link or a small disk, and on a profile that is in use.
+
+use std::time::Duration;
+
+use qcf_protocol::LogId;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    pair::Pair,
+    simulation::Behavior,
+    user::{User, create_draft, get_ada, get_bob, list_notes},
+};
+use crate::{Client, Codename, Digest, FetchOptions, Freshness, Profile};
+
+/// 1.3 MB in each mailbox.
+const RECORD_COUNT: usize = 4000;
+
+/// Returns the codename and id of a request whose backup and reply are at the ends of long logs.
+async fn prepare_request(pair: &Pair) -> (Codename, Digest) {
+    for mailbox in 0..2 {
+        pair.simulation.add_invalid_records(LogId { period: 0, mailbox }, RECORD_COUNT);
+    }
+    let codename = pair.ada.get_codename().await.unwrap();
+    let id = pair.send_requests(1).await[0];
+    pair.send_reply(&id, "answer").await;
+    (codename, id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_restore_continues_and_opens_no_mailbox_before_its_search_ends() {
+    let pair = Pair::new();
+    let (codename, id) = prepare_request(&pair).await;
+    let (device, address) = (User::new(&pair.simulation), get_bob());
+    pair.simulation.lock().bytes_per_s = Some(20_000);
+    let run_restore = async || {
+        pair.simulation.lock().clear_downlink();
+        let client = device.reopen();
+        timeout(Duration::from_secs(45), client.restore_requests(&address, &codename)).await
+    };
+    assert!(run_restore().await.is_err());
+    assert_eq!(device.get_profile().list_mailboxes().unwrap(), []);
+    assert_eq!(run_restore().await.expect("the search started again").unwrap().request_ids, [id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_has_no_time_limit_while_pages_arrive() {
+    let pair = Pair::new();
+    pair.simulation.add_invalid_records(LogId { period: 0, mailbox: 0 }, 2 * RECORD_COUNT);
+    pair.simulation.add_invalid_records(LogId { period: 0, mailbox: 1 }, 2 * RECORD_COUNT);
+    let (codename, id) = prepare_request(&pair).await;
+    let device = User::new(&pair.simulation);
+    pair.simulation.lock().bytes_per_s = Some(4000);
+    let report = device.restore_requests(&get_bob(), &codename).await.unwrap();
+    assert_eq!((report.freshness, report.request_ids), (Freshness::Fresh, vec![id]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_restore_reaches_the_reply_although_the_link_fails_again_and_again() {
+    let pair = Pair::new();
+    let (codename, id) = prepare_request(&pair).await;
+    let profile = Profile::open_temporary().unwrap();
+    let device = Client::new(pair.simulation.create_core(), profile).unwrap().with_thread_count(2);
+    pair.simulation.lock().bytes_per_s = Some(40_000);
+    let interrupt_link = async {
+        loop {
+            for (behavior, duration_s) in [(Behavior::Honest, 10), (Behavior::Silent, 23)] {
+                pair.simulation.set_all(behavior);
+                sleep(Duration::from_secs(duration_s)).await;
+            }
+        }
+    };
+    let restore = async {
+        let report = device.restore_requests(&get_bob(), &codename).await.unwrap();
+        assert_eq!(report.request_ids, [id]);
+        assert_eq!(list_notes(&device.fetch_restored_replies().await.unwrap()), ["answer"]);
+    };
+    tokio::select! { () = restore => {}, _ = interrupt_link => {} }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_restore_continues_the_reply_mailboxes_on_a_small_disk() {
+    let pair = Pair::new();
+    let (codename, _) = prepare_request(&pair).await;
+    let device = User::new(&pair.simulation);
+    device.get_profile().limit_file_size(5 << 20);
+    let mut reports = Vec::new();
+    for _ in 0..8 {
+        device.restore_requests(&get_bob(), &codename).await.unwrap();
+        reports.push(device.fetch(&FetchOptions::default()).await.unwrap());
+    }
+    assert_eq!((reports[0].freshness, reports[7].freshness), (Freshness::Stale, Freshness::Fresh));
+    assert_eq!(Vec::from_iter(reports.iter().flat_map(list_notes)), ["answer"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_request_leaves_no_copy_and_can_be_restored_again() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let id = pair.send_requests(1).await[0];
+    let device = User::new(&pair.simulation);
+    for _ in 0..2 {
+        assert_eq!(device.restore_requests(&get_bob(), &codename).await.unwrap().request_ids, [id]);
+        device.get_profile().delete(&id).unwrap();
+        let connection = rusqlite::Connection::open(device.directory.path().join("profile.db"));
+        let statement = "SELECT count(*) FROM entry WHERE kind = 'backup_scan'";
+        assert_eq!(connection.unwrap().query_row(statement, [], |row| row.get(0)), Ok(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_new_profile_adopts_a_codename() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let id = pair.send_requests(1).await[0];
+    let [new, sender, deleter, writer] = [(); 4].map(|()| User::new(&pair.simulation));
+    let _ = sender.send_saved(&get_ada(), "tip").await;
+    deleter.get_profile().delete(&deleter.send_saved(&get_ada(), "tip").await.id.unwrap()).unwrap();
+    writer.get_profile().save_draft(&create_draft("tip")).unwrap();
+    // A restore that finds nothing leaves the profile new.
+    new.restore_requests(&get_ada(), &codename).await.unwrap();
+    new.fetch_fresh().await;
+    for (user, is_new) in
+        [(&new, true), (&sender, false), (&deleter, false), (&writer, false), (&pair.bob, false)]
+    {
+        let report = user.restore_requests(&get_bob(), &codename).await.unwrap();
+        assert_eq!(report.request_ids, [id]);
+        assert_eq!(user.get_profile().has_codename().unwrap(), is_new);
+        assert_eq!(report.is_codename_adopted, is_new);
+    }
+}
