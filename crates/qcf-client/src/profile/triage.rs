@@ -1,5 +1,7 @@
 //! Read marks, reply deadlines, search and filters. None of it uses the network.
 
+mod search;
+
 use std::collections::HashSet;
 
 use qcf_protocol::{
@@ -7,8 +9,8 @@ use qcf_protocol::{
     constants::{MAX_SLOT_S, SLOT_LIFETIME_MS},
     reply::ReplyCapability,
 };
-use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
+use self::search::{FoldedText, parse_words};
 use super::{
     InboxEntry, Message, MessageKind, Profile, ProfileError, StorageResult, Transaction,
     ids::MIN_ID_PREFIX_LENGTH,
@@ -24,7 +26,8 @@ const DEADLINE_WARNING_MS: u64 = 7 * 24 * 3600 * 1000;
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct InboxFilter {
     /// Each word occurs in the note or the sender's address, whatever its case and accents, or
-    /// starts the id of the message or of its thread.
+    /// starts the id of the message or of its thread. The empty text is no condition, and any other
+    /// text without a word selects nothing.
     pub search_text: String,
     pub is_read: Option<bool>,
     /// Selects only requests without a reply that has arrived or still may.
@@ -62,6 +65,22 @@ impl Profile {
             let summaries = transaction.filter_summaries(filter)?;
             let messages = transaction.load_messages(select_page(&summaries, offset, max_count))?;
             Ok((messages.into_iter().rev().collect(), summaries.len() as u32))
+        })
+    }
+
+    /// Returns the ids of all messages that `filter` selects, newest first.
+    pub fn list_message_ids(&self, filter: &InboxFilter) -> Result<Vec<Digest>, ProfileError> {
+        self.read(|transaction| {
+            Ok(transaction.filter_summaries(filter)?.iter().rev().map(|it| it.id).collect())
+        })
+    }
+
+    /// Returns those of the messages `ids` that the inbox holds, newest first.
+    pub fn get_messages(&self, ids: &[Digest]) -> Result<Vec<Message>, ProfileError> {
+        let ids = HashSet::<_>::from_iter(ids);
+        self.read(|transaction| {
+            let summaries = transaction.select_summaries(|it| ids.contains(&it.id))?;
+            Ok(transaction.load_messages(&summaries)?.into_iter().rev().collect())
         })
     }
 
@@ -104,6 +123,11 @@ impl Transaction<'_> {
         self.edit_marks(id, |marks| marks.is_read = is_read)
     }
 
+    pub(crate) fn list_received_reply_ids(&self) -> StorageResult<HashSet<Digest>> {
+        let replies = self.select_summaries(|summary| summary.kind == SummaryKind::Reply)?;
+        Ok(replies.into_iter().map(|summary| summary.id).collect())
+    }
+
     /// Returns the messages of `summaries`, which are oldest first.
     pub(super) fn load_messages(
         &self,
@@ -133,10 +157,10 @@ impl Transaction<'_> {
             let end = filter.newest_id.map_or(all.len(), find_end);
             Vec::from_iter(all[..end].iter().filter(is_selected).copied())
         };
-        let words = fold_text(&filter.search_text);
-        if words.is_empty() {
+        if filter.search_text.is_empty() {
             return Ok(summaries);
         }
+        let Some(words) = parse_words(&filter.search_text) else { return Ok(Vec::new()) };
         self.scan_entries(&summaries, |it, entry| has_words(&entry.message, &words).then_some(*it))
     }
 
@@ -176,24 +200,18 @@ pub(super) fn get_reply_deadline_ms(capability: &ReplyCapability) -> u64 {
     capability.get_polling_window().end - SLOT_LIFETIME_MS - u64::from(MAX_SLOT_S) * 1000
 }
 
-fn has_words(message: &Message, folded_words: &str) -> bool {
-    let mut text = fold_text(&message.note);
-    if let MessageKind::Request { sender: Some(sender) } = &message.kind {
-        text = format!("{text} {}", fold_text(sender.as_str()));
-    }
+fn has_words(message: &Message, words: &[FoldedText]) -> bool {
+    let text = match &message.kind {
+        MessageKind::Request { sender: Some(sender) } => {
+            FoldedText::new(&format!("{} {}", message.note, sender.as_str()))
+        }
+        _ => FoldedText::new(&message.note),
+    };
     let is_id_prefix = |word: &str| {
         let mut ids = [message.id].into_iter().chain(message.thread_id);
         word.len() >= MIN_ID_PREFIX_LENGTH
             && word.bytes().all(|byte| byte.is_ascii_hexdigit())
             && ids.any(|id| id.to_string().starts_with(word))
     };
-    folded_words.split_whitespace().all(|word| text.contains(word) || is_id_prefix(word))
-}
-
-/// Removes case and accents.
-fn fold_text(text: &str) -> String {
-    if text.is_ascii() {
-        return text.to_ascii_lowercase();
-    }
-    text.nfkd().filter(|it| !is_combining_mark(*it)).flat_map(char::to_lowercase).collect()
+    words.iter().all(|word| text.contains_word(word) || is_id_prefix(word.as_str()))
 }

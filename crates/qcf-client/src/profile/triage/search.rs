@@ -1,0 +1,214 @@
+//! Compares a search word with a text, whatever their case and accents.
+
+use icu_properties::{
+    CodePointMapData, CodePointSetData,
+    props::{Dash, DefaultIgnorableCodePoint, Script},
+};
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
+
+/// A text without the differences that a search ignores.
+pub(super) struct FoldedText {
+    unaccented: String,
+    /// `None` for ASCII, which has no accents.
+    accented: Option<String>,
+}
+
+/// Returns `None` if `text` has no word, or one that no note can hold: a word that folds to nothing,
+/// or starts with a mark.
+pub(super) fn parse_words(text: &str) -> Option<Vec<FoldedText>> {
+    let words = Vec::from_iter(text.split_whitespace().map(FoldedText::new));
+    let is_word = |word: &FoldedText| {
+        word.unaccented.trim_start().starts_with(|first| !is_combining_mark(first))
+    };
+    (!words.is_empty() && words.iter().all(is_word)).then_some(words)
+}
+
+impl FoldedText {
+    pub fn new(text: &str) -> Self {
+        if text.is_ascii() {
+            return Self { unaccented: text.to_ascii_lowercase(), accented: None };
+        }
+        let (mut accented, mut unaccented, mut base) = (String::new(), String::new(), ' ');
+        for character in list_characters(text) {
+            let is_mark = is_combining_mark(character);
+            if is_mark && is_accent(base, character) {
+                accented.push(character);
+                continue;
+            }
+            // Through upper case, which unifies ß with ss, ς with σ and ı with i.
+            let upper_case = character.to_lowercase().flat_map(char::to_uppercase);
+            for folded in upper_case.flat_map(char::to_lowercase) {
+                base = if is_mark { base } else { folded };
+                accented.push(folded);
+                match get_unaccented_letters(folded) {
+                    Some(letters) => unaccented.push_str(letters),
+                    None => unaccented.push(folded),
+                }
+            }
+        }
+        // Decomposed, a Hangul syllable would match the start of another.
+        Self { unaccented: unaccented.nfc().collect(), accented: Some(accented.nfc().collect()) }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.unaccented
+    }
+
+    /// In Vietnamese the accents are tones and vowels, so those that `word` has must be the same.
+    pub fn contains_word(&self, word: &Self) -> bool {
+        let has_accents = word.get_accented() != word.unaccented;
+        if has_accents && (self.is_vietnamese() || word.is_vietnamese()) {
+            let contains = |part| contains_letters(self.get_accented(), part);
+            return contains(word.get_accented())
+                || (!self.is_vietnamese() && contains(&word.unaccented));
+        }
+        contains_letters(&self.unaccented, &word.unaccented)
+    }
+
+    fn get_accented(&self) -> &str {
+        self.accented.as_ref().unwrap_or(&self.unaccented)
+    }
+
+    fn is_vietnamese(&self) -> bool {
+        self.accented
+            .as_ref()
+            .is_some_and(|it| it.contains(|it| matches!(it, 'ơ' | 'ư' | 'ạ'..='ỹ')))
+    }
+}
+
+/// Returns whether `part` occurs in `text` with all marks of its last letter.
+fn contains_letters(text: &str, part: &str) -> bool {
+    let is_match = |rest: &str| {
+        rest.strip_prefix(part).is_some_and(|after| !after.starts_with(is_combining_mark))
+    };
+    text.contains(part) && text.char_indices().any(|(offset, _)| is_match(&text[offset..]))
+}
+
+/// Decomposes `text`, omits its invisible characters, and turns its punctuation into ASCII.
+fn list_characters(text: &str) -> impl Iterator<Item = char> {
+    const ARABIC_TATWEEL: char = '\u{640}';
+    let is_ignorable = |it| CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(it);
+    let mut follows_letter = false;
+    let replace_acute = move |character: char| {
+        let is_apostrophe = character == '´' && follows_letter;
+        follows_letter = character.is_alphanumeric();
+        if is_apostrophe { '\'' } else { character }
+    };
+    let characters = text.chars().map(replace_acute).nfkd();
+    characters.filter(move |it| *it != ARABIC_TATWEEL && !is_ignorable(*it)).map(|it| match it {
+        '‘' | '’' | '‚' | '‛' | 'ʻ' | 'ʼ' | '′' => '\'',
+        '“' | '”' | '„' | '‟' => '"',
+        _ if CodePointSetData::new::<Dash>().contains(it) => '-',
+        _ => it,
+    })
+}
+
+/// Returns whether the word stays the same without `mark`, which follows the folded character `base`.
+/// The vowels and tones of Indic scripts and Thai, the voicing of kana and the breve of й change it.
+fn is_accent(base: char, mark: char) -> bool {
+    const GRAVE: char = '\u{300}';
+    const ACUTE: char = '\u{301}';
+    const DIAERESIS: char = '\u{308}';
+    const ARABIC_ALEF: char = '\u{627}';
+    match CodePointMapData::<Script>::new().get(base) {
+        Script::Latin | Script::Greek | Script::Hebrew | Script::Syriac => true,
+        Script::Cyrillic => match mark {
+            GRAVE | ACUTE => !matches!(base, 'г' | 'к'),
+            DIAERESIS => base == 'е',
+            _ => false,
+        },
+        // Writers omit vowel points, and the madda or hamza of an alef.
+        Script::Arabic => !matches!(mark, '\u{653}'..='\u{655}') || base == ARABIC_ALEF,
+        _ => base.is_whitespace(),
+    }
+}
+
+/// Covers the lower-case letters that Unicode does not decompose.
+fn get_unaccented_letters(letter: char) -> Option<&'static str> {
+    Some(match letter {
+        'æ' => "ae",
+        'ƀ' | 'ɓ' => "b",
+        'đ' | 'ð' | 'ɖ' | 'ɗ' => "d",
+        'ǥ' => "g",
+        'ħ' => "h",
+        'ɨ' => "i",
+        'ƙ' => "k",
+        'ł' => "l",
+        'ø' => "o",
+        'œ' => "oe",
+        'ŧ' => "t",
+        'þ' => "th",
+        'ʉ' => "u",
+        'ƴ' => "y",
+        'ƶ' => "z",
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_found(search_text: &str, note: &str) -> bool {
+        let note = FoldedText::new(note);
+        parse_words(search_text).is_some_and(|words| words.iter().all(|it| note.contains_word(it)))
+    }
+
+    #[test]
+    fn case_accents_and_typography_are_ignored_in_both_directions() {
+        for (first, second) in [
+            ("ΥΠΟΥΡΓΟΣ", "υπουργός"),
+            ("ΦΟΡΟΥΣ", "φόρους"),
+            ("STRASSE", "Straße"),
+            ("STRAẞE", "strasse"),
+            ("lodz", "Łódź"),
+            ("kobenhavn", "København"),
+            ("KIRMIZI", "kırmızı"),
+            ("İSTANBUL", "istanbul"),
+            ("mayor's", "mayor’s"),
+            ("mayor's", "mayor´s"),
+            ("COVID-19", "covid‑19"),
+            ("oeuvre", "Œuvre"),
+            ("Ştefan", "Ștefan"),
+            ("Nguyen", "Nguyễn"),
+            ("ĐẢNG", "đảng"),
+            ("ЕЛКА", "ёлка"),
+            ("замок", "за\u{301}мок"),
+            ("שלום", "שָׁלוֹם"),
+            ("احمد", "أَحْمـد"),
+            ("میخواهم", "می\u{200c}خواهم"),
+            ("ｶﾞｽ", "ガス"),
+            ("bribe", "bri\u{ad}be"),
+        ] {
+            assert!(is_found(first, second) && is_found(second, first), "{first} {second}");
+        }
+    }
+
+    #[test]
+    fn mark_that_changes_a_word_counts() {
+        for (word, note) in [
+            ("लोन", "आंदोलन"),
+            ("कल", "कला"),
+            ("ข้าว", "ข่าว"),
+            ("கல்", "கால்"),
+            ("かき", "かぎ"),
+            ("하", "한국"),
+            ("мои", "мой"),
+            ("ніс", "нїс"),
+            ("bán", "họ bắn"),
+            ("bán", "ủy ban"),
+            ("bắn", "bán nhà"),
+            ("=", "≠"),
+        ] {
+            assert!(!is_found(word, note) && is_found(word, &format!("{note} {word}")), "{word}");
+        }
+    }
+
+    #[test]
+    fn text_without_a_word_selects_nothing() {
+        for text in ["\u{93e}", "´", "¨", "\u{301}", "\u{3164}", "\u{200b}", " ", "mayor \u{200b}"]
+        {
+            assert!(!is_found(text, "mayor’s कला ´ ¨ é"), "{text:?}");
+        }
+    }
+}
