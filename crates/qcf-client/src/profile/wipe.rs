@@ -1,10 +1,11 @@
 //! Destroying a profile.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
-    io::{self, Read},
+    io::{self, BufReader, Read, Seek},
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use super::{
@@ -13,12 +14,20 @@ use super::{
 };
 
 const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
+const JOURNAL_MAGIC: &[u8] = &[0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 /// Its bytes in SQLite's header.
 const APPLICATION_ID_RANGE: Range<usize> = 68..72;
+const PAGE_SIZE: usize = 4096;
+/// A statement of the schema, which SQLite stores in the first page.
+const SCHEMA_STATEMENT: &[u8] = b"CREATE INDEX entry_by_kind ON entry (kind)";
+/// The second page is a pointer map, which starts with this entry for each table and index.
+const ROOT_PAGE_ENTRY: [u8; 5] = [1, 0, 0, 0, 0];
+const ROOT_PAGE_COUNT: usize = 4;
 
 impl Profile {
     /// Overwrites and removes the profile's files, and `directory` if it holds no others. It needs
     /// no passphrase, and works on a damaged profile. Clients that have it open fail from then on.
+    /// A symbolic link to the database or the directory is removed with its target.
     ///
     /// Flash storage, snapshots and backups may keep copies.
     pub fn wipe(directory: impl AsRef<Path>) -> Result<(), ProfileError> {
@@ -34,52 +43,194 @@ impl Profile {
 }
 
 fn wipe_directory(directory: &Path) -> io::Result<()> {
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        paths.extend(is_profile_file(&path)?.then_some(path));
-    }
-    // The database comes last, so that an interrupted wipe leaves a profile to wipe again.
-    paths.sort_by_key(|path| path.ends_with(FILE_NAME));
-    for path in paths {
-        let mut file = File::options().write(true).open(&path)?;
-        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_all()?;
-        fs::remove_file(path)?;
-    }
-    // It may hold other files, or be a mount point.
-    let _ = fs::remove_dir(directory);
-    Ok(())
-}
-
-/// Includes the temporary files that a killed creation, or send of an earlier release, has left. Their names could be those
-/// of a user's files, so their content decides. Fails for a database that is not a profile.
-fn is_profile_file(path: &Path) -> io::Result<bool> {
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let is_temporary = |prefix| name.strip_prefix(prefix).is_some_and(|rest| rest.len() == 6);
-    if name == FILE_NAME {
-        let header = read_header(path)?;
-        let may_be_damaged = !header.starts_with(SQLITE_MAGIC) && !path.is_symlink();
-        if !has_application_id(&header) && !may_be_damaged {
+    let real_directory = directory.canonicalize()?;
+    let link = real_directory.join(FILE_NAME);
+    let database = link.try_exists()?.then(|| link.canonicalize()).transpose()?;
+    let mut paths = BTreeSet::from_iter(list_auxiliary_files(&link)?);
+    if let Some(database) = &database {
+        if !is_profile_database(database)? {
             let text = format!("{FILE_NAME} is not a qcf profile, so nothing was wiped");
             return Err(io::Error::other(text));
         }
-        return Ok(true);
+        // SQLite writes the journal beside the target of a link.
+        paths.extend(list_auxiliary_files(database)?);
     }
-    let Some(metadata) = path.symlink_metadata().ok().filter(fs::Metadata::is_file) else {
-        return Ok(false);
-    };
-    Ok(name.strip_prefix(FILE_NAME) == Some("-journal")
-        || ((is_temporary(".send-") || is_temporary(".profile-")) && metadata.len() == 0)
-        || (is_temporary(".profile-") && has_application_id(&read_header(path)?)))
+    // The database comes last, so that an interrupted wipe leaves a profile to wipe again.
+    paths.retain(|path| Some(path) != database.as_ref());
+    for path in paths.iter().chain(&database) {
+        overwrite_file(path)?;
+        fs::remove_file(path)?;
+    }
+    if database.is_some_and(|database| database != link) {
+        fs::remove_file(link)?;
+    }
+    // It may hold other files, or be a mount point. A final slash would hide that a path is a link.
+    let directory = PathBuf::from_iter(directory.components());
+    if fs::remove_dir(real_directory).is_ok() && directory.is_symlink() {
+        let _ = fs::remove_file(directory);
+    }
+    Ok(())
 }
 
-fn read_header(path: &Path) -> io::Result<Vec<u8>> {
-    let mut header = Vec::new();
-    File::open(path)?.take(APPLICATION_ID_RANGE.end as u64).read_to_end(&mut header)?;
-    Ok(header)
+/// Overwrites the first page last, since it identifies the file after an interruption.
+fn overwrite_file(path: &Path) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let size = file.metadata()?.len();
+    let first_page_size = size.min(PAGE_SIZE as u64);
+    for range in [first_page_size..size, 0..first_page_size] {
+        file.seek(io::SeekFrom::Start(range.start))?;
+        io::copy(&mut io::repeat(0).take(range.end - range.start), &mut file)?;
+        file.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Accepts a damaged profile by any one of its signatures, and the zeros of an interrupted wipe.
+fn is_profile_database(path: &Path) -> io::Result<bool> {
+    if !path.is_file() {
+        return Ok(false);
+    }
+    let start = read_start(path)?;
+    let (first_page, second_page) = start.split_at(start.len().min(PAGE_SIZE));
+    let has_schema = first_page.windows(SCHEMA_STATEMENT.len()).any(|it| it == SCHEMA_STATEMENT);
+    let root_entries = second_page.chunks(ROOT_PAGE_ENTRY.len());
+    let root_count = root_entries.take_while(|entry| *entry == ROOT_PAGE_ENTRY).count();
+    let has_pointer_map = root_count == ROOT_PAGE_COUNT;
+    let is_damaged = match start.starts_with(SQLITE_MAGIC) {
+        true => has_schema,
+        false => has_pointer_map,
+    };
+    Ok(has_application_id(&start)
+        || is_damaged
+        || (path.ends_with(FILE_NAME) && has_only_zeros(path)?))
+}
+
+/// Lists the journal of `database`, and the temporary files that a killed creation, or send of an
+/// earlier release, has left beside it. Their names could be those of a user's files, or of hard
+/// links to them, so their content decides.
+fn list_auxiliary_files(database: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    let mut journal = database.as_os_str().to_owned();
+    journal.push("-journal");
+    let has_temporary_files = database.ends_with(FILE_NAME);
+    for entry in fs::read_dir(database.parent().unwrap_or(database))? {
+        let path = entry?.path();
+        let Some(metadata) = path.symlink_metadata().ok().filter(fs::Metadata::is_file) else {
+            continue;
+        };
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let is_temporary = |name: &str, prefix| {
+            has_temporary_files && name.strip_prefix(prefix).is_some_and(|rest| rest.len() == 6)
+        };
+        let is_journal = path == journal
+            || name.strip_suffix("-journal").is_some_and(|it| is_temporary(it, ".profile-"));
+        if (is_journal && has_journal_header(&read_start(&path)?))
+            || (is_temporary(&name, ".send-") && metadata.len() == 0)
+            || (is_temporary(&name, ".profile-")
+                && (metadata.len() == 0 || has_application_id(&read_start(&path)?)))
+        {
+            paths.push(path);
+        }
+    }
+    Ok(paths)
+}
+
+/// Returns the first two pages.
+fn read_start(path: &Path) -> io::Result<Vec<u8>> {
+    let mut start = Vec::new();
+    File::open(path)?.take(2 * PAGE_SIZE as u64).read_to_end(&mut start)?;
+    Ok(start)
 }
 
 fn has_application_id(header: &[u8]) -> bool {
     header.get(APPLICATION_ID_RANGE) == Some(&APPLICATION_ID.to_be_bytes())
+}
+
+/// SQLite writes zeros in place of the magic until it has synced the journal. The page size
+/// identifies a journal whose magic is damaged.
+fn has_journal_header(header: &[u8]) -> bool {
+    const PAGE_SIZE_RANGE: Range<usize> = 24..28;
+    header.starts_with(JOURNAL_MAGIC)
+        || header.iter().take(JOURNAL_MAGIC.len()).all(|byte| *byte == 0)
+        || header.get(PAGE_SIZE_RANGE) == Some(&(PAGE_SIZE as u32).to_be_bytes())
+}
+
+fn has_only_zeros(path: &Path) -> io::Result<bool> {
+    let mut bytes = BufReader::new(File::open(path)?).bytes();
+    Ok(bytes.find(|byte| !matches!(byte, Ok(0))).transpose()?.is_none())
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    /// Returns the path and the content of the database.
+    fn create_profile(directory: &Path) -> (PathBuf, Vec<u8>) {
+        Profile::open(directory, None).unwrap();
+        let path = directory.join(FILE_NAME);
+        let content = fs::read(&path).unwrap();
+        (path, content)
+    }
+
+    #[test]
+    fn file_of_another_program_is_refused_also_through_a_hard_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, original] = [FILE_NAME, "manuscript"].map(|name| directory.path().join(name));
+        let leading_zeros = [vec![0; 10 * PAGE_SIZE], b"disk image".to_vec()].concat();
+        for content in [b"short".to_vec(), b"The only copy.\n".repeat(1000), leading_zeros] {
+            fs::write(&original, &content).unwrap();
+            fs::hard_link(&original, &path).unwrap();
+            assert!(Profile::wipe(&directory).is_err());
+            fs::remove_file(&original).unwrap();
+            assert!(Profile::wipe(&directory).is_err());
+            assert_eq!(fs::read(&path).unwrap(), content);
+            fs::remove_file(&path).unwrap();
+        }
+    }
+
+    #[test]
+    fn other_file_with_the_name_of_the_journal_is_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let (database, _) = create_profile(directory.path());
+        let journal = directory.path().join("profile.db-journal");
+        fs::write(&journal, "The only copy.").unwrap();
+        Profile::wipe(&directory).unwrap();
+        assert!(!database.exists() && fs::read(journal).unwrap() == b"The only copy.");
+    }
+
+    #[test]
+    fn damaged_or_partly_wiped_profile_is_wiped() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("profile");
+        let ranges = [0..1, 70..71, 0..512, 0..PAGE_SIZE, PAGE_SIZE..usize::MAX];
+        let damages = ranges.into_iter().flat_map(|range| [(range.clone(), 0), (range, 0xa5)]);
+        for (range, byte) in damages.chain([(0..usize::MAX, 0)]) {
+            let (path, mut content) = create_profile(&directory);
+            content.iter_mut().take(range.end).skip(range.start).for_each(|it| *it = byte);
+            fs::write(path, content).unwrap();
+            Profile::wipe(&directory).unwrap();
+            assert!(!directory.exists(), "{range:?}");
+        }
+    }
+
+    #[test]
+    fn linked_profile_is_wiped_with_the_journal_of_its_target() {
+        let root = tempfile::tempdir().unwrap();
+        let [storage, directory, link] =
+            ["storage", "profile", "link"].map(|name| root.path().join(name));
+        let (path, content) = create_profile(&storage);
+        fs::rename(path, storage.join("desk.db")).unwrap();
+        fs::write(storage.join("desk.db-journal"), [JOURNAL_MAGIC, &content].concat()).unwrap();
+        fs::write(storage.join("notes"), "kept").unwrap();
+        fs::create_dir(&directory).unwrap();
+        symlink("../storage/desk.db", directory.join(FILE_NAME)).unwrap();
+        symlink("profile", &link).unwrap();
+        Profile::wipe(link.join("")).unwrap();
+        let list_names = |path: &Path| {
+            Vec::from_iter(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name()))
+        };
+        assert_eq!([list_names(root.path()), list_names(&storage)], [["storage"], ["notes"]]);
+    }
 }

@@ -167,8 +167,10 @@ fn wipe_removes_a_damaged_profile_and_refuses_a_foreign_database_or_link() {
     let directory = tempfile::tempdir().unwrap();
     let [path, other_path] = ["profile.db", "notes"].map(|name| directory.path().join(name));
     fs::write(&other_path, "kept").unwrap();
-    fs::write(&path, "damaged").unwrap();
+    Profile::open(&directory, None).unwrap();
+    fs::write(&path, [b"damaged", &fs::read(&path).unwrap()[7..]].concat()).unwrap();
     Profile::wipe(&directory).unwrap();
+    assert!(!path.exists());
 
     std::os::unix::fs::symlink(&other_path, &path).unwrap();
     assert!(Profile::wipe(&directory).is_err());
