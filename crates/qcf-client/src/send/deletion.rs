@@ -28,6 +28,8 @@ impl Profile {
     /// - to a received request, this profile's replies and reply drafts;
     /// - to a draft or its latest outbox entry, every other version of that draft.
     ///
+    /// The follow-ups to a received reply stay, whether they are drafts, being sent or sent.
+    ///
     /// A draft that is being sent is cancelled. A request that was sent gets no more replies; those
     /// in the inbox are messages of their own, and stay. Fails with [`InputError::DraftAlreadySent`]
     /// for a draft that has an outbox entry by now.
@@ -47,6 +49,17 @@ impl Profile {
             transaction.delete_with_dependents(&ids).map(Ok)
         });
         Ok(deletion??)
+    }
+
+    /// Like [`Self::delete_all`] for those of `ids` that the inbox still holds.
+    pub fn delete_existing_messages(&self, ids: &[Digest]) -> Result<Deletion, Error> {
+        Ok(self.write(|transaction| {
+            let mut message_ids = BTreeSet::new();
+            for id in ids {
+                message_ids.extend(transaction.has_message(id)?.then_some(*id));
+            }
+            transaction.delete_with_dependents(&message_ids)
+        })?)
     }
 
     /// Like [`Self::delete`], but succeeds if the draft does not exist.
@@ -76,8 +89,13 @@ impl Transaction<'_> {
     }
 
     fn delete_with_dependents(&self, ids: &BTreeSet<Digest>) -> StorageResult<Deletion> {
+        let reply_ids = self.list_received_reply_ids()?;
         let is_selected = |draft: &Draft| match &draft.recipient {
-            Recipient::SenderOf { request_id } if ids.contains(request_id) => true,
+            Recipient::SenderOf { request_id }
+                if ids.contains(request_id) && !reply_ids.contains(request_id) =>
+            {
+                true
+            }
             _ => ids.contains(&draft.id),
         };
         let mut draft_ids: BTreeSet<_> =

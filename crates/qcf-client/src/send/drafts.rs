@@ -134,7 +134,20 @@ impl Entry for LatestRecord {
 impl Profile {
     /// Stores `draft` in place of any unsent one with its id. In any other status, changes nothing.
     pub fn save_draft(&self, draft: &Draft) -> Result<DraftStatus, ProfileError> {
+        self.save_draft_if(draft, |_| true)
+    }
+
+    /// Like [`Self::save_draft`], but keeps and returns an unsent draft that fails `is_replaceable`.
+    /// An editor thereby does not overwrite text that another editor has saved.
+    pub fn save_draft_if(
+        &self,
+        draft: &Draft,
+        is_replaceable: impl FnOnce(&Draft) -> bool,
+    ) -> Result<DraftStatus, ProfileError> {
         self.write(|transaction| match transaction.get_draft_status(&draft.id)? {
+            Some(DraftStatus::Unsent(stored)) if !is_replaceable(&stored) => {
+                Ok(DraftStatus::Unsent(stored))
+            }
             None | Some(DraftStatus::Unsent(_)) => {
                 transaction.put(draft).map(|()| DraftStatus::Unsent(draft.clone()))
             }

@@ -135,6 +135,29 @@ async fn deleting_a_received_request_deletes_its_replies_and_reply_drafts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deleting_a_received_reply_keeps_the_follow_up_draft_and_the_running_send() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let tip_id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+    reporter.fetch_fresh().await;
+    let request_id = reporter.reply(&tip_id, &create_note("reply")).await.unwrap().id.unwrap();
+    source.fetch_fresh().await;
+    let [draft, running] =
+        ["draft", "running"].map(|note| Draft::new(Recipient::SenderOf { request_id }, note));
+    source.get_profile().save_draft(&draft).unwrap();
+    let delete_reply = async {
+        sleep(Duration::from_millis(1)).await;
+        let status = source.get_profile().get_draft_status(&running.id).unwrap();
+        assert!(matches!(status, Some(DraftStatus::Sending(_))));
+        source.get_profile().delete(&request_id).unwrap()
+    };
+    let (report, deletion) = tokio::join!(source.send_draft(&running), delete_reply);
+    assert_eq!(deletion.deleted_ids, [request_id].into());
+    assert!(matches!(report.unwrap().outcome, Outcome::Saved(_)));
+    assert_eq!(list_written_notes(&source), ["draft", "tip", "running"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_saved_notes_expire() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
