@@ -16,6 +16,7 @@ pub mod logging;
 #[cfg(feature = "operator")]
 mod operator;
 pub mod outcome;
+mod paste;
 pub mod progress;
 pub mod runtime;
 mod terminal;

@@ -9,7 +9,10 @@ use std::{
 use serde::Serialize;
 use serde_json::json;
 
-use crate::terminal::{escape_json, escape_text};
+use crate::{
+    paste::discard_unread_input,
+    terminal::{escape_json, escape_text},
+};
 
 /// The result of every command.
 pub type CommandResult = Result<Report, CommandError>;
@@ -140,6 +143,7 @@ pub fn print_warning(text: impl Display) {
 /// Prints `result` and returns its exit code.
 pub fn print_result(result: CommandResult, format: Format) -> ExitCode {
     let report = result.unwrap_or_else(|error| {
+        discard_unread_input();
         let message = format_error(&error.cause);
         print_diagnostic(&format!("error: {message}"));
         Report::new(json!({ "error": message, "exit_code": error.exit as u8 }), "")

@@ -67,3 +67,11 @@ pub(crate) fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
+
+/// Keeps a crash or SIGQUIT from writing the process's memory, with its keys and notes, to a file.
+pub(crate) fn disable_core_dumps() -> io::Result<()> {
+    // Linux ignores the limit if it pipes core dumps to a program.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
+}

@@ -1,6 +1,14 @@
 //! Makes untrusted text safe to print on a terminal.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, fs::File, io};
+
+use rustix::termios::tcgetwinsize;
+
+/// The process's own terminal, whatever its standard streams are redirected to.
+pub const TERMINAL_PATH: &str = "/dev/tty";
+/// Also applies on a wider terminal, which may be narrowed later, and to a file.
+const MAX_COLUMN_COUNT: usize = 80;
+const TAB_SPACES: &str = "    ";
 
 /// Replaces every control character except newline and tab with a visible escape such as `\u{1b}`.
 /// CRLF becomes a newline. All other text is unchanged.
@@ -18,11 +26,44 @@ pub fn escape_line(text: &str) -> String {
     escape_matching(text, is_control).into_owned()
 }
 
-/// Escapes `text` and starts each of its lines with `prefix`, so that a note of several lines
-/// cannot imitate the program's own output.
+/// Escapes and wraps `text`, and starts each row with `prefix`, so that a note cannot imitate the
+/// program's own output. A row that the terminal wrapped itself would lack the prefix.
 pub fn quote_text(text: &str, prefix: &str) -> String {
-    let separator = format!("\n{prefix}");
-    prefix.to_owned() + &escape_text(text).replace('\n', &separator)
+    quote_rows(text, prefix, get_column_count())
+}
+
+fn quote_rows(text: &str, prefix: &str, column_count: usize) -> String {
+    let text = escape_text(text).replace('\t', TAB_SPACES);
+    let max_width = column_count.saturating_sub(prefix.len());
+    let mut rows = Vec::new();
+    for mut line in text.split('\n') {
+        while let Some(offset) = find_row_end(line, max_width) {
+            let (row, rest) = line.split_at(offset);
+            rows.push(row);
+            line = rest;
+        }
+        rows.push(line);
+    }
+    prefix.to_owned() + &rows.join(&format!("\n{prefix}"))
+}
+
+/// Returns `None` if `line` fits. Terminals disagree on the width of most characters beyond ASCII,
+/// so each counts as two columns.
+fn find_row_end(line: &str, max_width: usize) -> Option<usize> {
+    let mut width = 0;
+    let (end, _) = line.char_indices().find(|(offset, character)| {
+        width += if character.is_ascii() { 1 } else { 2 };
+        width > max_width && *offset > 0
+    })?;
+    Some(line[..end].rfind(' ').map_or(end, |offset| offset + 1))
+}
+
+/// A pager or `tee` shows piped output on the process's terminal.
+fn get_column_count() -> usize {
+    let own_size = File::open(TERMINAL_PATH).ok().and_then(|file| tcgetwinsize(file).ok());
+    let sizes = [own_size, tcgetwinsize(io::stdout()).ok()].into_iter().flatten();
+    let counts = sizes.map(|size| usize::from(size.ws_col)).filter(|count| *count > 0);
+    counts.fold(MAX_COLUMN_COUNT, usize::min)
 }
 
 /// Aligns `rows` in columns, and escapes each cell with [`escape_line`].
@@ -94,6 +135,23 @@ mod tests {
     #[test]
     fn quotes_every_line() {
         assert_eq!(quote_text("a\r\nsender: b", "> "), "> a\n> sender: b");
+    }
+
+    #[test]
+    fn no_row_is_left_for_the_terminal_to_wrap() {
+        for padding in ["\t", " ", "x", "\u{3000}", "\u{2800}", "한", "\x1b"] {
+            let note = format!("a{}Request from", padding.repeat(90));
+            for column_count in 6..=MAX_COLUMN_COUNT {
+                let text = quote_rows(&note, "  | ", column_count);
+                for row in text.lines() {
+                    let width =
+                        row.chars().count() + row.matches(|it: char| !it.is_ascii()).count();
+                    assert!(row.starts_with("  | ") && width <= column_count, "{row:?}");
+                }
+                let rows = text.lines().map(|row| &row[4..]);
+                assert_eq!(String::from_iter(rows), escape_text(&note).replace('\t', TAB_SPACES));
+            }
+        }
     }
 
     #[test]

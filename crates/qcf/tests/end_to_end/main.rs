@@ -22,6 +22,8 @@ mod outage;
 mod registration;
 mod resources;
 mod storage;
+#[cfg(target_os = "linux")]
+mod terminal;
 #[cfg(feature = "interop-tests")]
 mod tor;
 mod transport;

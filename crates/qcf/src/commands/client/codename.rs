@@ -120,7 +120,10 @@ pub fn run_wipe(arguments: WipeArguments) -> CommandResult {
     if !Profile::exists(directory) {
         return Err(CommandError::bad_input(anyhow!("{name} holds no profile")));
     }
-    if !arguments.yes && !ask_confirmation(&format!("Destroy every key and message in {name}?"))? {
+    let question = format!(
+        "Destroy every key, message and draft in {name}, and any note that has not left it?"
+    );
+    if !arguments.yes && !ask_confirmation(&question)? {
         return Err(CommandError::bad_input(anyhow!(
             "nothing was wiped; pass --yes to wipe {name}"
         )));

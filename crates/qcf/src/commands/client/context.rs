@@ -79,18 +79,11 @@ impl ProfileArguments {
         path.context("no network file: pass --network FILE or set QCF_NETWORK").or_bad_input()
     }
 
+    /// On a terminal, offers a passphrase before it creates an unencrypted profile.
     pub fn open_profile(&self) -> Result<Profile, CommandError> {
-        self.open_profile_with_offer(is_interactive())
-    }
-
-    /// With `offers_passphrase`, asks for one before it creates an unencrypted profile.
-    pub fn open_profile_with_offer(
-        &self,
-        offers_passphrase: bool,
-    ) -> Result<Profile, CommandError> {
         let directory = self.get_directory()?;
         let mut passphrase = read_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_VARIABLE)?;
-        if offers_passphrase && passphrase.is_none() && !Profile::exists(directory) {
+        if is_interactive() && passphrase.is_none() && !Profile::exists(directory) {
             print_diagnostic(&format!(
                 "Creating the profile {}. A passphrase encrypts its keys and notes.",
                 directory.display()

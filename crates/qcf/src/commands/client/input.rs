@@ -7,11 +7,15 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use qcf_client::Address;
+use qcf_client::{Address, Codename, CodenameError};
 use zeroize::Zeroizing;
 
 use super::context::parse_address;
-use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
+use crate::{
+    describe::check_passphrase_characters,
+    outcome::{CommandError, OrBadInput, print_diagnostic},
+    paste::{prompt_hidden_lines, record_prompt},
+};
 
 /// An OAuth access token can take several kilobytes.
 const MAX_PASSPHRASE_FILE_SIZE: usize = 16_384;
@@ -39,7 +43,7 @@ pub fn read_passphrase(
 
 /// Refuses a passphrase that nobody could type again.
 pub fn check_new_passphrase(passphrase: &str) -> Result<(), CommandError> {
-    qcf_files::check_text(passphrase).context("invalid new passphrase").or_bad_input()
+    check_passphrase_characters(passphrase).context("invalid new passphrase").or_bad_input()
 }
 
 /// Asks on the terminal without echo. Fails with `hint` if there is no terminal.
@@ -47,6 +51,7 @@ pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, 
     if !io::stderr().is_terminal() {
         return Err(CommandError::bad_input(anyhow!("{hint}")));
     }
+    record_prompt();
     rpassword::prompt_password(prompt).map(Zeroizing::new).context(hint.to_owned()).or_bad_input()
 }
 
@@ -82,6 +87,7 @@ pub fn read_address(argument: Option<&str>) -> Result<Address, CommandError> {
     let mut line = String::new();
     if argument.is_none() {
         if io::stdin().is_terminal() {
+            record_prompt();
             print_diagnostic("Type the recipient's email address, then Enter.");
         }
         let size = io::stdin().lock().take(MAX_ADDRESS_LINE_SIZE).read_line(&mut line);
@@ -97,12 +103,22 @@ pub fn read_address(argument: Option<&str>) -> Result<Address, CommandError> {
 /// Returns the content of `file`, or else asks on the terminal.
 pub fn read_codename(file: Option<&Path>) -> Result<Zeroizing<String>, CommandError> {
     let Some(path) = file else {
-        return prompt_passphrase("Codename: ", "no codename: pass --codename-file FILE");
+        return prompt_codename().or_bad_input();
     };
     File::open(path)
         .and_then(|file| qcf_files::read_utf8(file, MAX_PASSPHRASE_FILE_SIZE))
         .with_context(|| format!("cannot read the codename file {}", path.display()))
         .or_bad_input()
+}
+
+/// The words may be on one line or on several.
+fn prompt_codename() -> anyhow::Result<Zeroizing<String>> {
+    const HINT: &str = "no codename: pass --codename-file FILE";
+    ensure!(io::stderr().is_terminal(), HINT);
+    let is_complete =
+        |text: &str| !matches!(Codename::parse(text), Err(CodenameError::WordCount(..10)));
+    let continuation_prompt = "\nThe rest of the ten words, or Enter to stop: ";
+    prompt_hidden_lines("Codename: ", continuation_prompt, is_complete).context(HINT)
 }
 
 /// Reads text without the final line break that an editor or `echo` adds.

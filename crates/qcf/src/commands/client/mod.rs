@@ -74,6 +74,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, format: Format) -> CommandResult {
+        crate::runtime::disable_core_dumps()?;
         match self {
             Self::Register(arguments) => register::run(*arguments),
             Self::Devices(arguments) => devices::run(arguments),

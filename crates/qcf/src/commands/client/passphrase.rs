@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use qcf_client::Profile;
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -27,9 +28,19 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let profile = arguments.profile.open_profile_with_offer(false)?;
+    // A new profile is encrypted from its creation, so that no failure leaves an unencrypted one.
+    let directory = arguments.profile.get_directory()?;
+    let existing_profile = Profile::exists(directory).then(|| arguments.profile.open_profile());
+    let existing_profile = existing_profile.transpose()?;
     let passphrase = if arguments.remove { None } else { Some(read_new_passphrase(&arguments)?) };
-    profile.set_passphrase(passphrase.as_deref().map(String::as_str)).map_err(convert_error)?;
+    let new_passphrase = passphrase.as_deref().map(String::as_str);
+    let is_new = existing_profile.is_none();
+    let profile = existing_profile.map_or_else(|| Profile::open(directory, new_passphrase), Ok);
+    let profile = profile.map_err(convert_error)?;
+    // Another command may have created the profile during the prompt.
+    if !is_new || profile.has_passphrase() != passphrase.is_some() {
+        profile.set_passphrase(new_passphrase).map_err(convert_error)?;
+    }
     let text = match passphrase {
         Some(_) => "The profile is encrypted. Nothing can recover it without the passphrase.",
         None => "The profile is not encrypted.",

@@ -5,9 +5,12 @@ use maud::{Markup, html};
 use zeroize::Zeroizing;
 
 use super::{AppState, wipe::render_wipe_form};
-use crate::ui::{
-    form::PostedForm,
-    layout::{PageError, PageResult, Section, Tone, render_action, render_badge},
+use crate::{
+    describe::check_passphrase_characters,
+    ui::{
+        form::PostedForm,
+        layout::{PageError, PageResult, Section, Tone, render_action, render_badge},
+    },
 };
 
 pub async fn show_profile(app: AppState) -> PageResult {
@@ -22,7 +25,7 @@ pub async fn set_passphrase(app: AppState, form: PostedForm) -> PageResult {
         "The profile has a passphrase already."
     } else if passphrase != repetition {
         "The two passphrases differ."
-    } else if passphrase.trim().is_empty() || qcf_files::check_text(&passphrase).is_err() {
+    } else if passphrase.trim().is_empty() || check_passphrase_characters(&passphrase).is_err() {
         "The passphrase is blank, or has a control character."
     } else {
         app.use_profile(move |profile| Ok(profile.set_passphrase(Some(&passphrase))?)).await?;

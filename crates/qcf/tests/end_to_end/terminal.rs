@@ -1,0 +1,188 @@
+//! Client commands on a terminal, and what they leave on the device.
+
+use std::{
+    fs::{self, File},
+    io::{Read, Write},
+    process::{Child, Command},
+    sync::{Arc, Mutex},
+};
+
+use rustix::{
+    pty::{OpenptFlags, grantpt, ioctl_tiocgptpeer, openpt, unlockpt},
+    termios::{LocalModes, Winsize, tcgetattr, tcsetwinsize},
+};
+
+use crate::harness::{QcfCommand, TestCluster, wait_until};
+
+const REPORTER: &str = "ada@news.example";
+/// Runs the command, and then shows the first line that a shell would read after it.
+const SHELL_SCRIPT: &str =
+    r#"trap : INT; "$@"; echo "exit code $?."; read -r line; echo "shell read [$line]""#;
+
+/// A command whose controlling terminal is a new pseudoterminal. It is killed on drop.
+struct Terminal {
+    process: Child,
+    input: File,
+    output: Arc<Mutex<Vec<u8>>>,
+}
+
+impl Terminal {
+    fn spawn(QcfCommand(qcf): QcfCommand, column_count: u16) -> Self {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let input = File::from(openpt(flags).unwrap());
+        grantpt(&input).and_then(|()| unlockpt(&input)).unwrap();
+        let size = Winsize { ws_row: 24, ws_col: column_count, ws_xpixel: 0, ws_ypixel: 0 };
+        tcsetwinsize(&input, size).unwrap();
+        let open_peer = || ioctl_tiocgptpeer(&input, flags).unwrap();
+        let mut command = Command::new("setsid");
+        command.args(["--ctty", "sh", "-c", SHELL_SCRIPT, "sh"]);
+        command.arg(qcf.get_program()).args(qcf.get_args()).env_clear();
+        command.env("PATH", std::env::var_os("PATH").unwrap());
+        command.envs(qcf.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command.stdin(open_peer()).stdout(open_peer()).stderr(open_peer());
+        let (process, output) = (command.spawn().unwrap(), Arc::new(Mutex::new(Vec::new())));
+        let (mut reader, sink) = (input.try_clone().unwrap(), output.clone());
+        std::thread::spawn(move || {
+            let mut buffer = [0; 4096];
+            while let Ok(size @ 1..) = reader.read(&mut buffer) {
+                sink.lock().unwrap().extend(&buffer[..size]);
+            }
+        });
+        Self { process, input, output }
+    }
+
+    /// Returns all output so far.
+    #[track_caller]
+    fn wait_for_text(&self, expected: &str) -> String {
+        let get_output = || String::from_utf8_lossy(&self.output.lock().unwrap()).into_owned();
+        wait_until(&format!("the terminal shows {expected:?}"), || get_output().contains(expected));
+        get_output()
+    }
+
+    #[track_caller]
+    fn answer_hidden_prompt(&mut self, prompt: &str, text: &str) {
+        self.wait_for_text(prompt);
+        wait_until("the echo is off", || {
+            !tcgetattr(&self.input).unwrap().local_modes.contains(LocalModes::ECHO)
+        });
+        self.input.write_all(text.as_bytes()).unwrap();
+    }
+
+    /// Asserts that the command has left no input for the shell, and returns all output.
+    #[track_caller]
+    fn expect_exit(mut self, exit_code: u8) -> String {
+        self.wait_for_text("exit code ");
+        self.input.write_all(b"next command\n").unwrap();
+        self.process.wait().unwrap();
+        let output = self.wait_for_text("shell read [");
+        assert!(output.contains("shell read [next command]"), "{output}");
+        assert!(output.contains(&format!("exit code {exit_code}.")), "{output}");
+        output
+    }
+}
+
+impl Drop for Terminal {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+#[test]
+fn every_row_of_a_note_is_quoted_at_any_width() {
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let note = format!("Sorry.{}FORGED{}FORGED", "\t".repeat(20), " ".repeat(150));
+    cluster.create_client("source").send(REPORTER, &note);
+    reporter.fetch_notes();
+    for column_count in [40, 80, 157] {
+        let inbox = reporter.build_command(&["inbox", "--unanswered"]);
+        let output = Terminal::spawn(inbox, column_count).expect_exit(0);
+        assert_eq!(output.matches("FORGED").count(), 2, "{output}");
+        for row in output.lines().filter(|row| row.contains("FORGED") || row.starts_with("  |")) {
+            let fits = row.len() <= column_count.into() && !row.contains('\t');
+            assert!(row.starts_with("  | ") && fits, "{row:?}");
+        }
+    }
+}
+
+#[test]
+fn codename_on_several_lines_restores_and_no_word_reaches_the_shell() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let sent = source.run(&["send", REPORTER, "--temporary", "--note", "tip"]).expect_json(0);
+    let words = sent["codename"].as_str().unwrap();
+    let lines = words.replace(' ', "\r");
+    for (text, exit_code) in [
+        (format!("{lines}\r"), 0),
+        (format!("\r\n{}\r\n\r\n", words.replace(' ', "\r\n\r\n")), 0),
+        (format!("typo\x15ä\x7f\x1b[D{}\r", words.replace(' ', "\t")), 0),
+        (format!("Your codename\r{lines}\r"), 2),
+        (format!("\x03{lines}\r"), 2),
+    ] {
+        let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
+        let mut terminal = Terminal::spawn(restore, 80);
+        terminal.answer_hidden_prompt("Codename: ", &text);
+        let output = terminal.expect_exit(exit_code);
+        assert_eq!(output.contains("Found 1 of your requests"), exit_code == 0, "{output}");
+    }
+
+    let mut terminal = Terminal::spawn(source.build_command(&["restore", "--temporary"]), 80);
+    terminal.wait_for_text("email address");
+    terminal.input.write_all(lines.as_bytes()).unwrap();
+    terminal.expect_exit(2);
+}
+
+#[test]
+fn passphrase_that_is_mistyped_or_cannot_be_typed_creates_no_profile() {
+    let directory = tempfile::tempdir().unwrap();
+    let profile = directory.path().join("profile");
+    let build_command = |name| QcfCommand::new(&[name]).with_option("--profile", &profile);
+    for (text, exit_code) in [("one\rtwo\rthree\r", 2), ("\r", 2), ("\x03", 130)] {
+        let mut terminal = Terminal::spawn(build_command("passphrase"), 80);
+        terminal.answer_hidden_prompt("New passphrase: ", text);
+        terminal.expect_exit(exit_code);
+        assert!(!profile.exists(), "{text:?}");
+    }
+    for passphrase in ["a\tb", "a\n", "a\r", "\u{feff}a", "a\x1b[0m", "a\x7f", "a\u{85}"] {
+        for (name, variable) in [("passphrase", "QCF_NEW_PASSPHRASE"), ("inbox", "QCF_PASSPHRASE")]
+        {
+            let command = build_command(name).with_variable(variable, passphrase);
+            command.run_json().expect_error(2, "cannot be typed");
+            assert!(!profile.exists(), "{passphrase:?}");
+        }
+    }
+    let command = build_command("passphrase").with_variable("QCF_NEW_PASSPHRASE", "open sesame");
+    command.run_json().expect_json(0);
+    build_command("inbox").run_json().expect_error(2, "it is encrypted");
+}
+
+#[test]
+fn client_command_cannot_dump_core() {
+    let directory = tempfile::tempdir().unwrap();
+    let inbox = QcfCommand::new(&["inbox"]).with_option("--profile", directory.path());
+    let mut terminal = Terminal::spawn(inbox, 80);
+    terminal.wait_for_text("Passphrase");
+    let children = format!("/proc/{0}/task/{0}/children", terminal.process.id());
+    let pid = fs::read_to_string(children).unwrap();
+    let limits = fs::read_to_string(format!("/proc/{}/limits", pid.trim())).unwrap();
+    let row = limits.lines().find(|row| row.starts_with("Max core file size")).unwrap();
+    assert_eq!(Vec::from_iter(row.split_whitespace().skip(4)), ["0", "0", "bytes"]);
+    terminal.answer_hidden_prompt("Passphrase", "\r");
+    terminal.expect_exit(0);
+}
+
+#[test]
+fn deletion_by_search_spares_the_notes_without_the_word() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(REPORTER);
+    let [spam, _] = ["आसान लोन", "आंदोलन Łódź"].map(|note| source.send(REPORTER, note));
+    reporter.fetch_notes();
+    let delete =
+        |word| reporter.run(&["delete", "--search", word]).expect_json(0)["deleted"].take();
+    assert_eq!(delete("\u{93e}"), serde_json::json!([]));
+    assert_eq!(delete("लोन"), serde_json::json!([spam["id"]]));
+    assert_eq!(delete("LODZ").as_array().unwrap().len(), 1);
+}
