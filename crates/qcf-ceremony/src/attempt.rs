@@ -13,7 +13,8 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     Error, RosterKeys,
-    files::{erase_path, read_private, write_private},
+    files::erase_path,
+    key_file::{is_damaged, read_private, write_private},
 };
 
 /// The source of the signing key and the dealt polynomial, erased when the ceremony completes.
@@ -84,6 +85,16 @@ impl Attempt {
         let signing_key = multisig::SigningKey::from_bytes(&stored.signing_key)
             .map_err(|error| Error::InvalidFile { path, reason: error.to_string() })?;
         Ok(Some((roster, RosterKeys { signing_key, share: Zeroizing::new(stored.share) })))
+    }
+
+    pub fn has_damaged_keys(&self) -> Result<bool, Error> {
+        is_damaged(&self.path.join(KEY_FILE))
+    }
+
+    /// The files need not exist.
+    pub fn list_files(&self) -> [PathBuf; 5] {
+        [SEED_FILE, KEY_FILE, ENDORSEMENT_FILE, TERMS_FILE, CONSENT_FILE]
+            .map(|name| self.path.join(name))
     }
 
     pub fn store_endorsements(&self, endorsements: &[ed25519::Signature]) -> Result<(), Error> {

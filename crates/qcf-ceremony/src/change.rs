@@ -14,7 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Document, Error, JoinOptions, KeyDirectory, Linger, OperatorKey, ShortDigest, SignedDescriptor,
-    Terms, descriptor::validate_members, driver::run_ceremony, plan::Plan,
+    Terms,
+    descriptor::validate_members,
+    driver::run_ceremony,
+    plan::Plan,
+    usability::{check_config_size, check_envelope_room, check_mix_keys},
 };
 
 /// Leaves 27 operators in different organizations time to approve and to join the reshare.
@@ -101,8 +105,15 @@ impl ChangeFile {
         self.proposal.check_epoch(&network)?;
         self.proposal.parameters.validate(network.get_genesis().max_mailbox_bits)?;
         network.get_schedule().check_slot_length(self.proposal.parameters.slot_s)?;
+        let (parameters, roster) = (&self.proposal.parameters, &network.get_config().roster);
+        check_envelope_room(parameters)?;
+        check_config_size(parameters, roster)?;
+        check_mix_keys(&parameters.mixes, roster.members.iter().map(|member| &member.descriptor))?;
         if let Some(plan) = self.build_plan(&network) {
-            self.verify_members(&plan, &network.get_config().roster)?;
+            self.verify_members(&plan, roster)?;
+            check_mix_keys(&parameters.mixes, &plan.members)?;
+            let is_new = |member: &&Descriptor| roster.find_index(&member.identity_key).is_none();
+            check_mix_keys(network.get_mixes(), plan.members.iter().filter(is_new))?;
         }
         Ok(network)
     }

@@ -17,6 +17,11 @@ pub enum Error {
     Io { path: PathBuf, source: io::Error },
     #[error("invalid file {path}: {reason}")]
     InvalidFile { path: PathBuf, reason: String },
+    /// The file is intact, so it must not be treated as damaged.
+    #[error(
+        "{path} has key file format version {version}, which only a later release of qcf reads"
+    )]
+    UnsupportedVersion { path: PathBuf, version: u8 },
     /// An argument or a document breaks a rule.
     #[error("{0}")]
     Invalid(String),

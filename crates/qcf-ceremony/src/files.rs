@@ -1,27 +1,24 @@
 //! Durable, versioned files: private binary ones for keys, and TOML ones that operators exchange.
 
 use std::{
-    fs::{self, DirBuilder, File, OpenOptions},
+    fs::{self, DirBuilder, OpenOptions},
     io::{self, Read},
     os::unix::fs::DirBuilderExt,
     path::Path,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ed25519;
 use qcf_files::{
-    MAX_SETTINGS_FILE_SIZE, read_bytes, read_document, read_network_file, sync_parent,
-    verify_network_file, write_atomically,
+    read_document, read_network_file, sync_parent, verify_network_file, write_atomically,
 };
 use qcf_protocol::Network;
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
-use crate::Error;
-
-const FORMAT_VERSION: u8 = 1;
-const MAGIC: &[u8; 4] = b"QCFK";
-const CHECKSUM_BYTES: usize = 32;
+use crate::{
+    Error,
+    key_file::{read_private, write_private},
+};
 
 /// A TOML file that operators exchange. It holds no secret.
 pub trait Document: Serialize + DeserializeOwned {
@@ -87,39 +84,6 @@ pub(crate) fn load_signing_key(path: &Path) -> Result<ed25519::SigningKey, Error
     let missing = || io::Error::new(io::ErrorKind::NotFound, "no such key file");
     let seed = read_private(path)?.ok_or_else(|| Error::wrap_io(path)(missing()))?;
     Ok(ed25519::SigningKey::from_bytes(&Zeroizing::new(seed)))
-}
-
-/// Writes `magic || version || borsh(value) || SHA-256 of those`, readable by the owner only.
-pub(crate) fn write_private(path: &Path, value: &impl BorshSerialize) -> Result<(), Error> {
-    let write = || {
-        let content = (MAGIC, FORMAT_VERSION, value);
-        // Growing the vector would leave copies of the secret in freed memory.
-        let capacity = borsh::object_length(&content)? + CHECKSUM_BYTES;
-        let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
-        content.serialize(&mut *bytes)?;
-        let checksum = qcf_crypto::hash::hash_parts(&[&bytes]);
-        bytes.extend_from_slice(&checksum.0);
-        write_atomically(path, &bytes, 0o600)
-    };
-    write().map_err(Error::wrap_io(path))
-}
-
-/// Reads a file of [`write_private`]. Returns `None` only if it does not exist.
-pub(crate) fn read_private<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Error> {
-    let bytes = match File::open(path).and_then(|file| read_bytes(file, MAX_SETTINGS_FILE_SIZE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(Error::wrap_io(path))?,
-    };
-    let invalid = |reason: &str| Error::InvalidFile { path: path.into(), reason: reason.into() };
-    let (content, _) = (bytes.split_last_chunk::<CHECKSUM_BYTES>())
-        .filter(|(content, checksum)| qcf_crypto::hash::hash_parts(&[content]).0 == **checksum)
-        .ok_or_else(|| invalid("the checksum does not match"))?;
-    match content.strip_prefix(MAGIC) {
-        Some([FORMAT_VERSION, encoded @ ..]) => borsh::from_slice(encoded)
-            .map(Some)
-            .map_err(|_| invalid("it holds another kind of key")),
-        _ => Err(invalid("it is not a key file of format version 1")),
-    }
 }
 
 /// Creates `path` and its missing ancestors, accessible to the owner only.

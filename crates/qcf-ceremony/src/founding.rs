@@ -11,7 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Document, Error, JoinOptions, KeyDirectory, Linger, ShortDigest, SignedDescriptor,
-    descriptor::validate_members, driver::run_ceremony, plan::Plan, save_network,
+    descriptor::validate_members,
+    driver::run_ceremony,
+    plan::Plan,
+    save_network,
+    usability::{check_envelope_room, check_mix_keys},
 };
 
 /// Everything in a network file except the keys that the ceremony generates. Whoever assembles it
@@ -56,6 +60,7 @@ impl Founding {
         options: JoinOptions,
     ) -> Result<(Network, Linger), Error> {
         self.validate()?;
+        self.check_key_directory(keys)?;
         let (result, linger) = run_ceremony(self.build_plan(), keys, options)?;
         let genesis = Genesis {
             max_mailbox_bits: self.max_mailbox_bits,
@@ -63,6 +68,11 @@ impl Founding {
             config: Config::create_genesis(self.parameters.clone(), result.roster),
         };
         Ok((Network::new(genesis, self.relays.clone())?, linger))
+    }
+
+    /// Checks that a server with `keys` can found the network.
+    pub fn check_key_directory(&self, keys: &KeyDirectory) -> Result<(), Error> {
+        keys.check_founding(&self.build_plan())
     }
 
     pub fn list_descriptors(&self) -> Vec<Descriptor> {
@@ -99,6 +109,8 @@ impl Document for Founding {
         self.parameters.validate(self.max_mailbox_bits)?;
         self.schedule.check_slot_length(self.parameters.slot_s)?;
         validate_members(&self.list_descriptors())?;
+        check_envelope_room(&self.parameters)?;
+        check_mix_keys(&self.parameters.mixes, &self.list_descriptors())?;
         self.servers.iter().try_for_each(Document::validate)
     }
 }

@@ -23,10 +23,8 @@ use zeroize::Zeroizing;
 use crate::{
     Error,
     attempt::{Attempt, Terms},
-    files::{
-        create_private_directory, create_signing_key, load_network, load_signing_key, read_private,
-        write_private,
-    },
+    files::{create_private_directory, create_signing_key, load_network, load_signing_key},
+    key_file::{is_damaged, read_private, repair_file, write_private},
     plan::Plan,
 };
 
@@ -100,13 +98,18 @@ impl KeyDirectory {
     }
 
     /// Overwrites and removes the keys of the rosters before `current` and of other ceremonies for
-    /// its version. Keeps those of later versions, whose handover may be pending.
+    /// its version. Keeps those of later versions, whose handover may be pending, and damaged keys of
+    /// its version, which may be the share.
     pub fn erase_retired_keys(&self, current: &Roster) -> Result<(), Error> {
         for (version, attempt) in self.list_attempts(|version| version <= current.version)? {
+            if version == current.version && attempt.has_damaged_keys()? {
+                continue;
+            }
             let stored = if version == current.version { attempt.load_keys() } else { Ok(None) };
             match stored {
                 Ok(Some((roster, _))) if roster == *current => attempt.erase_seed()?,
-                Ok(_) | Err(Error::InvalidFile { .. }) => attempt.erase()?,
+                Ok(_) => attempt.erase()?,
+                Err(Error::InvalidFile { .. }) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -121,6 +124,32 @@ impl KeyDirectory {
         for (_, attempt) in self.list_attempts(|version| version > config.roster.version)? {
             if attempt.load_terms()?.is_some_and(is_abandoned) {
                 attempt.erase()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether there are files of a reshare that has not applied in `config`.
+    pub fn has_later_reshare(&self, config: &Config) -> Result<bool, Error> {
+        Ok(!self.list_attempts(|version| version > config.roster.version)?.is_empty())
+    }
+
+    /// Returns the key files that fail their checksums.
+    pub fn list_damaged_files(&self) -> Result<Vec<PathBuf>, Error> {
+        let attempts = self.list_attempts(|_| true)?;
+        let attempt_files = attempts.iter().flat_map(|(_, attempt)| attempt.list_files());
+        let paths = [IDENTITY_FILE, RESTORE_FILE].map(|name| self.path.join(name));
+        let keep_damaged =
+            |path: PathBuf| is_damaged(&path).map(|it| it.then_some(path)).transpose();
+        paths.into_iter().chain(attempt_files).filter_map(keep_damaged).collect()
+    }
+
+    /// Rewrites each key file that has one flipped bit, and logs those with more damage.
+    pub fn repair_files(&self) -> Result<(), Error> {
+        for path in self.list_damaged_files()? {
+            match repair_file(&path)? {
+                true => tracing::warn!(path = %path.display(), "corrected a bit of a key file"),
+                false => tracing::error!(path = %path.display(), "a key file is damaged"),
             }
         }
         Ok(())
@@ -201,12 +230,31 @@ impl KeyDirectory {
         others.try_for_each(|(_, attempt)| attempt.erase_consent())
     }
 
+    /// Fails if a server has run with this directory in a network that the founding `plan` did not
+    /// create. Its vote journal and transitions would stop the new network.
+    pub(crate) fn check_founding(&self, plan: &Plan) -> Result<(), Error> {
+        let is_present = |path: PathBuf| path.try_exists().map_err(Error::wrap_io(&path));
+        let has_served =
+            is_present(self.get_vote_directory())? || is_present(self.path.join(NETWORK_FILE))?;
+        if has_served && !is_present(self.get_attempt_path(plan))? {
+            return Err(Error::Invalid(format!(
+                "key_directory {} belongs to another network or to a later roster; a new network \
+                 needs an empty key_directory and a new `qcf server init`",
+                self.path.display()
+            )));
+        }
+        Ok(())
+    }
+
     pub(crate) fn create_attempt(&self, plan: &Plan) -> Result<Attempt, Error> {
-        let parent = self.path.join(ROSTER_DIRECTORY);
-        let path = parent.join(format!("{}-{}", plan.get_roster_version(), plan.id));
-        create_private_directory(&parent)?;
+        let path = self.get_attempt_path(plan);
+        create_private_directory(&self.path.join(ROSTER_DIRECTORY))?;
         create_private_directory(&path)?;
         Ok(Attempt::new(path))
+    }
+
+    fn get_attempt_path(&self, plan: &Plan) -> PathBuf {
+        self.path.join(ROSTER_DIRECTORY).join(format!("{}-{}", plan.get_roster_version(), plan.id))
     }
 
     /// Returns each attempt whose roster version passes `filter`, with that version.

@@ -16,10 +16,12 @@ mod error;
 mod files;
 mod founding;
 mod key_directory;
+mod key_file;
 mod machine;
 mod message;
 mod plan;
 mod progress;
+mod usability;
 
 pub use attempt::Terms;
 pub use change::{Approval, ChangeFile, DEFAULT_PROPOSAL_LIFETIME, MAX_PROPOSAL_LIFETIME};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qcf_crypto::ibe::Ephemeral;
 use qcf_net::retry::draw_poisson_interval;
-use qcf_protocol::{LogId, Record, Slot};
+use qcf_protocol::{LogId, Record, Slot, parameters::compute_cover_limit};
 use rand::{Rng, RngExt};
 use rayon::prelude::*;
 
@@ -32,10 +32,8 @@ pub(crate) fn get_batch_limit(slot: &Slot) -> usize {
     (slot.pass_limit.min(u32::MAX.into()) as usize).saturating_sub(get_cover_limit(slot))
 }
 
-/// One mix's cover exceeds this with a probability below 10^-15.
-fn get_cover_limit(slot: &Slot) -> usize {
-    let mean = compute_mean_count(slot);
-    (mean + 8.0 * mean.sqrt()) as usize + 16
+pub(crate) fn get_cover_limit(slot: &Slot) -> usize {
+    compute_cover_limit(compute_mean_count(slot))
 }
 
 fn compute_mean_count(slot: &Slot) -> f64 {

@@ -23,13 +23,14 @@ impl EpochRange {
     }
 
     /// Returns the transitions that start the first of these epochs: as many as `network` knows and one
-    /// message holds.
+    /// message holds, and the first whatever its size.
     pub fn collect_transitions(self, network: &Network) -> Vec<EpochTransition> {
         let mut batch_size = 0;
         let fits = |transition: &EpochTransition| {
+            let is_first = batch_size == 0;
             batch_size +=
                 borsh::object_length(transition).expect("measuring a transition cannot fail");
-            batch_size <= MAX_BATCH_SIZE
+            is_first || batch_size <= MAX_BATCH_SIZE
         };
         (self.first..=self.last)
             .map_while(|epoch| network.get_transition(epoch))

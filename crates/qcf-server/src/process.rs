@@ -53,6 +53,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     let keys = KeyDirectory::open(&config.key_directory)?;
     let identity = keys.load_identity()?;
     check_key_disk(&config.key_directory)?;
+    keys.repair_files()?;
     let limits = ConnectionLimits::allocate(&config)?;
     if limits.is_reduced() {
         tracing::warn!(?limits, "the limit of open files is low; accepting fewer connections");
@@ -78,7 +79,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         let replica_config = ReplicaConfig {
             network,
             identity_key: identity.get_public_key(),
-            keys: Arc::new(keys),
+            keys: Arc::new(keys.clone()),
             data_directory: config.data_directory.clone(),
             timeouts: Timeouts { round_trip: config.get_round_trip() },
             tuning: config.consensus,
@@ -87,7 +88,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         };
         let replica =
             Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
-        client_runtime.spawn(transition_fetcher::run(known_network, replica.get_handle()));
+        client_runtime.spawn(transition_fetcher::run(known_network, replica.get_handle(), keys));
         let clients = client_runtime.spawn(serve_clients(
             config,
             identity,

@@ -2,11 +2,13 @@
 //!
 //! Servers connect only to the last two rosters. One that was stopped through later reshares would
 //! never learn that it was removed, and would keep its share. Relays and gateways answer anyone, and
-//! transitions verify themselves.
+//! transitions verify themselves. A new server whose reshare was abandoned learns of its expiry in the
+//! same way.
 
 use std::{convert::Infallible, time::Duration};
 
-use qcf_net::core::Core;
+use qcf_ceremony::KeyDirectory;
+use qcf_net::{blocking::run_blocking, core::Core};
 use qcf_protocol::Network;
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +21,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(60);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs until the future is dropped. `network` is what the server knew at its start.
-pub async fn run(network: Network, replica: ReplicaHandle) -> Infallible {
+pub async fn run(network: Network, replica: ReplicaHandle, keys: KeyDirectory) -> Infallible {
     let core = Core::with_standard_transport(network, None, None);
     let mut interval = MIN_INTERVAL;
     loop {
@@ -34,6 +36,9 @@ pub async fn run(network: Network, replica: ReplicaHandle) -> Infallible {
         }
         // Transitions are kept as they arrive, so a silent source only delays the end of the round.
         let _ = timeout(ROUND_TIMEOUT, fetch_transitions(&core, &replica)).await;
+        if let Ok(Err(error)) = timeout(ROUND_TIMEOUT, erase_abandoned_keys(&core, &keys)).await {
+            tracing::error!("cannot erase the keys of an abandoned reshare: {error}");
+        }
         interval = match pass_transitions(&core, &replica).await {
             true => MIN_INTERVAL,
             false => (2 * interval).min(MAX_INTERVAL),
@@ -52,6 +57,18 @@ async fn fetch_transitions(core: &Core, replica: &ReplicaHandle) {
         pass_transitions(core, replica).await;
     };
     tokio::join!(ask_gateways, ask_relay);
+}
+
+/// Erases the keys of each reshare that a fresh checkpoint shows to have expired.
+async fn erase_abandoned_keys(core: &Core, keys: &KeyDirectory) -> Result<(), qcf_ceremony::Error> {
+    let (network, directory) = (core.get_network(), keys.clone());
+    if run_blocking(move || directory.has_later_reshare(network.get_config())).await?
+        && let Ok(checkpoint) = core.start_operation().get_fresh_checkpoint().await
+    {
+        let (network, time_ms, keys) = (core.get_network(), checkpoint.get_time_ms(), keys.clone());
+        run_blocking(move || keys.erase_abandoned_keys(network.get_config(), time_ms)).await?;
+    }
+    Ok(())
 }
 
 /// Returns whether `core` knows a later epoch than the replica does.

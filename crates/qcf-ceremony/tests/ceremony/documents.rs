@@ -43,7 +43,7 @@ fn key_directory_keeps_its_identity_and_names_damage() {
     let identity = KeyDirectory::create(&path).unwrap().load_identity().unwrap();
     assert_eq!(identity.get_public_key(), server.descriptor.descriptor.identity_key);
     let mut bytes = fs::read(&identity_file).unwrap();
-    bytes[10] ^= 1;
+    bytes[10] ^= 3;
     fs::write(&identity_file, bytes).unwrap();
     assert_error(KeyDirectory::create(&path), "identity.key: the checksum does not match");
     assert_error(KeyDirectory::open(&server.get_path("absent")), "no such key file");

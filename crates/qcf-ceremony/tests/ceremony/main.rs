@@ -4,4 +4,6 @@ mod consent;
 mod documents;
 mod fixture;
 mod founding;
+mod key_files;
 mod reshare;
+mod usability;

@@ -25,7 +25,8 @@ pub struct NetworkHealth {
     pub epoch: u64,
     pub quorum: usize,
     pub active_count: usize,
-    /// How many more servers may fail before writes stop. `None` if no server is active.
+    /// How many more servers may fail before writes or registrations stop. `None` if fewer than a
+    /// quorum are active.
     ///
     /// It is an upper bound, because a lying server can answer a probe correctly.
     pub tolerated_failures: Option<usize>,
@@ -56,7 +57,7 @@ pub enum HealthState {
     /// It shows a valid checkpoint, but gives no fresh one, no key share or no receipt: it lags, is
     /// overloaded or has no quorum.
     Stale,
-    /// It says that it is catching up.
+    /// It says that it is catching up, or cannot vote.
     Recovering,
     Unreachable,
     /// Its answer does not verify.
@@ -86,7 +87,7 @@ impl Core {
             });
             let (servers, mixes) =
                 tokio::join!(join_all(probes), operation.check_mixes(probe_timeout));
-            if self.get_network().get_config().epoch != epoch {
+            if operation.has_epoch_ended(epoch, &servers).await {
                 continue;
             }
             return NetworkHealth::new(epoch, roster.get_quorum(), servers, mixes);
@@ -94,23 +95,31 @@ impl Core {
     }
 
     /// Pays for one cover record, and verifies its receipt from each server that is active in
-    /// `health`. Nothing is probed if the network takes no such record or the roster has changed.
+    /// `health`. Nothing is probed if the network takes no such record. If a change applies
+    /// meanwhile, the whole check starts again.
     pub async fn check_receipts(
         &self,
-        health: NetworkHealth,
+        mut health: NetworkHealth,
         probe_timeout: Duration,
     ) -> NetworkHealth {
-        let NetworkHealth { epoch, quorum, active_count, mut servers, mixes, .. } = health;
-        let operation = self.start_operation();
-        if active_count > 0
-            && let Some(submission) = operation.create_probe_record().await
-            && self.get_network().get_config().epoch == epoch
-        {
-            let active = servers.iter_mut().filter(|server| server.state == HealthState::Active);
-            let probe = |server| operation.probe_receipt(server, &submission, probe_timeout);
-            join_all(active.map(probe)).await;
+        loop {
+            let NetworkHealth { epoch, quorum, active_count, mut servers, mixes, .. } = health;
+            let operation = self.start_operation();
+            if active_count == 0 {
+                return NetworkHealth::new(epoch, quorum, servers, mixes);
+            }
+            if let Some(submission) = operation.create_probe_record().await
+                && self.get_network().get_config().epoch == epoch
+            {
+                let active = servers.iter_mut().filter(|it| it.state == HealthState::Active);
+                let probe = |server| operation.probe_receipt(server, &submission, probe_timeout);
+                join_all(active.map(probe)).await;
+            }
+            if !operation.has_epoch_ended(epoch, &servers).await {
+                return NetworkHealth::new(epoch, quorum, servers, mixes);
+            }
+            health = self.check_health(probe_timeout).await;
         }
-        NetworkHealth::new(epoch, quorum, servers, mixes)
     }
 }
 
@@ -123,8 +132,7 @@ impl NetworkHealth {
             epoch,
             quorum,
             active_count,
-            // One fresh checkpoint proves that a quorum votes, even if this client cannot reach it.
-            tolerated_failures: (active_count > 0).then(|| active_count.saturating_sub(quorum)),
+            tolerated_failures: active_count.checked_sub(quorum),
             servers,
             mixes,
         }
@@ -132,6 +140,18 @@ impl NetworkHealth {
 }
 
 impl Operation {
+    /// A server that is in a later epoch fails its probes, and a relay learns of that epoch a moment
+    /// after it.
+    async fn has_epoch_ended(&self, epoch: u64, servers: &[ServerHealth]) -> bool {
+        let may_be_ahead = |server: &ServerHealth| {
+            !matches!(server.state, HealthState::Active | HealthState::Unreachable)
+        };
+        if servers.iter().any(may_be_ahead) {
+            let _ = self.follow_claimed_epoch(epoch + 1).await;
+        }
+        self.get_network().get_config().epoch != epoch
+    }
+
     async fn probe_server(
         &self,
         index: ServerIndex,
@@ -157,7 +177,7 @@ impl Operation {
             self.run_with_timeout(stopwatch, get_timeout, check_read),
         );
         let fresh = match read {
-            Some(Err(fault @ Fault::Invalid(_))) => Some(Err(fault)),
+            Some(Err(fault)) if is_invalid(&fault) => Some(Err(fault)),
             _ => fresh,
         };
         let fault: Option<Fault> = match fresh {
@@ -169,10 +189,10 @@ impl Operation {
             Some(Err(fault)) => Some(fault),
             None => None,
         };
-        let state = match fault {
-            Some(Fault::Invalid(_)) => HealthState::Invalid,
+        let state = match &fault {
+            Some(fault) if is_invalid(fault) => HealthState::Invalid,
             Some(Fault::Rejected(Rejection::Unavailable)) => HealthState::Recovering,
-            Some(Fault::Rejected(_)) => HealthState::Stale,
+            Some(Fault::Rejected(_) | Fault::Invalid(_)) => HealthState::Stale,
             _ if head_height.is_some() => HealthState::Stale,
             _ => HealthState::Unreachable,
         };
@@ -230,7 +250,7 @@ impl Operation {
             match self.run_with_timeout(self.start_stopwatch(), get_timeout, request_receipt).await
             {
                 Some(Ok(_)) => return,
-                Some(Err(fault @ Fault::Invalid(_))) => {
+                Some(Err(fault)) if is_invalid(&fault) => {
                     (HealthState::Invalid, format!("no valid receipt: {fault}"))
                 }
                 Some(Err(fault)) => (HealthState::Stale, format!("no receipt: {fault}")),
@@ -246,4 +266,9 @@ impl Operation {
         };
         self.verify_checkpoint(server, &heads.checkpoint).await
     }
+}
+
+/// An answer of an epoch that the relay does not supply yet may well be valid.
+fn is_invalid(fault: &Fault) -> bool {
+    matches!(fault, Fault::Invalid(error) if !matches!(error, VerifyError::UnknownEpoch(_)))
 }

@@ -199,6 +199,12 @@ impl Parameters {
     }
 }
 
+/// Returns the room that a mix keeps for a Poisson number of cover records with `mean_count`. That
+/// number exceeds it with a probability below 10^-15.
+pub fn compute_cover_limit(mean_count: f64) -> usize {
+    (mean_count + 8.0 * mean_count.sqrt()) as usize + 16
+}
+
 impl Layout {
     pub fn get_mailbox(&self, selector: &MailboxSelector) -> u32 {
         if selector.address.as_ref().is_some_and(|address| self.desks.contains(address)) {

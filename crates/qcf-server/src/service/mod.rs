@@ -11,6 +11,7 @@ use qcf_protocol::{EpochRange, ReadChunk, ReadRequest, Rejection, Request, Respo
 use crate::{
     Handler, ReplicaHandle,
     registration::{Context, Registrar, issue_probe_share},
+    replica::State,
 };
 
 /// How long a request waits for a block, in round trips. It outlasts several failed leaders in a
@@ -63,6 +64,10 @@ impl Service {
                 Response::Readiness(self.replica.list_readiness(digest).await?)
             }
             Request::Read(_) => return Err(Rejection::Invalid),
+            // Every other probe is answered from the other servers' votes.
+            Request::ProbeShare(_) if self.replica.get_status().state != State::Active => {
+                return Err(Rejection::Unavailable);
+            }
             Request::ProbeShare(epoch) => {
                 let membership = tip.membership.as_ref();
                 let membership = membership.filter(|_| epoch == tip.network.get_config().epoch);

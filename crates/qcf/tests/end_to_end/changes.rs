@@ -411,6 +411,32 @@ fn late_changes_are_refused_with_the_cause() {
 }
 
 #[test]
+fn new_server_that_no_peer_accepts_erases_the_share_of_an_expired_reshare() {
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[3]);
+    let config = cluster.load_server_config(3).unwrap();
+    fs::remove_dir_all(&config.key_directory).unwrap();
+    fs::remove_dir_all(config.data_directory).unwrap();
+    let init = "server init --config server-3/config.toml --name successor --host 127.0.0.1 \
+        --operator-key successor.key";
+    run_in_cluster(&cluster, init).expect_json(0);
+    let propose = "change propose --output proposal.toml --replace 3=descriptor.toml";
+    let proposal = run_in_cluster(&cluster, &format!("{propose} --lifetime-s 30")).expect_json(0);
+    approve_proposal(&cluster, &proposal, &[0, 1, 2]);
+    join_reshare_concurrently(&cluster, 0..4);
+    let count_attempts = |index| {
+        let key_directory = cluster.load_server_config(index).unwrap().key_directory;
+        key_directory.join("rosters").read_dir().unwrap().count()
+    };
+    wait_until("the continuing servers have erased the expired reshare", || {
+        (0..3).all(|index| count_attempts(index) == 1)
+    });
+    assert_eq!(count_attempts(3), 1);
+    cluster.start_server(3).unwrap();
+    wait_until("the new server has erased its share", || count_attempts(3) == 0);
+}
+
+#[test]
 fn abandoned_reshare_cannot_be_submitted_and_its_keys_are_erased() {
     let cluster = TestCluster::launch(4);
     let network = load_network(&cluster.get_layout().get_network_file()).unwrap();

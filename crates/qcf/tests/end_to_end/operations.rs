@@ -1,5 +1,8 @@
 //! What an operator does with running servers: checks, status, metrics and restarts.
 
+mod key_directory;
+mod status;
+
 use std::{
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,

@@ -30,16 +30,13 @@ pub fn run(Arguments { server, output }: Arguments) -> CommandResult {
     Ok(Report::new(json!({ "network_id": network.get_id(), "epoch": epoch }), text))
 }
 
-/// Adds the changes that the server has seen to its network file. A key directory that cannot be
-/// opened has none.
+/// Adds the changes that the server has seen to its network file.
 pub(super) fn load_latest_network(config: &ServerConfig) -> Result<Network> {
     let mut network = load_network(&config.network_file)?;
-    if let Ok(keys) = KeyDirectory::open(&config.key_directory) {
-        for transition in keys.load_transitions()? {
-            network
-                .add_transition(transition)
-                .context("key_directory belongs to another network")?;
-        }
+    let keys = KeyDirectory::open(&config.key_directory)
+        .context("cannot open key_directory, which holds the changes since network_file")?;
+    for transition in keys.load_transitions()? {
+        network.add_transition(transition).context("key_directory belongs to another network")?;
     }
     Ok(network)
 }

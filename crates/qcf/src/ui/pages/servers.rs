@@ -21,6 +21,7 @@ pub async fn show_health(app: AppState) -> PageResult {
     let health =
         core.check_health((timing.round_trip * PROBE_ROUND_TRIPS).min(timing.timeout)).await;
     let (tone, name) = match health.tolerated_failures {
+        None if health.active_count > 0 => (Tone::Danger, "Below a quorum"),
         None => (Tone::Danger, "Down"),
         Some(0) => (Tone::Caution, "At the limit"),
         Some(_) => (Tone::Good, "Working"),

@@ -205,7 +205,9 @@ fn check_open_files(config: &ServerConfig) -> CheckResult {
 
 fn check_founding(founding_file: &Path, config: &ServerConfig) -> CheckResult {
     let founding = Founding::load(founding_file)?;
-    let identity = KeyDirectory::open(&config.key_directory)?.load_identity()?.get_public_key();
+    let keys = open_intact_keys(&config.key_directory)?;
+    founding.check_key_directory(&keys)?;
+    let identity = keys.load_identity()?.get_public_key();
     let is_member =
         founding.list_descriptors().iter().any(|server| server.identity_key == identity);
     ensure!(is_member, "the identity key {identity} is not in {}", founding_file.display());
@@ -213,13 +215,24 @@ fn check_founding(founding_file: &Path, config: &ServerConfig) -> CheckResult {
     Ok((CheckStatus::Warning, format!("no share yet; the server will join the founding {digest}")))
 }
 
-fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
+fn open_intact_keys(key_directory: &Path) -> Result<KeyDirectory> {
     let keys = KeyDirectory::open(key_directory)?;
+    if let Some(path) = keys.list_damaged_files()?.first() {
+        bail!(
+            "{} is damaged, so check the disk; the server corrects one flipped bit at its next start",
+            path.display()
+        );
+    }
+    Ok(keys)
+}
+
+fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
+    let keys = open_intact_keys(key_directory)?;
     let identity = keys.load_identity()?.get_public_key();
     let roster = &network.get_config().roster;
     let (directory, version) = (key_directory.display(), roster.version);
     if let Some(handover) = keys.load_pending_handover(network.get_config())?
-        && keys.load_roster_keys(roster)?.is_none()
+        && roster.find_index(&identity).is_none()
     {
         let version = handover.roster.version;
         return Ok((

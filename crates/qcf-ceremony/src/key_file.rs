@@ -1,0 +1,86 @@
+//! The format of a key file: `magic || version || borsh(value) || SHA-256 of those`.
+
+use std::{fs::File, io, path::Path};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::hash::hash_parts;
+use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, write_atomically};
+use zeroize::Zeroizing;
+
+use crate::Error;
+
+const FORMAT_VERSION: u8 = 1;
+const MAGIC: &[u8; 4] = b"QCFK";
+const CHECKSUM_BYTES: usize = 32;
+/// The search for a flipped bit hashes the file once for each bit. The keys of the largest roster fit.
+const MAX_CORRECTED_SIZE: usize = 96 << 10;
+
+/// Writes the file durably and atomically, readable by the owner only.
+pub(crate) fn write_private(path: &Path, value: &impl BorshSerialize) -> Result<(), Error> {
+    let write = || {
+        let content = (MAGIC, FORMAT_VERSION, value);
+        // Growing the vector would leave copies of the secret in freed memory.
+        let capacity = borsh::object_length(&content)? + CHECKSUM_BYTES;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
+        content.serialize(&mut *bytes)?;
+        let checksum = hash_parts(&[&bytes]);
+        bytes.extend_from_slice(&checksum.0);
+        write_atomically(path, &bytes, 0o600)
+    };
+    write().map_err(Error::wrap_io(path))
+}
+
+/// Reads a file of [`write_private`], and corrects one flipped bit in memory. Returns `None` only if
+/// the file does not exist.
+pub(crate) fn read_private<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Error> {
+    let Some(mut bytes) = read_file(path)? else { return Ok(None) };
+    let invalid = |reason: &str| Error::InvalidFile { path: path.into(), reason: reason.into() };
+    if !is_intact(&bytes) && !correct_bit(&mut bytes) {
+        return Err(invalid("the checksum does not match"));
+    }
+    match bytes[..bytes.len() - CHECKSUM_BYTES].strip_prefix(MAGIC) {
+        Some([FORMAT_VERSION, encoded @ ..]) => borsh::from_slice(encoded)
+            .map(Some)
+            .map_err(|_| invalid("it holds another kind of key")),
+        Some(&[version, ..]) => Err(Error::UnsupportedVersion { path: path.into(), version }),
+        _ => Err(invalid("it is not a key file")),
+    }
+}
+
+/// Returns whether the file exists and fails its checksum.
+pub(crate) fn is_damaged(path: &Path) -> Result<bool, Error> {
+    Ok(read_file(path)?.is_some_and(|bytes| !is_intact(&bytes)))
+}
+
+/// Rewrites the file if it has one flipped bit, and returns whether it had.
+pub(crate) fn repair_file(path: &Path) -> Result<bool, Error> {
+    let Some(mut bytes) = read_file(path)? else { return Ok(false) };
+    if is_intact(&bytes) || !correct_bit(&mut bytes) {
+        return Ok(false);
+    }
+    write_atomically(path, &bytes, 0o600).map(|()| true).map_err(Error::wrap_io(path))
+}
+
+fn read_file(path: &Path) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
+    match File::open(path).and_then(|file| read_bytes(file, MAX_SETTINGS_FILE_SIZE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(Error::wrap_io(path)),
+    }
+}
+
+fn is_intact(bytes: &[u8]) -> bool {
+    (bytes.split_last_chunk::<CHECKSUM_BYTES>())
+        .is_some_and(|(content, checksum)| hash_parts(&[content]).0 == *checksum)
+}
+
+/// Flips the one bit that makes `bytes` intact, and returns whether there is one.
+fn correct_bit(bytes: &mut [u8]) -> bool {
+    let bit_count = if bytes.len() <= MAX_CORRECTED_SIZE { 8 * bytes.len() } else { 0 };
+    let try_bit = |index: usize| {
+        bytes[index / 8] ^= 1 << (index % 8);
+        let is_corrected = is_intact(bytes);
+        bytes[index / 8] ^= u8::from(!is_corrected) << (index % 8);
+        is_corrected
+    };
+    (0..bit_count).any(try_bit)
+}

@@ -1,0 +1,63 @@
+//! Foundings and proposals that blocks would accept, and that would strand the network.
+
+use std::fs;
+
+use qcf_ceremony::*;
+use qcf_protocol::{
+    Address, MixDescriptor, Network, Parameters, SlotSettings, codec, constants::MAX_CHANGE_SIZE,
+    testing::create_mixes,
+};
+
+use crate::fixture::*;
+
+fn propose_parameters(network: &Network, parameters: Parameters) -> Result<ChangeFile, Error> {
+    let expiry_ms = compute_expiry_ms(DEFAULT_PROPOSAL_LIFETIME);
+    ChangeFile::propose(network, expiry_ms, parameters, None, Vec::new())
+}
+
+#[test]
+fn mix_with_the_key_of_a_server_is_refused() {
+    let servers = create_servers(4);
+    let identity_key = servers[2].descriptor.descriptor.identity_key;
+    let mixes = vec![MixDescriptor { identity_key, ..create_mixes(1).remove(0) }];
+    let parameters = Parameters::new(2).with_mixes(mixes, SlotSettings::LOCAL);
+    let founding = Founding { parameters: parameters.clone(), ..assemble_founding(&servers) };
+    assert_error(founding.validate(), "has the identity key of server server-2");
+    let proposal = propose_parameters(&run_founding(&servers), parameters);
+    assert_error(proposal, "has the identity key of server server-2");
+}
+
+#[test]
+fn pass_limit_without_room_for_sends_is_refused() {
+    let servers = create_servers(4);
+    let validate_limit = |pass_limit_per_s| {
+        let settings = SlotSettings { pass_limit_per_s, ..SlotSettings::LOCAL };
+        let parameters = Parameters::new(11).with_mixes(create_mixes(2), settings);
+        Founding { parameters, ..assemble_founding(&servers) }.validate()
+    };
+    assert_error(validate_limit(118), "it must be at least 134");
+    validate_limit(134).unwrap();
+}
+
+#[test]
+fn parameters_that_fit_a_change_and_not_its_transition_are_refused() {
+    let network = run_founding(&create_servers(4));
+    let mut parameters = network.get_config().parameters.clone();
+    let create_desk = |index| Address::parse(&format!("{index:060}@news.example")).unwrap();
+    let desk_count = (MAX_CHANGE_SIZE - 1000) / codec::encode(&create_desk(0)).len();
+    parameters.layouts[0].desks = (0..desk_count).map(create_desk).collect();
+    assert!(codec::encode(&parameters).len() < MAX_CHANGE_SIZE - 800);
+    assert_error(propose_parameters(&network, parameters), "the configuration with its roster has");
+}
+
+#[test]
+fn key_directory_that_has_served_one_network_founds_no_other() {
+    let servers = create_servers(4);
+    run_founding(&servers);
+    let (server, mut founding) = (&servers[0], assemble_founding(&servers));
+    fs::create_dir(server.keys.get_vote_directory()).unwrap();
+    founding.check_key_directory(&server.keys).unwrap();
+    founding.schedule.start_ms += 1;
+    let options = JoinOptions { timeout: Some(Default::default()), ..server.get_options() };
+    assert_error(founding.join(&server.keys, options), "belongs to another network");
+}
