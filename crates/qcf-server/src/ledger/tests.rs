@@ -440,3 +440,42 @@ fn a_summary_and_the_logs_restore_the_ledger_and_the_unexpired_records() {
     chain.ledger = Arc::new(restored);
     chain.verify_block(&block).unwrap();
 }
+
+/// The block is in view 3, so it also gives the leaders of views 1 and 2 a penalty.
+fn build_first_beacon_block(chain: &TestChain, has_change: bool) -> Executed {
+    let time_ms = START_MS + PERIOD_MS + 1;
+    let body = if has_change { chain.create_change_body(3, u64::MAX) } else { Body::default() };
+    let built = chain.build_from_body(3, time_ms, body).unwrap();
+    assert!(chain.ledger.beacon_proof.is_none() && built.ledger.beacon_proof.is_some());
+    built
+}
+
+#[test]
+fn the_block_that_adds_the_first_beacon_may_hold_a_change_and_penalties() {
+    let chain = TestChain::new();
+    for has_change in [false, true] {
+        let built = build_first_beacon_block(&chain, has_change);
+        let executed = chain.verify_block(&built.block).unwrap();
+        assert_eq!(executed.ledger.control, built.ledger.control);
+    }
+}
+
+#[test]
+fn only_the_first_beacon_may_be_omitted() {
+    let omit_beacon = |parent: &Ledger, built: &Executed| {
+        let (mut block, mut control) = (Block::clone(&built.block), built.ledger.control.clone());
+        control.beacons = parent.control.beacons.clone();
+        block.header.control_digest = control.compute_digest();
+        assert_ne!(block.header, built.block.header);
+        (block, control)
+    };
+    let mut chain = TestChain::new();
+    for has_change in [false, true] {
+        let built = build_first_beacon_block(&chain, has_change);
+        let (block, control) = omit_beacon(&chain.ledger, &built);
+        assert_eq!(chain.verify_block(&block).unwrap().ledger.control, control);
+    }
+    chain.ledger = build_first_beacon_block(&chain, false).ledger;
+    let built = chain.build_block(chain.ledger.time_ms + PERIOD_MS, &[]).unwrap();
+    assert!(chain.verify_block(&omit_beacon(&chain.ledger, &built).0).is_err());
+}

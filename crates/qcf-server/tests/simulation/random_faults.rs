@@ -2,8 +2,14 @@
 //!
 //! `QCF_SIMULATION_SEEDS=100..200` selects other seeds, and `--nocapture` shows each fault.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    panic::catch_unwind,
+    thread::{self, available_parallelism},
+};
 
+use parking_lot::Mutex;
 use qcf_consensus::{Dissemination, Tuning, VoteRouting};
 use qcf_store::fault_injection::PowerLoss;
 use rand::{
@@ -17,7 +23,9 @@ use crate::{
     network::Conditions,
 };
 
-const DEFAULT_SEEDS: Range<u64> = 0..4;
+const DEFAULT_SEEDS: [Range<u64>; 2] = [0..25, 50_020..50_045];
+/// The seeds that one test runs at once.
+const MAX_THREAD_COUNT: usize = 6;
 const FAULT_COUNT: usize = 20;
 /// From the return of a quorum to the receipt of a new record.
 const RECOVERY_TIMEOUT_MS: u64 = 15_000;
@@ -55,15 +63,15 @@ struct Injector {
 
 #[test]
 fn keeps_every_promise_under_random_faults() {
-    for seed in list_seeds() {
+    run_seeds(|seed| {
         create_setup(seed).run(async |cluster| run_faults(cluster, FAULT_COUNT).await);
-    }
+    });
 }
 
 /// The Byzantine servers are present from the start, and count among the f that may lose data.
 #[test]
 fn holds_every_limit_with_byzantine_servers_after_random_faults() {
-    for seed in list_seeds() {
+    run_seeds(|seed| {
         // The limits are promised for the default message patterns only.
         let setup = Setup { tuning: Tuning::default(), ..create_setup(seed) };
         setup.run(async |cluster| {
@@ -80,7 +88,7 @@ fn holds_every_limit_with_byzantine_servers_after_random_faults() {
             cluster.run_within_limits(5000).await;
             cluster.check_convergence().await;
         });
-    }
+    });
 }
 
 #[test]
@@ -94,12 +102,31 @@ fn a_seed_replays_the_same_run() {
     assert!(run() == run());
 }
 
-fn list_seeds() -> Range<u64> {
-    std::env::var("QCF_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, |text| {
-        let (start, end) =
-            text.split_once("..").expect("QCF_SIMULATION_SEEDS has the form START..END");
-        start.parse().unwrap()..end.parse().unwrap()
-    })
+/// Runs every seed, also after a failure, and names those that failed.
+fn run_seeds(run_seed: fn(u64)) {
+    let (seeds, failed_seeds) = (Mutex::new(list_seeds().into_iter()), Mutex::new(Vec::new()));
+    let run_remaining = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            if catch_unwind(|| run_seed(seed)).is_err() {
+                failed_seeds.lock().push(seed);
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..available_parallelism().unwrap().get().min(MAX_THREAD_COUNT) {
+            scope.spawn(run_remaining);
+        }
+    });
+    let failed_seeds = failed_seeds.into_inner();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}
+
+fn list_seeds() -> Vec<u64> {
+    let Ok(text) = std::env::var("QCF_SIMULATION_SEEDS") else {
+        return DEFAULT_SEEDS.into_iter().flatten().collect();
+    };
+    let (start, end) = text.split_once("..").expect("QCF_SIMULATION_SEEDS has the form START..END");
+    (start.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 fn create_setup(seed: u64) -> Setup {
