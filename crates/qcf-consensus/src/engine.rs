@@ -167,7 +167,10 @@ impl Engine {
         // The replay skips the votes up to the floor, and the journal may lack those below the fence.
         finalize_bound.include_view(floor.1.as_ref().map_or(0, |certificate| certificate.view));
         finalize_bound.include_view(first_signable_view.map_or(0, |view| view.saturating_sub(1)));
-        let scheme = Scheme::new(network, signer, first_signable_view, finalize_bound);
+        let cast_votes =
+            earlier_engine.map(|engine| engine.scheme.get_cast_votes().clone()).unwrap_or_default();
+        let scheme =
+            Scheme::new(network, signer, first_signable_view, (finalize_bound, cast_votes));
         let mut router = Router::new(
             scheme.clone(),
             own_index,
@@ -258,8 +261,9 @@ impl Engine {
         };
         let task = context.spawn(move |context| async move {
             if let Some(predecessor) = predecessor {
-                predecessor.stop(&context).await;
+                predecessor.stop().await;
             }
+            check_journal_files(&context, &config.partition).await;
             // The journal of the epoch before stays until this epoch's start is certainly on disk.
             for old_epoch in epoch.saturating_sub(8)..epoch.saturating_sub(1) {
                 for has_signer in [true, false] {
@@ -412,16 +416,10 @@ impl Engine {
         self.router.lock().has_cast(vote)
     }
 
-    /// Returns once every task of the engine has ended and its journal can be opened again.
-    async fn stop(mut self, context: &impl Runtime) {
+    /// Returns once every task of the engine has ended.
+    async fn stop(mut self) {
         self.task.abort();
         while self.events.recv().await.is_some() {}
-        let partition = get_partition(self.scheme.get_epoch(), self.scheme.me().is_some());
-        for name in context.scan(&partition).await.unwrap_or_default() {
-            while let Err(Error::BlobAlreadyOpen(..)) = context.open(&partition, &name).await {
-                context.sleep(Duration::from_millis(1)).await;
-            }
-        }
     }
 
     /// Returns whether the engine needs the vote in `content`.
@@ -451,5 +449,15 @@ impl Engine {
 impl Drop for Engine {
     fn drop(&mut self) {
         self.task.abort();
+    }
+}
+
+/// Opens each file of `partition` once no earlier engine holds it. A server's storage then repairs
+/// it, or records its view as lost.
+async fn check_journal_files(context: &impl Runtime, partition: &str) {
+    for name in context.scan(partition).await.unwrap_or_default() {
+        while let Err(Error::BlobAlreadyOpen(..)) = context.open(partition, &name).await {
+            context.sleep(Duration::from_millis(1)).await;
+        }
     }
 }

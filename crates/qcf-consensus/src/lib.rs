@@ -5,6 +5,7 @@
 
 mod adapters;
 mod blocklist;
+mod cast_votes;
 mod certificates;
 mod context;
 mod engine;

@@ -18,7 +18,7 @@ use crate::{
     late_leaders::LateLeaders,
     leaders::{LeaderSchedule, Penalties},
     scheme::Scheme,
-    votes::{EngineVote, VoteSummary, prefix_epoch, summarize_vote},
+    votes::{EngineVote, VoteSummary, decode_vote, prefix_epoch, summarize_vote},
 };
 
 const COLLECTOR_COUNT: u64 = 3;
@@ -128,6 +128,7 @@ impl Router {
             self.own_votes.pop_front();
         }
         self.own_votes.push_back(vote);
+        self.scheme.get_cast_votes().insert(vote.view, vote.subject);
     }
 
     pub(crate) fn has_cast(&self, vote: &VoteSummary) -> bool {
@@ -171,6 +172,10 @@ impl Router {
     /// Routes a message that the engine addressed to every server.
     pub(crate) fn broadcast(&mut self, channel: Channel, content: Bytes, now: SystemTime) {
         let bytes = prefix_epoch(self.scheme.get_epoch(), &content);
+        // The engine may be stopped before it reports this vote.
+        if let Some(vote) = (channel == Channel::Votes).then(|| decode_vote(&bytes)).flatten() {
+            self.scheme.get_cast_votes().insert(vote.view, vote.subject);
+        }
         let deferral = match (self.routing, channel) {
             (VoteRouting::Collectors, Channel::Votes) => {
                 self.route_vote_to_collectors(content, &bytes)

@@ -20,6 +20,7 @@ use rand::CryptoRng;
 
 use crate::{
     PeerKey,
+    cast_votes::CastVotes,
     certificates::CertificateCache,
     finalize_bound::FinalizeBound,
     p2p::{to_engine_key, to_peer_key},
@@ -43,6 +44,7 @@ struct Inner {
     /// The views whose votes a damaged journal may have lost. None is signed in them either.
     lost_views: Mutex<BTreeSet<u64>>,
     finalize_bound: FinalizeBound,
+    cast_votes: CastVotes,
     certificates: Mutex<CertificateCache>,
     /// The signers of votes that failed verification, until they are blocked.
     forgers: Mutex<BTreeSet<ServerIndex>>,
@@ -53,7 +55,7 @@ impl Scheme {
         network: Arc<Network>,
         signer: Option<(ServerIndex, SigningKey)>,
         first_signable_view: Option<u64>,
-        finalize_bound: FinalizeBound,
+        (finalize_bound, cast_votes): (FinalizeBound, CastVotes),
     ) -> Self {
         let roster = &network.get_config().roster;
         let keys = roster
@@ -71,6 +73,7 @@ impl Scheme {
             first_signable_view,
             lost_views: Mutex::default(),
             finalize_bound,
+            cast_votes,
             certificates: Mutex::default(),
             forgers: Mutex::default(),
         }))
@@ -92,6 +95,10 @@ impl Scheme {
 
     pub(crate) fn get_finalize_bound(&self) -> &FinalizeBound {
         &self.0.finalize_bound
+    }
+
+    pub(crate) fn get_cast_votes(&self) -> &CastVotes {
+        &self.0.cast_votes
     }
 
     pub(crate) fn get_network(&self) -> &Network {
@@ -271,8 +278,10 @@ impl certificate::Scheme for Scheme {
         // The engine asks for no vote until it has replayed its journal.
         self.0.finalize_bound.mark_journal_replayed();
         let (index, key) = self.0.signer.as_ref()?;
-        let (view, subject) =
-            self.convert_subject(subject).filter(|(view, _)| self.can_sign(*view))?;
+        let (view, subject) = self.convert_subject(subject)?;
+        if !self.can_sign(view) || !self.0.cast_votes.permits(view, subject) {
+            return None;
+        }
         if matches!(subject, VoteSubject::Finalize { .. }) {
             self.0.finalize_bound.include_view(view);
         }

@@ -86,19 +86,15 @@ pub fn find_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
 
 /// Repairs the damaged files in `directory`, and returns them. No engine may be using it.
 pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
-    let repair = |(damage, content): (Damage, Vec<u8>)| {
-        let write = || {
-            if !damage.is_correctable {
-                record_lost_view(&damage.path)?;
-            }
-            // Only the damaged bytes change, so an interrupted write makes nothing worse.
-            let file = OpenOptions::new().write(true).open(&damage.path)?;
-            file.write_all_at(&content, 0)?;
-            file.sync_all()
-        };
-        write().map_err(to_io_error(&damage.path)).map(|()| damage)
-    };
+    let repair =
+        |(damage, content): (Damage, Vec<u8>)| write_repair(&damage, &content).map(|()| damage);
     inspect_files(directory)?.into_iter().map(repair).collect()
+}
+
+/// Repairs the file at `path`, if it exists and is damaged. No engine may be using it.
+pub(crate) fn repair_file(path: &Path) -> Result<(), JournalError> {
+    let damage = parse_view(path).map(|view| inspect_file(path, view)).transpose()?.flatten();
+    damage.map_or(Ok(()), |(damage, content)| write_repair(&damage, &content))
 }
 
 /// A server that has lost its keys follows on a journal of its own, because the engine panics when
@@ -130,16 +126,36 @@ fn inspect_files(directory: &Path) -> Result<Vec<(Damage, Vec<u8>)>, JournalErro
             if partition.to_string_lossy().ends_with(LOST_VIEWS_SUFFIX) {
                 continue;
             }
-            let original = read_file(&path)?;
-            let mut content = original.clone();
-            let is_correctable = correct_file(&mut content);
-            // A running server may have been writing the file.
-            if (!is_correctable || content != original) && read_file(&path)? == original {
-                damaged.push((Damage { path, view, is_correctable }, content));
-            }
+            damaged.extend(inspect_file(&path, view)?);
         }
     }
     Ok(damaged)
+}
+
+/// Returns the damage of the file of `view`, if it has any, with its corrected content.
+fn inspect_file(path: &Path, view: u64) -> Result<Option<(Damage, Vec<u8>)>, JournalError> {
+    let original = read_file(path)?;
+    let mut content = original.clone();
+    let is_correctable = correct_file(&mut content);
+    // A running server may have been writing the file.
+    let is_damaged = (!is_correctable || content != original) && read_file(path)? == original;
+    Ok(is_damaged.then(|| (Damage { path: path.to_owned(), view, is_correctable }, content)))
+}
+
+fn write_repair(damage: &Damage, content: &[u8]) -> Result<(), JournalError> {
+    let (file, view) = (damage.path.display(), damage.view);
+    let write = || {
+        if damage.is_correctable {
+            tracing::warn!(%file, "corrected damage in the vote journal; check the disk");
+        } else if record_lost_view(&damage.path)? {
+            tracing::error!(%file, view, "the vote journal may have lost a vote; not signing in that view");
+        }
+        // Only the damaged bytes change, so an interrupted write makes nothing worse.
+        let file = OpenOptions::new().write(true).open(&damage.path)?;
+        file.write_all_at(content, 0)?;
+        file.sync_all()
+    };
+    write().map_err(to_io_error(&damage.path))
 }
 
 /// Returns whether no page has lost a synced write, after the corrections.
@@ -241,15 +257,17 @@ fn list_slots(page: &[u8; PAGE_SIZE]) -> impl Iterator<Item = (usize, u32)> {
     })
 }
 
-/// The record is durable before the engine truncates the damaged page.
-fn record_lost_view(path: &Path) -> io::Result<()> {
+/// The record is durable before the engine truncates the damaged page. Returns whether it is new.
+fn record_lost_view(path: &Path) -> io::Result<bool> {
     let (partition, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::InvalidInput)?;
     let mut directory = partition.as_os_str().to_owned();
     directory.push(LOST_VIEWS_SUFFIX);
     let directory = Path::new(&directory);
     fs::create_dir_all(directory)?;
+    let is_new = !directory.join(name).try_exists()?;
     File::create(directory.join(name))?.sync_all()?;
-    directory.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
+    directory.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())?;
+    Ok(is_new)
 }
 
 fn parse_view(path: &Path) -> Option<u64> {

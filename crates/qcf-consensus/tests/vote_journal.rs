@@ -48,9 +48,14 @@ fn flipped_bit_in_any_byte_that_the_engine_reads_is_corrected() {
 
 #[test]
 fn engine_never_contradicts_a_vote_in_a_damaged_page() {
-    // The bits to flip in the first vote, whether the journal is repaired, and the later votes.
+    // Without the first vote, the engine accepts the second proposal.
+    let empty_directory = tempfile::tempdir().unwrap();
+    assert_eq!(run_engine(empty_directory.path(), 2), Ok(vec![notarize(2), VoteSubject::Nullify]));
+    // The bits to flip in the first vote, whether the journal is repaired before the engine starts,
+    // and the later votes.
     let cases = [
-        (0b1, false, vec![notarize(2), VoteSubject::Nullify]),
+        (0b1, false, vec![VoteSubject::Nullify]),
+        (0b111, false, vec![]),
         (0b1, true, vec![VoteSubject::Nullify]),
         (0b111, true, vec![]),
     ];
@@ -65,6 +70,23 @@ fn engine_never_contradicts_a_vote_in_a_damaged_page() {
             }
             assert_eq!(run_engine(directory.path(), 2).as_ref(), Ok(&expected), "mask {mask}");
         }
+    }
+}
+
+#[test]
+fn later_engine_of_a_process_contradicts_no_vote_whatever_happens_to_the_journal() {
+    let damages: [fn(&Path); 5] = [
+        |path| damage_file(path, |content| content[PAGE_SIZE + 20] ^= 1),
+        |path| damage_file(path, |content| content[3] ^= 1),
+        |path| damage_file(path, |content| content[PAGE_SIZE..].fill(0)),
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+    ];
+    for (index, damage) in damages.into_iter().enumerate() {
+        let directory = tempfile::tempdir().unwrap();
+        let votes = run_engines(directory.path(), &[1, 2], damage).unwrap();
+        assert_eq!(votes[0], [notarize(1), VoteSubject::Nullify]);
+        assert!(!votes[1].contains(&notarize(2)), "damage {index}");
     }
 }
 
@@ -198,13 +220,23 @@ fn damage_file(path: &Path, damage: impl FnOnce(&mut Vec<u8>)) {
 /// Runs a voter to which the leader of view 1 proposes `block`. Returns its votes up to its nullify
 /// vote, or the failure of its storage.
 fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
+    run_engines(directory, &[block], |_| ()).map(|mut votes| votes.remove(0))
+}
+
+/// Like [`run_engine`], with one engine of the same process for each of `blocks`. `damage` gets the
+/// file of view 1 between two engines.
+fn run_engines(
+    directory: &Path,
+    blocks: &[u8],
+    damage: fn(&Path),
+) -> Result<Vec<Vec<VoteSubject>>, String> {
     let keys = TestNetwork::new(4, 2, 1);
     let (network, seed) =
         (Arc::new(keys.network.clone()), keys.network.get_config().compute_digest());
     let leader = LeaderSchedule { seed, server_count: 4 }.get_leader(&Penalties::default(), 1);
     let get_key = |index| keys.servers[usize::from(index)].signing_key.clone();
-    let (voter, (sender, mut sent_votes)) = ((leader + 1) % 4, mpsc::unbounded_channel());
-    let config = EngineConfig {
+    let voter = (leader + 1) % 4;
+    let create_config = |sender| EngineConfig {
         network: network.clone(),
         signer: Some((voter, get_key(voter))),
         first_signable_view: Some(0),
@@ -216,26 +248,44 @@ fn run_engine(directory: &Path, block: u8) -> Result<Vec<VoteSubject>, String> {
         timeout_factor: 1,
         peer_sender: Arc::new(VoteRecorder(sender)),
     };
-    let proposal = encode_vote(network, leader, &get_key(leader), 1, notarize(block));
     let lock = JournalLock::try_acquire(directory).unwrap().unwrap();
-    ProcessContext::run(&lock, async move |context| {
-        let mut engine = Engine::start(context.child("engine"), config, None);
-        engine.deliver(Channel::Votes, leader, &proposal, context.current());
-        let mut votes = Vec::new();
-        let collect_votes = async {
-            while votes.last() != Some(&VoteSubject::Nullify) {
-                tokio::select! {
-                    vote = sent_votes.recv() => votes.extend(vote),
-                    event = engine.receive_event() => {
-                        if let EngineEvent::Verify { reply, .. } = event.unwrap() {
-                            let _ = reply.send(true);
+    ProcessContext::run(&lock, async |context| {
+        let (mut predecessor, mut results) = (None, Vec::new());
+        for &block in blocks {
+            if predecessor.is_some() {
+                damage(&get_journal_file(directory));
+            }
+            let (sender, mut sent_votes) = mpsc::unbounded_channel();
+            let context = context.child("engine").with_attribute("block", block);
+            let now = context.current();
+            let engine = Engine::start(context, create_config(sender), predecessor.take());
+            let engine = predecessor.insert(engine);
+            // These displace the leader's first proposal, which would expose its second.
+            for view in (100..104).filter(|_| !results.is_empty()) {
+                let (network, key) = (network.clone(), get_key(leader));
+                let vote = encode_vote(network, leader, &key, view, VoteSubject::Nullify);
+                engine.deliver(Channel::Votes, leader, &vote, now);
+            }
+            let proposal =
+                encode_vote(network.clone(), leader, &get_key(leader), 1, notarize(block));
+            engine.deliver(Channel::Votes, leader, &proposal, now);
+            let mut votes = Vec::new();
+            let collect_votes = async {
+                while votes.last() != Some(&VoteSubject::Nullify) {
+                    tokio::select! {
+                        vote = sent_votes.recv() => votes.extend(vote),
+                        event = engine.receive_event() => {
+                            if let EngineEvent::Verify { reply, .. } = event.unwrap() {
+                                let _ = reply.send(true);
+                            }
                         }
                     }
                 }
-            }
-        };
-        let _ = timeout(16 * ROUND_TRIP, collect_votes).await;
-        votes
+            };
+            let _ = timeout(16 * ROUND_TRIP, collect_votes).await;
+            results.push(votes);
+        }
+        results
     })
     .map_err(|error| error.to_string())
 }

@@ -12,7 +12,7 @@ use std::{
 use commonware_formatting::{from_hex, hex};
 use commonware_runtime::Error;
 
-use crate::vote_journal::{PAGE_SIZE, create_header};
+use crate::vote_journal::{PAGE_SIZE, create_header, repair_file};
 
 const HEADER_SIZE: u64 = PAGE_SIZE as u64;
 
@@ -46,7 +46,7 @@ impl JournalFiles {
         Ok(Self { directory: directory.to_owned(), leases, unsynced_paths })
     }
 
-    /// Creates the file if needed. It is durable with all its content on return.
+    /// Creates the file if needed, and repairs damage that it got since the server started. It is durable with all its content on return.
     pub fn open_file(&mut self, partition: &str, name: &[u8]) -> Result<OpenedFile, Error> {
         let parent = self.directory.join(partition);
         let path = parent.join(hex(name));
@@ -57,6 +57,7 @@ impl JournalFiles {
             fs::create_dir(&parent)?;
             sync_path(&self.directory)?;
         }
+        repair_file(&path).map_err(io::Error::other)?;
         let handle =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let file = JournalFile { handle, path };
