@@ -21,7 +21,9 @@ pub const MAX_PART_COUNT: usize = 2;
 /// Shows that a checkpoint covers every receipt that is older than a nonce.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FreshnessProof {
-    /// The checkpoint's block holds the nonce, so its time is later than the nonce too.
+    /// The checkpoint's block holds the nonce. Honest servers vote for no block whose time is more
+    /// than 6 s and a view's timeout behind their clocks, so it is at most that much before the
+    /// nonce.
     Block(NonceProof),
     /// The checkpoint may be older than the nonce.
     Attested(AttestationProof),

@@ -12,13 +12,15 @@ use super::{
     costs,
     epoch::Epoch,
     mempool::Mempool,
-    time::Time,
+    time::{Time, to_ms},
 };
 use crate::ledger::{Executed, Invalid};
 
 /// The proofs in one job. It bounds the work that is wasted after the engine has left the view.
 pub const PROOF_CHECK_SIZE: usize = 8;
 const WORKER_COUNT: usize = 2;
+/// The difference between two clocks that are both within `MAX_CLOCK_LEAD_MS` of the true time.
+const MAX_CLOCK_DIFFERENCE_MS: u64 = 2 * MAX_CLOCK_LEAD_MS;
 
 #[derive(Default)]
 pub struct Voter {
@@ -27,6 +29,8 @@ pub struct Voter {
     /// The jobs that are running, for that proposal or an earlier one.
     running_count: usize,
     proposal_count: u64,
+    /// That of the engine's timeouts. Zero counts as one.
+    timeout_factor: u32,
 }
 
 struct ExecutedProposal {
@@ -79,7 +83,7 @@ pub struct ProofCheckResult {
 
 impl Voter {
     /// Checks the block `digest`, which the engine wants in `slot`. Returns `None` while workers
-    /// verify its proofs, or its time is too far ahead of the wall clock.
+    /// verify its proofs, or its time is too far from the wall clock.
     pub fn check_proposal(
         &mut self,
         (slot, digest): (Slot, Digest),
@@ -113,12 +117,21 @@ impl Voter {
         {
             return None;
         }
+        // Clients take the time of a block that holds their nonce for the current time. After an
+        // outage, the parent's time is no bound on that.
+        if block.header.time_ms < time.wall_ms.saturating_sub(self.get_max_block_age_ms(time)) {
+            return None;
+        }
         match chain.execute_branch(&epoch.network, digest).map(|mut branch| branch.blocks.pop()) {
             Ok(Some(executed)) => self.check_proofs(executed, epoch, mempool),
             // The block is committed already.
             Ok(None) => Some(VoterAction::Accept(block)),
             Err(error) => Some(error.into()),
         }
+    }
+
+    pub fn set_timeout_factor(&mut self, timeout_factor: u32) {
+        self.timeout_factor = timeout_factor;
     }
 
     pub fn is_checking_proofs(&self) -> bool {
@@ -134,6 +147,12 @@ impl Voter {
             proposal.running_count -= 1;
             proposal.has_invalid_proof |= !result.is_valid;
         }
+    }
+
+    /// An honest leader's block is verified before its view times out.
+    fn get_max_block_age_ms(&self, time: &Time) -> u64 {
+        let view_timeout = time.timeouts.get_certification_timeout() * self.timeout_factor.max(1);
+        MAX_CLOCK_DIFFERENCE_MS + to_ms(view_timeout)
     }
 
     fn check_proofs(
@@ -457,6 +476,18 @@ mod tests {
         scenario.fixture.time.wall_ms -= MAX_CLOCK_LEAD_MS + 1;
         assert!(scenario.check_proposal(request).is_none());
         scenario.fixture.time.wall_ms += 1;
+        assert_eq!(scenario.decide_vote(request), (0, Ok(())));
+    }
+
+    #[test]
+    fn a_block_older_than_the_clock_difference_and_the_view_timeout_gets_no_vote() {
+        let mut scenario = Scenario::new();
+        let request = scenario.propose_block(1, Vec::new());
+        scenario.fixture.time.wall_ms += 6550;
+        assert_eq!(scenario.decide_vote(request), (0, Ok(())));
+        scenario.fixture.time.wall_ms += 1;
+        assert!(scenario.check_proposal(request).is_none());
+        scenario.voter.set_timeout_factor(2);
         assert_eq!(scenario.decide_vote(request), (0, Ok(())));
     }
 

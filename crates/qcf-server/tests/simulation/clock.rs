@@ -72,3 +72,30 @@ fn only_a_server_whose_clock_is_wrong_reports_it_and_is_not_active() {
         });
     }
 }
+
+#[test]
+fn a_clock_that_stood_still_during_an_outage_gives_no_block_its_time() {
+    const OUTAGE_MS: u64 = 20_000;
+    // One of them leads the first view after the outage.
+    for slow_server in 0..4 {
+        Setup::new(4).run(async |cluster| {
+            cluster.check_convergence().await;
+            for server in 0..4 {
+                cluster.crash_server(server).await;
+            }
+            let stop_ms = cluster.get_time_ms();
+            cluster.run_for(OUTAGE_MS).await;
+            cluster.set_clock_offset(slow_server, -(OUTAGE_MS as i64));
+            for server in 0..4 {
+                cluster.start_server(server).await;
+            }
+            let has_resumed = |cluster: &Cluster| {
+                cluster.history.headers[&cluster.get_height()].time_ms > stop_ms + OUTAGE_MS
+            };
+            cluster.wait_until("a block with the current time", 5000, has_resumed).await;
+            let outage = stop_ms + 1..stop_ms + OUTAGE_MS;
+            let mut headers = cluster.history.headers.values();
+            assert_eq!(headers.find(|header| outage.contains(&header.time_ms)), None);
+        });
+    }
+}
