@@ -20,7 +20,9 @@ const MAX_FINALIZATION_COUNT: usize = 256;
 pub struct Finalizer {
     /// The checkpoint of the committed state.
     checkpoint: Option<Checkpoint>,
-    /// When it was committed, or the server started.
+    /// The highest checkpoint that was added, committed or not.
+    latest_checkpoint: Option<Checkpoint>,
+    /// When `checkpoint` was committed, or the server started.
     commit_ms: u64,
     /// The finalizations that are not committed, by (epoch, view).
     finalizations: BTreeMap<(u64, u64), (Digest, Certificate)>,
@@ -35,11 +37,22 @@ pub enum FinalizerAction {
 
 impl Finalizer {
     pub fn new(time: &Time) -> Self {
-        Self { checkpoint: None, commit_ms: time.now_ms, finalizations: BTreeMap::new() }
+        Self {
+            checkpoint: None,
+            latest_checkpoint: None,
+            commit_ms: time.now_ms,
+            finalizations: BTreeMap::new(),
+        }
     }
 
     pub fn get_checkpoint(&self) -> Option<&Checkpoint> {
         self.checkpoint.as_ref()
+    }
+
+    /// Returns the highest verified checkpoint, which may be uncommitted. A faulty server can show a
+    /// checkpoint to this one alone, and then only this one can tell the holders of its blocks.
+    pub fn get_latest_checkpoint(&self) -> Option<&Checkpoint> {
+        self.latest_checkpoint.iter().chain(&self.checkpoint).max_by_key(|it| it.header.height)
     }
 
     /// Returns the certificate of the committed state, unless that is of an earlier epoch.
@@ -90,6 +103,10 @@ impl Finalizer {
 
     /// `checkpoint` is verified.
     pub fn add_checkpoint(&mut self, epoch: &Epoch, checkpoint: Checkpoint) {
+        if self.get_latest_checkpoint().is_none_or(|it| it.header.height < checkpoint.header.height)
+        {
+            self.latest_checkpoint = Some(checkpoint.clone());
+        }
         let Checkpoint { header, certificate } = checkpoint;
         self.add_finalization(epoch, header.epoch, header.compute_digest(), certificate);
     }

@@ -291,7 +291,7 @@ impl<E: Runtime> Replica<E> {
         Box::new(PeerStatus {
             epoch: self.epoch.number,
             wall_clock_ms: self.time.wall_ms,
-            checkpoint: self.finalizer.get_checkpoint().cloned(),
+            checkpoint: self.finalizer.get_latest_checkpoint().cloned(),
             stalled_height: (!self.fence.is_lifted() || self.is_network_stalled())
                 .then(|| self.chain.get_committed().height),
             transition,

@@ -152,6 +152,7 @@ pub struct PeerStatus {
     pub epoch: u64,
     /// Unix time by the peer's wall clock.
     pub wall_clock_ms: u64,
+    /// The highest that the peer has verified, even if it lacks the blocks.
     pub checkpoint: Option<Checkpoint>,
     /// The committed height, if the peer is fenced or takes the network for stalled.
     pub stalled_height: Option<u64>,

@@ -29,6 +29,7 @@ mod handle;
 mod handover;
 mod inbound;
 mod jobs;
+mod journal_probe;
 mod key_source;
 mod membership;
 mod mempool;
@@ -86,7 +87,7 @@ use self::{
     chain::Chain,
     clock_monitor::ClockMonitor,
     committer::{Commit, Committer},
-    disk::{Disk, LogEntry, Recovered},
+    disk::{BlockWriter, Disk, LogEntry, Recovered},
     engine_supervisor::{EngineSupervisor, Floor},
     epoch::Epoch,
     fence::SigningFence,
@@ -95,6 +96,7 @@ use self::{
     handle::Command,
     handover::HandoverTracker,
     jobs::Checked,
+    journal_probe::JournalProbe,
     membership::HandoverRefresh,
     mode::{Mode, ModeConditions},
     peers::Peers,
@@ -144,6 +146,8 @@ pub struct Replica<E: Runtime> {
     wall_clock: WallClock,
     peers: Arc<Peers>,
     disk: Disk,
+    block_writer: BlockWriter,
+    journal_probe: JournalProbe,
     handle: ReplicaHandle,
     commands: Option<mpsc::Receiver<Command>>,
     commits: mpsc::Sender<Commit>,
@@ -299,6 +303,8 @@ impl<E: Runtime> Replica<E> {
             clock_monitor: ClockMonitor::default(),
             handover: HandoverTracker::new(Nonce(context.random())),
             tip_sender: tip_sender.clone(),
+            block_writer: BlockWriter::start(&context, disk.clone()),
+            journal_probe: JournalProbe::start(&context),
             context,
             identity_key,
             keys,
@@ -327,6 +333,11 @@ impl<E: Runtime> Replica<E> {
             .child("scrub")
             .spawn(|context| run_scrub(context, disk, unchecked_heads));
         replica.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
+        if replica.disk.quarantine.exists() {
+            let (quarantine, handle) = (replica.disk.quarantine.clone(), replica.get_handle());
+            let context = replica.context.child("quarantine");
+            context.spawn(|context| quarantine.find_current_height(context, handle));
+        }
         let read_error = async move {
             Err(error_receiver.recv().await.context("the replica has stopped")?.into())
         };
@@ -398,6 +409,11 @@ impl<E: Runtime> Replica<E> {
             has_keys: self.epoch.keys.is_some(),
             is_fence_lifted: self.fence.is_lifted(),
         })
+    }
+
+    /// Returns whether votes wait for a disk that does not respond.
+    fn is_disk_stalled(&self) -> bool {
+        self.block_writer.is_stalled() || self.journal_probe.is_stalled(&self.time)
     }
 
     fn handle_event(&mut self, event: Event) -> anyhow::Result<()> {
@@ -495,6 +511,7 @@ impl<E: Runtime> Replica<E> {
         self.broadcast_change();
         let committed_view = self.finalizer.get_committed_view(&self.epoch);
         self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit(), &self.time);
+        self.voter.set_timeout_factor(self.supervisor.get_timeout_factor());
         self.publish_status();
     }
 

@@ -115,6 +115,11 @@ impl<E: Runtime> Replica<E> {
     }
 
     pub(super) fn poll_state_transfer(&mut self) {
+        // The honest peers can supply the pages of a faulty one's summary only once they know it.
+        if let Some(checkpoint) = self.transfer.take_checkpoint() {
+            self.transfer.record_checkpoint(checkpoint.header.height);
+            self.finalizer.add_checkpoint(&self.epoch, checkpoint);
+        }
         let (base, connected_peers) = (
             self.chain.get_committed().clone(),
             self.admission.list_connected_peers(&self.epoch, &self.time),

@@ -11,8 +11,8 @@ use super::{Mode, Replica, StorageStatus, clock_monitor::ClockReport};
 pub enum State {
     /// Votes and answers.
     Active,
-    /// Catches up, waits until it is safe to sign, has no keys in the roster, has a wrong clock, or
-    /// follows the chain without a connection to a quorum.
+    /// Catches up, waits until it is safe to sign, has no keys in the roster, has a wrong clock or
+    /// a stalled disk, or follows the chain without a connection to a quorum.
     #[default]
     Recovering,
 }
@@ -87,7 +87,7 @@ impl<E: Runtime> Replica<E> {
         let is_cut_off = peers_heard + 1 < self.epoch.network.get_config().roster.get_quorum()
             && !self.is_network_stalled()
             && self.tuning.vote_routing != VoteRouting::Collectors;
-        let is_active = is_voting && !clock.is_wrong && !is_cut_off;
+        let is_active = is_voting && !clock.is_wrong && !is_cut_off && !self.is_disk_stalled();
         self.status = Status {
             state: if is_active { State::Active } else { State::Recovering },
             // Without a quorum the fence may stand for long, and stale reads are better than none.

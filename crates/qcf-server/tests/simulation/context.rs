@@ -56,6 +56,7 @@ impl Storage for ServerContext {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        drop(self.votes.stall_lock.read().await);
         self.votes.storage.scan(partition).await
     }
 }

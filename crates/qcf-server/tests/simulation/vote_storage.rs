@@ -6,6 +6,7 @@ use commonware_runtime::{
     Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions, mocks,
 };
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 
 use crate::machine::Machine;
 
@@ -13,6 +14,8 @@ use crate::machine::Machine;
 #[derive(Clone, Default)]
 pub struct VoteStorage {
     pub storage: mocks::Storage,
+    /// No sync and no scan ends while a test holds this for writing.
+    pub stall_lock: Arc<RwLock<()>>,
     partitions: Arc<Mutex<BTreeSet<String>>>,
 }
 
@@ -20,6 +23,7 @@ pub struct VoteStorage {
 pub struct VoteBlob {
     inner: Arc<<mocks::Storage as Storage>::Blob>,
     machine: Arc<Machine>,
+    stall_lock: Arc<RwLock<()>>,
 }
 
 impl VoteStorage {
@@ -32,7 +36,11 @@ impl VoteStorage {
     ) -> Result<(VoteBlob, u64, BlobVersion), Error> {
         self.partitions.lock().insert(partition.to_owned());
         let (inner, size, version) = self.storage.open_versioned(partition, name, versions).await?;
-        Ok((VoteBlob { inner: Arc::new(inner), machine }, size, version))
+        Ok((
+            VoteBlob { inner: Arc::new(inner), machine, stall_lock: self.stall_lock.clone() },
+            size,
+            version,
+        ))
     }
 
     /// Returns independent storage with what was synced to this one, as after a power loss.
@@ -45,12 +53,13 @@ impl VoteStorage {
                 storage.set_raw_blob(partition, &name, content);
             }
         }
-        Self { storage, partitions: Arc::new(partitions.into()) }
+        Self { storage, stall_lock: Arc::default(), partitions: Arc::new(partitions.into()) }
     }
 }
 
 impl VoteBlob {
     async fn wait_for_disk(&self) {
+        drop(self.stall_lock.read().await);
         self.machine.use_disk(self.machine.disk_latency.sync, 1).await;
     }
 }

@@ -1,14 +1,12 @@
 //! The data directory: the mailbox logs with their snapshot, the blocks since that snapshot, and
 //! the replay index.
 
+mod block_writer;
 mod index_log;
+mod quarantine;
 mod snapshot;
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,8 +16,10 @@ use qcf_protocol::{Block, Checkpoint, Head, LogId, Network, Page, PageRequest, c
 use qcf_store::{BlockLog, ScrubProgress, Store};
 use serde::{Deserialize, Serialize};
 
+pub use self::block_writer::BlockWriter;
 use self::{
     index_log::IndexLog,
+    quarantine::Quarantine,
     snapshot::{encode_snapshot, recover_snapshot},
 };
 use super::Tip;
@@ -28,9 +28,6 @@ use crate::ledger::{IndexChecksum, Ledger, RecordIndex, Summary};
 /// The first byte of each entry of the block log.
 const ENTRY_VERSION: u8 = 1;
 const STORE_NAME: &str = "mailboxes";
-/// The subdirectory that keeps a store that cannot be opened, until the server has caught up without
-/// it.
-const QUARANTINE_NAME: &str = "damaged";
 
 #[derive(Clone)]
 pub struct Disk {
@@ -41,9 +38,7 @@ pub struct Disk {
     block_log: Arc<BlockLog>,
     /// Holds the fields that the scrub's task sets.
     status: Arc<Mutex<StorageStatus>>,
-    quarantine: PathBuf,
-    /// The height of the snapshot that this run started from.
-    opened_height: u64,
+    pub quarantine: Arc<Quarantine>,
 }
 
 /// The health of the data directory.
@@ -92,8 +87,8 @@ pub enum LogEntry {
 impl Disk {
     /// Opens or creates `directory`, and verifies its snapshot against its own checkpoint.
     pub fn open(directory: &Path, network: Network) -> anyhow::Result<(Self, Recovered)> {
-        let (path, quarantine) = (directory.join(STORE_NAME), directory.join(QUARANTINE_NAME));
-        let (store, metadata) = open_or_replace_store(&path, &quarantine)?;
+        let quarantine = Arc::new(Quarantine::new(directory));
+        let (store, metadata) = quarantine.open_or_replace_store(&directory.join(STORE_NAME))?;
         let (block_log, entries) = BlockLog::open(directory.join("blocks"))?;
         let mut index_log = IndexLog::open(&directory.join("index"))?;
         let mut recovered = recover_snapshot(&store, &mut index_log, metadata.as_deref(), network)?;
@@ -103,7 +98,6 @@ impl Disk {
             0 => entries.collect::<Result<_, _>>()?,
             _ => entries.flatten().filter(|entry| entry.is_authentic(&recovered.network)).collect(),
         };
-        let summary = recovered.unrestored_summary.as_ref();
         let status = StorageStatus {
             block_log_damage_total: damage_count,
             index_rebuilds_total: index_log.is_discarded().into(),
@@ -116,7 +110,6 @@ impl Disk {
             block_log: Arc::new(block_log),
             status: Arc::new(status.into()),
             quarantine,
-            opened_height: summary.map_or(recovered.ledger.height, |s| s.checkpoint.header.height),
         };
         Ok((disk, recovered))
     }
@@ -151,31 +144,13 @@ impl Disk {
         self.block_log.get_active_size()
     }
 
-    /// The entry is durable after the next [`Self::save_block`].
+    /// The entry is durable after the next [`BlockWriter::save_block`].
     pub fn append_entry(&self, entry: &LogEntry) -> qcf_store::Result<()> {
         let height = match entry {
             LogEntry::Block(block) => block.header.height,
             LogEntry::Checkpoint(checkpoint) => checkpoint.header.height,
         };
         self.block_log.append(height, &encode(&(ENTRY_VERSION, entry)))
-    }
-
-    /// Calls `on_saved` once `block` would survive a power loss.
-    ///
-    /// A vote waits for this, so it has a thread of its own: no work in the runtime's pool of
-    /// blocking threads can queue ahead of it.
-    pub fn save_block<E: Runtime, T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
-        &self,
-        context: &E,
-        block: Arc<Block>,
-        on_saved: F,
-    ) -> impl Future<Output = anyhow::Result<T>> + Send + use<E, T, F> {
-        let disk = self.clone();
-        run_task(context.child("block_log").dedicated(), move || {
-            disk.append_entry(&LogEntry::Block(block))?;
-            disk.block_log.sync()?;
-            Ok(on_saved())
-        })
     }
 
     /// Makes the logs durable up to `tip`, then deletes the periods and blocks that it no longer
@@ -186,11 +161,7 @@ impl Disk {
         self.store.snapshot(first_period, &encode_snapshot(tip, index_checksum))?;
         self.index_log.remove_expired(tip.ledger.time_ms)?;
         self.block_log.prune(tip.ledger.height)?;
-        if tip.ledger.height > self.opened_height && self.quarantine.exists() {
-            fs::remove_dir_all(&self.quarantine)
-                .with_context(|| format!("cannot remove {}", self.quarantine.display()))?;
-        }
-        Ok(())
+        self.quarantine.remove_if_replaced(tip.ledger.height)
     }
 }
 
@@ -251,36 +222,8 @@ pub fn spawn_blocking_task<
     context: &E,
     operation: F,
 ) -> impl Future<Output = anyhow::Result<T>> + Send + use<T, E, F> {
-    run_task(context.child("blocking").shared(true), operation)
-}
-
-fn run_task<T: Send + 'static, E: Runtime, F: FnOnce() -> anyhow::Result<T> + Send + 'static>(
-    context: E,
-    operation: F,
-) -> impl Future<Output = anyhow::Result<T>> + Send + use<T, E, F> {
-    let task = context.spawn(|_| async move { operation() });
+    let task = context.child("blocking").shared(true).spawn(|_| async move { operation() });
     async move { task.await.context("a disk operation was aborted")? }
-}
-
-/// Replaces a store that cannot be opened, as when a period file is missing, with an empty one that
-/// the server refills from its peers. The old files are kept, in case no peer has the data either.
-fn open_or_replace_store(
-    path: &Path,
-    quarantine: &Path,
-) -> anyhow::Result<(Store, Option<Vec<u8>>)> {
-    match Store::open(path) {
-        Err(error) if error.is_corrupt() => {
-            tracing::error!(%error, "moving the mailbox logs to {}; fetching them again from the peers", quarantine.display());
-            // An earlier copy is the fuller one, since the server has not caught up since.
-            let result = match quarantine.join(STORE_NAME) {
-                target if target.exists() => fs::remove_dir_all(path),
-                target => fs::create_dir_all(quarantine).and_then(|()| fs::rename(path, target)),
-            };
-            result.with_context(|| format!("cannot move the corrupt {}", path.display()))?;
-            Ok(Store::open(path)?)
-        }
-        result => Ok(result?),
-    }
 }
 
 fn decode_entry(bytes: &[u8]) -> anyhow::Result<LogEntry> {
@@ -295,41 +238,4 @@ fn split_version(bytes: &[u8], max_version: u8) -> anyhow::Result<(u8, &[u8])> {
         "data format version {version} is not supported by this release"
     );
     Ok((version, content))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{sync::Barrier, time::Duration};
-
-    use commonware_runtime::{Runner, tokio as runtime};
-    use qcf_protocol::{Body, testing::TestNetwork};
-
-    use super::*;
-    use crate::ledger::Executor;
-
-    #[test]
-    fn a_block_is_synced_while_reads_occupy_every_blocking_thread() {
-        let (directory, network) =
-            (tempfile::tempdir().unwrap(), TestNetwork::new(4, 2, 1).network);
-        let (disk, Recovered { ledger, .. }) =
-            Disk::open(&directory.path().join("data"), network.clone()).unwrap();
-        let executor = Executor::new(&network, &ledger, 1, ledger.time_ms + 1).unwrap();
-        let block = executor.build_block(Body::default()).unwrap().block;
-        let config = runtime::Config::new()
-            .with_storage_directory(directory.path().join("votes"))
-            .with_max_blocking_threads(2);
-        runtime::Runner::new(config).start(|context| async move {
-            let barrier = Arc::new(Barrier::new(3));
-            let start_read = |barrier: Arc<Barrier>| {
-                spawn_blocking_task(&context, move || Ok([barrier.wait(), barrier.wait()]))
-            };
-            let reads = [start_read(barrier.clone()), start_read(barrier.clone())];
-            barrier.wait();
-            let save = disk.save_block(&context, block, || ());
-            let result = tokio::time::timeout(Duration::from_secs(20), save).await;
-            barrier.wait();
-            futures::future::try_join_all(reads).await.unwrap();
-            result.expect("the sync waited for a read").unwrap();
-        });
-    }
 }

@@ -18,6 +18,7 @@ use futures::{
     FutureExt, StreamExt,
     stream::{self, FuturesUnordered},
 };
+use parking_lot::Mutex;
 use qcf_consensus::{PeerKey, PeerSender, Runtime, Timeouts};
 use qcf_protocol::{Checkpoint, LogId, Network};
 use rand::seq::SliceRandom;
@@ -62,6 +63,8 @@ pub struct Download {
 pub struct Progress {
     pub copied_record_count: AtomicU64,
     pub total_record_count: AtomicU64,
+    /// That of the verified summary, until the event loop takes it.
+    pub checkpoint: Mutex<Option<Checkpoint>>,
 }
 
 pub struct Transferred {
@@ -84,6 +87,7 @@ impl Download {
         self.sources.sort_by_key(|&(_, is_live)| !is_live);
         let sources: Vec<_> = self.sources.iter().map(|&(key, _)| key).collect();
         let Some(summary) = self.find_summary(&context, &sources).await? else { return Ok(None) };
+        *self.progress.checkpoint.lock() = Some(summary.checkpoint.clone());
         if !self.copy_logs(&context, &sources, &summary).await? {
             return Ok(None);
         }
@@ -131,7 +135,7 @@ impl Download {
         let logs = summary
             .list_heads(&self.network)
             .map(|(log, head)| (log, *head, self.disk.store.get_length(log.period, log.mailbox)));
-        let Progress { copied_record_count, total_record_count } = &*self.progress;
+        let Progress { copied_record_count, total_record_count, .. } = &*self.progress;
         copied_record_count.store(0, Relaxed);
         total_record_count.store(0, Relaxed);
         let logs = logs.inspect(|(_, head, stored_length)| {

@@ -5,6 +5,8 @@ mod window;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use qcf_protocol::Checkpoint;
+
 use self::download::Progress;
 pub use self::{
     download::{Download, Transferred},
@@ -68,8 +70,13 @@ impl StateTransfer {
 
     /// Returns the copied and the total records of the running transfer.
     pub fn get_record_counts(&self) -> (u64, u64) {
-        let Progress { copied_record_count, total_record_count } = &*self.progress;
+        let Progress { copied_record_count, total_record_count, .. } = &*self.progress;
         (copied_record_count.load(Relaxed), total_record_count.load(Relaxed))
+    }
+
+    /// Returns the verified checkpoint that the running transfer copies, once.
+    pub fn take_checkpoint(&self) -> Option<Checkpoint> {
+        self.progress.checkpoint.lock().take()
     }
 
     pub fn get_known_height(&self) -> u64 {

@@ -1,0 +1,21 @@
+//! A disk that stops responding under a running server.
+
+use crate::cluster::{Cluster, Setup};
+
+#[test]
+fn a_server_whose_vote_journal_is_stalled_is_not_active_and_votes_again_afterwards() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        let stall = cluster.servers[0].disk.votes.stall_lock.clone().write_owned().await;
+        cluster.wait_until("the stall is reported", 7000, |it: &Cluster| !it.is_active(0)).await;
+        for _ in 0..50 {
+            cluster.run_for(200).await;
+            assert!(!cluster.is_active(0));
+        }
+        drop(stall);
+        cluster.check_convergence().await;
+        cluster.crash_server(1).await;
+        let height = cluster.get_height();
+        cluster.wait_until("new blocks", 5000, |cluster| cluster.get_height() > height + 3).await;
+    });
+}
