@@ -177,13 +177,12 @@ pub fn render_action(action: &str, text: &str) -> Markup {
 
 /// Renders a button that posts to `action`, behind a step that explains the `consequence`.
 pub fn render_delete_form(action: &str, consequence: &str) -> Markup {
-    html! {
-        details.card {
-            summary { "Delete" }
-            p.muted { (consequence) }
-            form method="post" action=(action) { button.destructive { "Delete permanently" } }
-        }
-    }
+    let form = html! { form method="post" action=(action) { button.destructive { "Delete permanently" } } };
+    render_delete_box(consequence, form)
+}
+
+pub fn render_delete_box(consequence: &str, button: Markup) -> Markup {
+    html! { details.card { summary { "Delete" } p.muted { (consequence) } (button) } }
 }
 
 /// Returns the typed fields of `form` to their writer, below `cause`. It needs no profile.

@@ -10,6 +10,11 @@ use crate::ui::{
     layout::{PageResult, Section},
 };
 
+pub const DELETED_REPLIES_TEXT: &str = "Your replies to a request go with it, and so do their drafts and session keys: \
+    one that is still being sent is cancelled, and one that has left is not withdrawn.";
+pub const KEPT_FOLLOW_UPS_TEXT: &str = "Your follow-ups to a reply stay, and one that is being sent continues. \
+    A draft stays under Write, but cannot be sent as a follow-up.";
+
 /// The form selects its checked ids, or with `all_from` every message of the view from that id on.
 /// Messages that have arrived since the page was shown are therefore left alone.
 pub async fn apply_action(

@@ -5,6 +5,7 @@ use qcf_client::{Draft, Message, MessageKind, Recipient, ThreadEntry};
 
 use super::{
     AppState, IdQuery, Query,
+    bulk::{DELETED_REPLIES_TEXT, KEPT_FOLLOW_UPS_TEXT},
     inbox_view::InboxView,
     sent::{render_session_key, render_status_badge},
     write::{render_draft_list, render_form},
@@ -13,7 +14,7 @@ use crate::{
     describe::{describe_answer_state, describe_notice},
     ui::{
         format::{render_address, render_note, render_time},
-        layout::{PageError, PageResult, Section, Tone, render_badge},
+        layout::{PageError, PageResult, Section, Tone, render_badge, render_delete_box},
     },
 };
 
@@ -35,6 +36,10 @@ pub async fn show_message(
     let (message, thread, drafts) = read_thread.await?;
     let message = message.ok_or_else(|| PageError::not_found("The inbox has no such message."))?;
     let thread = thread.unwrap_or_else(|| vec![ThreadEntry::Received(message.clone())]);
+    // The forms act on the opened message, so they come directly below it.
+    let is_opened = |it: &ThreadEntry| matches!(it, ThreadEntry::Received(it) if it.id == id);
+    let opened_end = thread.iter().position(is_opened).map_or(thread.len(), |index| index + 1);
+    let (earlier_entries, later_entries) = thread.split_at(opened_end);
     let recipient = Recipient::SenderOf { request_id: id };
     let reply_form = match drafts.into_iter().rfind(|(draft, _)| draft.recipient == recipient) {
         _ if matches!(message.kind, MessageKind::Notice { .. }) => html! {},
@@ -47,9 +52,11 @@ pub async fn show_message(
             h1.compact { (render_title(&message)) }
             a href={ "./?" (view.format_query()) } { "Back to the inbox" }
         }
-        @for entry in &thread { (render_thread_entry(entry, &message, view)) }
+        @for entry in earlier_entries { (render_thread_entry(entry, &message, view)) }
         (reply_form)
         (render_actions(&message, view))
+        @if !later_entries.is_empty() { h2 { "Later in this thread" } }
+        @for entry in later_entries { (render_thread_entry(entry, &message, view)) }
     };
     app.render_page(Section::Inbox, content).await
 }
@@ -96,7 +103,10 @@ fn render_thread_entry(entry: &ThreadEntry, opened: &Message, view: InboxView) -
             article.card.opened[message.id == opened.id] {
                 .row {
                     @if message.id == opened.id { strong { "Received" } } @else {
-                        a href={ "message?id=" (message.id) "&" (view.format_query()) } { span { "Received" } }
+                        span {
+                            a href={ "message?id=" (message.id) "&" (view.format_query()) } { span { "Received: open it to answer or delete" } }
+                            @if !message.is_read { " " (render_badge(Tone::Good, "Unread")) }
+                        }
                     }
                     (message.time_ms.map(render_time).unwrap_or_default())
                 }
@@ -124,12 +134,12 @@ fn render_details(message: &Message) -> Markup {
 
 fn render_actions(message: &Message, view: InboxView) -> Markup {
     let consequence = match message.kind {
-        MessageKind::Request { .. } => {
-            "The message is overwritten on this device, with your replies to it, their drafts and their session keys. You can no longer answer it. A reply that has left is not withdrawn."
-        }
-        MessageKind::Reply { .. } => {
-            "The message and its session key are overwritten on this device."
-        }
+        MessageKind::Request { .. } => &format!(
+            "The message above is overwritten on this device, and you can no longer answer it. {DELETED_REPLIES_TEXT}"
+        ),
+        MessageKind::Reply { .. } => &format!(
+            "The message above and its session key are overwritten on this device. {KEPT_FOLLOW_UPS_TEXT}"
+        ),
         MessageKind::Notice { .. } => {
             "The notice and its warning disappear. The device that registered keeps its keys."
         }
@@ -138,11 +148,9 @@ fn render_actions(message: &Message, view: InboxView) -> Markup {
         form.stack method="post" action={ "bulk?" (view.format_query()) } {
             input type="hidden" name=(message.id);
             div { button.secondary name="action" value="unread" { "Mark unread" } }
-            details.card {
-                summary { "Delete" }
-                p.muted { (consequence) }
+            (render_delete_box(consequence, html! {
                 button.destructive name="action" value="confirm-delete" { "Delete permanently" }
-            }
+            }))
         }
     }
 }
