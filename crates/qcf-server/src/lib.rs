@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod config;
 pub mod cover;
+pub mod daemon;
 mod hooks;
 mod ledger;
 mod process;

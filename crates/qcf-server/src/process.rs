@@ -4,12 +4,12 @@
 use std::{
     net::SocketAddr,
     path::Path,
-    sync::{Arc, Once},
+    sync::Arc,
     thread::{available_parallelism, sleep},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use commonware_runtime::Supervisor;
 use qcf_ceremony::{KeyDirectory, load_network};
 use qcf_consensus::{
@@ -27,7 +27,7 @@ use tokio::{
 use crate::{
     ReplicaHandle, Service, admin,
     config::ServerConfig,
-    cover,
+    cover, daemon,
     hooks::{Hooks, NoHooks},
     registration::Registrar,
     replica::{Replica, ReplicaConfig},
@@ -38,6 +38,7 @@ use crate::{
 /// Eight threads serve far more than a server's share of the reference load.
 const MAX_CLIENT_THREAD_COUNT: usize = 8;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs a server until SIGTERM, SIGINT or an error. Everything that it has confirmed is on disk at
 /// all times, so stopping needs no further step.
@@ -71,7 +72,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         .enable_all()
         .build()?;
     let journal_lock = lock_vote_journal(&vote_directory)?;
-    repair_vote_journal(&vote_directory)?;
+    vote_journal::repair_damage(&vote_directory)?;
     let result = ProcessContext::run(&journal_lock, async |context| {
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
         let (peer_sender, inbound) =
@@ -88,6 +89,8 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         };
         let replica =
             Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
+        tokio::spawn(daemon::keep_blocking_thread());
+        client_runtime.spawn(daemon::keep_blocking_thread());
         client_runtime.spawn(transition_fetcher::run(known_network, replica.get_handle(), keys));
         let clients = client_runtime.spawn(serve_clients(
             config,
@@ -119,27 +122,14 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
 
 /// A killed process holds the lock until its last write has ended.
 fn lock_vote_journal(directory: &Path) -> anyhow::Result<JournalLock> {
-    let warning = Once::new();
+    let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         if let Some(lock) = JournalLock::try_acquire(directory)? {
             return Ok(lock);
         }
-        warning.call_once(|| tracing::warn!(directory = %directory.display(), "another process has the vote journal open; waiting for it to end"));
+        ensure!(Instant::now() < deadline, "{} is in use by another process", directory.display());
         sleep(LOCK_RETRY_INTERVAL);
     }
-}
-
-fn repair_vote_journal(directory: &Path) -> anyhow::Result<()> {
-    for damage in vote_journal::repair_damage(directory)? {
-        let (file, view) = (damage.path.display(), damage.view);
-        match damage.is_correctable {
-            true => tracing::warn!(%file, "corrected damage in the vote journal; check the disk"),
-            false => {
-                tracing::error!(%file, view, "the vote journal may have lost a vote; not signing in that view")
-            }
-        }
-    }
-    Ok(())
 }
 
 async fn serve_clients(

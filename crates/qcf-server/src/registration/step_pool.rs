@@ -1,12 +1,11 @@
 //! Runs the registration steps that take milliseconds of CPU time, off the runtime's threads.
 
-use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use qcf_protocol::Rejection;
 use tokio::sync::{Semaphore, oneshot};
+
+use crate::daemon::catch_panic;
 
 /// About a second of share requests on two cores. Further requests are shed.
 const MAX_QUEUED_STEP_COUNT: usize = 256;
@@ -34,7 +33,7 @@ impl StepPool {
         rayon::spawn_fifo(move || {
             let _slot = slot;
             if !reply.is_closed()
-                && let Ok(result) = catch_unwind(AssertUnwindSafe(step))
+                && let Some(result) = catch_panic(step)
             {
                 let _ = reply.send(result);
             }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use qcf_mix::{Mix, MixConfig};
+use qcf_server::daemon;
 use serde_json::json;
 use tracing::Level;
 
@@ -37,12 +38,15 @@ pub fn run(arguments: Arguments) -> CommandResult {
     if arguments.counts {
         return Ok(list_counts(&config)?);
     }
+    daemon::exit_on_panic();
+    daemon::start_thread_pool()?;
     let identity_key = config.load_identity_key().or_bad_input()?;
     let network = config.load_network().or_bad_input()?;
     let mix = Mix::open(config, identity_key, network)?;
     block_on(async {
         tokio::select! {
             () = listen_for_termination()? => Ok(()),
+            never = daemon::keep_blocking_thread() => match never {},
             result = mix.serve() => match result? {},
         }
     })?;

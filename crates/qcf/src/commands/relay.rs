@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use qcf_relay::{Relay, RelayConfig};
+use qcf_server::daemon;
 use serde_json::json;
 use tracing::Level;
 
@@ -27,6 +28,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         return initialize_key(&config);
     }
     initialize_logging(Level::INFO);
+    daemon::exit_on_panic();
     Relay::open(config).or_bad_input()?.run()?;
     Ok(Report::new(json!({ "state": "stopped" }), "The relay stopped."))
 }

@@ -50,6 +50,31 @@ fn a_server_that_cannot_write_its_vote_journal_exits_with_the_cause() {
 }
 
 #[test]
+fn a_second_process_of_a_running_server_exits_with_the_cause() {
+    let cluster = TestCluster::launch(4);
+    run_server_command(&cluster, 3, "run").expect_error(1, "is in use by another process");
+    cluster.wait_for_server(3, ServerState::Active);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_server_and_a_mix_start_their_thread_pool_at_once() {
+    const THREAD_COUNT: usize = 100;
+    let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
+    cluster.start_all();
+    let processes =
+        [(cluster.get_server(0).unwrap(), "server run"), (cluster.list_mixes().remove(0), "mix")];
+    for (process, command) in processes {
+        process.kill().unwrap();
+        let variables = format!("RAYON_NUM_THREADS={THREAD_COUNT} TOKIO_WORKER_THREADS=2");
+        let script = format!(r#"{variables} exec "$0" {command} "$@""#);
+        process.spawn(&Program::new("sh", &["-c", &script, env!("CARGO_BIN_EXE_qcf")])).unwrap();
+        let directory = format!("/proc/{}/task", process.get_pid().unwrap().unwrap());
+        wait_until("the pool runs", || fs::read_dir(&directory).unwrap().count() > THREAD_COUNT);
+    }
+}
+
+#[test]
 fn a_server_refuses_a_message_pattern_of_the_lab() {
     let cluster = TestCluster::create(4, |_| {});
     let path = cluster.get_server(0).unwrap().get_config_file();

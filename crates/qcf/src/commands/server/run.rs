@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use qcf_ceremony::found_network;
-use qcf_server::config::ServerConfig;
+use qcf_server::{config::ServerConfig, daemon};
 use serde_json::json;
 
 use crate::{
@@ -19,10 +19,12 @@ pub fn run(config_file: &Path) -> CommandResult {
     Ok(Report::new(json!({ "state": "stopped" }), "The server stopped."))
 }
 
-/// Starts logging. If the server has no network file yet, it joins the founding ceremony and blocks
+/// Starts logging and the thread pool. If the server has no network file yet, it joins the founding ceremony and blocks
 /// until that ends.
 pub fn prepare_server(config: &ServerConfig) -> Result<(), CommandError> {
     initialize_logging(config.log_level);
+    daemon::exit_on_panic();
+    daemon::start_thread_pool()?;
     if !config.network_file.try_exists()? {
         let founding_file = config.founding_file.as_ref().ok_or_else(|| {
             let path = config.network_file.display();
