@@ -2,6 +2,8 @@
 
 use std::time::SystemTime;
 
+use mail_parser::parsers::MessageStream;
+use mailparse::MailHeaderMap;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use qcf_protocol::address::Address;
 pub use qcf_protocol::registration::ProofError;
@@ -13,6 +15,11 @@ use crate::{code::BASE32, format_date};
 pub const MAX_PROOF_BYTES: usize = 224_000;
 /// Largest message that an intake server should accept, with the headers added in transit.
 pub const MAX_INTAKE_BYTES: usize = MAX_PROOF_BYTES + 32_000;
+/// The intakes that a proof must name in `To`. An automatic response goes to one address (RFC 3834,
+/// section 4), so a network with fewer intakes has no one-email proof.
+pub const MIN_RECIPIENT_COUNT: usize = 2;
+/// The longest header value that a library may decode, which takes quadratic time.
+pub(crate) const MAX_DECODED_HEADER_BYTES: usize = 2 << 10;
 
 const SUBJECT_PREFIX: &str = "qcf proof";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'@');
@@ -37,8 +44,9 @@ impl ProofText {
     /// Returns the proof that the subject of `raw_message` names, whatever precedes it, such as
     /// `Re:`. This tells whose proof a refused message was; it authenticates nothing.
     pub fn find_in_subject(raw_message: &[u8]) -> Option<Self> {
-        let message = mail_parser::MessageParser::default().parse_headers(raw_message)?;
-        let subject = remove_white_space(message.subject()?);
+        let (headers, _) = mailparse::parse_headers(raw_message).ok()?;
+        let subject = headers.get_first_header("Subject")?.get_value_raw();
+        let subject = remove_white_space(&decode_subject(subject)?);
         let offset = subject.rfind(&remove_white_space(SUBJECT_PREFIX))?;
         Some(Self::parse_subject(&subject[offset..])?.0)
     }
@@ -76,6 +84,13 @@ impl ProofText {
         )
         .into_bytes()
     }
+}
+
+/// Returns `None` if `raw_value` is empty or longer than [`MAX_DECODED_HEADER_BYTES`].
+pub(crate) fn decode_subject(raw_value: &[u8]) -> Option<String> {
+    let line =
+        (raw_value.len() <= MAX_DECODED_HEADER_BYTES).then(|| [raw_value, b"\n"].concat())?;
+    Some(MessageStream::new(&line).parse_unstructured().into_text()?.into_owned())
 }
 
 pub(crate) fn remove_white_space(text: &str) -> String {

@@ -110,6 +110,22 @@ impl Address {
         if address.0 == text { Ok(address) } else { Err(AddressError::NotCanonical) }
     }
 
+    /// Accepts an address as a mail header holds it. It may differ from the canonical form only in
+    /// ASCII case, and by a domain in its Unicode form. Whatever else [`Self::parse`] strips or maps
+    /// could be another mailbox to a mail service.
+    pub fn from_header(text: &str) -> Result<Self, AddressError> {
+        if text.len() > MAX_INPUT_BYTES {
+            return Err(AddressError::TooLong);
+        }
+        let (address, text) = (parse_bare(text)?, text.to_ascii_lowercase());
+        let domain = address.get_domain();
+        let is_literal =
+            text.strip_prefix(&address.0[..address.0.len() - domain.len()]).is_some_and(
+                |written| written == domain || written == idna::domain_to_unicode(domain).0,
+            );
+        if is_literal { Ok(address) } else { Err(AddressError::NotCanonical) }
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

@@ -14,7 +14,8 @@ use crate::{ProfileError, core::TimeoutError};
 pub enum RegisterError {
     /// No request named the address.
     #[error(
-        "the network does not list the domain {0} for one-email proofs; use the challenge proof"
+        "the network does not list the domain {0} for one-email proofs, or has fewer than two \
+         intake addresses; use the challenge proof"
     )]
     UnlistedDomain(String),
     /// No request named the address.

@@ -19,9 +19,9 @@ mod tokens;
 mod viability;
 mod work;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use qcf_mail::proof::ProofText;
+use qcf_mail::proof::{MIN_RECIPIENT_COUNT, ProofText};
 pub use qcf_mail::{
     TlsMode,
     code::Code,
@@ -92,7 +92,7 @@ pub struct Registered {
 pub fn is_email_proof_available(network: &Network, address: &Address) -> bool {
     let parameters = &network.get_config().parameters;
     parameters.dkim_domains.contains(address.get_domain())
-        && !parameters.intake_addresses.is_empty()
+        && BTreeSet::from_iter(&parameters.intake_addresses).len() >= MIN_RECIPIENT_COUNT
 }
 
 impl Default for RegisterOptions {

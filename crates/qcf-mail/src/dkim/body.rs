@@ -1,11 +1,11 @@
 //! Checks that the first text of a message is the proof. Later parts are ignored.
 
 use mail_parser::decoders::html::html_to_text;
-use mailparse::{ParsedMail, parse_headers, parse_mail};
+use mailparse::{MailHeader, MailHeaderMap, parse_content_type, parse_headers, parse_mail};
 use yasna::{ASN1Result, BERReader, Tag, parse_ber};
 
 use super::wording::{has_ticket_number, is_classification_label, is_invisible};
-use crate::proof::ProofText;
+use crate::proof::{MAX_DECODED_HEADER_BYTES, ProofText};
 
 /// How the MIME preambles of mail programs begin, as lower-case letters.
 const PREAMBLE_PREFIXES: [&str; 6] = [
@@ -19,6 +19,8 @@ const PREAMBLE_PREFIXES: [&str; 6] = [
 /// The start and the end of the HTML elements whose content is not displayed.
 const HIDDEN_ELEMENTS: [(&str, &str); 4] =
     [("<!--", "-->"), ("<style", "</style>"), ("<title", "</title>"), ("<xml", "</xml>")];
+/// A signed message with a logo, an attachment and an employer's disclaimer has five levels.
+const MAX_MULTIPART_DEPTH: usize = 8;
 const CLEARTEXT_SIGNATURE_HEADER: &str = "-----BEGIN PGP SIGNED MESSAGE-----";
 
 /// `domain` is the author's, whose name may be part of a classification label.
@@ -34,11 +36,7 @@ pub(super) fn is_proof_body(raw_message: &[u8], proof: &ProofText, domain: &str)
 
 /// Returns the first part of `entity`, if that is text.
 fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
-    // `mailparse` limits the depth and leaves attached messages closed. `mail_parser` would copy the
-    // input for each level of them.
-    let message = parse_mail(entity).ok()?;
-    // The parts are in document order, so the containers of the first text precede it.
-    let part = message.parts().find(|part| !is_standard_multipart(part))?;
+    let part = parse_mail(find_first_leaf(entity)?).ok()?;
     match part.ctype.mimetype.as_str() {
         "text/plain" => Some(skip_cleartext_header(&part.get_body().ok()?).to_owned()),
         "text/html" => Some(remove_markup(&part.get_body().ok()?)),
@@ -47,6 +45,32 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
         }
         _ => None,
     }
+}
+
+/// Returns the first entity that is no multipart. The library would parse every part, and read the
+/// input again at each level.
+fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
+    for _ in 0..=MAX_MULTIPART_DEPTH {
+        let (headers, body_offset) = parse_headers(entity).ok()?;
+        let decoded_headers = ["Content-Type", "Content-Transfer-Encoding"]
+            .map(|name| headers.get_first_header(name));
+        let is_oversized =
+            |header: &&MailHeader| header.get_value_raw().len() > MAX_DECODED_HEADER_BYTES;
+        if decoded_headers.iter().flatten().any(is_oversized) {
+            return None;
+        }
+        let content_type =
+            parse_content_type(&decoded_headers[0].map_or_else(String::new, MailHeader::get_value));
+        entity = match content_type.mimetype.strip_prefix("multipart") {
+            None => return Some(entity),
+            // Its parts are attached messages by default.
+            Some("/digest") => return None,
+            Some(_) => {
+                find_first_part(&entity[body_offset..], content_type.params.get("boundary")?)?
+            }
+        };
+    }
+    None
 }
 
 /// Returns the MIME entity in an opaque S/MIME signature (RFC 5652, 5.1), which is not verified.
@@ -106,28 +130,30 @@ fn remove_markup(html: &str) -> String {
 /// An unsigned Content-Type header could name a boundary inside quoted text, or a separator line,
 /// which would turn an automatic responder's own words into a preamble or into a part's headers. So
 /// the delimiter must be the whole first line that starts with `--`, and MIME headers must follow it.
-fn is_standard_multipart(part: &ParsedMail) -> bool {
-    let (Some(first_part), Some(boundary), Ok((_, body_offset))) =
-        (part.subparts.first(), part.ctype.params.get("boundary"), parse_headers(part.raw_bytes))
-    else {
-        return false;
-    };
-    let lines = part.raw_bytes[body_offset..].split(|&byte| byte == b'\n');
-    let first_boundary = lines.clone().find_map(|line| line.trim_ascii_end().strip_prefix(b"--"));
-    let letters: Vec<u8> = lines
-        .take_while(|line| !line.starts_with(b"--"))
-        .flatten()
+fn find_first_part<'a>(body: &'a [u8], boundary: &str) -> Option<&'a [u8]> {
+    let (preamble, rest) = split_at_line(body, b"--");
+    let (delimiter, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'\n')? + 1);
+    let (part, _) = split_at_line(rest, delimiter.trim_ascii_end());
+    let letters: Vec<u8> = preamble
+        .iter()
         .filter(|byte| !byte.is_ascii_whitespace() && !byte.is_ascii_punctuation())
         .map(u8::to_ascii_lowercase)
         .take(64)
         .collect();
     let has_standard_preamble = letters.is_empty()
         || PREAMBLE_PREFIXES.iter().any(|prefix| letters.starts_with(prefix.as_bytes()));
-    let first_header = first_part.headers.first().map(|header| header.get_key().to_lowercase());
-    has_standard_preamble
-        && first_boundary == Some(boundary.as_bytes())
+    let first_header = parse_headers(part).ok()?.0.first().map(|it| it.get_key().to_lowercase());
+    let is_standard = has_standard_preamble
+        && delimiter.trim_ascii_end().strip_prefix(b"--") == Some(boundary.as_bytes())
         // A boundary with a space could be a separator such as "-----Original Message-----".
         // Those of HCL Notes begin with "=_".
         && (!boundary.contains(' ') || boundary.starts_with("=_"))
-        && first_header.is_none_or(|name| name.starts_with("content-") || name == "mime-version")
+        && first_header.is_none_or(|name| name.starts_with("content-") || name == "mime-version");
+    is_standard.then_some(part)
+}
+
+/// Splits `text` before the first line that starts with `prefix`, or else at its end.
+fn split_at_line<'a>(text: &'a [u8], prefix: &[u8]) -> (&'a [u8], &'a [u8]) {
+    let lines = text.split_inclusive(|&byte| byte == b'\n');
+    text.split_at(lines.take_while(|line| !line.starts_with(prefix)).map(<[u8]>::len).sum())
 }

@@ -6,30 +6,21 @@
 
 use std::collections::BTreeSet;
 
-use mail_parser::{HeaderValue, Message, MessageParser};
 use qcf_protocol::address::Address;
 
-use super::{body::is_proof_body, wording::is_classification_label};
-use crate::proof::{ProofError, ProofText};
+use super::{
+    body::is_proof_body,
+    headers::Headers,
+    mailbox_list::{Mailbox, parse_mailbox_list},
+    wording::is_classification_label,
+};
+use crate::proof::{MIN_RECIPIENT_COUNT, ProofError, ProofText, decode_subject};
 
-/// A verifier and a reader may pick different instances of a repeated header (RFC 6376, 8.15).
-const SINGLE_HEADERS: [&str; 9] = [
-    "from",
-    "to",
-    "cc",
-    "subject",
-    "sender",
-    "reply-to",
-    "message-id",
-    "content-type",
-    "content-transfer-encoding",
-];
 /// Prefixes of the names of headers that mark automatic messages and redistribution.
-const DERIVED_MESSAGE_HEADERS: [&str; 12] = [
+const DERIVED_MESSAGE_HEADERS: [&str; 11] = [
     "list-",
     "mailing-list",
     "resent-",
-    "precedence",
     "x-autoreply",
     "x-autorespond",
     "x-loop",
@@ -39,119 +30,88 @@ const DERIVED_MESSAGE_HEADERS: [&str; 12] = [
     "x-original-from",
     "x-rt-loop-prevention",
 ];
-/// An automatic response goes to one address (RFC 3834, section 4).
-const MIN_RECIPIENT_COUNT: usize = 2;
+/// Headers that mark an automatic message unless they have one of these values.
+const ORIGIN_HEADERS: [(&str, &[&str]); 2] =
+    [("auto-submitted", &["no"]), ("precedence", &["normal", "first-class"])];
 
 /// Returns the author of `raw_message` and its proof text. The signature is not checked here.
 pub(super) fn check_message(
     raw_message: &[u8],
     intakes: &[impl AsRef<str>],
 ) -> Result<(Address, ProofText), ProofError> {
-    check_header_section(raw_message)?;
+    let headers = Headers::parse(raw_message)?;
     let intakes: Vec<_> = intakes.iter().map(AsRef::as_ref).collect();
-    let message = MessageParser::default().parse_headers(raw_message);
-    let message = message.ok_or(ProofError::MalformedMessage)?;
-    let authors = get_addresses(&message, "From").unwrap_or_default();
-    let [author] = <[Address; 1]>::try_from(authors).map_err(|_| ProofError::MalformedMessage)?;
-    check_origin(&message, &author)?;
-    check_recipients(&message, &intakes)?;
-    let text = message.subject().and_then(ProofText::parse_subject);
+    let authors = headers.get_value("from").and_then(parse_mailbox_list).unwrap_or_default();
+    let [author] = <[Mailbox; 1]>::try_from(authors).map_err(|_| ProofError::MalformedMessage)?;
+    check_origin(&headers, &author)?;
+    check_recipients(&headers, &intakes)?;
+    let subject = headers.get_value("subject").and_then(decode_subject);
+    let text = subject.as_deref().and_then(ProofText::parse_subject);
     let (text, subject_suffix) = text.ok_or(ProofError::AlteredText)?;
-    let domain = author.get_domain();
+    let domain = author.address.get_domain();
     if !is_classification_label(&subject_suffix, domain)
         || !is_proof_body(raw_message, &text, domain)
     {
         return Err(ProofError::AlteredText);
     }
-    Ok((author, text))
+    Ok((author.address, text))
 }
 
-/// Accepts only strictly formed header lines, on which the MIME parser and the DKIM parser cannot
-/// disagree.
-fn check_header_section(raw_message: &[u8]) -> Result<(), ProofError> {
-    let mut names: Vec<String> = Vec::new();
-    for line in raw_message.split_inclusive(|&byte| byte == b'\n') {
-        let line = line.strip_suffix(b"\r\n").filter(|line| !line.contains(&b'\r'));
-        match line.ok_or(ProofError::MalformedMessage)? {
-            [] => return Ok(()),
-            line @ [b' ' | b'\t', ..] if !names.is_empty() && !line.trim_ascii().is_empty() => {}
-            line => {
-                let name = parse_header_name(line).ok_or(ProofError::MalformedMessage)?;
-                if SINGLE_HEADERS.contains(&name.as_str()) && names.contains(&name) {
-                    return Err(ProofError::MalformedMessage);
-                }
-                names.push(name);
-            }
-        }
-    }
-    Err(ProofError::MalformedMessage)
-}
-
-fn parse_header_name(line: &[u8]) -> Option<String> {
-    let name = &line[..line.iter().position(|&byte| byte == b':')?];
-    (!name.is_empty() && name.iter().all(u8::is_ascii_graphic))
-        .then(|| String::from_utf8_lossy(name).to_ascii_lowercase())
-}
-
-fn check_origin(message: &Message, author: &Address) -> Result<(), ProofError> {
-    let is_derived = message.headers_raw().any(|(name, value)| {
-        let name = name.to_ascii_lowercase();
-        DERIVED_MESSAGE_HEADERS.iter().any(|prefix| name.starts_with(prefix))
-            || (name == "auto-submitted" && !value.trim().eq_ignore_ascii_case("no"))
-    });
+fn check_origin(headers: &Headers, author: &Mailbox) -> Result<(), ProofError> {
     // A list that rewrites From, or a delegate who sends for it, names another address in these.
-    let names_only_author = ["Sender", "Reply-To"].into_iter().all(|name| {
-        get_addresses(message, name).is_some_and(|list| list.iter().all(|entry| entry == author))
+    let names_only_author = ["sender", "reply-to"].into_iter().all(|name| {
+        get_addresses(headers, name).is_some_and(|list| list.iter().all(|it| *it == author.address))
     });
-    if is_derived || !names_only_author || is_reply(message) || has_rewritten_author(message) {
+    if is_derived(headers) || !names_only_author || is_reply(headers) || is_list_author(author) {
         return Err(ProofError::NotOriginal);
     }
     Ok(())
 }
 
+fn is_derived(headers: &Headers) -> bool {
+    let has_other_value = |(name, expected): &(&str, &[&str])| {
+        headers.list_values(name).any(|value| {
+            let keyword = value.split(|byte| b"(;".contains(byte)).next().unwrap_or_default();
+            !expected.iter().any(|it| keyword.trim_ascii().eq_ignore_ascii_case(it.as_bytes()))
+        })
+    };
+    let has_prefix = |name: &str| DERIVED_MESSAGE_HEADERS.iter().any(|it| name.starts_with(it));
+    headers.iter().any(|(name, _)| has_prefix(name)) || ORIGIN_HEADERS.iter().any(has_other_value)
+}
+
 /// A new message may refer to itself: Delta Chat repeats its Message-ID, and Yahoo adds `.ref`. A
 /// provider that replaces the Message-ID leaves the original one in References.
-fn is_reply(message: &Message) -> bool {
-    let own_id = message.header_raw("Message-ID").map(str::trim);
-    let count_other_ids = |header_name: &str| {
-        let headers =
-            message.headers_raw().filter(|(name, _)| name.eq_ignore_ascii_case(header_name));
-        let ids = headers.flat_map(|(_, value)| value.split_inclusive('>').map(str::trim));
-        ids.filter(|id| !id.is_empty() && own_id != Some(&id.replacen(".ref@", "@", 1))).count()
+fn is_reply(headers: &Headers) -> bool {
+    let decode_id = |id: &[u8]| String::from_utf8_lossy(id.trim_ascii()).into_owned();
+    let own_id = headers.get_value("message-id").map(decode_id);
+    let count_other_ids = |name| {
+        let ids = headers.list_values(name).flat_map(|it| it.split_inclusive(|&byte| byte == b'>'));
+        let is_other = |id: &String| own_id != Some(id.replacen(".ref@", "@", 1));
+        ids.map(decode_id).filter(|id| !id.is_empty() && is_other(id)).count()
     };
-    count_other_ids("In-Reply-To") > 0 || count_other_ids("References") > 1
+    count_other_ids("in-reply-to") > 0 || count_other_ids("references") > 1
 }
 
 /// A list that puts its own address in From writes "Author via List" as the display name. This is
 /// signed even where the list's other headers are not.
-fn has_rewritten_author(message: &Message) -> bool {
-    let name = message.from().and_then(|from| from.first()?.name()).unwrap_or_default();
-    name.split([' ', '(']).any(|word| word == "via")
+fn is_list_author(author: &Mailbox) -> bool {
+    author.name.split([' ', '\t', '(', '"']).any(|word| word == "via")
 }
 
-fn check_recipients(message: &Message, intakes: &[&str]) -> Result<(), ProofError> {
-    let (to, cc) = get_addresses(message, "To")
-        .zip(get_addresses(message, "Cc"))
-        .ok_or(ProofError::WrongRecipient)?;
-    let recipients: BTreeSet<_> = to.iter().chain(&cc).map(Address::as_str).collect();
+fn check_recipients(headers: &Headers, intakes: &[&str]) -> Result<(), ProofError> {
+    let [Some(to), Some(cc), Some(bcc)] = ["to", "cc", "bcc"].map(|it| get_addresses(headers, it))
+    else {
+        return Err(ProofError::WrongRecipient);
+    };
+    let recipients: BTreeSet<_> = to.iter().chain(&cc).chain(&bcc).map(Address::as_str).collect();
     let intakes: BTreeSet<_> = intakes.iter().copied().collect();
     // Few providers sign an absent `Cc`, so a presenter could add one.
-    let to_count = BTreeSet::from_iter(to.iter().map(Address::as_str)).len();
-    let has_enough = to_count >= intakes.len().clamp(1, MIN_RECIPIENT_COUNT);
+    let has_enough = BTreeSet::from_iter(&to).len() >= MIN_RECIPIENT_COUNT;
     (has_enough && recipients.is_subset(&intakes)).then_some(()).ok_or(ProofError::WrongRecipient)
 }
 
-/// Returns the addresses of a header, or `None` if one of them is invalid.
-fn get_addresses(message: &Message, name: &'static str) -> Option<Vec<Address>> {
-    let Some(HeaderValue::Address(list)) = message.header(name) else { return Some(Vec::new()) };
-    // The parser decodes encoded words and drops comments in an address, and the provider that
-    // authorized the sender may not have. So the address must also occur literally.
-    let raw_value = message.header_raw(name)?;
-    let parse = |text: &str| {
-        let address = Address::parse(text).ok().filter(|_| raw_value.contains(text))?;
-        // What `Address::parse` strips from pasted input would name another mailbox here.
-        let local_part = text.split('@').next()?.to_ascii_lowercase();
-        (address.as_str().split('@').next()? == local_part).then_some(address)
-    };
-    list.iter().map(|entry| parse(entry.address()?)).collect()
+/// Returns the addresses of a header, or `None` if it has no strict reading.
+fn get_addresses(headers: &Headers, name: &str) -> Option<Vec<Address>> {
+    let mailboxes = parse_mailbox_list(headers.get_value(name).unwrap_or_default())?;
+    Some(mailboxes.into_iter().map(|mailbox| mailbox.address).collect())
 }

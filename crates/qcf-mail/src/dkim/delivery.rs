@@ -3,7 +3,7 @@
 
 use std::net::IpAddr;
 
-use qcf_protocol::{Address, Network, roster::get_fault_limit};
+use qcf_protocol::{Address, Network};
 
 use super::{VerifiedProof, Verifier};
 use crate::{
@@ -26,39 +26,35 @@ impl Verifier {
             // A provider's customers share its IP addresses. When it forwards for one of them, it
             // puts that customer's domain in the envelope.
             Ok(Some(true)) if envelope_domain == domain => Ok(()),
-            Ok(None) if is_private(peer_ip) => Ok(()),
+            // A local cluster. A private address would not do: another server may have one.
+            Ok(None) if peer_ip.is_loopback() => Ok(()),
             Ok(_) => Err(ProofError::IndirectDelivery),
             Err(_) => Err(ProofError::DnsFailure),
         }
     }
+}
 
-    /// Checks, at any server, that at least a third of the intake servers have attested `proof`, if
-    /// it needs that. One suffices for a domain without SPF, which is attested only on a private
-    /// network.
-    pub async fn check_attestations(
+impl VerifiedProof {
+    /// Checks, at any server, that more servers of the roster than may lie have attested this proof, if
+    /// it needs that.
+    pub fn check_attestations(
         &self,
-        proof: &VerifiedProof,
         attestations: &[Attestation],
         network: &Network,
     ) -> Result<(), ProofError> {
-        if !proof.needs_attestation {
-            return Ok(());
-        }
-        let config = network.get_config();
-        let count = count_attesters(attestations, &config.roster, &proof.address, &proof.digest);
-        if count > get_fault_limit(config.parameters.intake_addresses.len()) {
-            return Ok(());
-        }
-        match self.0.look_up_spf(proof.address.get_domain()).await {
-            Ok(records) if records.is_empty() && count > 0 => Ok(()),
-            _ => Err(ProofError::MissingAttestation),
-        }
+        self.check_attestability(network)?;
+        let roster = &network.get_config().roster;
+        let is_attested = !self.needs_attestation
+            || count_attesters(attestations, roster, &self.address, &self.digest)
+                > roster.get_fault_limit();
+        is_attested.then_some(()).ok_or(ProofError::MissingAttestation)
     }
-}
 
-fn is_private(ip: IpAddr) -> bool {
-    match ip {
-        IpAddr::V4(ip) => ip.is_loopback() || ip.is_private(),
-        IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local(),
+    /// Fails if this proof needs more attestations than `network` has intakes.
+    pub fn check_attestability(&self, network: &Network) -> Result<(), ProofError> {
+        let config = network.get_config();
+        let is_attestable = !self.needs_attestation
+            || config.parameters.intake_addresses.len() > config.roster.get_fault_limit();
+        is_attestable.then_some(()).ok_or(ProofError::TooFewIntakes)
     }
 }

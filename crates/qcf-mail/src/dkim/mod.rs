@@ -7,6 +7,8 @@
 mod body;
 mod content;
 mod delivery;
+mod headers;
+mod mailbox_list;
 mod wording;
 
 use std::{borrow::Borrow, hash::Hash, time::Instant};
@@ -20,9 +22,10 @@ use mail_auth::{
     },
     dkim::{Canonicalization, DkimError, Signature},
 };
-use mail_parser::MessageParser;
+use mail_parser::parsers::MessageStream;
 use qcf_protocol::address::{Address, canonicalize_domain};
 
+use self::headers::Headers;
 pub use crate::dns::{ResolverError, ResolverSettings};
 use crate::{
     dns::Resolver,
@@ -33,6 +36,8 @@ use crate::{
 const MAX_SIGNATURES: usize = 4;
 /// Keys of one selector that are tried. RFC 6376 allows one, but a key rotation can leave two.
 const MAX_KEYS: usize = 4;
+/// The names in `h=`. A signer that lists each of 30 headers twice has 60.
+const MAX_SIGNED_NAME_COUNT: usize = 128;
 /// Microsoft 365 does not sign `To`.
 const REQUIRED_HEADERS: [&str; 2] = ["from", "subject"];
 /// Headers that are kept although unsigned: verification needs them, and some large providers do
@@ -52,7 +57,7 @@ pub struct VerifiedProof {
     /// The `Date` header in Unix seconds, if it is signed.
     pub date_s: Option<i64>,
     /// Whether the signature omits `To`. Then the message may be an automatic response whose
-    /// recipient has rewritten it, and counts only with [`Verifier::check_attestations`].
+    /// recipient has rewritten it, and counts only with [`Self::check_attestations`].
     pub needs_attestation: bool,
 }
 
@@ -206,9 +211,9 @@ fn parse_signed_message(raw: &[u8]) -> Option<AuthenticatedMessage<'_>> {
     Some(message)
 }
 
-/// Of several `Date` headers, the parser takes the last, as DKIM does.
 fn parse_date_s(message: &[u8]) -> Option<i64> {
-    Some(MessageParser::default().parse_headers(message)?.date()?.to_timestamp())
+    let value = Headers::parse(message).ok()?.get_value("date")?;
+    Some(MessageStream::new(value).parse_date().as_datetime()?.to_timestamp())
 }
 
 fn covers_recipients(signature: &Signature) -> bool {
@@ -219,6 +224,9 @@ fn check_coverage(signature: &Signature) -> Result<(), ProofError> {
     // The library reads `l=0` as no limit, and then hashes the whole body, which is safe.
     if signature.l != 0 {
         return Err(ProofError::PartialSignature);
+    }
+    if signature.h.len() > MAX_SIGNED_NAME_COUNT {
+        return Err(ProofError::MalformedMessage);
     }
     if signature.a == Algorithm::RsaSha1 {
         return Err(ProofError::WeakSignature);

@@ -3,5 +3,6 @@ mod dkim;
 mod imap;
 mod inbound;
 mod outbound;
+mod spf;
 #[path = "../support/mod.rs"]
 mod support;

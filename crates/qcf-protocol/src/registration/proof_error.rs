@@ -9,7 +9,7 @@ pub enum ProofError {
     #[error("the message is too large; send it again without attachments or large images")]
     TooLarge,
     #[error(
-        "the message has a malformed, missing or repeated header; send it again from another mail program, or use the challenge proof"
+        "the message has a malformed, ambiguous, oversized, missing or repeated header; send it again from another mail program, or use the challenge proof"
     )]
     MalformedMessage,
     #[error("the sender's domain is not listed for one-email proofs; use the challenge proof")]
@@ -64,6 +64,12 @@ pub enum ProofError {
         "the DKIM signature does not cover To, and too few intake servers received the message; send it again to all the prefilled recipients, or use the challenge proof"
     )]
     MissingAttestation,
+    #[error(
+        "the DKIM signature does not cover To, and this network has too few intake servers for such mail; use the challenge proof"
+    )]
+    TooFewIntakes,
+    #[error("later messages have replaced the message at the intake server; send it again")]
+    Displaced,
 }
 
 impl ProofError {

@@ -17,14 +17,23 @@ use tokio::net::TcpListener;
 use super::{IntakeConfig, Registrar, expiring_map::ExpiringMap};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The proofs of one sender that are kept, since several of her devices may register at once.
+const MAX_SENDER_PROOF_COUNT: usize = 4;
 
 /// The outcomes of recently received messages.
 #[derive(Default)]
 pub(super) struct ProofStore {
-    /// At most two messages of each sender, so that one account cannot displace the others'.
+    /// A few messages of each sender, so that one account cannot displace the others'.
     proofs: Mutex<ExpiringMap<Address, Vec<VerifiedProof>>>,
     /// By the digest in the subject. Anyone can cause a refusal, so none displaces a proof.
-    refusals: Mutex<ExpiringMap<[u8; 32], ProofError>>,
+    verdicts: Mutex<ExpiringMap<[u8; 32], Verdict>>,
+}
+
+/// What became of the last message that named a digest.
+enum Verdict {
+    /// The digest hides the claimed address, which may be another than this sender's.
+    Accepted(Address),
+    Refused(ProofError),
 }
 
 struct IntakeReceiver<F> {
@@ -65,7 +74,7 @@ impl Registrar {
             while let Some(store) = &state.proof_store {
                 tokio::time::sleep(EXPIRY_INTERVAL).await;
                 store.proofs.lock().remove_expired();
-                store.refusals.lock().remove_expired();
+                store.verdicts.lock().remove_expired();
             }
         };
         Ok(
@@ -94,20 +103,29 @@ impl ProofStore {
         }
         // A refusal is reported once, so that a resumed registration waits for the corrected
         // message.
-        match self.refusals.lock().remove(&digest) {
-            Some(error) => Err(Refusal::Email(error)),
+        match self.verdicts.lock().remove(&digest) {
+            Some(Verdict::Accepted(sender)) if sender == claim.address => {
+                Err(Refusal::Email(ProofError::Displaced))
+            }
+            Some(Verdict::Accepted(_)) => Err(Refusal::Email(ProofError::OtherSender)),
+            Some(Verdict::Refused(error)) => Err(Refusal::Email(error)),
             None => Ok(RegistrationResponse::Email(None)),
         }
     }
 
-    /// Also keeps the sender's proof with the latest date, because every server has seen her earlier
+    /// Displaces the sender's proof with the earliest date, because every server has seen her earlier
     /// ones and can mail them again.
     fn insert_proof(&self, proof: VerifiedProof) {
-        let (address, date_s) = (proof.address.clone(), proof.date_s);
+        let (address, digest) = (proof.address.clone(), proof.digest);
         let mut proofs = self.proofs.lock();
-        let latest = proofs.remove(&address).and_then(|mut stored| stored.pop());
-        let mut kept = vec![proof];
-        kept.extend(latest.filter(|latest| latest.date_s > date_s));
+        self.verdicts.lock().insert(digest, Verdict::Accepted(address.clone()), 0);
+        let mut kept = proofs.remove(&address).unwrap_or_default();
+        kept.retain(|stored| stored.digest != digest);
+        if kept.len() == MAX_SENDER_PROOF_COUNT {
+            kept.sort_by_key(|stored| stored.date_s);
+            kept.remove(0);
+        }
+        kept.push(proof);
         let heap_bytes = kept.iter().map(|it| size_of_val(it) + it.message.capacity()).sum();
         proofs.insert(address, kept, heap_bytes);
     }
@@ -134,9 +152,6 @@ impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for Intak
             .ok_or_else(|| inbound::Refusal::permanent("No intake is configured"))?;
         match state.email_verifier.verify_mail(&mail, &network).await {
             Ok(proof) => {
-                // The digest hides the claimed address. A client that claims another one finds
-                // this.
-                store.refusals.lock().insert(proof.digest, ProofError::OtherSender, 0);
                 store.insert_proof(proof);
                 Ok(())
             }
@@ -144,7 +159,7 @@ impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for Intak
                 if let Some(text) =
                     ProofText::find_in_subject(&mail.message).filter(|_| !error.is_temporary())
                 {
-                    store.refusals.lock().insert(text.digest, error, 0);
+                    store.verdicts.lock().insert(text.digest, Verdict::Refused(error), 0);
                 }
                 Err(error.into())
             }

@@ -20,7 +20,10 @@ use qcf_mail::{
     outbound::{SendError, SmtpClient, SmtpConfig},
     proof::{MAX_PROOF_BYTES, ProofText},
 };
-use qcf_protocol::registration::{ProofError::*, Refusal, RegistrationResponse::*, Step};
+use qcf_protocol::{
+    registration::{ProofError::*, Refusal, RegistrationResponse::*, Step},
+    testing::TestServer,
+};
 use tokio::net::UdpSocket;
 
 use crate::fixture::{Fixture, Lie, get_reporter, list_intakes};
@@ -33,12 +36,16 @@ const OTHER_HOST_POLICY: &str = "v=spf1 ip4:192.0.2.1 -all";
 const NO_POLICY: &str = "verification=1";
 
 async fn start_network(spf_record: &str) -> (Arc<Fixture>, Signer) {
+    start_servers(4, spf_record).await
+}
+
+async fn start_servers(server_count: usize, spf_record: &str) -> (Arc<Fixture>, Signer) {
     let key = Ed25519Key::from_pkcs8_der(&Ed25519Key::generate_pkcs8().unwrap()).unwrap();
     let key_record = format!("k=ed25519; p={}", BASE64.encode(&key.public_key()));
     let records = [("main._domainkey.news.example.", &*key_record), ("news.example.", spf_record)];
     let records = records.map(|(name, text)| (name.into(), text.into())).into();
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    let fixture = Fixture::start_with_name_server(4, socket.local_addr().ok()).await;
+    let fixture = Fixture::start_with_name_server(server_count, socket.local_addr().ok()).await;
     tokio::spawn(async move { qcf_mailsink::dns::serve_text_records(&socket, &records).await });
     let signer = DkimSigner::from_key(key).domain("news.example").selector("main");
     (fixture, signer.headers(["From", "Date", "Subject", "Message-ID", "Content-Type"]))
@@ -58,7 +65,7 @@ async fn deliver_message(fixture: &Fixture, index: usize, message: &str) -> Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn proof_from_the_provider_registers_beside_a_byzantine_intake() {
-    for (spf_record, indexes) in [(LOOPBACK_POLICY, 2..4), (NO_POLICY, 3..4)] {
+    for spf_record in [LOOPBACK_POLICY, NO_POLICY] {
         let (fixture, signer) = start_network(spf_record).await;
         // It names an honest intake's key, with a signature for another registration.
         let key = fixture.ledger.lock().servers[3].identity_key.clone();
@@ -69,7 +76,7 @@ async fn proof_from_the_provider_registers_beside_a_byzantine_intake() {
             let Event::SendEmail(email) = event else { return };
             let footer = "Secret\r\n".repeat((MAX_PROOF_BYTES - 1000) / 8);
             let message = build_signed_message(&signer, email.text, &footer);
-            for index in indexes.clone() {
+            for index in 2..4 {
                 let (fixture, message) = (fixture.clone(), message.clone());
                 tokio::spawn(
                     async move { deliver_message(&fixture, index, &message).await.unwrap() },
@@ -161,7 +168,7 @@ async fn replayed_earlier_proof_does_not_displace_the_current_one() {
     deliver_message(&fixture, 0, &build_signed_message(&signer, ProofText { digest }, ""))
         .await
         .unwrap();
-    for day_count in 1..4 {
+    for day_count in 1..8 {
         let time = SystemTime::now() - Duration::from_secs(86_400) * day_count.into();
         let earlier = ProofText { digest: [day_count; 32] }.build_message(
             &get_reporter(),
@@ -174,4 +181,58 @@ async fn replayed_earlier_proof_does_not_displace_the_current_one() {
         deliver_message(&fixture, 0, &replay).await.unwrap();
     }
     assert!(matches!(fixture.call_registrar(0, &claim, Step::CollectEmail).await, Email(Some(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attestations_of_the_faulty_servers_earn_no_token() {
+    for (server_count, fault_limit, spf_record) in
+        [(4, 1, NO_POLICY), (7, 2, OTHER_HOST_POLICY), (10, 3, OTHER_HOST_POLICY)]
+    {
+        let (fixture, signer) = start_servers(server_count, spf_record).await;
+        let (claim, _) = fixture.create_claim(1);
+        let digest = claim.compute_digest(&fixture.get_network()).0;
+        let echo = build_signed_message(&signer, ProofText { digest }, "");
+        let sign = |it: &TestServer| Attestation::sign(&it.identity_key, &claim.address, &digest);
+        let attestations = Vec::from_iter(fixture.ledger.lock().servers.iter().map(sign));
+        let redeem_echo = async |count: usize| {
+            let email = prepend_attestations(&attestations[..count], echo.as_bytes());
+            fixture.call_registrar(3, &claim, Step::RedeemEmail(email)).await
+        };
+        assert_eq!(redeem_echo(fault_limit).await, Refused(Refusal::Email(MissingAttestation)));
+        assert!(matches!(redeem_echo(fault_limit + 1).await, Token(_)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn network_with_no_more_intakes_than_faulty_servers_sends_the_user_to_the_codes() {
+    let (fixture, signer) = start_servers(13, LOOPBACK_POLICY).await;
+    let (claim, _) = fixture.create_claim(1);
+    let digest = claim.compute_digest(&fixture.get_network()).0;
+    let message = build_signed_message(&signer, ProofText { digest }, "");
+    assert_eq!(deliver_message(&fixture, 0, &message).await, Err(SendError::Refused(550)));
+    let Refused(refusal) = fixture.call_registrar(0, &claim, Step::CollectEmail).await else {
+        panic!("the intake reports no refusal");
+    };
+    assert!(refusal.to_string().ends_with("for such mail; use the challenge proof"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proofs_of_further_devices_cause_no_false_refusal() {
+    let (fixture, signer) = start_network(LOOPBACK_POLICY).await;
+    let claims = [1, 2, 3, 4, 5].map(|seed| fixture.create_claim(seed).0);
+    for claim in &claims {
+        let digest = claim.compute_digest(&fixture.get_network()).0;
+        let message = build_signed_message(&signer, ProofText { digest }, "");
+        deliver_message(&fixture, 0, &message).await.unwrap();
+    }
+    let Refused(refusal) = fixture.call_registrar(0, &claims[0], Step::CollectEmail).await else {
+        panic!("the intake keeps five proofs of one sender");
+    };
+    assert!(refusal.to_string().ends_with("; send it again"), "{refusal}");
+    for claim in &claims[1..] {
+        assert!(matches!(
+            fixture.call_registrar(0, claim, Step::CollectEmail).await,
+            Email(Some(_))
+        ));
+    }
 }

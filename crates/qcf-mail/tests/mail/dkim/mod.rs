@@ -1,3 +1,6 @@
+mod address_headers;
+mod costs;
+
 use data_encoding::{BASE64, BASE64_MIME};
 use mail_auth::{
     common::{crypto::Ed25519Key, headers::HeaderWriter},
@@ -375,10 +378,8 @@ async fn altered_proofs_are_refused() {
 async fn only_the_single_from_address_is_proven() {
     let fixture = Fixture::start().await;
     let sign_as = |from| fixture.sign(&build_proof_message().replace("ada@news.example", from));
-    let alias = sign_as("\"tips@news.example\" <ada@news.example>");
-    let proof = verify_proof(&fixture.verifier, alias.as_bytes()).await.unwrap();
-    assert_eq!(proof.address.as_str(), "ada@news.example");
     for (from, expected) in [
+        ("\"tips@news.example\" <ada@news.example>", MalformedMessage),
         ("ada@news.example, tips@news.example", MalformedMessage),
         ("=?utf-8?q?tips=40news.example?=", MalformedMessage),
         (

@@ -1,25 +1,25 @@
 //! DNS lookups for DKIM keys and for the records that providers require of a sender.
 
+mod spf;
+
 use std::{
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
 use futures::future::select_ok;
-use mail_auth::{
-    MessageAuthenticator, SpfResult,
-    hickory_resolver::{
-        TokioResolver,
-        config::{ConnectionConfig, NameServerConfig, ResolverConfig, ResolverOpts},
-        net::runtime::TokioRuntimeProvider,
-        proto::rr::{Name, RData, RecordType},
-        system_conf::read_system_conf,
-    },
-    spf::verify::SpfParameters,
+use mail_auth::hickory_resolver::{
+    TokioResolver,
+    config::{ConnectionConfig, NameServerConfig, ResolverConfig, ResolverOpts},
+    net::runtime::TokioRuntimeProvider,
+    proto::rr::{Name, RData, RecordType},
+    system_conf::read_system_conf,
 };
 use serde::{Deserialize, Serialize};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// RFC 7208, 4.6.4.
+const SPF_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -66,39 +66,23 @@ impl Resolver {
 
     /// Returns each TXT record of `name`, with its strings concatenated.
     pub async fn look_up_text(&self, name: &str) -> Result<Vec<String>, LookupError> {
-        let records = self.look_up(name, RecordType::TXT).await?;
-        let get_text = |record| match record {
-            RData::TXT(text) => Some(String::from_utf8_lossy(&text.txt_data.concat()).into_owned()),
-            _ => None,
-        };
-        Ok(records.into_iter().filter_map(get_text).collect())
+        Ok(extract_texts(self.look_up(name, RecordType::TXT).await?))
     }
 
     /// Returns the SPF records of `domain`. A valid policy has one.
     pub async fn look_up_spf(&self, domain: &str) -> Result<Vec<String>, LookupError> {
-        let mut records = self.look_up_text(domain).await?;
-        records.retain(|record| {
-            record.split(' ').next().is_some_and(|version| version.eq_ignore_ascii_case("v=spf1"))
-        });
-        Ok(records)
+        Ok(spf::extract_policies(self.look_up(domain, RecordType::TXT).await?))
     }
 
-    /// Returns whether the SPF policy of `domain` authorizes `ip`, or `None` if it has no policy. Its
-    /// macros see `postmaster` as the sender, so no query names a user.
+    /// Returns whether the SPF policy of `domain` authorizes `ip`, or `None` if it has no policy. No
+    /// query names a user.
     pub async fn evaluate_spf(
         &self,
         domain: &str,
         ip: IpAddr,
     ) -> Result<Option<bool>, LookupError> {
-        self.query_all(|resolver| async move {
-            let parameters = SpfParameters::verify_ehlo(ip, domain, "unknown");
-            match MessageAuthenticator(resolver).verify_spf(parameters).await.result() {
-                SpfResult::TempError => Err(LookupError),
-                SpfResult::None => Ok(None),
-                result => Ok(Some(result == SpfResult::Pass)),
-            }
-        })
-        .await
+        let evaluation = spf::evaluate_policy(self, domain, ip);
+        tokio::time::timeout(SPF_TIMEOUT, evaluation).await.map_err(|_| LookupError)?
     }
 
     /// Returns whether a PTR record of `ip` names a host that has this address.
@@ -113,33 +97,45 @@ impl Resolver {
         }
         Ok(false)
     }
+}
 
+trait RecordSource: Sync {
     /// Returns no record if `name` is invalid or does not exist.
+    fn look_up(
+        &self,
+        name: &str,
+        kind: RecordType,
+    ) -> impl Future<Output = Result<Vec<RData>, LookupError>> + Send;
+}
+
+impl RecordSource for Resolver {
     async fn look_up(&self, name: &str, kind: RecordType) -> Result<Vec<RData>, LookupError> {
         let Ok(mut name) = Name::from_str_relaxed(name) else { return Ok(Vec::new()) };
         name.set_fqdn(true);
         let name = &name;
-        self.query_all(|resolver| async move {
+        let query = |resolver: TokioResolver| async move {
             match resolver.lookup(name.clone(), kind).await {
+                // The answer also holds the aliases that led to the records.
                 Ok(lookup) => {
-                    Ok(lookup.answers().iter().map(|record| record.data.clone()).collect())
+                    let records = lookup.answers().iter().map(|record| &record.data);
+                    Ok(records.filter(|data| data.record_type() == kind).cloned().collect())
                 }
                 Err(error) if error.is_no_records_found() => Ok(Vec::new()),
                 Err(_) => Err(LookupError),
             }
-        })
-        .await
-    }
-
-    /// Runs `query` at every name server, and returns the first success.
-    async fn query_all<T, F: Future<Output = Result<T, LookupError>>>(
-        &self,
-        query: impl Fn(TokioResolver) -> F,
-    ) -> Result<T, LookupError> {
+        };
         let queries: Vec<_> = self.0.iter().cloned().map(query).map(Box::pin).collect();
         let answer = tokio::time::timeout(LOOKUP_TIMEOUT, select_ok(queries)).await;
         Ok(answer.map_err(|_| LookupError)??.0)
     }
+}
+
+fn extract_texts(records: Vec<RData>) -> Vec<String> {
+    let get_text = |record| match record {
+        RData::TXT(text) => Some(String::from_utf8_lossy(&text.txt_data.concat()).into_owned()),
+        _ => None,
+    };
+    records.into_iter().filter_map(get_text).collect()
 }
 
 fn describe_name_server(address: &SocketAddr) -> NameServerConfig {

@@ -1,0 +1,104 @@
+//! The one strict reading of an address header, such as `From` or `To`.
+//!
+//! The provider that authorized the sender has parsed the same bytes, with an unknown parser. So this
+//! accepts a subset of RFC 5322, 3.4, in which no parser can find another address:
+//!
+//! ```text
+//! list    = [mailbox *("," mailbox)]
+//! mailbox = (address / [name] "<" address ">") [comment]
+//! ```
+//!
+//! An address has no comment, quotation, route or white space in it. Comments do not nest, and there
+//! are no groups. Names and comments hold no `@`, `<` or `>`, before or after their encoded words
+//! (RFC 2047) are decoded, unless they repeat the address.
+
+use qcf_protocol::Address;
+
+const MAX_NAME_BYTES: usize = 512;
+const ADDRESS_DELIMITERS: [char; 3] = ['@', '<', '>'];
+
+pub(super) struct Mailbox {
+    pub address: Address,
+    /// The display name and the comment, decoded, with their quotation marks and parentheses.
+    pub name: String,
+}
+
+/// Returns `None` unless all of `raw_value` is such a list.
+pub(super) fn parse_mailbox_list(raw_value: &[u8]) -> Option<Vec<Mailbox>> {
+    if raw_value.iter().any(|byte| byte.is_ascii_control() && !b"\t\r\n".contains(byte)) {
+        return None;
+    }
+    let (mut rest, mut mailboxes) = (raw_value.trim_ascii(), Vec::new());
+    while !rest.is_empty() {
+        let (mailbox, tail) = parse_mailbox(rest)?;
+        mailboxes.push(mailbox);
+        rest = match tail.trim_ascii_start() {
+            [] => break,
+            [b',', next @ ..] if !next.is_empty() => next.trim_ascii_start(),
+            _ => return None,
+        };
+    }
+    Some(mailboxes)
+}
+
+/// Returns the mailbox with which `input` begins, and the remaining input.
+fn parse_mailbox(input: &[u8]) -> Option<(Mailbox, &[u8])> {
+    let (name, address, rest) = match input.split_at(measure_name(input)?) {
+        (name, [b'<', rest @ ..]) => {
+            let (address, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'>')?);
+            (name, address, &rest[1..])
+        }
+        _ => {
+            let size = input.iter().take_while(|byte| !b" \t\r,(".contains(byte)).count();
+            (&[][..], &input[..size], &input[size..])
+        }
+    };
+    let rest = rest.trim_ascii_start();
+    let (comment, rest) =
+        rest.split_at(if rest.starts_with(b"(") { measure_enclosed(rest)? } else { 0 });
+    let address = Address::from_header(str::from_utf8(address).ok()?).ok()?;
+    let name = [decode_name(name, &address)?, decode_name(comment, &address)?].join(" ");
+    Some((Mailbox { address, name }, rest))
+}
+
+/// Returns the size of the words, quoted strings and comments with which `input` begins.
+fn measure_name(input: &[u8]) -> Option<usize> {
+    let mut size = 0;
+    loop {
+        size += match input.get(size) {
+            Some(b'"' | b'(') => measure_enclosed(&input[size..])?,
+            Some(byte) if !b"<>@,;:\\)".contains(byte) => 1,
+            _ => return Some(size),
+        };
+    }
+}
+
+/// Returns the size of the quoted string or the comment with which `input` begins.
+fn measure_enclosed(input: &[u8]) -> Option<usize> {
+    let (is_comment, mut size) = (input[0] == b'(', 1);
+    loop {
+        size += match (input.get(size)?, is_comment) {
+            (b')', true) | (b'"', false) => return Some(size + 1),
+            (b'(' | b'\\', true) => return None,
+            (b'\\', false) => 2,
+            _ => 1,
+        };
+    }
+}
+
+/// Returns `None` if the display name or comment `raw_name` could pass for another address.
+fn decode_name(raw_name: &[u8], address: &Address) -> Option<String> {
+    if raw_name.len() > MAX_NAME_BYTES {
+        return None;
+    }
+    let header = [b"Name: ", raw_name].concat();
+    let name = mailparse::parse_header(&header).ok()?.0.get_value();
+    let is_unambiguous = |text: &str| {
+        let text = text.trim_matches(|it: char| it.is_ascii_whitespace() || "\"'()".contains(it));
+        !text.contains(ADDRESS_DELIMITERS) || Address::from_header(text).as_ref() == Ok(address)
+    };
+    // A malformed encoded word stays as it is, and another parser may take it to end after the address.
+    let is_decoded = !name.contains("=?");
+    (is_decoded && is_unambiguous(&name) && is_unambiguous(&String::from_utf8_lossy(raw_name)))
+        .then_some(name)
+}

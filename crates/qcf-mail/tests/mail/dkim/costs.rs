@@ -1,0 +1,74 @@
+//! Messages that are built to take the parsers a long time.
+
+use std::time::Duration;
+
+use nix::time::{ClockId, clock_gettime};
+
+use super::*;
+
+/// Six times the slowest case, and a tenth of what quadratic parsing takes. It is CPU time, which the
+/// load of the host does not change.
+const MAX_CPU_TIME: Duration = Duration::from_millis(200);
+
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).unwrap().into()
+}
+
+#[tokio::test]
+async fn no_message_takes_long_to_verify() {
+    let fixture = Fixture::start().await;
+    let (signed, body) = (fixture.sign(&build_proof_message()), PROOF.get_body());
+    let build_words = |size: usize| " =?aa?q?a".repeat(size / 9);
+    let (words, filler) = (build_words(216_000), "x \r\n".repeat(30_000));
+    let mut messages = Vec::new();
+    for name in [
+        "From",
+        "To",
+        "Cc",
+        "Subject",
+        "Date",
+        "Comments",
+        "Content-Type",
+        "Content-Language",
+        "Content-Transfer-Encoding",
+        "References",
+        "DKIM2-Signature",
+        "Message-Instance",
+    ] {
+        let renamed = signed.replace(&format!("\n{name}:"), "\nOther:");
+        messages.push(format!("{name}:{words}\r\n{renamed}"));
+        messages.push(format!("{name}:{}\r\n", build_words(30_000)).repeat(7) + &signed);
+        messages.push(format!("{name}:{}\r\n", build_words(900)).repeat(240) + &signed);
+        let part = format!("Content-ID: 1\r\n{name}:{words}\r\n\r\n{body}");
+        messages.push(fixture.sign(&replace_entity(&build_multipart("mixed", "", &[&part]))));
+    }
+    let list_names = |count: u32| String::from_iter((0..count).map(|it| format!("{it:x}:")));
+    let add_names = |count| signed.replacen("h=", &format!("h={}", list_names(count)), 1);
+    messages.push("zz_:\r\n".repeat(10_000) + &add_names(35_000));
+    let build_signatures = |count: u32| -> String {
+        let tags = "v=1;a=rsa-sha256;c=simple/relaxed;d=news.example;s=main;h=from;bh=AA==;b=AA==";
+        (1..=count).map(|it| format!("DKIM-Signature:{tags};l={}\r\n", 100_000 + it)).collect()
+    };
+    messages.extend([7, 1200].map(|count| build_signatures(count) + &signed + &filler));
+    let nested: String = (0..99)
+        .map(|depth| format!("Content-Type:multipart/a;boundary={depth}.\r\n\r\n--{depth}.\r\n"))
+        .collect();
+    messages.push(replace_entity(&(nested + &"\n".repeat(240_000))));
+    for (content_type, unit) in
+        [("text/html", "<!--"), ("text/html", "&#"), ("text/plain", "case is ")]
+    {
+        let text = format!("{body}{}", unit.repeat(200_000 / unit.len()));
+        messages.push(replace_entity(&format!("Content-Type: {content_type}\r\n\r\n{text}")));
+    }
+
+    let mut slow_messages = Vec::new();
+    for (index, message) in messages.iter().enumerate() {
+        assert!(message.len() <= MAX_INTAKE_BYTES, "message {index} is refused for its size");
+        let start = read_cpu_time();
+        fixture.get_refusal(message).await;
+        ProofText::find_in_subject(message.as_bytes());
+        let cpu_time = read_cpu_time() - start;
+        slow_messages.extend((cpu_time > MAX_CPU_TIME).then_some((index, cpu_time)));
+    }
+    assert_eq!(slow_messages, []);
+}
