@@ -161,8 +161,8 @@ class Network:
             encoding = encode_checkpoint(transition["checkpoint"])
             self.read_transition(Reader(encoding + encode_config(transition["config"])))
 
-    def read_transition(self, reader: Reader) -> None:
-        """Verifies a transition and adds its epoch, or compares it with the known one."""
+    def read_transition(self, reader: Reader) -> int:
+        """Verifies a transition and returns its epoch, which it adds or compares with the known one."""
         checkpoint, config = Checkpoint.read(reader), Config.read(reader)
         self.verify_checkpoint(checkpoint)
         require(
@@ -184,6 +184,7 @@ class Network:
             self.configs[config.epoch] == config,
             f"epoch {config.epoch} has two configurations",
         )
+        return config.epoch
 
     def verify_checkpoint(self, checkpoint: Checkpoint) -> None:
         epoch, signers = checkpoint.epoch, checkpoint.signers

@@ -21,7 +21,14 @@ from .encoding import (
 from .network import Checkpoint, Network
 
 RECORD_SIZE = 328
-KINDS = {1: "request", 2: "named request", 3: "reply", 4: "notice"}
+KINDS = {
+    1: "request",
+    2: "named request",
+    3: "reply",
+    4: "notice",
+    5: "follow-up",
+    6: "backup",
+}
 
 
 @dataclass(frozen=True)
@@ -38,7 +45,7 @@ def verify_receipt(network: Network, receipt_file: bytes) -> Receipt:
     reader = Reader(receipt_file)
     require(reader.read_bytes(12) == b"qcf-receipt\x01", "not a receipt of version 1")
     require(reader.read_bytes(32) == network.id, "the receipt is of another network")
-    reader.read_list(lambda: network.read_transition(reader))
+    epochs = reader.read_list(lambda: network.read_transition(reader))
     checkpoint = Checkpoint.read(reader)
     period, mailbox = reader.read_integer(4), reader.read_integer(4)
     head, head_path = reader.read_bytes(8 + 32 + 8), reader.read_digests()
@@ -47,6 +54,10 @@ def verify_receipt(network: Network, receipt_file: bytes) -> Receipt:
     require(reader.offset == len(receipt_file), "the receipt has trailing bytes")
 
     network.verify_checkpoint(checkpoint)
+    require(
+        epochs == list(range(1, checkpoint.epoch + 1)),
+        f"the receipt needs one transition for each epoch up to {checkpoint.epoch}, in order",
+    )
     periods = network.get_retained_periods(checkpoint.time_ms)
     # The roots of the notice archives follow those of the periods.
     period_roots = checkpoint.period_roots[: len(periods)]

@@ -168,6 +168,21 @@ class VectorTest(unittest.TestCase):
         with self.assertRaisesRegex(VerificationError, "1 signers, expected 3"):
             NETWORK.verify_checkpoint(Checkpoint.read(Reader(one_signer)))
 
+    def test_receipts_with_other_transitions_are_refused(self) -> None:
+        reader = Reader(RECEIPT_FILE)
+        prefix = reader.read_bytes(12 + 32)
+
+        def read_transition() -> bytes:
+            start = reader.offset
+            NETWORK.read_transition(reader)
+            return RECEIPT_FILE[start : reader.offset]
+
+        transitions = reader.read_list(read_transition)
+        proof = RECEIPT_FILE[reader.offset :]
+        for altered in [[], transitions + transitions[:1]]:
+            with self.assertRaisesRegex(VerificationError, "one transition for each"):
+                verify_receipt(NETWORK, prefix + encode_list(altered) + proof)
+
     def test_work(self) -> None:
         for case in load_cases("work"):
             challenge = bytes.fromhex(case["challenge"])

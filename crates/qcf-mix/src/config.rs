@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use qcf_ceremony::{KeyDirectory, load_network};
+use qcf_ceremony::{KeyDirectory, load_network, save_network};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
 use qcf_net::core::Timing;
@@ -62,27 +62,49 @@ impl MixConfig {
             .context("cannot load the identity key, which `qcf mix --init` creates")
     }
 
-    /// Returns the network file with the later configurations that the mix has verified.
+    /// Returns the network file with the later configurations that the mix has verified. A damaged
+    /// copy of those is logged and ignored.
     pub fn load_network(&self) -> Result<Network> {
-        let (mut network, state_file) = (load_network(&self.network_file)?, self.get_state_file());
-        if state_file.exists() {
-            let saved = load_network(&state_file)?;
-            ensure!(
-                saved.get_id() == network.get_id(),
-                "data_directory {} belongs to another network than network_file {}",
-                self.data_directory.display(),
-                self.network_file.display()
-            );
-            saved
-                .list_transitions()
-                .into_iter()
-                .try_for_each(|transition| network.add_transition(transition))?;
-        }
+        let mut network = load_network(&self.network_file)?;
+        let (own, foreign): (Vec<_>, Vec<_>) = (self.load_states().into_iter().flatten())
+            .partition(|saved| saved.get_id() == network.get_id());
+        ensure!(
+            foreign.is_empty() || !own.is_empty(),
+            "data_directory {} belongs to another network than network_file {}",
+            self.data_directory.display(),
+            self.network_file.display()
+        );
+        (own.iter().flat_map(Network::list_transitions))
+            .try_for_each(|transition| network.add_transition(transition))?;
         Ok(network)
     }
 
-    pub(crate) fn get_state_file(&self) -> PathBuf {
-        self.data_directory.join("network.toml")
+    /// Returns whether the mix has verified configurations and no intact copy of them.
+    pub fn has_lost_state(&self) -> bool {
+        let states = self.load_states();
+        !states.is_empty() && states.iter().all(Option::is_none)
+    }
+
+    /// Writes only the copies that differ, so that a mix on a full disk still starts.
+    pub(crate) fn save_state(&self, network: &Network) -> Result<()> {
+        for path in self.list_state_files() {
+            if std::fs::read_to_string(&path).ok() != Some(network.to_toml()) {
+                save_network(&path, network)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each existing copy of the verified configurations, or `None` if it is damaged.
+    fn load_states(&self) -> Vec<Option<Network>> {
+        let load_state = |path: PathBuf| {
+            load_network(&path).inspect_err(|error| tracing::error!("{error}")).ok()
+        };
+        self.list_state_files().into_iter().filter(|path| path.exists()).map(load_state).collect()
+    }
+
+    fn list_state_files(&self) -> [PathBuf; 2] {
+        ["network.toml", "network-copy.toml"].map(|name| self.data_directory.join(name))
     }
 
     fn parse(text: &str, base_directory: &Path) -> Result<Self> {

@@ -3,18 +3,14 @@
 use std::{collections::BTreeSet, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::envelope::MixRejection;
 use qcf_store::{
     Result,
-    checksum::Format,
+    checksum::{Format, correct_frame, verify_frame},
     file::{DataFile, Directory},
 };
 use zeroize::Zeroizing;
 
-use crate::{
-    error::require,
-    table::{Row, Table},
-};
+use crate::table::{Row, Table};
 
 pub(crate) const FORMAT: Format = Format { magic: *b"qcfM", version: 1 };
 /// The answers of a slot, at the entry and at the exit.
@@ -22,10 +18,6 @@ pub(crate) const ANSWERS: &str = "answers-";
 /// Answers that are being written. Opening the directory removes them.
 const PARTIAL_ANSWERS: &str = ".answers-";
 
-/// A mix with less free space starts no slot.
-const MIN_AVAILABLE_SIZE: u64 = 64 << 20;
-/// What an accepted envelope still needs at either mix: its answer, and its row of a batch.
-const RESERVED_SIZE_PER_ENVELOPE: u64 = 2560;
 const ERASURE_CHUNK_SIZE: u64 = 1 << 20;
 
 pub(crate) struct SlotFiles(Directory);
@@ -33,28 +25,39 @@ pub(crate) struct SlotFiles(Directory);
 impl SlotFiles {
     /// Returns the numbers of the slots that have a file of one of `kinds` too.
     pub fn open(path: &Path, kinds: &[&str]) -> Result<(Self, BTreeSet<u64>)> {
-        let directory = Directory::open(path, kinds)?;
-        let parse_name = |name: String| {
-            kinds.iter().find_map(|kind| name.strip_prefix(kind)?.parse::<u64>().ok())
-        };
-        let numbers = directory.list_names()?.into_iter().filter_map(parse_name).collect();
-        Ok((Self(directory), numbers))
+        let files = Self(Directory::open(path, &[ANSWERS])?);
+        let parse_name =
+            |name: &str| kinds.iter().find_map(|kind| name.strip_prefix(kind)?.parse::<u64>().ok());
+        let names = files.0.list_names()?;
+        for name in &names {
+            let target_name = name.strip_prefix('.').and_then(|name| name.strip_suffix(".new"));
+            if target_name.and_then(parse_name).is_some() {
+                files.erase_file(name)?;
+            }
+        }
+        Ok((files, names.iter().filter_map(|name| parse_name(name)).collect()))
     }
 
     pub fn has_file(&self, kind: &str, slot: u64) -> Result<bool> {
         Ok(self.open_file(kind, slot)?.is_some())
     }
 
-    /// Returns `None` if the file is missing, or damaged, which it logs.
+    /// Returns `None` if the file is missing, or damaged beyond one bit, which it logs.
     pub fn read<T: BorshDeserialize>(&self, kind: &str, slot: u64) -> Result<Option<T>> {
-        let name = format!("{kind}{slot}");
-        let Some(content) = self.0.read_file(&name)?.map(Zeroizing::new) else { return Ok(None) };
-        report_damage(FORMAT.decode(&self.0.get_path(&name), &content))
+        let Some(file) = self.open_file(kind, slot)? else { return Ok(None) };
+        let mut content = Zeroizing::new(vec![0; file.get_size()? as usize]);
+        read_bytes(&file, 0, &mut content)?;
+        decode_frame(file.get_path(), &content)
     }
 
-    /// Writes the file atomically and durably.
+    /// Writes the file atomically and durably. What a failed write leaves is erased.
     pub fn write(&self, kind: &str, slot: u64, value: &impl BorshSerialize) -> Result<()> {
-        self.0.replace_files(&[&format!("{kind}{slot}")], &Zeroizing::new(FORMAT.encode(value)))
+        let (name, temporary_name) = (format!("{kind}{slot}"), format!(".{kind}{slot}.new"));
+        let file = DataFile::create(self.0.get_path(&temporary_name))?;
+        (file.write(0, &Zeroizing::new(FORMAT.encode(value))).and_then(|()| file.sync()))
+            .and_then(|()| self.0.rename_file(&temporary_name, &name))
+            .inspect_err(|_| _ = self.erase_file(&temporary_name))?;
+        self.0.sync()
     }
 
     pub fn open_table<R: Row>(&self, kind: &str, slot: u64) -> Result<Option<Table<R>>> {
@@ -67,6 +70,7 @@ impl SlotFiles {
             Some(table) => table,
             None => Table::create(self.0.get_path(&format!("{kind}{slot}")))?,
         };
+        table.rewrite()?;
         table.sync()?;
         self.0.sync().map(|()| table)
     }
@@ -106,14 +110,10 @@ impl SlotFiles {
     pub fn erase(&self, kinds: &[&str], slot: u64) -> Result<()> {
         let mut has_removed = false;
         for kind in kinds {
-            let Some(file) = self.open_file(kind, slot)? else { continue };
-            let size = file.get_size()?;
-            let zeros = vec![0; size.min(ERASURE_CHUNK_SIZE) as usize];
-            for offset in (0..size).step_by(ERASURE_CHUNK_SIZE as usize) {
-                file.write(offset, &zeros[..(size - offset).min(ERASURE_CHUNK_SIZE) as usize])?;
+            if !self.has_file(kind, slot)? {
+                continue;
             }
-            file.sync()?;
-            self.remove(kind, slot)?;
+            self.erase_file(&format!("{kind}{slot}"))?;
             has_removed = true;
         }
         if has_removed { self.0.sync() } else { Ok(()) }
@@ -123,10 +123,15 @@ impl SlotFiles {
         self.0.get_available_size()
     }
 
-    /// Fails unless the disk has room to finish `envelope_count` accepted envelopes.
-    pub fn require_space(&self, envelope_count: usize) -> crate::Result<()> {
-        let needed_size = MIN_AVAILABLE_SIZE + RESERVED_SIZE_PER_ENVELOPE * envelope_count as u64;
-        require(self.get_available_size()? >= needed_size, MixRejection::DiskFull)
+    fn erase_file(&self, name: &str) -> Result<()> {
+        let file = DataFile::open(self.0.get_path(name))?;
+        let size = file.get_size()?;
+        let zeros = vec![0; size.min(ERASURE_CHUNK_SIZE) as usize];
+        for offset in (0..size).step_by(ERASURE_CHUNK_SIZE as usize) {
+            file.write(offset, &zeros[..(size - offset).min(ERASURE_CHUNK_SIZE) as usize])?;
+        }
+        file.sync()?;
+        self.0.remove_file(name)
     }
 
     fn open_file(&self, kind: &str, slot: u64) -> Result<Option<DataFile>> {
@@ -137,14 +142,31 @@ impl SlotFiles {
     }
 }
 
-/// Logs damage and returns `None` for it. No other party has a copy, so a mix carries on, and the
-/// sends of the damaged data stay unknown.
-pub(crate) fn report_damage<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
+/// Fills `buffer` from `offset`. A block reads as zeros, and so as damage, only if it fails twice on
+/// a volume that still syncs. A volume that is offline is an error.
+pub(crate) fn read_bytes(file: &DataFile, offset: u64, buffer: &mut [u8]) -> Result<()> {
+    file.read_exact(offset, buffer)
+        .or_else(|_| file.sync().and_then(|()| file.read(offset, buffer)))
+}
+
+/// Decodes a `frame` of [`FORMAT`], and corrects one flipped bit. It logs more damage and returns
+/// `None` for it. No other party has a copy, so a mix carries on without the damaged data.
+pub(crate) fn decode_frame<T: BorshDeserialize>(path: &Path, frame: &[u8]) -> Result<Option<T>> {
+    match FORMAT.decode(path, correct_bit(path, 0, frame).as_deref().map_or(frame, Vec::as_slice)) {
         Err(error) if error.is_corrupt() => {
             tracing::error!("{error}");
             Ok(None)
         }
         result => result.map(Some),
     }
+}
+
+/// Returns the corrected `frame` if it has one flipped bit.
+pub(crate) fn correct_bit(path: &Path, seed: u32, frame: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+    if verify_frame(seed, frame).is_some() {
+        return None;
+    }
+    let corrected = Zeroizing::new(correct_frame(seed, frame)?);
+    tracing::warn!(path = %path.display(), "corrected a flipped bit; check the disk");
+    Some(corrected)
 }

@@ -12,6 +12,7 @@ mod error;
 mod exit;
 mod files;
 mod service;
+mod space;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -10,10 +10,12 @@ use qcf_store::{
     file::DataFile,
 };
 
-use crate::files::{FORMAT, report_damage};
+use crate::files::{FORMAT, correct_bit, decode_frame, read_bytes};
 
 /// The rows of one read when a whole table is scanned.
 const SCAN_ROW_COUNT: usize = 1024;
+/// One page, so that an unreadable block keeps no other from being written.
+const REWRITE_CHUNK_SIZE: usize = 4096;
 
 pub(crate) trait Row: BorshSerialize + BorshDeserialize {
     /// The encoded size.
@@ -41,8 +43,8 @@ impl<R: Row> Table<R> {
     pub fn open(file: DataFile) -> Result<Self> {
         let table = Self::new(file);
         let mut frame = vec![0; table.header_size as usize];
-        table.file.read(0, &mut frame)?;
-        let header = report_damage(FORMAT.decode(table.file.get_path(), &frame))?;
+        read_bytes(&table.file, 0, &mut frame)?;
+        let header = decode_frame(table.file.get_path(), &frame)?;
         Ok(Self { header: header.unwrap_or_default(), ..table })
     }
 
@@ -59,12 +61,15 @@ impl<R: Row> Table<R> {
         Ok(self.file.get_size()?.saturating_sub(self.header_size) as usize / Self::FRAME_SIZE)
     }
 
-    /// A row that is damaged or was never written is `None`.
+    /// A row that is damaged beyond one bit or was never written is `None`.
     pub fn read_rows(&self, indexes: Range<usize>) -> Result<Vec<Option<R>>> {
         let mut frames = vec![0; indexes.len() * Self::FRAME_SIZE];
-        self.file.read(self.get_offset(indexes.start), &mut frames)?;
-        let decode_row =
-            |(index, frame)| borsh::from_slice(verify_frame(index as u32, frame)?).ok();
+        read_bytes(&self.file, self.get_offset(indexes.start), &mut frames)?;
+        let decode_row = |(index, frame): (usize, &[u8])| {
+            let seed = index as u32;
+            let decode = |frame: &[u8]| borsh::from_slice(verify_frame(seed, frame)?).ok();
+            decode(frame).or_else(|| decode(&correct_bit(self.file.get_path(), seed, frame)?))
+        };
         Ok(indexes.zip(frames.chunks(Self::FRAME_SIZE)).map(decode_row).collect())
     }
 
@@ -93,6 +98,19 @@ impl<R: Row> Table<R> {
         write_frame(&mut frame, index as u32, &encode(row));
         assert_eq!(frame.len(), Self::FRAME_SIZE, "Row::SIZE differs from the encoded size");
         self.file.write(self.get_offset(index), &frame)
+    }
+
+    /// Writes the readable content again. After a failed sync the page cache may hold rows that it
+    /// counts as clean, and that no later sync would write.
+    pub fn rewrite(&self) -> Result<()> {
+        let (size, mut buffer) = (self.file.get_size()?, [0; REWRITE_CHUNK_SIZE]);
+        for offset in (0..size).step_by(REWRITE_CHUNK_SIZE) {
+            let chunk = &mut buffer[..REWRITE_CHUNK_SIZE.min((size - offset) as usize)];
+            if self.file.read_exact(offset, chunk).is_ok() {
+                self.file.write(offset, chunk)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn sync(&self) -> Result<()> {

@@ -8,7 +8,7 @@ use crate::{
     VerifiedCheckpoint, VerifyError,
     codec::{decode, encode, to_malformed},
     constants::MAX_FILE_SIZE,
-    error::{Field, require, require_increase},
+    error::{Field, require, require_equal, require_increase},
     record::compute_record_id,
 };
 
@@ -126,6 +126,8 @@ impl ReceiptFile {
             require_increase(Field::Epoch, transition.config.epoch, network.get_config().epoch)?;
             network.add_transition(transition)?;
         }
-        self.proof.verify(&network)
+        let epoch = self.proof.checkpoint.header.epoch;
+        let receipt = self.proof.verify(&network)?;
+        require_equal(Field::Epoch, network.get_config().epoch, epoch).map(|()| receipt)
     }
 }

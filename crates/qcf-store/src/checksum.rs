@@ -31,7 +31,7 @@ pub(crate) fn is_erased(frame: &[u8]) -> bool {
 
 /// Returns `frame` with one bit flipped, if that makes it intact. With more damage than one bit,
 /// the result is a wrong frame with a probability of its bit count over 2^32.
-pub(crate) fn correct_frame(seed: u32, frame: &[u8]) -> Option<Vec<u8>> {
+pub fn correct_frame(seed: u32, frame: &[u8]) -> Option<Vec<u8>> {
     let (content, checksum) = frame.split_last_chunk::<CHECKSUM_SIZE>()?;
     let difference = compute_checksum(seed, content) ^ u32::from_le_bytes(*checksum);
     // A CRC is linear: the bit at distance d from the frame's end changes it by x^d mod POLYNOMIAL.

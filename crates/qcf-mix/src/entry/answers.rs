@@ -1,8 +1,9 @@
 //! The answers that wait for their senders: one table for each slot, sorted by the ticket's hash.
+//! A collection erases nothing, since its response may be lost.
 
 use std::{
     cmp::Ordering,
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::{
         Arc,
@@ -16,17 +17,15 @@ use qcf_crypto::Digest;
 use qcf_protocol::{
     Slot,
     constants::{ANSWER_LIFETIME_MS, ANSWER_SIZE},
-    envelope::SealedAnswer,
+    envelope::{MixRejection, SealedAnswer},
 };
-use qcf_store::Result;
 
 use crate::{
+    error::{Result, require},
     files::{ANSWERS, SlotFiles},
     table::{Row, Table},
 };
 
-/// A collected answer stays for once to twice this long, since its response may have been lost.
-pub(crate) const COLLECTED_LIFETIME_MS: u64 = 3_600_000;
 /// The durable slots that keep their [`IndexedAnswers`]. Nearly all requests are for these.
 const INDEXED_SLOT_COUNT: usize = 2;
 
@@ -62,11 +61,6 @@ struct AnsweredSlot {
     /// The only access to answers that are not durable yet.
     index: Option<Arc<IndexedAnswers>>,
     erasure_time_ms: u64,
-    /// By the ticket's hash. It is never written to disk, where it would date each sender's
-    /// connection. So an answer that was collected shortly before a restart stays like any other.
-    collection_times_ms: HashMap<Digest, u64>,
-    /// The least of `collection_times_ms`.
-    first_collection_ms: Option<u64>,
 }
 
 impl IndexedAnswers {
@@ -77,12 +71,7 @@ impl IndexedAnswers {
 
 impl AnswerStore {
     pub fn add_slot(&self, slot: &Slot, index: Option<Arc<IndexedAnswers>>) {
-        let answered = AnsweredSlot {
-            index,
-            erasure_time_ms: slot.end_ms + ANSWER_LIFETIME_MS,
-            collection_times_ms: HashMap::new(),
-            first_collection_ms: None,
-        };
+        let answered = AnsweredSlot { index, erasure_time_ms: slot.end_ms + ANSWER_LIFETIME_MS };
         self.slots.lock().insert(slot.number, answered);
     }
 
@@ -107,7 +96,6 @@ impl AnswerStore {
     pub fn collect(
         &self,
         files: &SlotFiles,
-        now_ms: Option<u64>,
         slot: u64,
         ticket_hash: Digest,
     ) -> Result<Option<(u64, SealedAnswer)>> {
@@ -121,54 +109,31 @@ impl AnswerStore {
             };
             (*table.get_header(), find_answer(&table, 0..table.count_rows()?, &ticket_hash)?)
         };
-        let Some(answer) = answer else { return Ok(None) };
-        if let Some((answered, now_ms)) = self.slots.lock().get_mut(&slot).zip(now_ms) {
-            answered.collection_times_ms.entry(ticket_hash).or_insert(now_ms);
-            answered.first_collection_ms.get_or_insert(now_ms);
-        }
-        Ok(Some((epoch, answer)))
+        Ok(answer.map(|answer| (epoch, answer)))
     }
 
-    /// Removes the slots and the collected answers whose time has passed.
+    /// Removes the slots whose time has passed.
     pub fn erase_expired(&self, files: &SlotFiles, now_ms: u64) -> Result<()> {
         let is_expired = |_: &u64, slot: &mut AnsweredSlot| slot.erasure_time_ms <= now_ms;
         let expired = Vec::from_iter(self.slots.lock().extract_if(.., is_expired));
-        expired.into_iter().try_for_each(|(slot, _)| files.remove(ANSWERS, slot))?;
-        while let Some((slot, ticket_hashes)) = self.take_collected_tickets(now_ms) {
-            if remove_answers(files, slot, &ticket_hashes)? == 0 {
-                self.slots.lock().remove(&slot);
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns one slot's tickets whose answers are due for removal. A slot is due once in
-    /// [`COLLECTED_LIFETIME_MS`] at most, which bounds the rewriting of its table.
-    fn take_collected_tickets(&self, now_ms: u64) -> Option<(u64, HashMap<Digest, u64>)> {
-        let mut slots = self.slots.lock();
-        let (&number, slot) = slots.iter_mut().find(|(_, slot)| {
-            slot.first_collection_ms.is_some_and(|time| time + 2 * COLLECTED_LIFETIME_MS <= now_ms)
-        })?;
-        let is_due = |_: &Digest, time_ms: &mut u64| *time_ms + COLLECTED_LIFETIME_MS <= now_ms;
-        let due = slot.collection_times_ms.extract_if(is_due).collect();
-        slot.index = None;
-        slot.collection_times_ms.shrink_to_fit();
-        slot.first_collection_ms = slot.collection_times_ms.values().copied().min();
-        Some((number, due))
+        Ok(expired.into_iter().try_for_each(|(slot, _)| files.remove(ANSWERS, slot))?)
     }
 }
 
-/// A binary search that steps over damaged rows.
+/// A binary search that steps over damaged rows. Such a row may hold the answer and be readable
+/// later, so the sender is then told to ask again.
 fn find_answer(
     table: &Table<StoredAnswer>,
     mut candidates: Range<usize>,
     ticket_hash: &Digest,
 ) -> Result<Option<SealedAnswer>> {
+    let mut has_met_damage = false;
     'search: while !candidates.is_empty() {
         let middle = candidates.start.midpoint(candidates.end);
         for index in middle..candidates.end {
             let Some(row) = table.read_rows(index..index + 1)?.pop().flatten() else {
                 table.report_damaged_row(index);
+                has_met_damage = true;
                 continue;
             };
             match row.ticket_hash.cmp(ticket_hash) {
@@ -180,29 +145,5 @@ fn find_answer(
         }
         candidates.end = middle;
     }
-    Ok(None)
-}
-
-/// Rewrites the table of `slot` without `ticket_hashes`, and returns how many answers remain.
-fn remove_answers(
-    files: &SlotFiles,
-    slot: u64,
-    ticket_hashes: &HashMap<Digest, u64>,
-) -> Result<usize> {
-    let Some(old_table) = files.open_table::<StoredAnswer>(ANSWERS, slot)? else { return Ok(0) };
-    let (new_table, mut row_count) = (files.start_answers(slot)?, 0);
-    old_table.scan_rows(|_, row| {
-        if !ticket_hashes.contains_key(&row.ticket_hash) {
-            new_table.write_row(row_count, &row)?;
-            row_count += 1;
-        }
-        Ok(())
-    })?;
-    if row_count == 0 {
-        files.discard_answers(slot)?;
-        files.remove(ANSWERS, slot)?;
-    } else {
-        files.commit_answers(slot, &new_table, old_table.get_header())?;
-    }
-    Ok(row_count)
+    require(!has_met_damage, MixRejection::Overloaded).map(|()| None)
 }

@@ -26,14 +26,13 @@ use qcf_protocol::{
 };
 use rand::{CryptoRng, Rng};
 
-#[cfg(test)]
-pub(crate) use self::answers::COLLECTED_LIFETIME_MS;
 pub use self::batch::{AnswerDownload, Batch};
 use self::{answers::AnswerStore, batch::BatchItem, open_slot::OpenSlot};
 use crate::{
     cover::get_envelope_limit,
     error::{Result, require},
     files::{ANSWERS, SlotFiles},
+    space::compute_room,
     time::{AgreedTime, get_erasure_time_ms},
 };
 
@@ -83,7 +82,7 @@ impl Entry {
             Ok(open_slot) => open_slot.require_room()?,
             Err(_) => require(get_envelope_limit(&slot) > 0, MixRejection::SlotFull)?,
         }
-        self.require_space().map(|()| slot)
+        Ok(slot)
     }
 
     /// Opens the slot unless it is open, and returns its offer. `exit_key` is what the exit has just
@@ -210,16 +209,10 @@ impl Entry {
         self.is_unanswered(number) && !self.answers.has_slot(number)
     }
 
-    /// Returns the latest epoch of the slot's receipts, and the answer for `ticket`. Without the
-    /// agreed time `now_ms`, the answer stays as if nobody had collected it.
-    pub fn collect_answer(
-        &self,
-        now_ms: Option<u64>,
-        number: u64,
-        ticket: &Ticket,
-    ) -> Result<(u64, SealedAnswer)> {
+    /// Returns the latest epoch of the slot's receipts, and the answer for `ticket`.
+    pub fn collect_answer(&self, number: u64, ticket: &Ticket) -> Result<(u64, SealedAnswer)> {
         require(!self.is_awaiting_answers(number), MixRejection::Pending)?;
-        let answer = self.answers.collect(&self.files, now_ms, number, ticket.compute_hash())?;
+        let answer = self.answers.collect(&self.files, number, ticket.compute_hash())?;
         Ok(answer.ok_or(MixRejection::Absent)?)
     }
 
@@ -229,7 +222,7 @@ impl Entry {
     }
 
     pub fn erase_expired_answers(&self, time: &AgreedTime) -> Result<()> {
-        Ok(self.answers.erase_expired(&self.files, time.now_ms)?)
+        self.answers.erase_expired(&self.files, time.now_ms)
     }
 
     /// Counts the envelopes of the unanswered slots.
@@ -245,9 +238,30 @@ impl Entry {
         self.answers.count_slots()
     }
 
-    /// Fails unless the disk has room for the answers of the accepted envelopes.
-    pub fn require_space(&self) -> Result<()> {
-        self.files.require_space(self.count_envelopes())
+    /// Returns the room that `slot` should have next, and the room that it has.
+    pub(crate) fn get_room(&self, slot: &Slot) -> (usize, usize) {
+        match self.get_open_slot(slot.number) {
+            Ok(open_slot) => (compute_room(slot, open_slot.count_tickets()), open_slot.get_room()),
+            Err(_) => (compute_room(slot, 0), 0),
+        }
+    }
+
+    /// Notes that both mixes keep `room` for slot `number`.
+    pub(crate) fn raise_room(&self, number: u64, room: usize) -> Result<()> {
+        self.get_open_slot(number).map(|open_slot| open_slot.raise_room(room))
+    }
+
+    pub(crate) fn is_short_of_room(&self, number: u64) -> bool {
+        self.get_open_slot(number).is_ok_and(|open_slot| open_slot.is_short_of_room())
+    }
+
+    /// Returns the room of all unanswered slots.
+    pub(crate) fn sum_room(&self) -> usize {
+        let get_room = |(_, stage): &(Slot, Stage)| match stage {
+            Stage::Open(open_slot) => open_slot.get_room(),
+            Stage::Batched { envelope_count } => *envelope_count,
+        };
+        self.slots.lock().values().map(get_room).sum()
     }
 
     pub fn get_available_size(&self) -> Result<u64> {

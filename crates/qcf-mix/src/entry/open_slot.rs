@@ -13,8 +13,9 @@ use qcf_protocol::{
 };
 
 use crate::{
-    cover::get_envelope_limit,
+    cover::{get_cover_limit, get_envelope_limit},
     error::{Result, require},
+    space::{HEADROOM, compute_room},
     table::{Row, Table},
 };
 
@@ -30,6 +31,8 @@ pub(super) struct OpenSlot {
     reservations: Mutex<Reservations>,
     /// Changed only while `ticket_index` is locked.
     row_count: AtomicUsize,
+    /// The envelopes, cover included, for which both mixes keep disk space.
+    room: AtomicUsize,
     /// The hash of each inner envelope, by the hash of its ticket. `None` once the slot is closed.
     ticket_index: Mutex<Option<HashMap<Digest, Digest>>>,
     /// Locked during a sync.
@@ -59,6 +62,7 @@ impl OpenSlot {
             Ok(())
         })?;
         Ok(Self {
+            room: compute_room(offer.get_slot(), row_count).into(),
             offer,
             key: secret.derive_key(),
             reservations: Mutex::default(),
@@ -79,6 +83,7 @@ impl OpenSlot {
         let ticket_index = ticket_index.as_ref().ok_or(MixRejection::Closed)?;
         if !ticket_index.contains_key(&ticket_hash) && !self.is_reserved(&ticket_hash) {
             self.require_room()?;
+            require(self.count_free_room() > 0, MixRejection::DiskFull)?;
             let mut reservations = self.reservations.lock();
             require(!reservations.is_closed, MixRejection::Closed)?;
             reservations.ticket_hashes.insert(ticket_hash);
@@ -102,10 +107,33 @@ impl OpenSlot {
         reservations.is_incomplete || !reservations.ticket_hashes.is_empty()
     }
 
+    /// Fails if the slot's pass limit allows no further envelope.
     pub fn require_room(&self) -> Result<()> {
         let limit = get_envelope_limit(self.offer.get_slot());
-        let reserved_count = self.reservations.lock().ticket_hashes.len();
-        require(self.count_envelopes() + reserved_count < limit, MixRejection::SlotFull)
+        require(self.count_tickets() < limit, MixRejection::SlotFull)
+    }
+
+    /// Counts the envelopes and the reservations.
+    pub fn count_tickets(&self) -> usize {
+        self.count_envelopes() + self.reservations.lock().ticket_hashes.len()
+    }
+
+    pub fn get_room(&self) -> usize {
+        self.room.load(Relaxed)
+    }
+
+    pub fn raise_room(&self, room: usize) {
+        self.room.fetch_max(room, Relaxed);
+    }
+
+    pub fn is_short_of_room(&self) -> bool {
+        self.count_free_room() < HEADROOM / 2
+            && self.get_room() < compute_room(self.offer.get_slot(), self.count_tickets())
+    }
+
+    fn count_free_room(&self) -> usize {
+        self.get_room()
+            .saturating_sub(get_cover_limit(self.offer.get_slot()) + self.count_tickets())
     }
 
     /// Returns once every envelope that was appended before is synced.
@@ -145,6 +173,9 @@ impl OpenSlot {
         }
         if !self.is_reserved(&envelope.ticket_hash) {
             self.require_room()?;
+            // An earlier process may have reserved the ticket.
+            let may_be_reserved = self.reservations.lock().is_incomplete;
+            require(may_be_reserved || self.count_free_room() > 0, MixRejection::DiskFull)?;
         }
         self.table.write_row(self.count_envelopes(), envelope)?;
         ticket_index.insert(envelope.ticket_hash, inner_hash);

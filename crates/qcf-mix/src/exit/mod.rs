@@ -32,6 +32,7 @@ use crate::{
     cover::get_batch_limit,
     error::{Result, require},
     files::{ANSWERS, SlotFiles},
+    space::{compute_room, require_space},
     time::{AgreedTime, get_batch_deadline_ms, get_erasure_time_ms},
 };
 
@@ -51,7 +52,9 @@ pub struct Exit {
 enum Stage {
     Keyed(Box<KeyedSlot>),
     /// The whole batch has arrived, and [`Exit::fix_release`] is running.
-    Opening,
+    Opening {
+        envelope_count: usize,
+    },
     Releasing(Arc<Release>),
     Answered,
 }
@@ -59,6 +62,8 @@ enum Stage {
 struct KeyedSlot {
     secret: SlotSecret,
     signed_key: SignedSlotKey,
+    /// The size of the batch for which this mix keeps disk space.
+    room: usize,
     /// The parts of the batch that have arrived, by index. After a restart the entry repeats them.
     parts: BTreeMap<u32, Part<InnerEnvelope>>,
 }
@@ -94,7 +99,6 @@ impl Exit {
     ) -> Result<SignedSlotKey> {
         let slot = self.authenticate(time, credential)?;
         time.require_offerable(&slot)?;
-        self.files.require_space(self.count_records())?;
         let answered_end_ms = self.answered_end_ms.lock();
         match self.slots.lock().get(&slot.number) {
             Some((_, Stage::Keyed(keyed))) => return Ok(keyed.signed_key),
@@ -118,14 +122,17 @@ impl Exit {
         let envelope_count = count.count as usize;
         part.verify(&time.network, &slot, envelope_count)?;
         require(envelope_count <= get_batch_limit(&slot), MixRejection::Invalid)?;
-        let space_check = self.files.require_space(self.count_records() + envelope_count);
+        let available_size = self.files.get_available_size()?;
+        let space_check = require_space(available_size, self.count_records() + envelope_count);
 
         let mut slots = self.slots.lock();
         let (_, stage) = slots.get_mut(&slot.number).ok_or(MixRejection::Closed)?;
         // The entry asks for the answers only once every part is acknowledged, also after a restart.
         let Stage::Keyed(keyed) = stage else { return Ok(None) };
         time.require_recent_checkpoint()?;
-        space_check?;
+        space_check.inspect_err(|_| {
+            tracing::error!(slot = slot.number, available_size, "the disk is too full for a batch");
+        })?;
         // An early release would wait in the window of groups, ahead of the slots of other entries.
         require(time.now_ms >= slot.end_ms, MixRejection::Pending)?;
         require(time.now_ms <= get_batch_deadline_ms(&slot), MixRejection::Closed)?;
@@ -135,7 +142,10 @@ impl Exit {
         if keyed.parts.len() < InnerEnvelope::count_parts(envelope_count) as usize {
             return Ok(None);
         }
-        let Stage::Keyed(keyed) = std::mem::replace(stage, Stage::Opening) else { unreachable!() };
+        let Stage::Keyed(keyed) = std::mem::replace(stage, Stage::Opening { envelope_count })
+        else {
+            unreachable!()
+        };
         Ok(Some(CompleteBatch { slot, count, keyed }))
     }
 
@@ -170,6 +180,40 @@ impl Exit {
         self.list_releases().iter().map(|release| release.count_records()).sum()
     }
 
+    /// Returns the room of slot `number` while its batch is awaited, and else 0.
+    pub(crate) fn get_room(&self, number: u64) -> usize {
+        match self.slots.lock().get(&number) {
+            Some((_, Stage::Keyed(keyed))) => keyed.room,
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn raise_room(&self, number: u64, room: usize) {
+        if let Some((_, Stage::Keyed(keyed))) = self.slots.lock().get_mut(&number) {
+            keyed.room = keyed.room.max(room);
+        }
+    }
+
+    /// Returns the room of the awaited batches, plus the records of those that have arrived.
+    pub(crate) fn sum_room(&self) -> usize {
+        let get_room = |(_, stage): &(Slot, Stage)| match stage {
+            Stage::Keyed(keyed) => keyed.room,
+            Stage::Opening { envelope_count } => *envelope_count,
+            Stage::Releasing(release) => release.count_records(),
+            Stage::Answered => 0,
+        };
+        self.slots.lock().values().map(get_room).sum()
+    }
+
+    /// Counts the slots whose answers the entry has yet to copy.
+    pub(crate) fn count_answered_slots(&self) -> usize {
+        self.slots.lock().values().filter(|(_, stage)| matches!(stage, Stage::Answered)).count()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.slots.lock().is_empty()
+    }
+
     /// Fixes the answers, without a receipt for the groups that have none, and erases `release`.
     pub fn finish_release(&self, release: &Release) -> Result<()> {
         let (slot, (table, header)) = (release.get_slot(), release.complete_answers()?);
@@ -185,7 +229,10 @@ impl Exit {
 
     /// Returns whether the batch of slot `number` has arrived and its answers are not durable yet.
     pub fn is_releasing(&self, number: u64) -> bool {
-        matches!(self.slots.lock().get(&number), Some((_, Stage::Opening | Stage::Releasing(_))))
+        matches!(
+            self.slots.lock().get(&number),
+            Some((_, Stage::Opening { .. } | Stage::Releasing(_)))
+        )
     }
 
     /// Returns whether the batch of slot `number` has arrived and its answers are not complete yet.
@@ -206,7 +253,7 @@ impl Exit {
         let is_batch_awaited = time.now_ms <= get_batch_deadline_ms(slot);
         let rejection = match self.slots.lock().get(&slot.number).map(|(_, stage)| stage) {
             Some(Stage::Answered) => return Ok(()),
-            Some(Stage::Opening | Stage::Releasing(_)) => MixRejection::Pending,
+            Some(Stage::Opening { .. } | Stage::Releasing(_)) => MixRejection::Pending,
             Some(Stage::Keyed(_)) if is_batch_awaited => MixRejection::Absent,
             Some(Stage::Keyed(_)) | None => MixRejection::Closed,
         };
@@ -259,7 +306,7 @@ impl Exit {
         let is_expired = |_: &u64, (slot, stage): &mut (Slot, Stage)| match stage {
             Stage::Keyed(_) => time.now_ms > get_batch_deadline_ms(slot),
             Stage::Answered => time.now_ms >= get_erasure_time_ms(slot),
-            Stage::Opening | Stage::Releasing(_) => false,
+            Stage::Opening { .. } | Stage::Releasing(_) => false,
         };
         let expired = Vec::from_iter(self.slots.lock().extract_if(.., is_expired));
         expired.into_iter().try_for_each(|(number, _)| self.erase_files(number))
@@ -290,7 +337,12 @@ impl Exit {
 
     fn sign_key(&self, network: &Network, slot: &Slot, secret: SlotSecret) -> Box<KeyedSlot> {
         let signed_key = secret.sign_key(network, slot, Role::Exit, &self.identity_key);
-        Box::new(KeyedSlot { secret, signed_key, parts: BTreeMap::new() })
+        Box::new(KeyedSlot {
+            secret,
+            signed_key,
+            room: compute_room(slot, 0),
+            parts: BTreeMap::new(),
+        })
     }
 
     fn start_release(&self, slot: &Slot, content: ReleaseContent) -> Result<Arc<Release>> {

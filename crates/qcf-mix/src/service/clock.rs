@@ -1,18 +1,16 @@
 //! Follows agreed time and the configuration. The system clock is never read.
 
-use std::{collections::VecDeque, convert::Infallible, path::Path, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use qcf_ceremony::save_network;
 use qcf_net::{blocking::run_blocking, core::Core};
-use qcf_protocol::Network;
 use tokio::{
     sync::watch,
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
 
-use crate::AgreedTime;
+use crate::{AgreedTime, MixConfig};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 /// While the servers give no checkpoint, a new request starts this often. Each backs off by seconds,
@@ -67,12 +65,13 @@ impl Clock {
         }
     }
 
-    /// Asks for fresh checkpoints. A new configuration is written to `state_file` before any slot
+    /// Asks for fresh checkpoints. A new configuration is written to the data directory before any slot
     /// of it has a file.
     pub async fn follow_network(
         &self,
         core: &Core,
-        state_file: &Path,
+        config: &MixConfig,
+        on_outage_end: impl Fn(),
     ) -> anyhow::Result<Infallible> {
         // Mixes offer two periods ahead at most.
         let period = Duration::from_millis(core.get_network().get_schedule().period_ms);
@@ -83,7 +82,10 @@ impl Clock {
             let result = if is_failing { overlap_requests(request).await } else { request().await };
             match (&result, std::mem::replace(&mut is_failing, result.is_err())) {
                 (Err(error), false) => tracing::warn!("{error}"),
-                (Ok(_), true) => tracing::info!("got a fresh checkpoint again"),
+                (Ok(_), true) => {
+                    tracing::info!("got a fresh checkpoint again");
+                    on_outage_end();
+                }
                 _ => {}
             }
             if let Ok(checkpoint) = result {
@@ -92,7 +94,8 @@ impl Clock {
                 samples.push_front((checkpoint_ms, Instant::now()));
                 let epoch = network.get_config().epoch;
                 if saved_epoch.replace(epoch) != Some(epoch) {
-                    save_state(state_file, network.clone()).await?;
+                    let (config, network) = (config.clone(), network.clone());
+                    run_blocking(move || config.save_state(&network)).await?;
                 }
                 let bounds_ms =
                     samples.iter().map(|&(time_ms, arrival)| advance_time(time_ms, arrival));
@@ -126,9 +129,4 @@ async fn overlap_requests<F: Future>(request: impl Fn() -> F) -> F::Output {
 
 fn advance_time(time_ms: u64, since: Instant) -> u64 {
     time_ms + since.elapsed().as_millis() as u64
-}
-
-async fn save_state(path: &Path, network: Arc<Network>) -> anyhow::Result<()> {
-    let path = path.to_owned();
-    Ok(run_blocking(move || save_network(&path, &network)).await?)
 }

@@ -13,7 +13,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Service, handler::MAX_WAIT, transfer::Transfer};
+use super::{
+    Service,
+    handler::MAX_WAIT,
+    transfer::{ExitLink, Transfer},
+};
 use crate::{Batch, Entry, Error, Result};
 
 /// The entry opens every slot of its own that begins within this time, since each gets cover.
@@ -24,10 +28,8 @@ const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// With Linux's default buffers, one connection carries 10 MB/s of a batch, or about 20 MB/s of
 /// answers, at a round trip of 100 ms.
 pub(super) const CONNECTION_COUNT: u32 = 8;
-/// For one call to the exit: a full window at 6 Mbit/s, after the exit's own wait.
-const CALL_TIMEOUT: Duration = MAX_WAIT.saturating_add(Duration::from_secs(25));
-/// After an outage, this many slots are delivered to one exit at once, oldest first.
-const MAX_DELIVERY_COUNT: usize = 16;
+/// For one call to the exit: one part at 32 kbit/s, after the exit's own wait.
+const CALL_TIMEOUT: Duration = MAX_WAIT.saturating_add(Duration::from_secs(55));
 
 impl Service {
     pub(super) async fn open_upcoming_slots(&self) -> Infallible {
@@ -62,11 +64,12 @@ impl Service {
         }
     }
 
-    /// Any failure but the exit's own rejection is [`MixRejection::ExitUnavailable`].
+    /// Any failure but the exit's own rejection is [`MixRejection::ExitUnavailable`]. Calls that move
+    /// no part have a connection of their own, so that they wait behind none.
     pub(super) async fn call_exit(
         &self,
         slot: &Slot,
-        part_index: u32,
+        part_index: Option<u32>,
         request: MixRequest,
     ) -> Result<MixResponse> {
         let call = async {
@@ -75,9 +78,8 @@ impl Service {
             }
             let (network, request) = (self.core.get_network(), Request::Mix(Box::new(request)));
             let exit = network.find_mix(&slot.exit).ok_or(MixRejection::UnknownSlot)?;
-            self.exits
-                .call(&slot.exit, &exit.address, part_index % CONNECTION_COUNT, &request)
-                .await
+            let index = part_index.map_or(CONNECTION_COUNT, |index| index % CONNECTION_COUNT);
+            self.exits.call(&slot.exit, &exit.address, index, &request).await
         };
         match timeout(CALL_TIMEOUT, call).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(Response::Mix(MixResponse::Rejected(rejection))) => Err(rejection.into()),
@@ -125,13 +127,14 @@ impl Service {
     /// Retries until the answers are stored, the exit refuses the slot for good, or it has erased it.
     async fn deliver_batch(&self, slot: &Slot, batch: Arc<Batch>) -> Result<()> {
         self.log_stage(slot, "batch_written");
-        let create_semaphore = || Arc::new(tokio::sync::Semaphore::new(MAX_DELIVERY_COUNT));
-        let semaphore =
-            self.deliveries.lock().entry(slot.exit).or_insert_with(create_semaphore).clone();
-        let _permit = semaphore.acquire().await;
         let round_trip = self.core.get_timing().round_trip;
-        let (mut backoff, mut transfer) =
-            (Backoff::new(round_trip / 2, 10 * round_trip), Transfer::new(self, slot, batch));
+        let create_link = || Arc::new(ExitLink::new(round_trip));
+        let link = self.deliveries.lock().entry(slot.exit).or_insert_with(create_link).clone();
+        let _permit = link.slots.acquire().await;
+        let (mut backoff, mut transfer) = (
+            Backoff::new(round_trip / 2, 10 * round_trip),
+            Transfer::new(self, &link, slot, batch),
+        );
         let mut rejection = MixRejection::Closed;
         while !Entry::is_expired(&self.clock.wait_for_time().await, slot) {
             rejection = match transfer.resume().await {

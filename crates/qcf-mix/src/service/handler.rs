@@ -23,7 +23,12 @@ use qcf_protocol::{
 use tokio::{sync::Semaphore, time::timeout};
 
 use super::{Service, coalescer::Coalescer, lane::Lane};
-use crate::{AgreedTime, Error, Result, error::require};
+use crate::{
+    AgreedTime, Error, Result,
+    cover::get_batch_limit,
+    error::require,
+    space::{self, compute_room},
+};
 
 /// How long a request for answers is held while the slot has none.
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -41,6 +46,9 @@ const ENTRY_THREAD_COUNT: usize = 8;
 /// A client waits for an offer for 30.
 const KEY_TIMEOUT_ROUND_TRIP_COUNT: u32 = 20;
 
+/// The key of an exit, and the room that it keeps for the slot.
+type ExitConfirmation = (SignedSlotKey, usize);
+
 /// Bounds what the requests of clients and of entries take.
 pub(super) struct ClientLimits {
     reservations: Lane,
@@ -53,7 +61,7 @@ pub(super) struct ClientLimits {
     entries: Mutex<HashMap<PublicKey, Lane>>,
     waiting_clients: Semaphore,
     /// By the slot's end.
-    exit_keys: Mutex<BTreeMap<u64, Arc<Coalescer<Option<SignedSlotKey>>>>>,
+    exit_keys: Mutex<BTreeMap<u64, Arc<Coalescer<Option<ExitConfirmation>>>>>,
 }
 
 impl Default for ClientLimits {
@@ -97,7 +105,10 @@ impl Service {
         self.wait_for_recent_checkpoint().await?;
         let time = self.get_time().await?;
         let slot = self.entry.check_offer(&time, number)?;
-        let key = self.fetch_exit_key(&time, &slot).await.ok_or(MixRejection::ExitUnavailable)?;
+        let (room, current_room) = self.entry.get_room(&slot);
+        self.require_space(room.saturating_sub(current_room))?;
+        let confirmation = self.fetch_exit_key(&time, &slot).await;
+        let (key, room) = confirmation.ok_or(MixRejection::ExitUnavailable)?;
         let time = self.get_time().await?;
         // The offer of an open slot does not wait for the syncs of a new one.
         let is_new = !self.entry.is_unanswered(number);
@@ -107,7 +118,7 @@ impl Service {
             if is_new {
                 service.new_slot.notify_one();
             }
-            Ok(offer)
+            service.entry.raise_room(number, room).map(|()| offer)
         })
         .await
     }
@@ -115,8 +126,9 @@ impl Service {
     async fn dispatch_request(&self, request: MixRequest) -> Result<MixResponse> {
         Ok(match request {
             MixRequest::Status => {
-                self.get_time().await?.require_recent_checkpoint()?;
-                self.entry.require_space().map(|()| MixResponse::Done)?
+                let time = self.get_time().await?;
+                time.require_recent_checkpoint()?;
+                self.require_space_for_new_slot(&time).map(|()| MixResponse::Done)?
             }
             MixRequest::Offer { slot } => {
                 let offer = self.open_slot(slot).await;
@@ -129,6 +141,10 @@ impl Service {
             }
             MixRequest::Reserve(reservation) => {
                 let time = self.get_time().await?;
+                if self.entry.is_short_of_room(reservation.slot) {
+                    // If this fails, the remaining room decides.
+                    let _ = self.open_slot(reservation.slot).await;
+                }
                 let add = move |service: &Self| service.entry.add_reservation(&time, &reservation);
                 let result = self.run_in_lane(&self.limits.reservations, add).await;
                 result.inspect_err(|_| self.counters.refused_reservations_total.add(1))?;
@@ -145,17 +161,21 @@ impl Service {
                 }
                 require(!self.entry.is_awaiting_answers(slot), MixRejection::Pending)?;
                 // Answers are served during an outage of the servers too.
-                let now_ms = self.clock.get_time().map(|time| time.now_ms);
-                let collect =
-                    move |service: &Self| service.entry.collect_answer(now_ms, slot, &ticket);
+                let collect = move |service: &Self| service.entry.collect_answer(slot, &ticket);
                 let (epoch, answer) = self.run_in_lane(&self.limits.reading, collect).await?;
                 MixResponse::Answer { epoch, answer: Box::new(answer) }
             }
-            MixRequest::ExitKey(credential) => {
+            MixRequest::ExitKey { credential, room } => {
                 self.wait_for_recent_checkpoint().await?;
                 let (time, lane) = self.authenticate(&credential).await?;
                 let issue = move |service: &Self| {
-                    service.exit.issue_key(&time, &credential, &mut rand::rng())
+                    let slot = time.network.get_slot(credential.slot)?;
+                    let room = get_batch_limit(&slot).min(room as usize);
+                    service
+                        .require_space(room.saturating_sub(service.exit.get_room(slot.number)))?;
+                    let key = service.exit.issue_key(&time, &credential, &mut rand::rng())?;
+                    service.exit.raise_room(slot.number, room);
+                    Ok(key)
                 };
                 MixResponse::ExitKey(self.run_in_lane(&lane, issue).await?)
             }
@@ -176,6 +196,17 @@ impl Service {
                 MixResponse::Done
             }
         })
+    }
+
+    /// Fails unless the disk holds the room of both roles and `added_room`, and has space to spare.
+    fn require_space(&self, added_room: usize) -> Result<()> {
+        let room = self.entry.sum_room() + self.exit.sum_room() + added_room;
+        space::require_spare_space(self.entry.get_available_size()?, room)
+    }
+
+    pub(super) fn require_space_for_new_slot(&self, time: &AgreedTime) -> Result<()> {
+        let slot = time.network.get_slot_at(time.now_ms);
+        self.require_space(slot.map_or(space::HEADROOM, |slot| compute_room(&slot, 0)))
     }
 
     /// A sender has a fresh checkpoint, so after an outage this mix is about to get one too. A refusal
@@ -204,7 +235,7 @@ impl Service {
     }
 
     /// Returns the result of a call that began after this function did.
-    async fn fetch_exit_key(&self, time: &AgreedTime, slot: &Slot) -> Option<SignedSlotKey> {
+    async fn fetch_exit_key(&self, time: &AgreedTime, slot: &Slot) -> Option<ExitConfirmation> {
         let calls = {
             let mut exit_keys = self.limits.exit_keys.lock();
             *exit_keys = exit_keys.split_off(&time.now_ms);
@@ -213,8 +244,10 @@ impl Service {
         let (service, network, slot) = (self.clone(), time.network.clone(), *slot);
         let call = async move {
             let credential = EntryCredential::sign(&network, &slot, &service.identity_key);
-            match Box::pin(service.call_exit(&slot, 0, MixRequest::ExitKey(credential))).await {
-                Ok(MixResponse::ExitKey(key)) => Some(key),
+            let (room, _) = service.entry.get_room(&slot);
+            let request = MixRequest::ExitKey { credential, room: room as u32 };
+            match Box::pin(service.call_exit(&slot, None, request)).await {
+                Ok(MixResponse::ExitKey(key)) => Some((key, room)),
                 _ => None,
             }
         };
@@ -296,7 +329,7 @@ mod tests {
         service.clock.set_time(AgreedTime { checkpoint_ms: time.now_ms - 60_000, ..time.clone() });
         let slot = time.network.get_slot(97).unwrap();
         let credential = EntryCredential::sign(&time.network, &slot, &create_mix_key(1));
-        let mut request = service.answer_request(MixRequest::ExitKey(credential));
+        let mut request = service.answer_request(MixRequest::ExitKey { credential, room: 0 });
         assert_eq!((&mut request).now_or_never(), None);
         service.clock.set_time(time);
         assert!(matches!(request.await, MixResponse::ExitKey(_)));

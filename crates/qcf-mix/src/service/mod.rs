@@ -6,6 +6,7 @@ mod deliveries;
 mod gateways;
 mod handler;
 mod lane;
+mod link_window;
 mod releases;
 mod server_picker;
 mod status;
@@ -31,13 +32,15 @@ use qcf_protocol::{
     constants::{MAX_MIX_COUNT, MAX_SERVER_COUNT},
 };
 use tokio::{
-    sync::{Notify, Semaphore, SetOnce},
+    sync::{Notify, SetOnce},
     task::JoinSet,
     time::sleep,
 };
 
 pub use self::submitter::Submitter;
-use self::{clock::Clock, gateways::Gateways, handler::ClientLimits, status::Counters};
+use self::{
+    clock::Clock, gateways::Gateways, handler::ClientLimits, status::Counters, transfer::ExitLink,
+};
 use crate::{Entry, Error, Exit, MixConfig, Result, counts::CountLog};
 
 const ERASURE_INTERVAL: Duration = Duration::from_secs(10);
@@ -64,8 +67,8 @@ struct State {
     counts: CountLog,
     submitter: Submitter,
     exits: Gateways,
-    /// The permits to deliver a batch, by exit.
-    deliveries: Mutex<HashMap<PublicKey, Arc<Semaphore>>>,
+    /// By exit.
+    deliveries: Mutex<HashMap<PublicKey, Arc<ExitLink>>>,
     limits: ClientLimits,
     counters: Counters,
     new_slot: Notify,
@@ -83,13 +86,9 @@ impl Mix {
         network: Network,
     ) -> anyhow::Result<Self> {
         let directory = &config.data_directory;
-        // A relay knows a mix by its address, so separate connections would hide nothing.
-        let pooling = Pooling::Shared { connections_per_relay: 1 };
-        let transport = Arc::new(RelayTransport::new(network.get_relays(), pooling));
-        let round_trip = Duration::from_millis(config.round_trip_ms);
-        let timing = Timing { round_trip, hedge_width: 1, ..Timing::default() };
-        let core = Core::new(network, transport, timing);
+        let core = create_core(&config, network);
         (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+            .and_then(|()| qcf_files::sync_parent(directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let network = core.get_network();
         let state = State {
@@ -110,6 +109,17 @@ impl Mix {
             storage_failure: SetOnce::new(),
         };
         Ok(Self { config, service: Service(Arc::new(state)) })
+    }
+
+    /// Returns `network` with every later configuration, once the servers give a fresh checkpoint. A
+    /// mix that [has lost](MixConfig::has_lost_state) those needs them to recover its slots.
+    pub async fn fetch_network(config: &MixConfig, network: Network) -> Network {
+        let core = create_core(config, network);
+        while let Err(error) = core.start_operation().get_fresh_checkpoint().await {
+            tracing::warn!("cannot fetch the network's configurations: {error}");
+            core.fetch_transitions_from_gateways().await;
+        }
+        Network::clone(&core.get_network())
     }
 
     /// Listens on the configured addresses until the future is dropped or the disk fails. It may be
@@ -146,12 +156,12 @@ impl Mix {
             max_connections,
         );
         let admin = qcf_admin::serve(admin_listener, "qcf_mix", move || status_source.get_status());
-        let state_file = config.get_state_file();
+        let on_outage_end = || service.submitter.reset_uplink();
         tokio::select! {
             cause = service.storage_failure.wait() => Err(anyhow!("{cause}")),
             result = gateway => Err(result.err().unwrap_or_else(|| anyhow!("the listener closed"))),
             never = admin => match never {},
-            result = service.clock.follow_network(&service.core, &state_file) => result,
+            result = service.clock.follow_network(&service.core, &config, on_outage_end) => result,
             never = service.open_upcoming_slots() => match never {},
             result = service.run_deliveries() => Ok(result?),
             result = service.run_releases() => Ok(result?),
@@ -207,12 +217,20 @@ impl Service {
     }
 }
 
+fn create_core(config: &MixConfig, network: Network) -> Core {
+    // A relay knows a mix by its address, so separate connections would hide nothing.
+    let pooling = Pooling::Shared { connections_per_relay: 1 };
+    let transport = Arc::new(RelayTransport::new(network.get_relays(), pooling));
+    let round_trip = Duration::from_millis(config.round_trip_ms);
+    Core::new(network, transport, Timing { round_trip, hedge_width: 1, ..Timing::default() })
+}
+
 /// Returns how many connections the gateway may accept. A file that cannot be opened ends the
 /// process, so they must leave descriptors for the files and for the mix's own connections.
 fn get_connection_limit(network: &Network) -> anyhow::Result<usize> {
     let reserved_count = FILE_DESCRIPTOR_COUNT
         + MAX_SERVER_COUNT
-        + MAX_MIX_COUNT * deliveries::CONNECTION_COUNT as usize
+        + MAX_MIX_COUNT * (deliveries::CONNECTION_COUNT as usize + 1)
         + network.get_relays().len()
         + qcf_admin::MAX_CONNECTION_COUNT;
     let spare_count = qcf_channel::get_spare_descriptor_count(reserved_count)?;

@@ -31,6 +31,8 @@ struct Status<'a> {
     state: &'static str,
     /// Whether the parameters list this mix. A draining one is not listed.
     is_listed: bool,
+    /// Whether stopping this mix for good loses nothing.
+    is_drained: bool,
     epoch: u64,
     checkpoint_age_ms: Option<u64>,
     /// The time since the end of the oldest slot that waits here, as a batch or as a release.
@@ -60,12 +62,27 @@ impl Service {
         tracing::debug!(slot = slot.number, stage, delay_ms, "a slot has reached a stage");
     }
 
+    /// Returns whether no slot that has yet to end has this mix on its route, and it holds no slot.
+    fn is_drained(&self, time: &crate::AgreedTime) -> bool {
+        let (network, own_key) = (&time.network, self.identity_key.get_public_key());
+        let config = network.get_config();
+        let first = network.get_slot_at(time.checkpoint_ms).map_or(u64::MAX, |slot| slot.number);
+        let mut earlier_slots = (first..config.slot_history.first_slot)
+            .filter_map(|number| network.get_slot(number).ok());
+        time.require_recent_checkpoint().is_ok()
+            && config.parameters.mixes.iter().all(|mix| mix.identity_key != own_key)
+            && earlier_slots.all(|slot| ![slot.entry, slot.exit].contains(&own_key))
+            && self.exit.is_empty()
+            && self.entry.list_unanswered_slots().is_empty()
+            && self.entry.count_answered_slots() == 0
+    }
+
     pub(super) fn get_status(&self) -> serde_json::Value {
         let (time, network) = (self.clock.get_time(), self.core.get_network());
         let (config, own_key) = (network.get_config(), self.identity_key.get_public_key());
         let state = match &time {
             Some(time) if time.require_recent_checkpoint().is_ok() => {
-                if self.entry.require_space().is_ok() { "active" } else { "full" }
+                if self.require_space_for_new_slot(time).is_ok() { "active" } else { "full" }
             }
             _ => "stale",
         };
@@ -78,12 +95,13 @@ impl Service {
             version: qcf_protocol::version::RELEASE,
             state,
             is_listed: config.parameters.mixes.iter().any(|mix| mix.identity_key == own_key),
+            is_drained: time.as_ref().is_some_and(|time| self.is_drained(time)),
             epoch: config.epoch,
             checkpoint_age_ms: time.as_ref().map(|time| time.get_checkpoint_age_ms()),
             backlog_age_ms: time.as_ref().zip(oldest_end_ms).map_or(0, get_age_ms),
             pending_envelopes: self.entry.count_envelopes(),
-            pending_records: self.exit.count_records(),
-            answered_slots: self.entry.count_answered_slots(),
+            pending_records: self.exit.sum_room(),
+            answered_slots: self.entry.count_answered_slots() + self.exit.count_answered_slots(),
             available_bytes: self.entry.get_available_size().ok(),
             counters: &self.counters,
         };

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     gateways::Gateways,
+    link_window::{LinkWindow, WindowLimits},
     server_picker::{AttemptResult, Selection, ServerPicker},
 };
 
@@ -22,6 +23,10 @@ use super::{
 const ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT: u32 = 60;
 /// It leaves room for hedging in the windows of a bare quorum.
 const MIN_GROUP_WINDOW: usize = 96;
+/// On a slow uplink, this many attempts run at once at least. They need 230 kbit/s to end in time.
+const MIN_ATTEMPT_COUNT: usize = 4;
+/// More than the servers' windows hold together.
+const MAX_ATTEMPT_COUNT: usize = 1024;
 /// While servers are idle, each hedge multiplies a group's attempts by this.
 const HEDGE_FACTOR: usize = 3;
 
@@ -31,6 +36,8 @@ pub struct Submitter {
     exit_key: SigningKey,
     gateways: Gateways,
     picker: Mutex<ServerPicker>,
+    /// Hedges wait for it like first attempts, so on a full uplink they displace none.
+    uplink: LinkWindow,
 }
 
 /// Room for one group at one server, until it is dropped.
@@ -47,8 +54,20 @@ struct Reservation<'a> {
 impl Submitter {
     /// `core` supplies the roster and verifies checkpoints.
     pub fn new(core: Core, exit_key: SigningKey) -> Self {
-        let picker = Mutex::new(ServerPicker::new(core.get_timing().round_trip));
-        Self { core, exit_key, gateways: Gateways::default(), picker }
+        let round_trip = core.get_timing().round_trip;
+        let picker = Mutex::new(ServerPicker::new(round_trip));
+        let uplink = LinkWindow::new(WindowLimits {
+            min_size: MIN_ATTEMPT_COUNT,
+            initial_size: MAX_ATTEMPT_COUNT,
+            max_size: MAX_ATTEMPT_COUNT,
+            target_duration: ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT / 2 * round_trip,
+        });
+        Self { core, exit_key, gateways: Gateways::default(), picker, uplink }
+    }
+
+    /// Forgets what the timeouts during an outage of the servers suggested about the uplink.
+    pub(super) fn reset_uplink(&self) {
+        self.uplink.reset_size();
     }
 
     /// Returns how many groups to keep in flight. An eighth of the servers' room is for hedging.
@@ -72,6 +91,10 @@ impl Submitter {
             let roster = &network.get_config().roster;
             // One of f + 1 servers is honest, so further attempts would only fill the windows.
             let may_hedge = attempts.len() <= roster.get_fault_limit();
+            let wait_for_attempt = async move {
+                sleep_until(next_attempt_time).await;
+                self.uplink.acquire_permit().await
+            };
             tokio::select! {
                 Some((key, result)) = attempts.next() => {
                     let error: anyhow::Error = match result {
@@ -88,7 +111,7 @@ impl Submitter {
                     let delay = backoff.draw_delay(&mut rand::rng());
                     next_attempt_time = next_attempt_time.min(Instant::now() + delay);
                 }
-                () = sleep_until(next_attempt_time), if may_hedge => {
+                permit = wait_for_attempt, if may_hedge => {
                     let (start, mut picker) = (Instant::now(), self.picker.lock());
                     let selection = picker.reserve_server(start, roster, &asked_keys, &mut rand::rng());
                     let Some(Selection { index, hedge_delay, is_idle }) = selection else {
@@ -106,7 +129,15 @@ impl Submitter {
                     asked_keys.push(key);
                     let reservation =
                         Reservation { picker, index, server, start, is_saved: false, cutoff };
-                    attempts.push(async move { (key, self.request_receipts(reservation, group).await) });
+                    attempts.push(async move {
+                        let result = self.request_receipts(reservation, group).await;
+                        match &result {
+                            Ok(_) => permit.record_success(),
+                            Err(error) if error.is::<Rejection>() => drop(permit),
+                            Err(_) => permit.record_failure(),
+                        }
+                        (key, result)
+                    });
                 }
             }
         }

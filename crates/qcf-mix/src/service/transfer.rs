@@ -3,9 +3,10 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream::FuturesUnordered};
 use qcf_protocol::{
     Slot,
     envelope::{
@@ -13,15 +14,30 @@ use qcf_protocol::{
         SealedAnswer, SignedCount,
     },
 };
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
-use super::Service;
+use super::{
+    Service,
+    link_window::{LinkWindow, WindowLimits},
+};
 use crate::{AnswerDownload, Batch, Error, Result};
 
-/// The parts in flight: 18 MiB, or 190 MB/s at a round trip of 100 ms.
-const PART_WINDOW: usize = 96;
+/// The most parts in flight: 18 MiB, or 190 MB/s at a round trip of 100 ms.
+const MAX_PART_WINDOW: usize = 96;
+const INITIAL_PART_WINDOW: usize = 16;
+/// An exit gives a request's body 10 s, and a connection that receives nothing for 5 s is silent.
+const TARGET_PART_DURATION: Duration = Duration::from_secs(3);
+/// After an outage, this many slots are delivered to one exit at once, oldest first.
+const MAX_DELIVERY_COUNT: usize = 16;
 
-/// The parts that have yet to be moved, so that a failed call costs only the parts in flight.
+/// What the deliveries to one exit share.
+pub(super) struct ExitLink {
+    pub slots: Semaphore,
+    batch_parts: LinkWindow,
+    answer_parts: LinkWindow,
+}
+
+/// The parts that have yet to be moved, so that a failed call costs only its own part.
 pub(super) struct Transfer<'a> {
     calls: Calls<'a>,
     unsent_indexes: BTreeSet<u32>,
@@ -30,6 +46,7 @@ pub(super) struct Transfer<'a> {
 
 struct Calls<'a> {
     service: &'a Service,
+    link: &'a ExitLink,
     slot: &'a Slot,
     batch: Arc<Batch>,
     credential: EntryCredential,
@@ -38,9 +55,27 @@ struct Calls<'a> {
     exit_count: OnceLock<SignedCount>,
 }
 
+impl ExitLink {
+    pub fn new(round_trip: Duration) -> Self {
+        let limits = WindowLimits {
+            min_size: 1,
+            initial_size: INITIAL_PART_WINDOW,
+            max_size: MAX_PART_WINDOW,
+            target_duration: TARGET_PART_DURATION.max(10 * round_trip),
+        };
+        let [batch_parts, answer_parts] = [limits; 2].map(LinkWindow::new);
+        Self { slots: Semaphore::new(MAX_DELIVERY_COUNT), batch_parts, answer_parts }
+    }
+}
+
 impl<'a> Transfer<'a> {
     /// A batch from before a restart is sent only if the exit asks for it.
-    pub fn new(service: &'a Service, slot: &'a Slot, batch: Arc<Batch>) -> Self {
+    pub fn new(
+        service: &'a Service,
+        link: &'a ExitLink,
+        slot: &'a Slot,
+        batch: Arc<Batch>,
+    ) -> Self {
         let credential =
             EntryCredential::sign(&service.core.get_network(), slot, &service.identity_key);
         let (download, exit_count) = Default::default();
@@ -51,20 +86,22 @@ impl<'a> Transfer<'a> {
                 list_batch_indexes(&batch)
             },
             missing_indexes: (0..SealedAnswer::count_parts(batch.count_envelopes())).collect(),
-            calls: Calls { service, slot, batch, credential, download, exit_count },
+            calls: Calls { service, link, slot, batch, credential, download, exit_count },
         }
     }
 
     /// Continues until the answers are durable at the entry, or a call fails.
     pub async fn resume(&mut self) -> Result<()> {
         let calls = &self.calls;
-        move_parts(&mut self.unsent_indexes, |index| calls.send_part(index)).await?;
-        // Not in `copy_part`: another part's failure would cancel it, and its step would then race
-        // with that of the retry for the answers' file.
+        move_parts(&calls.link.batch_parts, &mut self.unsent_indexes, |index| {
+            calls.send_part(index)
+        })
+        .await?;
         let download = calls.get_download().await?;
         let copy_part = |index| calls.copy_part(download.clone(), index);
         // The exit holds a whole window of requests, so those parts take half a round trip.
-        let result = move_parts(&mut self.missing_indexes, copy_part).await;
+        let result =
+            move_parts(&calls.link.answer_parts, &mut self.missing_indexes, copy_part).await;
         if matches!(result, Err(Error::Rejected(MixRejection::Absent))) {
             self.unsent_indexes = list_batch_indexes(&calls.batch);
         }
@@ -77,12 +114,12 @@ impl Calls<'_> {
     async fn send_part(&self, index: u32) -> Result<MixResponse> {
         let Self { service, slot, batch, .. } = self;
         let part = batch.sign_part(&service.core.get_network(), index, &service.identity_key);
-        service.call_exit(slot, index, MixRequest::Batch(part)).await
+        service.call_exit(slot, Some(index), MixRequest::Batch(part)).await
     }
 
     async fn copy_part(&self, download: Arc<AnswerDownload>, index: u32) -> Result<()> {
         let request = MixRequest::Answers { credential: self.credential, index };
-        let (epoch, part) = match self.service.call_exit(self.slot, index, request).await? {
+        let (epoch, part) = match self.service.call_exit(self.slot, Some(index), request).await? {
             MixResponse::Answers { epoch, part } if part.index == index => (epoch, part),
             _ => return Err(MixRejection::Invalid.into()),
         };
@@ -110,7 +147,7 @@ impl Calls<'_> {
         };
         service.run_step(finish_download).await?;
         // If this fails, the exit removes the answers after the slot's expiry.
-        let _ = service.call_exit(&slot, 0, MixRequest::Finish(self.credential)).await;
+        let _ = service.call_exit(&slot, None, MixRequest::Finish(self.credential)).await;
         Ok(())
     }
 
@@ -125,15 +162,41 @@ fn list_batch_indexes(batch: &Batch) -> BTreeSet<u32> {
     (0..InnerEnvelope::count_parts(batch.count_envelopes())).collect()
 }
 
-/// Calls `move_part` for [`PART_WINDOW`] of `indexes` at a time, and removes each index that succeeds.
+/// Calls `move_part` for as many of `indexes` at a time as `window` allows, and removes each index
+/// that succeeds. After a failure it starts no call, and lets the running ones end.
 async fn move_parts<T, F: Future<Output = Result<T>>>(
+    window: &LinkWindow,
     indexes: &mut BTreeSet<u32>,
     move_part: impl Fn(u32) -> F,
 ) -> Result<()> {
-    let start_move = |index| futures::TryFutureExt::map_ok(move_part(index), move |_| index);
-    let mut moves = stream::iter(indexes.clone()).map(start_move).buffer_unordered(PART_WINDOW);
-    while let Some(index) = moves.next().await {
-        indexes.remove(&index?);
+    let (mut unstarted, mut moves, mut failure) = (indexes.clone(), FuturesUnordered::new(), None);
+    loop {
+        tokio::select! {
+            biased;
+            Some((index, result)) = moves.next() => match result {
+                Ok(_) => drop(indexes.remove(&index)),
+                // The exit's own word says more than a failed call.
+                Err(error) if is_call_failure(&error) => drop(failure.get_or_insert(error)),
+                Err(error) => failure = Some(error),
+            },
+            permit = window.acquire_permit(), if failure.is_none() && !unstarted.is_empty() => {
+                let index = unstarted.pop_first().expect("an index remains");
+                let call = move_part(index);
+                moves.push(async move {
+                    let result = call.await;
+                    match &result {
+                        Ok(_) => permit.record_success(),
+                        Err(error) if is_call_failure(error) => permit.record_failure(),
+                        Err(_) => drop(permit),
+                    }
+                    (index, result)
+                });
+            }
+            else => return failure.map_or(Ok(()), Err),
+        }
     }
-    Ok(())
+}
+
+fn is_call_failure(error: &Error) -> bool {
+    matches!(error, Error::Rejected(MixRejection::ExitUnavailable))
 }

@@ -108,10 +108,35 @@ fn full_disk_acknowledges_nothing_and_keeps_the_earlier_envelopes() {
     assert_recovery(&mut fixture, directory.path(), observed, "a full disk");
 }
 
-fn flip_bit(path: &Path, offset: usize) {
+fn flip_bits(path: &Path, offset: usize, mask: u8) {
     let mut content = fs::read(path).unwrap();
-    content[offset] ^= 1;
+    content[offset] ^= mask;
     fs::write(path, content).unwrap();
+}
+
+#[test]
+fn one_flipped_bit_in_any_file_loses_no_send() {
+    let first_stage = ["entry/offer-0", "entry/envelopes-0", "exit/key-0"].map(|name| (0, name));
+    let later_stages = [(1, "entry/batch-0"), (1, "exit/release-0"), (2, "entry/answers-0")];
+    for (stage, name) in first_stage.into_iter().chain(later_stages) {
+        for offset in [5, 30] {
+            let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+            let route = fixture.open_route(directory.path()).unwrap();
+            let senders = fixture.upload_envelopes(&route, 2);
+            if stage == 1 {
+                let batch = fixture.fix_batch(&route).unwrap();
+                fixture.send_batch(&route, &batch).unwrap();
+            } else if stage == 2 {
+                fixture.complete_slot(&route).unwrap();
+            }
+            drop(route);
+            flip_bits(&directory.path().join(name), offset, 1);
+            let route = fixture.open_route(directory.path()).unwrap();
+            let is_saved = fixture.complete_slot(&route).is_ok()
+                && senders.iter().all(|it| matches!(fixture.collect_receipt(&route, it), Ok(true)));
+            assert!(is_saved, "byte {offset} of {name}");
+        }
+    }
 }
 
 #[test]
@@ -126,8 +151,8 @@ fn damaged_batch_or_release_is_never_made_again_from_a_key_that_survived() {
     drop(route);
 
     key_files.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
-    flip_bit(&directory.path().join("entry/batch-0"), 100);
-    flip_bit(&directory.path().join("exit/release-0"), 100);
+    flip_bits(&directory.path().join("entry/batch-0"), 100, 0xff);
+    flip_bits(&directory.path().join("exit/release-0"), 100, 0xff);
     let route = fixture.open_route(directory.path()).unwrap();
     assert_rejected(fixture.fix_batch(&route), MixRejection::Absent);
     assert_rejected(fixture.send_batch(&route, &batch), MixRejection::Closed);
@@ -145,7 +170,7 @@ fn damaged_row_costs_only_its_own_sender() {
             if !path.exists() {
                 fixture.complete_slot(&route).unwrap();
             }
-            flip_bit(&path, 30 + row * row_size);
+            flip_bits(&path, 30 + row * row_size, 0xff);
             fixture.complete_slot(&route).unwrap();
             let count_saved = |route: Route| {
                 let is_saved =
@@ -158,4 +183,36 @@ fn damaged_row_costs_only_its_own_sender() {
             assert_eq!(counts, [4, 4], "row {row} of {name}");
         }
     }
+}
+
+#[test]
+fn unreadable_answer_is_never_called_absent() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let disk = FaultyDisk::attach(&directory);
+    let route = fixture.open_route(directory.path()).unwrap();
+    let senders = fixture.upload_envelopes(&route, 1);
+    fixture.complete_slot(&route).unwrap();
+    drop(route);
+    let route = fixture.open_route(directory.path()).unwrap();
+    disk.add_bad_range("entry/answers-0", 0..1);
+    assert_rejected(fixture.collect_receipt(&route, &senders[0]), MixRejection::Overloaded);
+    // The whole volume is offline.
+    disk.fail_after(0);
+    assert!(matches!(fixture.collect_receipt(&route, &senders[0]), Err(Error::Storage(_))));
+    drop(disk);
+    assert!(fixture.collect_receipt(&route, &senders[0]).unwrap());
+}
+
+/// After a failed sync, only a new write makes the cached envelopes reach the disk.
+#[test]
+fn start_writes_the_envelopes_of_an_open_slot_again() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    fixture.upload_envelopes(&route, 30);
+    drop(route);
+    let (disk, path) = (FaultyDisk::attach(&directory), directory.path().join("entry/envelopes-0"));
+    let content = fs::read(&path).unwrap();
+    fixture.open_route(directory.path()).unwrap();
+    assert_eq!(disk.get_counters().written_size, content.len() as u64);
+    assert_eq!(fs::read(path).unwrap(), content);
 }

@@ -9,7 +9,6 @@ use tempfile::tempdir;
 use super::*;
 use crate::{
     counts::CountLog,
-    entry::COLLECTED_LIFETIME_MS,
     read_counts,
     time::{get_batch_deadline_ms, get_erasure_time_ms},
 };
@@ -47,17 +46,15 @@ fn each_stage_overwrites_and_removes_the_files_of_the_one_before() {
 }
 
 #[test]
-fn answer_stays_an_hour_after_its_collection_and_else_seven_days() {
+fn answer_stays_seven_days_whether_or_not_it_was_collected() {
     let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
     let route = fixture.open_route(directory.path()).unwrap();
     let (senders, end_ms) = (fixture.upload_envelopes(&route, 3), fixture.slot.end_ms);
     fixture.complete_slot(&route).unwrap();
-    for time_ms in [end_ms, end_ms + COLLECTED_LIFETIME_MS] {
-        fixture.erase_at(&route, time_ms);
+    for age_ms in [0, 3 * 3_600_000, ANSWER_LIFETIME_MS - 1] {
+        fixture.erase_at(&route, end_ms + age_ms);
         assert!(fixture.collect_receipt(&route, &senders[0]).unwrap());
     }
-    fixture.erase_at(&route, end_ms + 2 * COLLECTED_LIFETIME_MS);
-    assert_rejected(fixture.collect_receipt(&route, &senders[0]), MixRejection::Absent);
 
     drop(route);
     let route = fixture.open_route(directory.path()).unwrap();
@@ -100,5 +97,22 @@ fn signed_counts_survive_a_restart_and_stay_30_days() {
         log.append(u64::from(day) * 86_400_000, &count).unwrap();
         let counts = read_counts(directory.path()).unwrap();
         assert_eq!(Vec::from_iter(counts.iter().map(|signed| signed.count)), expected);
+    }
+}
+
+#[test]
+fn file_of_an_interrupted_write_is_overwritten_before_its_removal() {
+    let (directory, fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    drop(fixture.open_route(directory.path()).unwrap());
+    let names =
+        ["entry/.offer-0.new", "entry/.batch-0.new", "exit/.key-0.new", "exit/.release-0.new"];
+    let handles = names.map(|name| {
+        std::fs::write(directory.path().join(name), "secret").unwrap();
+        std::fs::File::open(directory.path().join(name)).unwrap()
+    });
+    fixture.open_route(directory.path()).unwrap();
+    assert!(list_files(directory.path()).is_empty());
+    for handle in handles {
+        assert_eq!(std::io::read_to_string(handle).unwrap(), "\0".repeat(6));
     }
 }

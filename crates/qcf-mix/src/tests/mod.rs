@@ -174,8 +174,7 @@ impl Fixture {
 
     /// Returns whether the answer of `sender` holds a valid receipt.
     fn collect_receipt(&self, route: &Route, sender: &Sender) -> Result<bool> {
-        let now_ms = Some(self.test.time_ms);
-        let (_, answer) = route.entry.collect_answer(now_ms, self.slot.number, &sender.ticket)?;
+        let (_, answer) = route.entry.collect_answer(self.slot.number, &sender.ticket)?;
         let proof = sender.key.open(&answer).unwrap();
         Ok(proof.map(|proof| proof.verify(&self.test.network).unwrap()).is_some())
     }

@@ -26,7 +26,12 @@ pub enum MixRequest {
         slot: u64,
         ticket: Ticket,
     },
-    ExitKey(EntryCredential),
+    /// The exit keeps disk space for a batch of `room` envelopes, or answers
+    /// [`MixRejection::DiskFull`].
+    ExitKey {
+        credential: EntryCredential,
+        room: u32,
+    },
     /// [`MixResponse::Done`] promises nothing: only [`Self::Answers`] shows that the whole batch
     /// has arrived.
     Batch(Part<InnerEnvelope>),

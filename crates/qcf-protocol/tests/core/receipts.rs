@@ -20,6 +20,16 @@ fn a_receipt_file_with_any_changed_byte_does_not_verify() {
 }
 
 #[test]
+fn a_receipt_file_with_a_transition_after_its_epoch_does_not_verify() {
+    let (mut test, proof) = create_receipt();
+    let mut file = proof.verify(&test.network).unwrap().to_file(&test.network);
+    test.change_parameters(test.network.get_config().parameters.clone()).unwrap();
+    file.clone().verify(&test.network).unwrap();
+    file.transitions = test.network.list_transitions();
+    assert!(file.verify(&test.network).is_err());
+}
+
+#[test]
 fn a_certificate_needs_a_quorum_of_this_network() {
     let (test, proof) = create_receipt();
     assert!(proof.clone().verify(&TestNetwork::new(7, 3, 9).network).is_err());

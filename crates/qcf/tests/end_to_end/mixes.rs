@@ -1,5 +1,8 @@
 //! Mixes as processes: kills, pauses, a lost disk and a lying entry.
 
+mod disk;
+mod slow_links;
+
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -183,6 +186,31 @@ fn removed_mix_serves_its_offered_slots_and_keeps_its_answers() {
     assert!(uploads.iter().all(|upload| sender.collect_receipt(upload)));
     let status = cluster.create_client("operator").run(&["status"]).expect_json(0);
     assert_eq!(list_fields(&status["mixes"], "is_draining"), json!([false, true]));
+}
+
+fn fetch_mix_status(cluster: &TestCluster, index: usize) -> Value {
+    let text = qcf::admin_client::fetch_text(cluster.get_topology().mixes[index].admin, "/status");
+    serde_json::from_str(&text.unwrap_or_default()).unwrap_or_default()
+}
+
+#[test]
+fn removed_exit_is_drained_only_once_the_envelopes_at_its_entry_have_their_answers() {
+    let (cluster, sender) = launch_cluster_with(2, |spec| {
+        (spec.period_ms, spec.slot_settings.slot_s) = (15_000, 12);
+    });
+    let upload = sender.upload_record(true);
+    let [_, exit] = sender.get_route(&upload.slot);
+    cluster.change_parameters(|parameters| drop(parameters.mixes.remove(exit))).unwrap();
+    wait_until("the removed mix is drained", || {
+        let status = fetch_mix_status(&cluster, exit);
+        let has_answers = fetch_mix_status(&cluster, 1 - exit)["answered_batches_total"] != 0;
+        assert!(has_answers || status["pending_records"] != 0 || status["answered_slots"] != 0);
+        status["is_drained"] == true
+    });
+    cluster.list_mixes()[exit].kill().unwrap();
+    assert!(sender.collect_receipt(&upload));
+    assert!(sender.collect_receipt(&sender.upload_record(false)));
+    assert_eq!(fetch_mix_status(&cluster, 1 - exit)["is_drained"], false);
 }
 
 #[test]

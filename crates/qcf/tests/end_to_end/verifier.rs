@@ -35,13 +35,25 @@ fn verifier_follows_a_transition_and_decrypts_a_live_record() {
     let key = Profile::open(&reporter.profile, None).unwrap().export_identity_key(0);
     fs::write(&key_file, hex::encode(key.unwrap().unwrap().as_bytes())).unwrap();
 
-    let mut command = create_python_command("verifier");
-    command.args([network_file, receipt_file]).args(["--address", address, "--key-file"]);
-    let output = command.arg(key_file).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let run_verifier = || {
+        let mut command = create_python_command("verifier");
+        command.args([&network_file, &receipt_file]).args(["--address", address, "--key-file"]);
+        let output = command.arg(&key_file).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    let report = run_verifier();
     for field in ["id", "period", "mailbox", "position", "signers"] {
         assert_eq!(report[field], sent[field], "{field}");
     }
     assert_eq!((&report["epoch"], &report["note"]), (&2.into(), &note.into()));
+
+    reporter.fetch_notes();
+    let reply = reporter.run(&["reply", sent["id"].as_str().unwrap(), "--note", "Yes."]);
+    source.fetch_notes();
+    fs::remove_file(&receipt_file).unwrap();
+    let reply_id = reply.expect_json(0)["id"].take();
+    let follow_up = source.build_command(&["reply", reply_id.as_str().unwrap(), "--note", "Now."]);
+    follow_up.with_option("--receipt", &receipt_file).run_json().expect_json(0);
+    assert_eq!(run_verifier()["kind"], "follow-up");
 }

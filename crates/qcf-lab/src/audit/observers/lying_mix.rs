@@ -121,7 +121,7 @@ impl LyingMix {
                 let answer = answers.get(&ticket.compute_hash()).ok_or(MixRejection::Absent)?;
                 MixResponse::Answer { epoch: 0, answer: Box::new(*answer) }
             }
-            MixRequest::ExitKey(credential) => MixResponse::ExitKey(self.secret.sign_key(
+            MixRequest::ExitKey { credential, .. } => MixResponse::ExitKey(self.secret.sign_key(
                 &network,
                 &network.get_slot(credential.slot)?,
                 Role::Exit,
@@ -182,7 +182,7 @@ impl LyingMix {
         let network = self.core.get_network();
         let credential = EntryCredential::sign(&network, &slot, &self.identity_key);
         let MixResponse::ExitKey(exit_key) =
-            self.call_exit(&slot, MixRequest::ExitKey(credential)).await?
+            self.call_exit(&slot, MixRequest::ExitKey { credential, room: 0 }).await?
         else {
             bail!("the exit sent no key")
         };

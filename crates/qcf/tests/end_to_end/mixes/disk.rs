@@ -1,0 +1,73 @@
+//! Mixes whose disk is nearly full or damaged.
+
+use std::fs;
+
+use super::*;
+
+/// Restarts mix 1 on a tmpfs of 64.5 MiB in a mount namespace of its own, and returns its state.
+#[cfg(feature = "interop-tests")]
+fn restart_on_small_disk(cluster: &TestCluster) -> Value {
+    let (mix, config) = (&cluster.list_mixes()[1], cluster.load_mix_config(1).unwrap());
+    mix.stop().unwrap();
+    let script = r#"mount -t tmpfs -o size=66048k,mode=700 tmpfs "$0" && exec "$@""#;
+    let arguments = ["-rm", "sh", "-c", script, config.data_directory.to_str().unwrap()];
+    let program = qcf::cluster::Program::new("unshare", &arguments);
+    mix.spawn(&program.with_arguments(&[env!("CARGO_BIN_EXE_qcf"), "mix"])).unwrap();
+    wait_until("the mix has a checkpoint", || {
+        fetch_mix_status(cluster, 1)["checkpoint_age_ms"].is_u64()
+    });
+    fetch_mix_status(cluster, 1)["state"].take()
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn exit_with_little_space_delivers_what_it_has_accepted() {
+    // Each batch needs more than the 0.5 MiB above the least free space of an active mix.
+    let (cluster, sender) = launch_cluster_with(3, |spec| {
+        spec.slot_settings.cover_per_mailbox_per_hour = 60_000;
+    });
+    restart_on_small_disk(&cluster);
+    let start_ms = qcf::runtime::get_unix_time_ms();
+    // The earlier process has issued the keys of the first slots, and those are gone.
+    let mut uploads = std::iter::repeat_with(|| sender.upload_record(false)).take(1000);
+    let is_new = |upload: &Upload| upload.slot.start_ms > start_ms + 3000;
+    let upload = uploads.find(|it| is_new(it) && sender.get_route(&it.slot)[1] == 1).unwrap();
+    assert!(sender.collect_receipt(&upload));
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn exit_without_room_for_a_batch_is_full_and_its_slot_is_not_offered() {
+    // The answers to the cover of slot 0 alone would take 58 MB.
+    let (cluster, sender) = launch_cluster_with(3, |spec| {
+        (spec.slot_settings.slot_s, spec.slot_settings.cover_per_mailbox_per_hour) = (600, 10_000);
+    });
+    assert_eq!(restart_on_small_disk(&cluster), "full");
+    let upload = sender.upload_record(false);
+    assert_eq!(sender.get_route(&upload.slot), [2, 0]);
+}
+
+#[test]
+fn mix_with_damaged_configurations_starts_and_serves_its_answers() {
+    let (cluster, sender) = launch_cluster(1);
+    cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
+    wait_until("the mix has the change", || fetch_mix_status(&cluster, 0)["epoch"] == 1);
+    let upload = sender.upload_record(false);
+    assert!(sender.collect_receipt(&upload));
+    let directory = cluster.load_mix_config(0).unwrap().data_directory;
+    for names in [&["network.toml"][..], &["network.toml", "network-copy.toml"]] {
+        cluster.list_mixes()[0].stop().unwrap();
+        for path in names.iter().map(|name| directory.join(name)) {
+            let mut content = fs::read(&path).unwrap();
+            let middle = content.len() / 2;
+            content[middle] ^= 0x80;
+            fs::write(path, content).unwrap();
+        }
+        cluster.start_mix(0).unwrap();
+        wait_until("the mix is active", || {
+            cluster.list_mixes()[0].ensure_running().unwrap();
+            fetch_mix_status(&cluster, 0)["state"] == "active"
+        });
+        assert!(sender.collect_receipt(&upload));
+    }
+}

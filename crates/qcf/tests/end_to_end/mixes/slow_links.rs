@@ -1,0 +1,132 @@
+//! Slots whose transfers take several timeouts on a link that all their connections share.
+
+use std::net::SocketAddr;
+
+use qcf::cluster::Endpoint;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpSocket},
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
+
+use super::*;
+
+/// With it, each mix adds about 4,100 cover records to a slot: 1.6 MB of a batch, 8.4 MB of answers.
+const COVER_PER_MAILBOX_PER_HOUR: u32 = 29_000;
+const SLOT_S: u32 = 30;
+const CHUNK_SIZE: usize = 4096;
+
+/// One direction of a link, which serves its connections in turn.
+struct Link {
+    bytes_per_s: Option<u32>,
+    idle_time: Mutex<Instant>,
+}
+
+impl Link {
+    fn create(bytes_per_s: Option<u32>) -> Arc<Self> {
+        Arc::new(Self { bytes_per_s, idle_time: Instant::now().into() })
+    }
+
+    async fn copy_bytes(
+        &self,
+        mut source: impl AsyncRead + Unpin,
+        mut target: impl AsyncWrite + Unpin,
+    ) -> std::io::Result<()> {
+        let mut chunk = [0; CHUNK_SIZE];
+        while let size @ 1.. = source.read(&mut chunk).await? {
+            if let Some(bytes_per_s) = self.bytes_per_s {
+                let mut idle_time = self.idle_time.lock().await;
+                *idle_time = (*idle_time).max(Instant::now() - Duration::from_millis(100))
+                    + Duration::from_secs(size as u64) / bytes_per_s;
+                sleep_until(*idle_time).await;
+            }
+            target.write_all(&chunk[..size]).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Listens at the address of `endpoint`, and returns the one to which it forwards. Its receive buffers
+/// are small, so that a canceled transfer leaves little in them.
+fn start_proxy(runtime: &Runtime, endpoint: &Endpoint, links: &[Arc<Link>; 2]) -> SocketAddr {
+    let target = SocketAddr::new([127, 0, 0, 9].into(), endpoint.listen.port());
+    let create_socket = || {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.set_nodelay(true)?;
+        socket.set_recv_buffer_size(4 * CHUNK_SIZE as u32).map(|()| socket)
+    };
+    let _context = runtime.enter();
+    let socket = create_socket().unwrap();
+    socket.bind(endpoint.listen).unwrap();
+    let (listener, links): (TcpListener, _) = (socket.listen(128).unwrap(), links.clone());
+    runtime.spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let [requests, responses] = links.clone();
+            tokio::spawn(async move {
+                let mut far = create_socket()?.connect(target).await?;
+                let ((near_reader, near_writer), (far_reader, far_writer)) =
+                    (near.split(), far.split());
+                tokio::select! {
+                    result = requests.copy_bytes(near_reader, far_writer) => result,
+                    result = responses.copy_bytes(far_reader, near_writer) => result,
+                }
+            });
+        }
+    });
+    target
+}
+
+/// Asserts that a send gets its receipt although `insert_proxies` has slowed down its slot's links.
+fn check_send(mix_count: usize, insert_proxies: impl FnOnce(&TestCluster, &Runtime)) {
+    let runtime = Runtime::new().unwrap();
+    let cluster = TestCluster::create_with_mixes(4, mix_count, |spec| {
+        spec.slot_settings.slot_s = SLOT_S;
+        spec.slot_settings.cover_per_mailbox_per_hour = COVER_PER_MAILBOX_PER_HOUR;
+    });
+    insert_proxies(&cluster, &runtime);
+    cluster.start_all();
+    let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let sender = Sender { runtime, core: Core::with_standard_transport(network, None, None) };
+    let upload = sender.upload_record(false);
+    let [entry, _] = sender.get_route(&upload.slot);
+    let batch_file = cluster.load_mix_config(entry).unwrap().data_directory.join("entry");
+    let batch_file = batch_file.join(format!("batch-{}", upload.slot.number));
+    wait_until("the slot has ended", || batch_file.exists());
+    assert!(sender.collect_receipt(&upload));
+}
+
+/// Gives each of two mixes a link of its own, with the rates of requests and of responses.
+fn check_send_between_mixes(bytes_per_s: [Option<u32>; 2]) {
+    check_send(2, |cluster, runtime| {
+        for (mix, endpoints) in cluster.list_mixes().iter().zip(&cluster.get_topology().mixes) {
+            let mut config: toml::Table =
+                std::fs::read_to_string(mix.get_config_file()).unwrap().parse().unwrap();
+            let listen = start_proxy(runtime, &endpoints.gateway, &bytes_per_s.map(Link::create));
+            config["listen"] = listen.to_string().into();
+            std::fs::write(mix.get_config_file(), config.to_string()).unwrap();
+        }
+    });
+}
+
+#[test]
+fn batch_arrives_over_a_slow_link() {
+    check_send_between_mixes([Some(80_000), None]);
+}
+
+#[test]
+fn answers_return_over_a_slow_link() {
+    check_send_between_mixes([None, Some(180_000)]);
+}
+
+#[test]
+fn release_is_saved_over_a_slow_uplink() {
+    check_send(1, |cluster, runtime| {
+        let links = [Some(125_000), None].map(Link::create);
+        for (index, server) in cluster.get_topology().servers.iter().enumerate() {
+            let listen = start_proxy(runtime, &server.gateway, &links);
+            cluster.edit_server_config(index, |config| config.gateway_listen = listen).unwrap();
+        }
+    });
+}
