@@ -82,8 +82,9 @@ of each change is not measured.
   client gets those from her relay before she opens anything.
 - The entry does not open its cover's answers. They would show a lying exit at once, but any reaction would tell that
   exit which of the records that it dropped were cover. The probe of `qcf status` is an ordinary sender for this reason.
+  That was later changed: the entry opens them and tells only its operator ([known-7](bug-known-7.md)).
 - Erasing an answer at its collection would lose the receipt with one lost response. Keeping all for 7 days takes
-  90 GB for each day at the peak. A collected answer stays one to two hours.
+  90 GB for each day at the peak. A collected answer stayed one to two hours, until that lost receipts too ([mix-3](bug-mix-3.md)).
 
 ## A slot of 300,000
 

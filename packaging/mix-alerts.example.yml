@@ -23,3 +23,8 @@ groups:
           or (qcf_mix_lost_batches_total + qcf_mix_expired_records_total > 0 unless qcf_mix_lost_batches_total offset 1h)
         labels: { severity: ticket }
         annotations: { summary: "Some sends of a slot will stay unknown." }
+
+      - alert: QcfMixExitDropsRecords
+        expr: increase(qcf_mix_incomplete_batches_total[1h]) > 0
+        labels: { severity: page }
+        annotations: { summary: "An exit returned no receipt for a record of this entry. Unless the servers had an outage, it drops records. The log names it." }

@@ -48,6 +48,7 @@ HEALTHY_SERIES = {
     "qcf_mix_state_active": "1x5 stale 1x{n}",
     "qcf_mix_backlog_age_ms": "60000x{n}",
     "qcf_mix_lost_batches_total": "0x{n}",
+    "qcf_mix_incomplete_batches_total": "0x{n}",
     "qcf_mix_expired_records_total": "0x{n}",
 }
 
@@ -84,6 +85,7 @@ FAULTS = [
     ("QcfRelayMixUnreachable", {"qcf_relay_mixes_reachable": "3x{n}"}),
     ("QcfRelayOverloaded", {"qcf_relay_refused_requests_total": "0+100x{n}"}),
     ("QcfMixDown", {"qcf_mix_state_active": "1x5 stale"}),
+    ("QcfMixExitDropsRecords", {"qcf_mix_incomplete_batches_total": "0x5 1x{n}"}),
     ("QcfMixBacklog", {"qcf_mix_backlog_age_ms": "0+60000x{n}"}),
     ("QcfMixLostSends", {"qcf_mix_lost_batches_total": "0x5 1x{n}"}),
     ("QcfMixLostSends", {"qcf_mix_expired_records_total": "0x5 1x{n}"}),

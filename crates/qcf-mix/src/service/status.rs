@@ -15,6 +15,8 @@ pub(super) struct Counters {
     pub refused_reservations_total: Counter,
     pub answered_batches_total: Counter,
     pub lost_batches_total: Counter,
+    /// Answered batches in which a cover record of this entry got no receipt.
+    pub incomplete_batches_total: Counter,
     /// From the end of the latest answered slot to its answers.
     pub last_answer_delay_ms: Counter,
     pub releases_total: Counter,

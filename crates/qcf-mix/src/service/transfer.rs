@@ -140,6 +140,7 @@ impl Calls<'_> {
             (service.clock.wait_for_time().await, self.batch.count_envelopes() as u32);
         let own_count =
             SignedCount::sign(&time.network, &slot, Role::Entry, count, &service.identity_key);
+        let checked_download = download.clone();
         let finish_download = move |service: &Service| {
             service.counts.append(time.now_ms, &own_count)?;
             service.counts.append(time.now_ms, &exit_count)?;
@@ -148,6 +149,13 @@ impl Calls<'_> {
         service.run_step(finish_download).await?;
         // If this fails, the exit removes the answers after the slot's expiry.
         let _ = service.call_exit(&slot, None, MixRequest::Finish(self.credential)).await;
+        service.start_step(move |service| {
+            if !checked_download.verify_cover(&service.core.get_network()) {
+                tracing::error!(slot = slot.number, exit = %slot.exit, "the exit returned no receipt for a cover record");
+                service.counters.incomplete_batches_total.add(1);
+            }
+            Ok(())
+        });
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod durability;
 mod erasure;
+mod known_issues;
 mod rules;
 
 use std::{

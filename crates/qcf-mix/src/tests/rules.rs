@@ -265,3 +265,29 @@ fn entry_takes_no_answers_of_an_unknown_epoch() {
     assert_rejected(download.add_part(&time.network, epoch + 1, &part), MixRejection::Invalid);
     download.add_part(&time.network, epoch, &part).unwrap();
 }
+
+#[test]
+fn entry_notices_an_exit_that_drops_the_records_of_one_mailbox() {
+    for dropped_mailbox in [None, Some(1)] {
+        let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+        let route = fixture.open_route(directory.path()).unwrap();
+        let offer = fixture.get_offer(&route).unwrap();
+        let batch = fixture.fix_batch(&route).unwrap();
+        let (network, key) = (fixture.test.network.clone(), create_mix_key(0));
+        // The exit releases another record in place of each one of that mailbox.
+        let mut items = batch.sign_part(&network, 0, &key).items;
+        for (item, mailbox) in items.iter_mut().zip(batch.list_cover_mailboxes()) {
+            if mailbox == dropped_mailbox {
+                let (log, record) = fixture.create_record();
+                *item = offer.seal_inner(log, &record, &mut fixture.rng).0;
+            }
+        }
+        let part = Part::sign(&network, &fixture.slot, items.len() as u32, 0, items, &key);
+        let complete = route.exit.add_part(&fixture.get_time(), part).unwrap().unwrap();
+        let release = route.exit.fix_release(&network, complete, &mut fixture.rng).unwrap();
+        fixture.save_release(&release).unwrap();
+        release.complete_answers().unwrap();
+        let download = fixture.copy_answers(&route, &batch).unwrap();
+        assert_eq!(download.verify_cover(&network), dropped_mailbox.is_none());
+    }
+}

@@ -8,12 +8,14 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use qcf::cluster::{ClusterSpec, kill_processes};
 use qcf_client::core::{Collection, Core, SlotSearch, solve_work};
-use qcf_crypto::ibe::Ephemeral;
+use qcf_crypto::{ed25519::SigningKey, ibe::Ephemeral};
 use qcf_gateway::Handler;
 use qcf_mix::Mix;
 use qcf_protocol::{
-    LogId, Record, Request, Response, Slot,
-    envelope::{AnswerKey, MixRejection, MixRequest, MixResponse, Ticket, VerifiedOffer},
+    LogId, Network, Record, Request, Response, Slot,
+    envelope::{
+        AnswerKey, AnswerSecret, MixRejection, MixRequest, MixResponse, Part, Ticket, VerifiedOffer,
+    },
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -34,6 +36,9 @@ struct Upload {
 
 /// Acknowledges envelopes and stores none.
 struct DroppingEntry(Arc<dyn Handler>);
+
+/// Replaces every answer, as an exit does that has dropped the records.
+struct DroppingExit(Arc<dyn Handler>, Network, SigningKey);
 
 fn launch_cluster(mix_count: usize) -> (TestCluster, Sender) {
     launch_cluster_with(mix_count, |_| {})
@@ -120,6 +125,49 @@ impl Handler for DroppingEntry {
             _ => self.0.handle(request).await,
         }
     }
+}
+
+#[async_trait]
+impl Handler for DroppingExit {
+    async fn handle(&self, request: Request) -> Response {
+        let mut response = self.0.handle(request).await;
+        if let Response::Mix(MixResponse::Answers { part, .. }) = &mut response {
+            let rng = &mut rand::rng();
+            let items = part.items.iter().map(|_| AnswerSecret::generate(rng).seal(None, rng));
+            let slot = self.1.get_slot(part.count.slot).unwrap();
+            *part =
+                Part::sign(&self.1, &slot, part.count.count, part.index, items.collect(), &self.2);
+        }
+        response
+    }
+}
+
+#[test]
+fn entry_counts_a_batch_whose_cover_gets_no_receipts() {
+    let (cluster, sender) = launch_cluster_with(2, |spec| {
+        spec.slot_settings.cover_per_mailbox_per_hour = 3600;
+    });
+    let get_count = |index, name: &str| fetch_mix_status(&cluster, index)[name].as_u64();
+    wait_until("both entries have answers", || {
+        (0..2).all(|index| get_count(index, "answered_batches_total") > Some(1))
+    });
+    assert_eq!([0, 1].map(|index| get_count(index, "incomplete_batches_total")), [Some(0); 2]);
+    cluster.list_mixes()[1].stop().unwrap();
+    let config = cluster.load_mix_config(1).unwrap();
+    let (key, network) = (config.load_identity_key().unwrap(), config.load_network().unwrap());
+    let mix = Mix::open(config, key.clone(), network.clone()).unwrap();
+    sender.runtime.spawn(mix.serve_with(|handler| Arc::new(DroppingExit(handler, network, key))));
+    wait_until("the honest entry notices", || get_count(0, "incomplete_batches_total") > Some(0));
+}
+
+#[test]
+#[should_panic(expected = "known-9")]
+fn unused_reservation_does_not_delay_a_short_slot() {
+    let (_cluster, sender) = launch_cluster(2);
+    let upload = sender.upload_record(true);
+    let start = std::time::Instant::now();
+    assert!(sender.collect_receipt(&upload));
+    assert!(start.elapsed() < Duration::from_secs(4), "known-9: the slot waited for the upload");
 }
 
 #[test]

@@ -80,15 +80,11 @@ fn start_proxy(runtime: &Runtime, endpoint: &Endpoint, links: &[Arc<Link>; 2]) -
 
 /// Asserts that a send gets its receipt although `insert_proxies` has slowed down its slot's links.
 fn check_send(mix_count: usize, insert_proxies: impl FnOnce(&TestCluster, &Runtime)) {
-    let runtime = Runtime::new().unwrap();
-    let cluster = TestCluster::create_with_mixes(4, mix_count, |spec| {
+    let (cluster, sender) = launch_cluster_with(mix_count, |spec| {
         spec.slot_settings.slot_s = SLOT_S;
         spec.slot_settings.cover_per_mailbox_per_hour = COVER_PER_MAILBOX_PER_HOUR;
     });
-    insert_proxies(&cluster, &runtime);
-    cluster.start_all();
-    let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file()).unwrap();
-    let sender = Sender { runtime, core: Core::with_standard_transport(network, None, None) };
+    insert_proxies(&cluster, &sender.runtime);
     let upload = sender.upload_record(false);
     let [entry, _] = sender.get_route(&upload.slot);
     let batch_file = cluster.load_mix_config(entry).unwrap().data_directory.join("entry");
@@ -100,12 +96,18 @@ fn check_send(mix_count: usize, insert_proxies: impl FnOnce(&TestCluster, &Runti
 /// Gives each of two mixes a link of its own, with the rates of requests and of responses.
 fn check_send_between_mixes(bytes_per_s: [Option<u32>; 2]) {
     check_send(2, |cluster, runtime| {
-        for (mix, endpoints) in cluster.list_mixes().iter().zip(&cluster.get_topology().mixes) {
+        for (index, mix) in cluster.list_mixes().iter().enumerate() {
+            let endpoints = &cluster.get_topology().mixes[index];
+            mix.stop().unwrap();
             let mut config: toml::Table =
                 std::fs::read_to_string(mix.get_config_file()).unwrap().parse().unwrap();
             let listen = start_proxy(runtime, &endpoints.gateway, &bytes_per_s.map(Link::create));
             config["listen"] = listen.to_string().into();
             std::fs::write(mix.get_config_file(), config.to_string()).unwrap();
+            mix.spawn(&cluster.get_qcf_program().unwrap().with_arguments(&["mix"])).unwrap();
+            wait_until("the mix is active", || {
+                fetch_mix_status(cluster, index)["state"] == "active"
+            });
         }
     });
 }
@@ -125,8 +127,12 @@ fn release_is_saved_over_a_slow_uplink() {
     check_send(1, |cluster, runtime| {
         let links = [Some(125_000), None].map(Link::create);
         for (index, server) in cluster.get_topology().servers.iter().enumerate() {
+            cluster.get_server(index).unwrap().stop().unwrap();
             let listen = start_proxy(runtime, &server.gateway, &links);
             cluster.edit_server_config(index, |config| config.gateway_listen = listen).unwrap();
+            let program = cluster.get_qcf_program().unwrap().with_arguments(&["server", "run"]);
+            cluster.get_server(index).unwrap().spawn(&program).unwrap();
+            cluster.wait_for_server(index, qcf::cluster::ServerState::Active);
         }
     });
 }
