@@ -40,6 +40,8 @@ pub(super) struct BatchItem {
     cover_key: Option<Arc<AnswerKey>>,
 }
 
+type CoverAnswer = (Arc<AnswerKey>, Option<SealedAnswer>);
+
 /// The answers of a batch while they arrive, in any order.
 pub struct AnswerDownload {
     pub(super) slot: Slot,
@@ -47,7 +49,7 @@ pub struct AnswerDownload {
     /// For each item of the batch that is not cover: its row in `answers`.
     rows: Vec<Option<u32>>,
     /// By position in the batch, with the answer once it has arrived. Empty after a restart.
-    cover: Mutex<HashMap<usize, (Arc<AnswerKey>, Option<SealedAnswer>)>>,
+    cover: Mutex<HashMap<usize, CoverAnswer>>,
 }
 
 impl Batch {
@@ -133,7 +135,7 @@ impl AnswerDownload {
     /// records that it dropped were cover.
     pub fn verify_cover(&self, network: &Network) -> bool {
         let mut checkpoints = HashMap::new();
-        let verify_answer = |(key, answer): (Arc<AnswerKey>, Option<SealedAnswer>)| {
+        let verify_answer = |(key, answer): CoverAnswer| {
             let proof = key.open(&answer?).ok()??;
             let checkpoint = match checkpoints.entry(codec::encode(&proof.checkpoint)) {
                 Entry::Occupied(entry) => entry.into_mut(),

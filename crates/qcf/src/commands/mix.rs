@@ -41,7 +41,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     daemon::exit_on_panic();
     daemon::start_thread_pool()?;
     let identity_key = config.load_identity_key().or_bad_input()?;
-    let network = config.load_network().or_bad_input()?;
+    let mut network = config.load_network().or_bad_input()?;
+    if config.has_lost_state() {
+        network = block_on(async { Ok(Mix::fetch_network(&config, network).await) })?;
+    }
     let mix = Mix::open(config, identity_key, network)?;
     block_on(async {
         tokio::select! {
