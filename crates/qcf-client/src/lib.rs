@@ -47,9 +47,9 @@ pub use self::{
     core::{Core, Freshness, Outcome, Timing},
     error::{Error, InputError},
     profile::{
-        Credential, Device, DeviceLabel, InboxFilter, InboxSummary, Message, MessageKind, Profile,
-        ProfileError, ProfileErrorKind, ProfileSecret, SentNote, ThreadEntry, Warning,
-        WarningCause,
+        Credential, Device, DeviceLabel, InboxFilter, InboxSummary, Listing, Message, MessageKind,
+        Profile, ProfileError, ProfileErrorKind, ProfileSecret, ReportGuard, SecretChange,
+        SentNote, ThreadEntry, Warning, WarningCause,
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,

@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_client::{Network, NetworkFile, Profile, ProfileSecret};
+use qcf_client::{Network, NetworkFile, Profile, ProfileSecret, SecretChange};
 use qcf_protocol::endpoint::is_endpoint;
 use zeroize::Zeroizing;
 
 use crate::{
     error::{QcfError, Result},
-    tasks::Tasks,
+    tasks::{Tasks, run_blocking, run_undoable},
 };
 
 /// Sends, fetches and replies for one user. Calls may run concurrently, from any thread.
@@ -51,12 +51,12 @@ impl Client {
     /// Opens or creates the profile. Uses no network.
     #[uniffi::constructor]
     pub async fn open(config: ClientConfig) -> Result<Arc<Self>> {
-        let tasks = Tasks::default();
-        let inner = tasks.run_blocking(|| open_client(config)).await?;
-        Ok(Arc::new(Self { inner, tasks }))
+        let inner = run_blocking(|| open_client(config)).await?;
+        Ok(Arc::new(Self { inner, tasks: Tasks::default() }))
     }
 
-    /// Ends every pending call of this client with `Cancelled`. Later calls run normally.
+    /// Ends every pending call of this client that uses the network with `Cancelled`. The others
+    /// return their result, and later calls run normally.
     pub fn cancel_pending_calls(&self) {
         self.tasks.cancel_all();
     }
@@ -78,15 +78,21 @@ impl Client {
     }
 
     /// Encrypts the profile under a key of 32 random bytes, in place of any passphrase or key.
+    /// Cancelling its task or coroutine keeps the old one.
     pub async fn set_profile_key(&self, profile_key: Vec<u8>) -> Result<()> {
-        let key = Zeroizing::new(profile_key);
-        self.run_offline(move |profile| Ok(profile.set_secret(Some(parse_key(&key)?))?)).await
+        let (profile, key) = (self.inner.get_profile().clone(), Zeroizing::new(profile_key));
+        let change = run_undoable(move || Ok(profile.change_secret(Some(parse_key(&key)?))?));
+        change.await.map(SecretChange::keep)
     }
 
     /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
+    /// Cancelling its task or coroutine keeps the old one.
     pub async fn set_passphrase(&self, passphrase: Option<String>) -> Result<()> {
-        let passphrase = Zeroizing::new(passphrase);
-        self.run_offline(move |profile| Ok(profile.set_passphrase(passphrase.as_deref())?)).await
+        let (profile, passphrase) = (self.inner.get_profile().clone(), Zeroizing::new(passphrase));
+        let change = run_undoable(move || {
+            Ok(profile.change_secret(passphrase.as_deref().map(ProfileSecret::Passphrase))?)
+        });
+        change.await.map(SecretChange::keep)
     }
 }
 
@@ -103,7 +109,7 @@ impl Client {
         call: impl FnOnce(&Profile) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let profile = self.inner.get_profile().clone();
-        self.tasks.run_blocking(move || call(&profile)).await
+        run_blocking(move || call(&profile)).await
     }
 
     pub(crate) fn get_network(&self) -> Arc<Network> {

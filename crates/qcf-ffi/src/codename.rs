@@ -3,7 +3,12 @@
 use qcf_client::{Address, Codename, Error, Freshness, InputError, Profile};
 use zeroize::Zeroizing;
 
-use crate::{client::Client, convert::encode_ids, error::Result, tasks::Tasks};
+use crate::{
+    client::Client,
+    convert::encode_ids,
+    error::Result,
+    tasks::{run_blocking, run_task},
+};
 
 /// The result of `restore_requests`.
 #[derive(uniffi::Record)]
@@ -24,8 +29,8 @@ impl Client {
     /// Returns the profile's ten words, and creates them at the first call. Uses no network. Later
     /// anonymous requests are backed up as they are sent; call `back_up_requests` for the others.
     pub async fn get_codename(&self) -> Result<String> {
-        self.run(|client| async move { Ok(client.get_codename().await?.to_words().to_string()) })
-            .await
+        let client = self.inner.clone();
+        run_task(async move { Ok(client.get_codename().await?.to_words().to_string()) }).await?
     }
 
     /// Sends the missing backups, which takes as long as a send. Returns the ids of the requests that the
@@ -59,5 +64,5 @@ impl Client {
 /// Overwrites and removes a profile, without its passphrase. Its open clients fail from then on.
 #[uniffi::export]
 pub async fn wipe_profile(profile_directory: String) -> Result<()> {
-    Tasks::default().run_blocking(|| Ok(Profile::wipe(profile_directory)?)).await
+    run_blocking(|| Ok(Profile::wipe(profile_directory)?)).await
 }

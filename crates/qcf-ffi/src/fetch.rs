@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use qcf_client::{FetchOptions, Freshness, Mailbox};
+use qcf_client::{FetchOptions, Freshness, Mailbox, ReportGuard};
 
 use crate::{
     client::Client,
@@ -90,11 +90,11 @@ impl Client {
         if let Some(id) = request_id {
             options = options.with_mailbox(Mailbox::Reply(parse_id(&id)?));
         }
-        self.run(|client| async move {
+        let call = self.run(|client| async move {
             let (options, _guard) = attach_message_listener(options, message_listener);
-            Ok(client.fetch(&options).await?.into())
-        })
-        .await
+            Ok(guard_report(&client, client.fetch(&options).await?))
+        });
+        Ok(keep_report(call.await?))
     }
 
     /// Like `fetch` for the own mailbox and the reply mailboxes that are due. Call it at each
@@ -107,11 +107,11 @@ impl Client {
         message_listener: Option<Arc<dyn MessageListener>>,
     ) -> Result<FetchReport> {
         let options = create_options(time_budget_ms, listener);
-        self.run(|client| async move {
+        let call = self.run(|client| async move {
             let (options, _guard) = attach_message_listener(options, message_listener);
-            Ok(client.sync(&options).await?.into())
-        })
-        .await
+            Ok(guard_report(&client, client.sync(&options).await?))
+        });
+        Ok(keep_report(call.await?))
     }
 
     /// Fetches every mailbox, each on its own random schedule, until it is cancelled or the profile
@@ -159,6 +159,19 @@ impl Drop for ListenerGuard {
     fn drop(&mut self) {
         self.0.lock().take();
     }
+}
+
+/// The app may cancel a call whose report is on its way from the library's thread.
+fn guard_report(
+    client: &qcf_client::Client,
+    report: qcf_client::FetchReport,
+) -> (ReportGuard, FetchReport) {
+    (ReportGuard::new(client.get_profile(), &report.messages), report.into())
+}
+
+fn keep_report((guard, report): (ReportGuard, FetchReport)) -> FetchReport {
+    guard.keep();
+    report
 }
 
 fn attach_message_listener(

@@ -38,9 +38,14 @@ pub fn verify_receipt(network_toml: String, encoded: Vec<u8>) -> Result<Receipt>
 impl Client {
     /// Returns the receipt of outbox entry `id`, or nothing unless that entry is saved.
     pub async fn get_receipt(&self, id: String) -> Result<Option<Receipt>> {
-        let network = self.get_network();
+        let mut network = Network::clone(&self.get_network());
         self.run_offline(move |profile| {
             let Some(entry) = profile.get_outbox_entry(&parse_id(&id)?)? else { return Ok(None) };
+            // Another client may have stored the receipt under a later epoch.
+            let transitions = profile.list_verified_transitions(network.get_id())?;
+            for transition in transitions.into_iter().skip(network.get_config().epoch as usize) {
+                network.add_transition(transition).map_err(describe_invalid_receipt)?;
+            }
             let receipt = entry.get_receipt(&network).map_err(describe_invalid_receipt)?;
             Ok(receipt.map(|receipt| Receipt::new(&receipt, &network)))
         })

@@ -47,34 +47,48 @@ impl Tasks {
         &self,
         call: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let runtime = RUNTIME
-            .as_ref()
-            .map_err(|error| QcfError::Internal(format!("cannot start the runtime: {error}")))?;
         let token = self.0.lock().clone();
-        let task = runtime.spawn(token.run_until_cancelled_owned(call));
-        let (result_sender, result_receiver) = oneshot::channel();
-        let (end_sender, end_receiver) = mpsc::channel();
-        let _guard = CallGuard { abort_handle: task.abort_handle(), end_receiver };
-        runtime.spawn(async move {
-            // This runs the app's wake callback. It fails if the app has cancelled the call.
-            let _ = result_sender.send(task.await);
-            drop(end_sender);
-        });
-        let result = result_receiver.await.map_err(|_| QcfError::Cancelled)?;
-        result.map_err(describe_panic)?.unwrap_or(Err(QcfError::Cancelled))
-    }
-
-    /// Like [`Self::run`], but `call` runs to its end even if it is cancelled.
-    pub async fn run_blocking<T: Send + 'static>(
-        &self,
-        call: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        self.run(async { tokio::task::spawn_blocking(call).await.map_err(describe_panic)? }).await
+        run_task(token.run_until_cancelled_owned(call)).await?.unwrap_or(Err(QcfError::Cancelled))
     }
 
     pub fn cancel_all(&self) {
         std::mem::take(&mut *self.0.lock()).cancel();
     }
+}
+
+/// Runs `call` to its end. [`Tasks::cancel_all`] does not apply, since it could not undo the call.
+pub async fn run_blocking<T: Send + 'static>(
+    call: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    run_task(async { tokio::task::spawn_blocking(call).await.map_err(describe_panic)? }).await?
+}
+
+/// Like [`run_blocking`], and dropping the future blocks until `call` has ended and its result has
+/// been dropped.
+pub async fn run_undoable<T: Send + 'static>(
+    call: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    run_task(async { tokio::task::block_in_place(call) }).await?
+}
+
+/// Runs `call` until it ends or the returned future is dropped.
+pub async fn run_task<T: Send + 'static>(
+    call: impl Future<Output = T> + Send + 'static,
+) -> Result<T> {
+    let runtime = RUNTIME
+        .as_ref()
+        .map_err(|error| QcfError::Internal(format!("cannot start the runtime: {error}")))?;
+    let task = runtime.spawn(call);
+    let (result_sender, result_receiver) = oneshot::channel();
+    let (end_sender, end_receiver) = mpsc::channel();
+    let _guard = CallGuard { abort_handle: task.abort_handle(), end_receiver };
+    runtime.spawn(async move {
+        // This runs the app's wake callback. It fails if the app has cancelled the call.
+        let _ = result_sender.send(task.await);
+        drop(end_sender);
+    });
+    let result = result_receiver.await.map_err(|_| QcfError::Cancelled)?;
+    result.map_err(describe_panic)
 }
 
 impl Drop for CallGuard {

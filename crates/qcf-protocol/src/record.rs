@@ -14,7 +14,7 @@ use crate::{
     Address, FormatError, LogId, Network, VerifyError, WorkTerms,
     archive::{get_archive, is_archive},
     codec::check_size,
-    constants::{MAX_NOTE_SIZE, PROTOCOL_VERSION, RECORD_SIZE},
+    constants::{MAX_NOTE_SIZE, PROTOCOL_VERSION, RECORD_SIZE, SLOT_LIFETIME_MS},
     error::{Field, require, require_equal},
     merkle::hash_leaf,
 };
@@ -167,6 +167,13 @@ impl Record {
     /// period's last hour share one expiry, and so get the start of the first of them.
     pub fn estimate_time_ms(&self, network: &Network, period: u32) -> u64 {
         let expiry_s = self.get_expiry_s();
+        // A slot that ends with a period or after it gives its records to the next one.
+        let end_ms = (u64::from(expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
+        if let Ok(slot) = network.get_slot_at(end_ms)
+            && (slot.period, slot.expiry_s) == (period, expiry_s)
+        {
+            return slot.start_ms;
+        }
         match network.find_work_terms(period, expiry_s) {
             Some(terms) => terms.start_ms,
             None => (u64::from(expiry_s) * 1000)

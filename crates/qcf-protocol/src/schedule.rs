@@ -41,6 +41,13 @@ impl Schedule {
         self.get_period_end_ms(period).saturating_add(self.get_max_lifetime_ms())
     }
 
+    /// Returns the period that closes at `expiry_s`. All slots of its last hour have that expiry.
+    pub fn find_closing_period(&self, expiry_s: u32) -> Option<u32> {
+        let expiry_ms = u64::from(expiry_s) * 1000;
+        let period = self.get_period(expiry_ms.saturating_sub(self.get_max_lifetime_ms() + 1));
+        (self.get_closing_time_ms(period) / 1000 == u64::from(expiry_s)).then_some(period)
+    }
+
     /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after it
     /// closes.
     pub fn get_retained_periods(&self, time_ms: u64) -> RangeInclusive<u32> {

@@ -11,7 +11,7 @@ const SHORT_ID_LENGTH: usize = 8;
 /// Too many digits to match by generating device keys.
 const DEVICE_ID_LENGTH: usize = 32;
 pub const UNKNOWN_DEVICE_ADVICE: &str = "If it is yours or a colleague's, its own list of devices \
-    shows the same id. If not, secure the email account and tell your sources to use another address.";
+    shows the same id, also after a renewal, which adds one. If not, secure the email account and tell your sources to use another address.";
 
 /// Returns one sentence on whether the profile has every message, and if not, why.
 pub fn describe_completeness(completeness: &Completeness) -> String {
@@ -114,6 +114,8 @@ pub fn describe_notice(message: &Message) -> Option<String> {
     let label = describe_device(device);
     Some(if is_own_device {
         format!("One of your devices registered the address at {time}: {label}.")
+    } else if message.has_expired_keys {
+        format!("Another device registered this address at {time}: {label}. Its keys have run out.")
     } else {
         let end = device.keys_end_ms.map_or("its keys run out".to_owned(), format_time);
         format!(

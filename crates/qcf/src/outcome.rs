@@ -48,24 +48,26 @@ impl Format {
 
 /// The output of a command in both formats. Control characters other than newline and tab are
 /// escaped when it is printed.
-#[derive(Debug)]
 pub struct Report {
     /// One object in compact form.
     pub json: String,
     pub text: String,
     pub exit: Exit,
+    /// Runs once standard output has taken the whole report.
+    pub on_written: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl Report {
     /// `json` must serialize to an object. An empty `text` prints nothing.
     pub fn new(json: impl Serialize, text: impl Into<String>) -> Self {
         match serde_json::to_string(&json) {
-            Ok(json) => Self { json, text: text.into(), exit: Exit::Done },
+            Ok(json) => Self { json, text: text.into(), exit: Exit::Done, on_written: None },
             Err(error) => Self {
                 json: json!({ "error": format!("cannot encode the result as JSON: {error}") })
                     .to_string(),
                 text: text.into(),
                 exit: Exit::Failed,
+                on_written: None,
             },
         }
     }
@@ -124,11 +126,17 @@ pub fn format_error(error: &anyhow::Error) -> String {
 /// Prints a line of a long-running command before its report: to standard output in the text
 /// format, and to standard error in the JSON format.
 pub fn print_line(format: Format, text: &str) {
+    // A closed pipe must not interrupt the command, which may have cleanup left to do.
+    drop(write_line(format, text));
+}
+
+/// Like [`print_line`], and fails if standard output does not take the line.
+pub fn write_line(format: Format, text: &str) -> io::Result<()> {
     match format {
-        // A closed pipe must not interrupt the command, which may have cleanup left to do.
-        Format::Text => drop(writeln!(io::stdout(), "{}", escape_text(text))),
+        Format::Text => writeln!(io::stdout(), "{}", escape_text(text))?,
         Format::Json => print_diagnostic(text),
     }
+    Ok(())
 }
 
 /// Prints a line to standard error.
@@ -154,6 +162,9 @@ pub fn print_result(result: CommandResult, format: Format) -> ExitCode {
         Format::Text => escape_text(report.text.trim_end_matches('\n')),
     };
     let written = if output.is_empty() { Ok(()) } else { writeln!(io::stdout(), "{output}") };
+    if let (Ok(()), Some(on_written)) = (&written, report.on_written) {
+        on_written();
+    }
     match written {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
             print_diagnostic(&format!("error: cannot write to standard output: {error}"));

@@ -9,7 +9,7 @@ use std::{
 
 use qcf_protocol::Network;
 
-use crate::{Core, Decryptor, Error, Profile};
+use crate::{Core, Decryptor, Error, Listing, Profile};
 
 /// Sends, fetches and replies for one user. Clones share their state.
 ///
@@ -38,9 +38,18 @@ use crate::{Core, Decryptor, Error, Profile};
 pub struct Client {
     pub(crate) core: Core,
     pub(crate) profile: Profile,
-    pub(crate) reports_messages: bool,
+    pub(crate) reporting: Reporting,
     thread_count: usize,
     decryptor: Arc<OnceLock<Decryptor>>,
+}
+
+/// When a message that a call has returned counts as reported.
+#[derive(Clone)]
+pub(crate) enum Reporting {
+    OnReturn,
+    OnConfirmation(Listing),
+    /// No call returns a message.
+    Never,
 }
 
 impl Client {
@@ -72,7 +81,7 @@ impl Client {
         Ok(Self {
             core,
             profile,
-            reports_messages: true,
+            reporting: Reporting::OnReturn,
             thread_count: 0,
             decryptor: Arc::default(),
         })
@@ -81,7 +90,13 @@ impl Client {
     /// Leaves new messages out of this client's reports and events, so that another client still
     /// reports them. It is for background fetches whose results nobody sees.
     pub fn without_message_reports(self) -> Self {
-        Self { reports_messages: false, ..self }
+        Self { reporting: Reporting::Never, ..self }
+    }
+
+    /// Counts a message as reported only once the caller has confirmed it in `listing`. It is for a
+    /// caller whose output can fail, or who can be killed before it has shown a report.
+    pub fn with_listing(self, listing: Listing) -> Self {
+        Self { reporting: Reporting::OnConfirmation(listing), ..self }
     }
 
     /// Fails if another client has given the profile a proxy since this one was opened without one.

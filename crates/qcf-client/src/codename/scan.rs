@@ -31,8 +31,9 @@ pub(super) struct BackupScan {
     /// The hash that selects the mailbox.
     id: Digest,
     cursors: BTreeMap<u32, u64>,
-    /// By expiry and id, each with its note.
-    backups: BTreeMap<(u32, Digest), (RequestBackup, String)>,
+    /// Each with its note. They are ordered by expiry, and then as in the log, because the requests of
+    /// a period's last hour have one expiry.
+    backups: Vec<(RequestBackup, String)>,
     /// Whether it has dropped a backup for [`MAX_REQUEST_COUNT`].
     pub is_truncated: bool,
 }
@@ -65,19 +66,29 @@ impl BackupScan {
             backup.note.clone_from(note);
             backup
         };
-        self.backups.values().map(add_note).collect()
+        self.backups.iter().map(add_note).collect()
     }
 
     /// A trial is symmetric, and takes the same microseconds whether or not it matches.
     fn add_page(&mut self, key: &BackupKey, page: &VerifiedPage) {
         let log = page.get_head().get_log();
         for backup in page.get_records().iter().filter_map(|it| key.open_backup(it, log)) {
+            if self.has_backup(&backup.id) {
+                continue;
+            }
+            let offset = self.backups.partition_point(|(it, _)| it.expiry_s <= backup.expiry_s);
             let note = backup.note.clone();
-            self.backups.insert((backup.expiry_s, backup.id), (backup, note));
-            self.is_truncated |=
-                self.backups.len() > MAX_REQUEST_COUNT && self.backups.pop_first().is_some();
+            self.backups.insert(offset, (backup, note));
+            if self.backups.len() > MAX_REQUEST_COUNT {
+                self.backups.remove(0);
+                self.is_truncated = true;
+            }
         }
         self.advance_cursor(log.period, page.get_positions().end);
+    }
+
+    fn has_backup(&self, request_id: &Digest) -> bool {
+        self.backups.iter().any(|(backup, _)| backup.id == *request_id)
     }
 
     fn advance_cursor(&mut self, period: u32, position: u64) {
@@ -104,7 +115,7 @@ impl Client {
         let scan = Mutex::new(stored.unwrap_or_else(|| BackupScan {
             id,
             cursors: BTreeMap::new(),
-            backups: BTreeMap::new(),
+            backups: Vec::new(),
             is_truncated: false,
         }));
         let (end_sender, end_receiver) = oneshot::channel::<()>();
@@ -176,7 +187,7 @@ impl Client {
 impl Transaction<'_> {
     /// Erases the scans that hold a copy of the secrets of `request_id`.
     pub(crate) fn erase_scans_of_request(&self, request_id: &Digest) -> StorageResult<()> {
-        self.erase_scans(|scan| scan.backups.keys().any(|(_, id)| id == request_id))
+        self.erase_scans(|scan| scan.has_backup(request_id))
     }
 
     /// Erases the scans whose records the servers have all deleted.

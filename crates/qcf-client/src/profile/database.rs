@@ -177,15 +177,15 @@ impl Database {
         result
     }
 
-    /// Encrypts every row under a new key in one transaction.
-    pub fn set_secret(&mut self, secret: Option<ProfileSecret>) -> StorageResult<()> {
-        let cipher = Cipher::generate(secret)?;
+    /// Encrypts every row under `cipher` in one transaction, and returns the previous one.
+    pub fn replace_cipher(&mut self, cipher: Cipher) -> StorageResult<Cipher> {
         self.run_transaction(TransactionBehavior::Immediate, |transaction| {
             transaction.reencrypt(&cipher)
         })?;
-        (self.cipher, self.cache) = (cipher, Cache::default());
+        let previous = std::mem::replace(&mut self.cipher, cipher);
+        self.cache = Cache::default();
         self.normalize_layout();
-        Ok(())
+        Ok(previous)
     }
 
     /// Rewrites an encrypted file, so that its row ids and its allocation of pages depend on the

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, hash::hash_labeled};
-use qcf_protocol::{Digest, Network, registration::Claim};
+use qcf_protocol::{
+    Digest, LogId, Network,
+    registration::{Claim, FUTURE_PERIOD_COUNT},
+};
 
 use super::{
     DeviceLabel, Entry, Identity, Message, MessageKind, Profile, ProfileError, StorageResult,
@@ -21,7 +24,21 @@ pub struct Device {
     pub last_period: u32,
     /// Whether it is this profile, or the user has marked it as her own or a colleague's.
     pub is_own: bool,
+    /// Also true of the profile's earlier registrations, which other devices list by their own ids.
     pub is_this_profile: bool,
+}
+
+/// The id of a registration by this profile whose notice has been delivered.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct OwnNotice(Digest);
+
+impl Entry for OwnNotice {
+    const TABLE: &'static str = "own_notice";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.0
+    }
 }
 
 impl Entry for Device {
@@ -61,20 +78,50 @@ impl Device {
         }
     }
 
-    /// Returns `None` unless `message` is a foreign registration.
+    /// Returns `None` unless `message` is a notice. The user must not have marked its device yet.
     pub(super) fn from_notice(message: &Message) -> Option<Self> {
-        let MessageKind::Notice { is_own_device: false, time_s, last_period, .. } = message.kind
-        else {
+        let MessageKind::Notice { is_own_device, time_s, last_period, .. } = message.kind else {
             return None;
         };
         let (label, time_ms) = (message.device.clone()?, u64::from(time_s) * 1000);
-        Some(Self { label, time_ms, last_period, is_own: false, is_this_profile: false })
+        Some(Self {
+            label,
+            time_ms,
+            last_period,
+            is_own: is_own_device,
+            is_this_profile: is_own_device,
+        })
+    }
+
+    /// Returns what stands for the device's notice once the user has deleted it.
+    fn into_notice(self) -> Message {
+        let period = self.last_period.saturating_sub(FUTURE_PERIOD_COUNT);
+        Message {
+            id: self.label.id,
+            log: LogId { period, mailbox: 0 },
+            position: 0,
+            note: String::new(),
+            kind: MessageKind::Notice {
+                is_own_device: self.is_own,
+                time_s: (self.time_ms / 1000) as u32,
+                first_period: period.saturating_sub(1),
+                last_period: self.last_period,
+            },
+            time_ms: Some(self.time_ms),
+            thread_id: None,
+            is_follow_up: false,
+            device: Some(self.label),
+            has_expired_keys: false,
+            reply_deadline_ms: None,
+            is_read: true,
+            is_answered: false,
+        }
     }
 }
 
 impl Profile {
-    /// Returns this profile's latest registration, and then each other device whose keys still open
-    /// a retained period, newest first. It is as complete as the inbox.
+    /// Returns this profile's latest registration, and then each other one whose keys still open a
+    /// retained period, newest first. It is as complete as the inbox.
     pub fn list_devices(&self) -> Result<Vec<Device>, ProfileError> {
         self.read(|transaction| transaction.list_devices())
     }
@@ -94,7 +141,7 @@ impl Profile {
                 transaction.put(&Device { is_own, ..device })?;
             }
             for summary in transaction.select_summaries(|it| it.kind == SummaryKind::Notice)? {
-                transaction.edit_message(&summary, |Message { kind, device, .. }| {
+                transaction.edit_message(&summary.id, |Message { kind, device, .. }| {
                     if let MessageKind::Notice { is_own_device, .. } = kind
                         && device.as_ref().is_some_and(is_marked)
                     {
@@ -112,44 +159,85 @@ impl Profile {
 }
 
 impl Transaction<'_> {
+    /// A device stays for one more period, in which a copy of its notice may still be read.
     pub(crate) fn erase_devices_before(&self, first_retained_period: u32) -> StorageResult<()> {
-        for device in self.list::<Device>()? {
-            if device.last_period < first_retained_period && !device.is_this_profile {
-                self.delete::<Device>(&device.get_key())?;
+        let latest_id = self.get_latest_device()?.map(|device| device.label.id);
+        for Device { label, last_period, .. } in self.list()? {
+            if last_period.saturating_add(1) < first_retained_period && Some(label.id) != latest_id
+            {
+                self.delete::<Device>(&label.id)?;
+                self.delete::<OwnNotice>(&label.id)?;
             }
         }
         Ok(())
     }
 
-    /// Replaces the profile's earlier registration.
-    pub(super) fn store_own_device(&self, device: &Device) -> StorageResult<()> {
-        for earlier in self.list::<Device>()?.iter().filter(|device| device.is_this_profile) {
-            self.delete::<Device>(&earlier.get_key())?;
+    /// Anyone who has read a notice can send it again.
+    pub(super) fn has_seen_notice(&self, id: &Digest, is_own_device: bool) -> StorageResult<bool> {
+        Ok(match is_own_device {
+            true => self.get::<OwnNotice>(id)?.is_some(),
+            false => self.get::<Device>(id)?.is_some(),
+        })
+    }
+
+    /// Stores the device of `message`, if that is a notice.
+    pub(super) fn record_notice(&self, message: &Message) -> StorageResult<()> {
+        let Some(device) = Device::from_notice(message) else { return Ok(()) };
+        if device.is_this_profile {
+            self.put(&OwnNotice(device.label.id))?;
         }
-        self.put(device)
+        self.put(&self.get(&device.label.id)?.unwrap_or(device))
+    }
+
+    pub(super) fn list_notices(&self) -> StorageResult<Vec<Message>> {
+        let summaries = self.select_summaries(|summary| summary.kind == SummaryKind::Notice)?;
+        self.scan_entries(&summaries, |_, entry| Some(entry.message))
+    }
+
+    pub(super) fn list_foreign_registrations(&self) -> StorageResult<Vec<Message>> {
+        let notices = self.list_notices()?;
+        let find_notice = |device: Device| {
+            let is_subject =
+                |it: &&Message| it.device.as_ref().is_some_and(|it| it.id == device.label.id);
+            notices.iter().find(is_subject).cloned().unwrap_or_else(|| device.into_notice())
+        };
+        Ok(self
+            .list_devices()?
+            .into_iter()
+            .rev()
+            .filter(|it| !it.is_own)
+            .map(find_notice)
+            .collect())
     }
 
     fn list_devices(&self) -> StorageResult<Vec<Device>> {
+        let (latest, first_retained_period) =
+            (self.get_latest_device()?, self.get_first_retained_period()?);
         let mut devices = self.list::<Device>()?;
+        devices.retain(|it| it.last_period >= first_retained_period && Some(it) != latest.as_ref());
+        devices.sort_by_key(|device| std::cmp::Reverse(device.time_ms));
+        Ok(latest.into_iter().chain(devices).collect())
+    }
+
+    /// Returns the profile's latest registration.
+    fn get_latest_device(&self) -> StorageResult<Option<Device>> {
+        let Some(Identity { certificate, last_period, .. }) = self.get(&())? else {
+            return Ok(None);
+        };
+        let id = compute_device_id(&certificate.device_key, certificate.time_s);
         // An earlier release stored no row for its own registration.
-        if let Some(Identity { certificate, last_period, .. }) = self.get(&())?
-            && !devices.iter().any(|device| device.is_this_profile)
-        {
-            let label = DeviceLabel::from_id(compute_device_id(
-                &certificate.device_key,
-                certificate.time_s,
-            ));
-            let time_ms = u64::from(certificate.time_s) * 1000;
-            devices.push(Device {
-                label,
-                time_ms,
-                last_period,
-                is_own: true,
-                is_this_profile: true,
-            });
-        }
-        devices.sort_by_key(|device| std::cmp::Reverse((device.is_this_profile, device.time_ms)));
-        Ok(devices)
+        Ok(Some(self.get(&id)?.unwrap_or(Device {
+            label: DeviceLabel::from_id(id),
+            time_ms: u64::from(certificate.time_s) * 1000,
+            last_period,
+            is_own: true,
+            is_this_profile: true,
+        })))
+    }
+
+    /// Stores the profile's next registration. The previous one stays listed.
+    pub(super) fn store_own_device(&self, device: &Device) -> StorageResult<()> {
+        self.get_latest_device()?.iter().chain([device]).try_for_each(|it| self.put(it))
     }
 }
 

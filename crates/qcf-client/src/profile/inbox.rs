@@ -12,8 +12,8 @@ use qcf_protocol::{
 };
 
 use super::{
-    Device, Identity, Profile, ProfileError, SentRequest, StorageResult, Transaction,
-    message_store::{Marks, MessageSummary, SummaryKind},
+    Identity, Profile, ProfileError, SentRequest, StorageResult, Transaction,
+    message_store::{Marks, MessageSummary},
     triage::get_reply_deadline_ms,
 };
 use crate::Content;
@@ -36,13 +36,16 @@ pub struct Message {
     /// The same for a request, its replies and its follow-ups, on both sides. `None` for a notice.
     #[borsh(skip)]
     pub thread_id: Option<Digest>,
-    /// Whether this request proves that it is from the sender of an earlier one, which the inbox held
-    /// when it arrived.
+    /// Whether this request proves that it is from the sender of an earlier one, which the inbox has
+    /// held together with it.
     #[borsh(skip)]
     pub is_follow_up: bool,
     /// The subject of a notice.
     #[borsh(skip)]
     pub device: Option<DeviceLabel>,
+    /// For a notice, whether the servers have deleted every period for which its device has a key.
+    #[borsh(skip)]
+    pub has_expired_keys: bool,
     /// For a request, the agreed time until which it can be answered, in Unix milliseconds.
     #[borsh(skip)]
     pub reply_deadline_ms: Option<u64>,
@@ -119,9 +122,18 @@ impl Message {
         }
     }
 
-    /// Returns whether this is the notice of a registration that this profile did not make.
+    /// Returns whether this is the notice of a device that the user has not marked as known, and whose
+    /// keys still open a retained period.
     pub fn is_foreign_registration(&self) -> bool {
         matches!(self.kind, MessageKind::Notice { is_own_device: false, .. })
+            && !self.has_expired_keys
+    }
+
+    pub(super) fn update_key_expiry(&mut self, first_retained_period: u32) {
+        self.has_expired_keys = matches!(
+            self.kind,
+            MessageKind::Notice { last_period, .. } if last_period < first_retained_period
+        );
     }
 }
 
@@ -162,7 +174,8 @@ impl Profile {
         self.read(|transaction| Ok(transaction.get_summaries()?.len() as u32))
     }
 
-    /// Returns every message that [`Message::is_foreign_registration`], without reading the others.
+    /// Returns a notice for each device of [`Self::list_devices`] that the user has not marked as
+    /// known, oldest first. One that stands for a deleted notice has the id of its device.
     pub fn list_foreign_registrations(&self) -> Result<Vec<Message>, ProfileError> {
         self.read(|transaction| transaction.list_foreign_registrations())
     }
@@ -214,12 +227,9 @@ impl Transaction<'_> {
                 let (first_period, last_period) = ownership.get_periods().into_inner();
                 let is_own_device = self.is_own_device(&claim.device_key)?;
                 let label = DeviceLabel::new(network, claim, ownership.get_device_name().as_str());
-                let is_repeat = match is_own_device {
-                    true => is_archive(log.period),
-                    false => self.get::<Device>(&label.id)?.is_some(),
-                };
-                if is_repeat
-                    || (is_archive(log.period) && self.is_earlier_owner(&ownership, network)?)
+                if self.has_seen_notice(&label.id, is_own_device)?
+                    || (is_own_device && is_archive(log.period))
+                    || self.is_earlier_owner(&ownership, network)?
                 {
                     return Ok(None);
                 }
@@ -250,18 +260,12 @@ impl Transaction<'_> {
             is_read: false,
             is_answered: false,
             device,
+            has_expired_keys: false,
         };
-        message.is_follow_up = self.is_follow_up(&message)?;
-        Ok(Some(InboxEntry::new(message, capability)))
-    }
-
-    /// Decides [`Message::is_follow_up`] for a `message` that is not stored yet. Anyone can send a
-    /// follow-up with a token of her choice, so the record's kind proves nothing.
-    pub(super) fn is_follow_up(&self, message: &Message) -> StorageResult<bool> {
-        match (&message.kind, &message.thread_id) {
-            (MessageKind::Request { sender: None }, Some(id)) => self.has_request_in_thread(id),
-            _ => Ok(false),
-        }
+        message.update_key_expiry(self.get_first_retained_period()?);
+        let mut entry = InboxEntry::new(message, capability);
+        entry.message.is_follow_up = self.is_follow_up(&entry)?;
+        Ok(Some(entry))
     }
 
     /// Returns whether the keys of `ownership` opened nothing by the profile's latest registration.
@@ -274,40 +278,16 @@ impl Transaction<'_> {
         Ok(claim.is_some_and(|it| ownership.get_periods().end() < it.get_periods(network).start()))
     }
 
-    pub(super) fn list_foreign_registrations(&self) -> StorageResult<Vec<Message>> {
-        let notices = self.select_summaries(|summary| summary.kind == SummaryKind::Notice)?;
-        self.scan_entries(&notices, |_, it| {
-            Some(it.message).filter(Message::is_foreign_registration)
-        })
-    }
-
     fn get_reply_thread_id(&self, request_id: &Digest) -> StorageResult<Digest> {
         let request = self.get::<SentRequest>(request_id)?;
         Ok(request.map_or(*request_id, |request| request.get_thread_id()))
     }
 
+    /// `entry` is the latest result of [`Self::create_inbox_entry`].
     pub(crate) fn add_message(&self, entry: &InboxEntry) -> StorageResult<()> {
-        if let Some(device) = Device::from_notice(&entry.message) {
-            self.put(&device)?;
-        }
-        let mut entry = entry.clone();
-        // The thread's first request may have been added since `entry` was created.
-        entry.message.is_follow_up = self.is_follow_up(&entry.message)?;
-        self.append_entry(&entry, Marks::default())
-    }
-
-    /// Returns the messages that no call has reported, oldest first.
-    pub(crate) fn list_unreported_messages(&self) -> StorageResult<Vec<Message>> {
-        self.load_messages(&self.select_summaries(|summary| !summary.marks.is_reported)?)
-    }
-
-    /// Like [`Self::list_unreported_messages`], and marks them as reported.
-    pub(crate) fn take_unreported_messages(&self) -> StorageResult<Vec<Message>> {
-        let messages = self.list_unreported_messages()?;
-        for message in &messages {
-            self.edit_marks(&message.id, |marks| marks.is_reported = true)?;
-        }
-        Ok(messages)
+        self.record_notice(&entry.message)?;
+        self.prove_later_follow_ups(&entry.message)?;
+        self.append_entry(entry, Marks::default())
     }
 }
 

@@ -15,6 +15,8 @@ use super::{
     InboxEntry, Message, MessageKind, StorageResult, Transaction,
     blocks::{BLOCK_SIZE, Blob, BlockKind},
     database::encode,
+    listing::ReportMark,
+    thread::ArrivalOrder,
 };
 
 /// The first half of a thread's id.
@@ -42,9 +44,7 @@ pub(super) enum SummaryKind {
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Marks {
     pub is_read: bool,
-    /// Whether a fetch or watch has returned it. A kill therefore cannot hide a message from a user
-    /// who only fetches.
-    pub is_reported: bool,
+    pub report: ReportMark,
 }
 
 pub(super) struct InboxIndex {
@@ -53,7 +53,8 @@ pub(super) struct InboxIndex {
     is_changed: bool,
     blob: Blob,
     offsets_by_id: OnceCell<HashMap<Digest, usize>>,
-    request_thread_tags: OnceCell<HashSet<ThreadTag>>,
+    /// The offset of the first request of each thread to arrive.
+    first_request_offsets: OnceCell<HashMap<ThreadTag, usize>>,
     /// The index and the content of the last segment, while it has messages that are not written.
     open_segment: Option<(u32, Zeroizing<Vec<u8>>)>,
 }
@@ -87,11 +88,18 @@ impl Transaction<'_> {
         Ok(self.load_index()?.borrow().find_offset(id).is_some())
     }
 
-    pub(super) fn has_request_in_thread(&self, thread_id: &Digest) -> StorageResult<bool> {
+    /// Returns the request of the thread that arrived first.
+    pub(super) fn find_first_request(
+        &self,
+        thread_id: &Digest,
+    ) -> StorageResult<Option<MessageSummary>> {
         let index = self.load_index()?.borrow();
-        let requests = index.summaries.iter().filter(|it| it.kind == SummaryKind::Request);
-        let list_tags = || requests.map(|summary| summary.thread_tag).collect();
-        Ok(index.request_thread_tags.get_or_init(list_tags).contains(&get_thread_tag(thread_id)))
+        let offsets = index.first_request_offsets.get_or_init(|| {
+            let summaries = index.summaries.iter().enumerate().rev();
+            let requests = summaries.filter(|(_, it)| it.kind == SummaryKind::Request);
+            requests.map(|(offset, summary)| (summary.thread_tag, offset)).collect()
+        });
+        Ok(offsets.get(&get_thread_tag(thread_id)).map(|offset| index.summaries[*offset]))
     }
 
     pub(crate) fn get_inbox_entry(&self, id: &Digest) -> StorageResult<Option<InboxEntry>> {
@@ -108,11 +116,13 @@ impl Transaction<'_> {
     ) -> StorageResult<Vec<T>> {
         self.write_open_segment(&mut self.load_index()?.borrow_mut())?;
         let groups = Vec::from_iter(summaries.chunk_by(|a, b| a.segment_index == b.segment_index));
+        let first_retained_period = self.get_first_retained_period()?;
         let convert_segment = |offset: usize, content: &[u8]| {
             let (mut entries, mut results) = (decode_segment(content)?.into_iter(), Vec::new());
             for summary in groups[offset] {
                 let mut entry = entries.find(|entry| entry.message.id == summary.id)?;
                 entry.message.is_read = summary.marks.is_read;
+                entry.message.update_key_expiry(first_retained_period);
                 results.extend(convert(summary, entry));
             }
             Some(results)
@@ -159,25 +169,27 @@ impl Transaction<'_> {
         if let Some(offsets) = index.offsets_by_id.get_mut() {
             offsets.insert(*id, index.summaries.len());
         }
-        if let (Some(tags), SummaryKind::Request) =
-            (index.request_thread_tags.get_mut(), summary.kind)
+        if let (Some(offsets), SummaryKind::Request) =
+            (index.first_request_offsets.get_mut(), summary.kind)
         {
-            tags.insert(summary.thread_tag);
+            offsets.entry(summary.thread_tag).or_insert(index.summaries.len());
         }
         index.summaries.push(summary);
         (index.open_segment, index.is_changed) = (Some((segment_index, content)), true);
         Ok(())
     }
 
-    /// Applies `edit`, which changes neither the size nor the summary, to the message of `summary`.
+    /// Applies `edit`, which changes neither the size nor the summary, to the message `id`.
     pub(super) fn edit_message(
         &self,
-        summary: &MessageSummary,
+        id: &Digest,
         edit: impl Fn(&mut Message),
     ) -> StorageResult<()> {
-        self.edit_segment(summary.segment_index, |entries| {
+        let Some(offset) = self.load_index()?.borrow().find_offset(id) else { return Ok(()) };
+        let segment_index = self.get_summaries()?[offset].segment_index;
+        self.edit_segment(segment_index, |entries| {
             let messages = entries.iter_mut().map(|entry| &mut entry.message);
-            messages.filter(|message| message.id == summary.id).for_each(edit);
+            messages.filter(|message| message.id == *id).for_each(edit);
         })
     }
 
@@ -199,6 +211,7 @@ impl Transaction<'_> {
         let ids = HashSet::<_>::from_iter(ids);
         let (deleted, kept): (Vec<MessageSummary>, _) =
             self.get_summaries()?.iter().partition(|summary| ids.contains(&summary.id));
+        deleted.iter().try_for_each(|it| self.delete::<ArrivalOrder>(&it.id).map(drop))?;
         self.write_open_segment(&mut self.load_index()?.borrow_mut())?;
         for segment_index in BTreeSet::from_iter(deleted.iter().map(|it| it.segment_index)) {
             match kept.binary_search_by_key(&segment_index, |summary| summary.segment_index) {
@@ -210,7 +223,7 @@ impl Transaction<'_> {
         }
         let mut index = self.load_index()?.borrow_mut();
         (index.summaries, index.is_changed) = (kept, true);
-        (index.offsets_by_id, index.request_thread_tags) = Default::default();
+        (index.offsets_by_id, index.first_request_offsets) = Default::default();
         Ok(())
     }
 
@@ -253,7 +266,7 @@ impl Transaction<'_> {
                 is_changed: false,
                 blob,
                 offsets_by_id: OnceCell::new(),
-                request_thread_tags: OnceCell::new(),
+                first_request_offsets: OnceCell::new(),
                 open_segment: None,
             })
         }))

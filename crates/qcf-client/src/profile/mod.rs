@@ -9,9 +9,12 @@ mod cipher;
 mod credential;
 mod database;
 mod devices;
+mod directory_lock;
 mod error;
+mod follow_ups;
 mod ids;
 mod inbox;
+mod listing;
 mod manifest;
 mod message_store;
 mod migration;
@@ -42,6 +45,8 @@ pub use self::{
     devices::Device,
     error::{ProfileError, ProfileErrorKind},
     inbox::{DeviceLabel, Message, MessageKind},
+    listing::{Listing, ReportGuard},
+    reencryption::SecretChange,
     thread::{SentNote, ThreadEntry},
     triage::{InboxFilter, InboxSummary},
     warning::{Warning, WarningCause},
@@ -50,6 +55,7 @@ pub(crate) use self::{
     cipher::hash_passphrase,
     credential::Identity,
     database::{Entry, StorageResult, Transaction},
+    directory_lock::DirectoryLock,
     inbox::InboxEntry,
     outbox::OpenRequest,
     thread::SentRequest,
@@ -135,7 +141,7 @@ impl Profile {
 
     /// Like [`Self::set_passphrase`], with a passphrase or a key.
     pub fn set_secret(&self, secret: Option<ProfileSecret>) -> Result<(), ProfileError> {
-        self.database.lock().set_secret(secret).map_err(|kind| self.describe_error(kind))
+        self.change_secret(secret).map(SecretChange::keep)
     }
 
     /// Checks the whole file for damage. Every other call checks only the rows that it reads.

@@ -3,12 +3,48 @@
 use rusqlite::params;
 
 use super::{
-    StorageResult, Transaction,
+    Profile, ProfileError, ProfileSecret, StorageResult, Transaction,
     cipher::Cipher,
     database::{Cache, describe_damage},
     manifest::{Manifest, RowIndex},
     vault::{VaultRow, is_vault_table},
 };
+
+/// Restores the previous passphrase or key if it is dropped before [`Self::keep`], which blocks on
+/// the disk. A caller who never learns of the change would otherwise be locked out.
+#[must_use]
+pub struct SecretChange {
+    profile: Profile,
+    previous_cipher: Option<Cipher>,
+}
+
+impl Profile {
+    /// Like [`Self::set_secret`], for a result that can be cancelled on its way to the caller.
+    pub fn change_secret(
+        &self,
+        secret: Option<ProfileSecret>,
+    ) -> Result<SecretChange, ProfileError> {
+        let previous_cipher = Cipher::generate(secret)
+            .and_then(|cipher| self.database.lock().replace_cipher(cipher))
+            .map_err(|kind| self.describe_error(kind))?;
+        Ok(SecretChange { profile: self.clone(), previous_cipher: Some(previous_cipher) })
+    }
+}
+
+impl SecretChange {
+    pub fn keep(mut self) {
+        self.previous_cipher = None;
+    }
+}
+
+impl Drop for SecretChange {
+    fn drop(&mut self) {
+        if let Some(cipher) = self.previous_cipher.take() {
+            // No caller is left to get the error.
+            let _ = self.profile.database.lock().replace_cipher(cipher);
+        }
+    }
+}
 
 impl Transaction<'_> {
     /// The rows of a vault never become rows of the file in between, since SQLite's allocation of

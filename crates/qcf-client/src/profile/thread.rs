@@ -3,11 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{Address, Digest, constants::SLOT_LIFETIME_MS, thread::ThreadToken};
+use qcf_protocol::{
+    Address, Digest, constants::SLOT_LIFETIME_MS, registration::to_seconds, thread::ThreadToken,
+};
 
 use super::{
     Entry, Message, Profile, ProfileError, StorageResult, Transaction,
-    message_store::get_thread_tag,
+    message_store::{MessageSummary, get_thread_tag},
 };
 use crate::{OutboxEntry, Recipient, SendStatus, codename::RestoredRequest, send::SentDraft};
 
@@ -43,13 +45,30 @@ pub(crate) struct SentRequest {
     pub token: ThreadToken,
 }
 
+/// Places a message of a period's last hour, whose time does not order it, after the last note that
+/// the profile had sent in its thread when it arrived.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ArrivalOrder {
+    id: Digest,
+    last_sent_id: Digest,
+}
+
 /// An entry with what orders it.
 struct ThreadNode {
     id: Digest,
-    /// The entry that it answers, where the profile knows that.
-    parent_id: Option<Digest>,
+    /// The entries that it is known to follow.
+    parent_ids: Vec<Digest>,
     slot_time_ms: u64,
     entry: ThreadEntry,
+}
+
+impl Entry for ArrivalOrder {
+    const TABLE: &'static str = "arrival_order";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
 }
 
 impl Entry for SentRequest {
@@ -95,31 +114,75 @@ impl Profile {
     /// Returns what the profile holds of the thread, oldest first.
     pub fn list_thread(&self, thread_id: &Digest) -> Result<Vec<ThreadEntry>, ProfileError> {
         let nodes = self.read(|transaction| {
-            let tag = get_thread_tag(thread_id);
-            let messages = transaction
-                .load_messages(&transaction.select_summaries(|it| it.thread_tag == tag)?)?;
-            let received_ids = messages.iter().map(|message| message.id).collect();
-            let received = messages.into_iter().map(|message| ThreadNode {
-                id: message.id,
-                parent_id: message.get_request_id(),
-                slot_time_ms: message.time_ms.unwrap_or_default(),
-                entry: ThreadEntry::Received(message),
-            });
-            Ok(Vec::from_iter(
-                received.chain(transaction.list_sent_nodes(thread_id, &received_ids)?),
-            ))
+            let summaries = transaction.select_thread_summaries(thread_id)?;
+            let mut messages = transaction.load_messages(&summaries)?;
+            messages.sort_by_key(Message::get_log_position);
+            let mut nodes = transaction.list_sent_nodes(thread_id)?;
+            for message in messages {
+                let last_sent_id =
+                    transaction.get::<ArrivalOrder>(&message.id)?.map(|it| it.last_sent_id);
+                nodes.push(ThreadNode {
+                    id: message.id,
+                    parent_ids: message.get_request_id().into_iter().chain(last_sent_id).collect(),
+                    slot_time_ms: message.time_ms.unwrap_or_default(),
+                    entry: ThreadEntry::Received(message),
+                });
+            }
+            Ok(nodes)
         })?;
         Ok(sort_nodes(nodes))
     }
 }
 
 impl Transaction<'_> {
-    fn list_sent_nodes(
-        &self,
-        thread_id: &Digest,
-        received_ids: &HashSet<Digest>,
-    ) -> StorageResult<Vec<ThreadNode>> {
+    /// `message` is of a period's last hour, and is about to be stored.
+    pub(crate) fn record_arrival_order(&self, message: &Message) -> StorageResult<()> {
+        let Some(thread_id) = message.thread_id else { return Ok(()) };
+        if message.get_request_id().is_none() && !message.is_follow_up {
+            return Ok(());
+        }
+        for ThreadNode { id: last_sent_id, .. } in
+            self.list_sent_nodes(&thread_id)?.into_iter().rev()
+        {
+            let entry = self.get::<OutboxEntry>(&last_sent_id)?;
+            if entry.is_some_and(|it| {
+                it.get_log().period <= message.log.period && it.status != SendStatus::Refused
+            }) {
+                return self.put(&ArrivalOrder { id: message.id, last_sent_id });
+            }
+        }
+        Ok(())
+    }
+
+    fn select_thread_summaries(&self, thread_id: &Digest) -> StorageResult<Vec<MessageSummary>> {
+        let tag = get_thread_tag(thread_id);
+        self.select_summaries(|summary| summary.thread_tag == tag)
+    }
+
+    /// Returns them in the order in which they were sent.
+    fn list_sent_nodes(&self, thread_id: &Digest) -> StorageResult<Vec<ThreadNode>> {
+        let received_ids: HashSet<_> =
+            self.select_thread_summaries(thread_id)?.iter().map(|it| it.id).collect();
+        let schedule = self.get_agreed_time()?.map(|time| time.schedule);
+        let get_slot_time_ms = |expiry_s: u32| {
+            // A receipt dates from the next slot, in which an answer may have been sent already.
+            let end_ms = (u64::from(expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
+            // A period can be shorter than that.
+            let start_ms = schedule
+                .and_then(|it| Some(it.get_period_start_ms(it.find_closing_period(expiry_s)?)));
+            end_ms.max(start_ms.unwrap_or_default())
+        };
         let mut nodes = Vec::new();
+        for note in self.list_restored_notes(|request| request.get_thread_id() == *thread_id)? {
+            let expiry_s = to_seconds(note.time_ms.unwrap_or_default() + SLOT_LIFETIME_MS + 1);
+            let (id, slot_time_ms) = (note.id, get_slot_time_ms(expiry_s));
+            nodes.push(ThreadNode {
+                id,
+                parent_ids: Vec::new(),
+                slot_time_ms,
+                entry: ThreadEntry::Sent(note),
+            });
+        }
         let get_received_thread_id = |id: &Digest| Ok(received_ids.get(id).map(|_| *thread_id));
         for sent in self.list_sent_drafts()? {
             let id = sent.record_id;
@@ -135,25 +198,14 @@ impl Transaction<'_> {
                 SendStatus::Saved(proof) => Some(proof.checkpoint.header.time_ms),
                 status => status.get_pending_receipt().map(|pending| pending.slot.start_ms),
             };
-            let parent_id = match sent.draft.recipient {
-                Recipient::SenderOf { request_id } => Some(request_id),
-                Recipient::Address { .. } => None,
+            let parent_ids = match sent.draft.recipient {
+                Recipient::SenderOf { request_id } => vec![request_id],
+                Recipient::Address { .. } => Vec::new(),
             };
-            // A receipt dates from the next slot, in which an answer may have been sent already.
-            let expiry_ms = u64::from(submission.record.get_expiry_s()) * 1000;
-            let slot_time_ms = expiry_ms.saturating_sub(SLOT_LIFETIME_MS + 1);
+            let slot_time_ms = get_slot_time_ms(submission.record.get_expiry_s());
             let note =
                 SentNote { id, address, note: sent.draft.note, time_ms, status: Some(status) };
-            nodes.push(ThreadNode { id, parent_id, slot_time_ms, entry: ThreadEntry::Sent(note) });
-        }
-        for note in self.list_restored_notes(|request| request.get_thread_id() == *thread_id)? {
-            let (id, slot_time_ms) = (note.id, note.time_ms.unwrap_or_default());
-            nodes.push(ThreadNode {
-                id,
-                parent_id: None,
-                slot_time_ms,
-                entry: ThreadEntry::Sent(note),
-            });
+            nodes.push(ThreadNode { id, parent_ids, slot_time_ms, entry: ThreadEntry::Sent(note) });
         }
         Ok(nodes)
     }
@@ -191,15 +243,27 @@ impl Transaction<'_> {
     }
 }
 
-/// Orders by time, and each answer after its parent even where the times are too coarse for that.
-fn sort_nodes(mut nodes: Vec<ThreadNode>) -> Vec<ThreadEntry> {
-    let links: HashMap<_, _> =
-        nodes.iter().map(|it| (it.id, (it.parent_id, it.slot_time_ms))).collect();
-    nodes.sort_by_cached_key(|node| {
-        let get_parent =
-            |(parent_id, _): &(Option<Digest>, u64)| links.get(parent_id.as_ref()?).copied();
-        let chain = std::iter::successors(Some((node.parent_id, node.slot_time_ms)), get_parent);
-        (chain.clone().map(|(_, time_ms)| time_ms).max(), chain.count())
-    });
-    nodes.into_iter().map(|node| node.entry).collect()
+/// Orders by time, and each entry after its parents even where the times are too coarse for that.
+/// `nodes` has the sent entries first, and each kind in its own order.
+fn sort_nodes(nodes: Vec<ThreadNode>) -> Vec<ThreadEntry> {
+    let offsets: HashMap<_, _> = nodes.iter().map(|node| node.id).zip(0_usize..).collect();
+    // The time, and one more than the offset of the last sent entry that is known not to be later.
+    let get_own_key = |(offset, node): (usize, &ThreadNode)| match node.entry {
+        ThreadEntry::Sent(_) => (node.slot_time_ms, offset + 1),
+        ThreadEntry::Received(_) => (node.slot_time_ms, 0),
+    };
+    let mut keys = Vec::from_iter(nodes.iter().enumerate().map(get_own_key));
+    let mut is_changed = true;
+    while std::mem::take(&mut is_changed) {
+        for (offset, node) in nodes.iter().enumerate() {
+            for &parent in node.parent_ids.iter().filter_map(|id| offsets.get(id)) {
+                let (own, parent) = (keys[offset], keys[parent]);
+                keys[offset] = (own.0.max(parent.0), own.1.max(parent.1));
+                is_changed |= keys[offset] != own;
+            }
+        }
+    }
+    let mut entries = Vec::from_iter(keys.into_iter().zip(nodes));
+    entries.sort_by_key(|(key, _)| *key);
+    entries.into_iter().map(|(_, node)| node.entry).collect()
 }

@@ -22,7 +22,8 @@ const PAGE_SIZE: usize = 4096;
 const SCHEMA_STATEMENT: &[u8] = b"CREATE INDEX entry_by_kind ON entry (kind)";
 /// The second page is a pointer map, which starts with this entry for each table and index.
 const ROOT_PAGE_ENTRY: [u8; 5] = [1, 0, 0, 0, 0];
-const ROOT_PAGE_COUNT: usize = 4;
+/// Without the manifest, and with it.
+const ROOT_PAGE_COUNTS: [usize; 2] = [4, 5];
 
 impl Profile {
     /// Overwrites and removes the profile's files, and `directory` if it holds no others. It needs
@@ -95,7 +96,7 @@ fn is_profile_database(path: &Path) -> io::Result<bool> {
     let has_schema = first_page.windows(SCHEMA_STATEMENT.len()).any(|it| it == SCHEMA_STATEMENT);
     let root_entries = second_page.chunks(ROOT_PAGE_ENTRY.len());
     let root_count = root_entries.take_while(|entry| *entry == ROOT_PAGE_ENTRY).count();
-    let has_pointer_map = root_count == ROOT_PAGE_COUNT;
+    let has_pointer_map = ROOT_PAGE_COUNTS.contains(&root_count);
     let is_damaged = match start.starts_with(SQLITE_MAGIC) {
         true => has_schema,
         false => has_pointer_map,

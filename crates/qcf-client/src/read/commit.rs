@@ -14,7 +14,7 @@ use super::{
     subscription::{DownloadEnd, DownloadScope},
 };
 use crate::{
-    Client, Completeness, Mailbox, Message, ProfileError, WarningCause,
+    Client, Completeness, Listing, Mailbox, Message, ProfileError, WarningCause,
     profile::{StorageResult, Transaction},
 };
 
@@ -40,7 +40,8 @@ pub(super) struct Commit {
     /// Those of the previous commit.
     pub keys: ProfileKeys,
     pub summary_mode: SummaryMode,
-    pub takes_messages: bool,
+    /// Claims the messages of the summary, which has none without it.
+    pub listing: Option<Listing>,
 }
 
 /// When a commit returns a [`Summary`].
@@ -73,25 +74,21 @@ impl Commit {
     /// Blocks on the disk. A commit that changes nothing costs no sync.
     pub fn run(&self, client: &Client) -> Result<CommitResult, ProfileError> {
         let profile = &client.profile;
-        let (mut result, needs_shrinking) = profile.write_repeatable(|transaction| {
+        let (result, needs_shrinking) = profile.write_repeatable(|transaction| {
             let mut result = self.apply_changes(transaction, client)?;
             let needs_summary = match self.summary_mode {
                 SummaryMode::Never => false,
                 SummaryMode::IfIdle => result.loaded_pages.is_empty(),
                 SummaryMode::Always => true,
             };
+            result.summary = needs_summary.then(|| self.create_summary(transaction)).transpose()?;
             let needs_shrinking = needs_summary
                 && transaction.count_untried_records()? == 0
                 && transaction.has_many_free_pages()?;
-            if needs_summary && !needs_shrinking {
-                result.summary = Some(self.create_summary(transaction)?);
-            }
             Ok((result, needs_shrinking))
         })?;
-        // The summary comes last, because a kill after it would hide its messages from the next fetch.
         if needs_shrinking {
             profile.release_free_pages()?;
-            result.summary = Some(profile.write_repeatable(|it| self.create_summary(it))?);
         }
         Ok(result)
     }
@@ -154,9 +151,9 @@ impl Commit {
         if transaction.count_untried_records()? == 0 {
             transaction.erase_unneeded_keys()?;
         }
-        let messages = match self.takes_messages {
-            true => transaction.take_unreported_messages()?,
-            false => Vec::new(),
+        let messages = match &self.listing {
+            Some(listing) => transaction.claim_messages(listing)?,
+            None => Vec::new(),
         };
         Ok(Summary { messages, completeness: transaction.get_completeness()? })
     }
@@ -173,6 +170,12 @@ fn store_messages(
         let (mailbox, period) = (tried.page.mailbox, tried.page.log.period);
         transaction.add_warning(mailbox, WarningCause::MissingKey, period..period + 1, schedule)?;
     }
-    let entries = tried.list_new_entries(transaction, start)?;
-    entries.iter().try_for_each(|entry| transaction.add_message(entry))
+    for entry in tried.iterate_new_entries(transaction, start) {
+        let (entry, record) = entry?;
+        if schedule.find_closing_period(record.get_expiry_s()).is_some() {
+            transaction.record_arrival_order(&entry.message)?;
+        }
+        transaction.add_message(&entry)?;
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use qcf_protocol::{Digest, Network};
+use qcf_protocol::{Digest, Network, Record};
 
 use super::QueuedPage;
 use crate::{
@@ -177,27 +177,21 @@ impl TriedPage {
         !self.contents.is_empty()
     }
 
-    /// Returns the entries for the records from `start` on that the inbox does not hold.
-    pub fn list_new_entries(
+    /// Returns the entries for the records from `start` on that the inbox does not hold, each with
+    /// its record. Each is created when the iterator reaches it.
+    pub fn iterate_new_entries(
         &self,
         transaction: &Transaction,
         start: u64,
-    ) -> StorageResult<Vec<InboxEntry>> {
-        let mut entries = Vec::new();
-        for (&index, (content, network)) in &self.contents {
-            let (position, record) = (self.page.start + index as u64, &self.page.records[index]);
-            if position >= start {
-                let log = self.page.log;
-                entries.extend(transaction.create_inbox_entry(
-                    log,
-                    position,
-                    record,
-                    content.clone(),
-                    network,
-                )?);
-            }
-        }
-        Ok(entries)
+    ) -> impl Iterator<Item = StorageResult<(InboxEntry, &Record)>> {
+        let contents = self.contents.range(start.saturating_sub(self.page.start) as usize..);
+        contents.filter_map(move |(&index, (content, network))| {
+            let QueuedPage { log, start, records, .. } = &*self.page;
+            let (position, record) = (start + index as u64, &records[index]);
+            let entry =
+                transaction.create_inbox_entry(*log, position, record, content.clone(), network);
+            entry.map(|entry| entry.map(|entry| (entry, record))).transpose()
+        })
     }
 }
 

@@ -12,7 +12,8 @@ use super::{
     preview::{MessageListener, Preview},
 };
 use crate::{
-    Client, Error, FetchReport, Mailbox, Message, blocking::run_blocking, core::MAX_CALL_DURATION,
+    Client, Error, FetchReport, Listing, Mailbox, Message, blocking::run_blocking,
+    core::MAX_CALL_DURATION,
 };
 
 /// How to fetch or sync. The default downloads for 15 minutes at most, and decrypts all that it has
@@ -96,7 +97,9 @@ impl Client {
     /// app's wake-ups call [`Self::sync`]. A download that exceeds the bound of the page queue ends
     /// stale, and the next call continues it.
     pub async fn fetch(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
-        self.read_mailboxes(Selection::All, options).await
+        let listing = self.create_listing();
+        let report = self.read_mailboxes(Selection::All, options, listing.clone()).await?;
+        self.return_report(report, listing).await
     }
 
     /// Like [`Self::fetch`] for the own mailbox and the reply mailboxes that are due, each 4 hours
@@ -106,17 +109,17 @@ impl Client {
     ///
     /// It also collects the receipts that are due, as [`Self::resolve_outbox`] does.
     pub async fn sync(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
-        self.collect_receipts_during(
-            self.read_mailboxes(Selection::Due, options),
-            options.time_budget,
-        )
-        .await
+        let listing = self.create_listing();
+        let read = self.read_mailboxes(Selection::Due, options, listing.clone());
+        let report = self.collect_receipts_during(read, options.time_budget).await?;
+        self.return_report(report, listing).await
     }
 
     async fn read_mailboxes(
         &self,
         selection: Selection,
         options: &FetchOptions,
+        listing: Option<Listing>,
     ) -> Result<FetchReport, Error> {
         let start = Instant::now();
         let deadline = options.time_budget.and_then(|budget| start.checked_add(budget));
@@ -150,7 +153,7 @@ impl Client {
         });
         let process = async {
             let consumer = Consumer::Fetch { deadline, preview: preview.clone() };
-            let mut pipeline = Pipeline::start(self, consumer, receiver).await?;
+            let mut pipeline = Pipeline::start(self, consumer, listing, receiver).await?;
             loop {
                 match pipeline.wait_for_event().await? {
                     PipelineEvent::Decrypted(count) => {

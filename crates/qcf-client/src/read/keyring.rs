@@ -6,7 +6,7 @@ use qcf_crypto::ibe::{IdentityKey, PreparedKey};
 use qcf_protocol::{
     Address, Digest, LogId, Network, Record, RecordKind,
     archive::is_archive,
-    registration::{NamedRequest, VerifiedOwnership, verify_notice},
+    registration::{NamedRequest, VerifiedOwnership, is_notice_in_time, verify_notice},
     reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::ThreadToken,
 };
@@ -111,7 +111,9 @@ impl Keyring {
                 return Some(Content::FollowUp { note: decode_note(note), thread_id, capability });
             }
             RecordKind::Notice => {
-                return verify_notice(network, address, body).ok().map(Content::Notice);
+                let ownership = verify_notice(network, address, body).ok()?;
+                let is_genuine = is_notice_in_time(network, &ownership, log, record, body);
+                return is_genuine.then_some(Content::Notice(ownership));
             }
             // Anyone can encrypt to an address, but a real reply is sealed under its request's
             // secret.

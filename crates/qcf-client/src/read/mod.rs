@@ -18,6 +18,7 @@ mod pipeline;
 mod plan;
 mod preview;
 mod report;
+mod reporting;
 mod schedule;
 mod session;
 mod subscription;

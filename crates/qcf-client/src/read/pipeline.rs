@@ -22,7 +22,7 @@ use super::{
     preview::Preview,
     session::SessionResult,
 };
-use crate::{Client, Decryptor, Error, Mailbox, ProfileError, blocking::run_blocking};
+use crate::{Client, Decryptor, Error, Listing, Mailbox, ProfileError, blocking::run_blocking};
 
 /// Whom a pipeline serves.
 pub(super) enum Consumer {
@@ -42,6 +42,7 @@ pub(super) struct Pipeline<'a> {
     client: &'a Client,
     decryptor: &'a Decryptor,
     consumer: Consumer,
+    listing: Option<Listing>,
     /// It is emptied into `planner`, which has the bound.
     updates: mpsc::UnboundedReceiver<Update>,
     planner: CommitPlanner,
@@ -64,6 +65,7 @@ impl<'a> Pipeline<'a> {
     pub async fn start(
         client: &'a Client,
         consumer: Consumer,
+        listing: Option<Listing>,
         updates: mpsc::UnboundedReceiver<Update>,
     ) -> Result<Self, Error> {
         let owner = client.clone();
@@ -75,6 +77,7 @@ impl<'a> Pipeline<'a> {
             client,
             decryptor,
             consumer,
+            listing,
             updates,
             planner: CommitPlanner::new(BATCH_RECORDS_PER_THREAD * decryptor.get_thread_count()),
             keys: ProfileKeys::default(),
@@ -188,8 +191,8 @@ impl<'a> Pipeline<'a> {
             _ => (SummaryMode::Never, false),
         };
         let (client, keys) = (self.client.clone(), self.keys.clone());
-        let takes_messages = has_report && client.reports_messages;
-        let commit = Commit { changes, keys, summary_mode, takes_messages };
+        let listing = self.listing.clone().filter(|_| has_report);
+        let commit = Commit { changes, keys, summary_mode, listing };
         let run = move || {
             let result = commit.run(&client);
             (commit.changes, result)

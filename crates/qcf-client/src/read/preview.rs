@@ -1,23 +1,29 @@
 //! Shows a fetch's messages as they are decrypted, before they are committed.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 
 use super::decryption::TriedPage;
-use crate::{Digest, Message, Profile, ProfileError};
+use crate::{Digest, Message, MessageKind, Profile, ProfileError};
 
 pub(super) type MessageListener = Arc<dyn Fn(Vec<Message>) + Send + Sync>;
 
 pub(super) struct Preview {
     profile: Profile,
     listener: MessageListener,
+    /// The ids of the messages, and for notices those of their devices.
     shown_ids: Mutex<HashSet<Digest>>,
+    /// The log position of the earliest request of each thread, which may not be committed yet.
+    thread_starts: Mutex<HashMap<Digest, (u32, u64)>>,
 }
 
 impl Preview {
     pub fn new(profile: Profile, listener: MessageListener) -> Self {
-        Self { profile, listener, shown_ids: Mutex::default() }
+        Self { profile, listener, shown_ids: Mutex::default(), thread_starts: Mutex::default() }
     }
 
     /// Blocks on the profile and on the listener.
@@ -25,19 +31,40 @@ impl Preview {
         if !tried_pages.iter().any(TriedPage::has_messages) {
             return Ok(());
         }
-        let entries: Vec<_> = self.profile.read(|transaction| {
-            tried_pages.iter().map(|tried| tried.list_new_entries(transaction, 0)).collect()
+        let messages = self.profile.read(|transaction| {
+            let mut messages = Vec::new();
+            for entry in tried_pages.iter().flat_map(|it| it.iterate_new_entries(transaction, 0)) {
+                let (mut entry, _) = entry?;
+                entry.message.is_follow_up |=
+                    self.record_request(&entry.message) && transaction.claims_thread(&entry)?;
+                messages.push(entry.message);
+            }
+            Ok(messages)
         })?;
-        self.show_messages(entries.iter().flatten().map(|entry| &entry.message));
+        self.show_messages(&messages);
         Ok(())
     }
 
     /// Passes on those of `messages` that have not been shown.
     pub fn show_messages<'a>(&self, messages: impl IntoIterator<Item = &'a Message>) {
-        let is_new = |message: &&Message| self.shown_ids.lock().insert(message.id);
+        let is_new = |message: &&Message| {
+            self.shown_ids.lock().insert(message.device.as_ref().map_or(message.id, |it| it.id))
+        };
         let messages: Vec<_> = messages.into_iter().filter(is_new).cloned().collect();
         if !messages.is_empty() {
             (self.listener)(messages);
         }
+    }
+
+    /// Returns whether `message` is a request, and follows one of its thread that has been shown.
+    fn record_request(&self, message: &Message) -> bool {
+        let (MessageKind::Request { .. }, Some(thread_id)) = (&message.kind, message.thread_id)
+        else {
+            return false;
+        };
+        let (position, mut starts) = (message.get_log_position(), self.thread_starts.lock());
+        let start = starts.entry(thread_id).or_insert(position);
+        *start = position.min(*start);
+        *start < position
     }
 }

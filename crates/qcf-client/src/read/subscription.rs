@@ -209,6 +209,12 @@ impl Transaction<'_> {
         self.get(&())
     }
 
+    /// Returns the first period that the servers retained at the latest checkpoint, or 0 without one.
+    pub(crate) fn get_first_retained_period(&self) -> StorageResult<u32> {
+        let time = self.get_agreed_time()?;
+        Ok(time.map_or(0, |time| *time.schedule.get_retained_periods(time.time_ms).start()))
+    }
+
     /// Applies the time of a verified checkpoint.
     pub(super) fn advance_time(&self, time: AgreedTime) -> StorageResult<()> {
         if self.get_agreed_time()?.is_none_or(|latest| latest.time_ms < time.time_ms) {

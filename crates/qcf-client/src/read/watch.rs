@@ -19,7 +19,8 @@ use super::{
     plan::{ReadPlan, Selection},
 };
 use crate::{
-    Client, Error, FetchReport, Mailbox, Message, OutboxEntry, ProfileError, ProfileErrorKind,
+    Client, Error, FetchReport, Listing, Mailbox, Message, OutboxEntry, ProfileError,
+    ProfileErrorKind,
     core::{MAX_CALL_DURATION, TimeoutError},
     retry::draw_poisson_interval,
 };
@@ -62,8 +63,9 @@ impl Client {
         mean_interval: Duration,
         on_event: impl Fn(WatchEvent) + Sync,
     ) -> Result<Infallible, Error> {
+        let listing = self.create_listing();
         loop {
-            match self.run_watch(mean_interval, &on_event).await {
+            match self.run_watch(mean_interval, &listing, &on_event).await {
                 // As after a cancellation, the next run continues from what is stored.
                 Err(Error::Profile(ProfileError { kind: ProfileErrorKind::Locked, .. })) => {
                     tokio::time::sleep(RESCAN_INTERVAL).await
@@ -76,6 +78,7 @@ impl Client {
     async fn run_watch(
         &self,
         mean_interval: Duration,
+        listing: &Option<Listing>,
         on_event: &(impl Fn(WatchEvent) + Sync),
     ) -> Result<Infallible, Error> {
         self.profile
@@ -87,7 +90,7 @@ impl Client {
         tokio::select! {
             never = self.collect_receipts_on_schedule(report_entry) => match never {},
             result = self.run_schedules(&watch, mean_interval) => result,
-            result = self.report_events(&watch, receiver) => result,
+            result = self.report_events(&watch, listing, receiver) => result,
         }
     }
 
@@ -165,9 +168,10 @@ impl Client {
     async fn report_events(
         &self,
         watch: &Watch<impl Fn(WatchEvent)>,
+        listing: &Option<Listing>,
         updates: mpsc::UnboundedReceiver<Update>,
     ) -> Result<Infallible, Error> {
-        let mut pipeline = Pipeline::start(self, Consumer::Watch, updates).await?;
+        let mut pipeline = Pipeline::start(self, Consumer::Watch, listing.clone(), updates).await?;
         // The latest download of each mailbox, until every record is decrypted.
         let mut sessions = BTreeMap::new();
         loop {
@@ -175,8 +179,10 @@ impl Client {
                 continue;
             };
             let Summary { messages, completeness } = summary;
-            if !messages.is_empty() {
+            if let Some(listing) = listing.as_ref().filter(|_| !messages.is_empty()) {
+                listing.record_return(&messages);
                 (watch.on_event)(WatchEvent::Messages(messages));
+                self.confirm_events(listing).await?;
             }
             for session in pipeline.take_stored_sessions() {
                 let mailbox = session.first_mailbox;

@@ -1,8 +1,9 @@
 //! The owner learns of every device whose keys still open something.
 
+use qcf_crypto::ibe::{Ephemeral, G1Bytes};
 use qcf_protocol::{
-    Layout, Submission,
-    registration::{DeviceName, Notice},
+    Layout, Plaintext, Record, RecordKind, Submission,
+    registration::{DeviceName, NamedSender, Notice},
 };
 
 use super::{
@@ -113,4 +114,85 @@ async fn second_registration_with_the_same_device_key_raises_its_own_alarm() {
     post_notices(&pair.simulation, credential, "intruder");
     owner.fetch_fresh().await;
     assert_eq!(count_alarms(&owner), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn alarm_lasts_exactly_while_an_untrusted_device_has_live_keys() {
+    let pair = Pair::new();
+    let owner = register_owner(&pair);
+    pair.simulation.advance_time(DAY_MS);
+    register_device(&pair.simulation, "intruder");
+    let notice = owner.fetch_fresh().await.messages.pop().unwrap();
+    let (profile, id) = (owner.get_profile(), notice.device.unwrap().id.to_string());
+    profile.delete(&notice.id).unwrap();
+    assert_eq!(count_alarms(&owner), 1);
+    for (is_own, expected_count) in [(true, 0), (false, 1)] {
+        profile.mark_devices(&[&id], is_own).unwrap();
+        assert_eq!(count_alarms(&owner), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn alarm_ends_with_the_keys_of_its_device() {
+    let pair = Pair::new();
+    let owner = register_owner(&pair);
+    register_device(&pair.simulation, "intruder");
+    for (period, expected_count) in [(0, 1), (6, 1), (7, 0), (8, 0)] {
+        pair.advance_to(period, DAY_MS);
+        owner.fetch_all().await;
+        let messages = owner.get_profile().list_messages().unwrap();
+        let count = messages.iter().filter(|message| message.is_foreign_registration()).count();
+        assert_eq!((count_alarms(&owner), count), (expected_count, expected_count), "{period}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn renewed_device_shows_each_id_that_another_device_lists() {
+    let pair = Pair::new();
+    let phone = register_owner(&pair);
+    pair.simulation.advance_time(DAY_MS);
+    let (network, credential) =
+        (&pair.simulation.initial_network, register_device(&pair.simulation, "phone"));
+    phone.get_profile().store_registration(network, &credential, Some("phone")).unwrap();
+    pair.simulation.advance_time(DAY_MS);
+    let laptop = register_owner(&pair);
+    let list_ids = |user: &User, is_this_profile| {
+        let devices = user.get_profile().list_devices().unwrap().into_iter();
+        Vec::from_iter(
+            devices.filter(|it| it.is_this_profile == is_this_profile).map(|it| it.label.id),
+        )
+    };
+    for user in [&phone, &laptop] {
+        user.fetch_fresh().await;
+    }
+    assert_eq!((list_ids(&phone, true).len(), count_alarms(&phone)), (2, 1));
+    assert_eq!(list_ids(&laptop, false), list_ids(&phone, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_certificate_or_of_a_notice_is_not_listed() {
+    let pair = Pair::new();
+    let simulation = &pair.simulation;
+    let old_credential = register_device(simulation, "old");
+    pair.advance_to(8, DAY_MS);
+    let (owner, credential) = (User::new(simulation), register_device(simulation, "phone"));
+    owner.store_credential(&credential);
+    assert_eq!(owner.fetch_fresh().await.messages.len(), 1);
+    let (network, log) = (&simulation.initial_network, simulation.get_log(&get_ada()));
+    for credential in [old_credential, credential] {
+        let Credential { address, certificate, device_key, .. } = &credential;
+        let (sender, point) = (NamedSender { address, certificate, device_key }, G1Bytes([0; 48]));
+        let named = sender.create_plaintext(network, address, log, &point, b"").unwrap();
+        // The signature and the sender's address follow the certificate.
+        let size = named.get_body().len() - 64 - 1 - address.as_str().len();
+        let plaintext = Plaintext::new(RecordKind::Notice, &named.get_body()[..size]);
+        let expiry_s = network.get_slot_at(simulation.lock().ledger.time_ms).unwrap().expiry_s;
+        let ephemeral = Ephemeral::generate(&mut rand::rng());
+        let (record, _) =
+            Record::encrypt(network, &get_ada(), log, expiry_s, &ephemeral, &plaintext.unwrap());
+        simulation.save_record(&Submission { log, record, work: None });
+        post_notices(simulation, credential, "copy");
+    }
+    assert_eq!(owner.fetch_fresh().await.messages, []);
+    assert_eq!((list_names(&owner).len(), count_alarms(&owner)), (1, 0));
 }

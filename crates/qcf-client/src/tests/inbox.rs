@@ -101,7 +101,7 @@ async fn concurrent_fetches_list_each_message_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn foreign_notice_is_listed_beside_any_page_until_it_is_deleted() {
+async fn foreign_notice_is_listed_beside_any_page_also_after_it_is_deleted() {
     let (simulation, reporter, source) = create_users();
     simulation.post_notice(&get_ada(), &simulation.issue_credential(&get_ada()));
     for text in ["first", "second", "third"] {
@@ -117,7 +117,8 @@ async fn foreign_notice_is_listed_beside_any_page_until_it_is_deleted() {
     assert_eq!(notices.len(), 1);
     assert_eq!(notices, profile.list_newest_messages(3, 50).unwrap());
     profile.delete(&notices[0].id).unwrap();
-    assert_eq!(profile.list_foreign_registrations().unwrap(), []);
+    let [notice] = profile.list_foreign_registrations().unwrap().try_into().unwrap();
+    assert_eq!((notice.kind, notice.device), (notices[0].kind.clone(), notices[0].device.clone()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use super::{
     user::{User, block_decryption, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
-    FetchOptions, Mailbox, Profile,
+    FetchOptions, Freshness, Listing, Mailbox, Profile,
     read::{QueuedPage, Subscription},
 };
 
@@ -37,8 +37,14 @@ async fn fetch_of_a_large_backlog_on_a_phone_link_commits_twice_at_most() {
     pair.send_to_ada("last").await;
     pair.simulation.lock().bytes_per_s = Some(625_000);
     let commit_count = read_commit_count(&pair.ada);
-    assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["last"]);
-    assert!((1..=2).contains(&(read_commit_count(&pair.ada) - commit_count)));
+    let listing = Listing::new(pair.ada.get_profile());
+    let client = pair.ada.clone().with_listing(listing.clone());
+    let report = client.fetch(&FetchOptions::default()).await.unwrap();
+    assert_eq!((report.freshness, list_notes(&report)), (Freshness::Fresh, vec!["last"]));
+    let fetched_count = read_commit_count(&pair.ada);
+    assert!((1..=2).contains(&(fetched_count - commit_count)));
+    listing.confirm_messages(&[report.messages[0].id]).unwrap();
+    assert_eq!(read_commit_count(&pair.ada), fetched_count + 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -327,6 +327,31 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await source.remove_socks5_proxy()
         self.assertIsNone(await source.get_socks5_proxy())
 
+    async def test_cancelled_passphrase_change_has_its_reported_result(self) -> None:
+        client = await self.open_client("encrypted", passphrase="first")
+        change = asyncio.create_task(client.set_passphrase("second"))
+        await asyncio.sleep(0)
+        client.cancel_pending_calls()
+        await change
+        client = await self.open_client("encrypted", passphrase="second")
+
+        change = asyncio.create_task(client.set_passphrase("third"))
+        await asyncio.sleep(0.01)
+        expected = "second" if change.cancel() else "third"
+        await asyncio.wait([change])
+        await client.list_drafts()
+        await self.open_client("encrypted", passphrase=expected)
+
+    async def test_receipt_of_a_later_epoch_is_returned(self) -> None:
+        client = await self.open_client("source")
+        # The emulated tests have no path of the command, and keep their epoch.
+        if path := os.environ.get("QCF_PATH"):
+            command = [path, "cluster", "replace", "3", "--dir", str(CLUSTER_DIRECTORY)]
+            subprocess.run(command, capture_output=True, check=True, timeout=TIMEOUT_S)
+        sent = await (await self.open_client("source")).send("ada@news.example", NOTE)
+        assert sent.id is not None
+        self.assertEqual(await client.get_receipt(sent.id), sent.receipt)
+
     async def test_errors_name_their_cause(self) -> None:
         client = await self.open_client("encrypted", passphrase="correct")
         with self.assertRaisesRegex(qcf.QcfError.Passphrase, "wrong"):

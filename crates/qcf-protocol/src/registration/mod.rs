@@ -17,7 +17,7 @@ pub use message::{
     CodeMac, Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step,
 };
 pub use named::{NamedRequest, NamedSender, NoteTooLong};
-pub use notice::{Notice, PostedNotice, verify_notice};
+pub use notice::{Notice, PostedNotice, is_notice_in_time, verify_notice};
 pub use proof_error::ProofError;
 
 /// A registration yields the keys of this many periods after the current one.

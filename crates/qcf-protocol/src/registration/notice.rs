@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, hash::derive_key, ibe::Ephemeral};
 
 use super::{
-    Claim, DeviceName, NOTICE_LIFETIME_S, OwnershipCertificate, Refusal, VerifiedOwnership,
+    CLAIM_LIFETIME_S, Claim, DeviceName, NOTICE_LIFETIME_S, OwnershipCertificate, Refusal,
+    VerifiedOwnership,
 };
 use crate::{
     Address, Checkpoint, LogId, Network, Plaintext, ReceiptProof, Record, RecordKind, Submission,
@@ -55,6 +56,25 @@ pub fn verify_notice(
     let (device_name, name_signature) =
         borsh::from_slice(body).map_err(|_| VerifyError::Malformed(Encoding::DeviceName))?;
     Notice { certificate, device_name, name_signature, seed: [0; 32] }.verify(network, address)
+}
+
+/// Returns whether the registration of `ownership` can have posted `record` in `log`, with the
+/// verified `body`. Otherwise it is a copy by someone who has seen the certificate.
+pub fn is_notice_in_time(
+    network: &Network,
+    ownership: &VerifiedOwnership,
+    log: LogId,
+    record: &Record,
+    mut body: &[u8],
+) -> bool {
+    // Every named request holds such a certificate. The releases that wrote it had no mixes.
+    if OwnershipCertificate::decode_compact(&mut body).is_ok() && body.is_empty() {
+        let age_s = record.get_expiry_s().saturating_sub(ownership.get_claim().time_s);
+        return network.get_config_at(0).is_ok_and(|config| config.parameters.is_legacy())
+            && !is_archive(log.period)
+            && age_s <= CLAIM_LIFETIME_S + NOTICE_LIFETIME_S;
+    }
+    is_archive(log.period) || log.period <= ownership.get_periods().end().saturating_add(1)
 }
 
 impl Notice {

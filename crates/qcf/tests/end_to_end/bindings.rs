@@ -32,6 +32,7 @@ fn python_bindings_work_on_a_cluster() {
         Command::new("python3")
             .arg(script)
             .env("PYTHONPATH", bindings.path())
+            .env("QCF_PATH", env!("CARGO_BIN_EXE_qcf"))
             .env("CLUSTER_DIRECTORY", cluster.get_path("")),
     );
 }

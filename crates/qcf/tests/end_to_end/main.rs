@@ -16,6 +16,8 @@ mod completeness;
 mod fixtures;
 mod founding;
 mod links;
+#[cfg(target_os = "linux")]
+mod listing;
 mod mixes;
 mod operations;
 mod outage;

@@ -156,7 +156,7 @@ fn upgrade_version_2(transaction: &Transaction) -> StorageResult<()> {
 /// which earn new tokens for a notice with two records.
 fn add_devices(transaction: &Transaction) -> StorageResult<()> {
     let notices = version_3::list_notices(transaction)?;
-    let mut devices = notices.iter().filter_map(Device::from_notice);
+    let mut devices = notices.iter().filter_map(Device::from_notice).filter(|it| !it.is_own);
     devices.try_for_each(|device| transaction.put(&device))?;
     if let Some(StoredAttempt::<()> { prefix, .. }) = transaction.get(&())? {
         transaction.put(&StoredAttempt { prefix, notice: None, suffix: String::new() })?;

@@ -10,7 +10,8 @@ use qcf_protocol::{Digest, reply::ReplyCapability, thread::compute_thread_id};
 
 use crate::profile::{
     DeviceLabel, Entry, Identity, InboxEntry, Message, MessageKind, SentRequest, StorageResult,
-    Transaction, database::describe_damage, message_store::Marks, vault::VaultRow,
+    Transaction, database::describe_damage, listing::ReportMark, message_store::Marks,
+    vault::VaultRow,
 };
 
 const VAULT_TABLE: &str = "vault";
@@ -141,9 +142,10 @@ pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
             (MessageKind::Request { .. }, Some(address)) => compute_thread_id(&old_id, address),
             _ => sent_thread_ids.get(&old_id).copied().unwrap_or(old_id),
         });
-        let marks =
-            Marks { is_read: read_ids.contains(id), is_reported: !unreported_ids.contains(id) };
-        entry.message.is_follow_up = transaction.is_follow_up(&entry.message)?;
+        let report =
+            if unreported_ids.contains(id) { ReportMark::UNREPORTED } else { ReportMark::REPORTED };
+        let marks = Marks { is_read: read_ids.contains(id), report };
+        entry.message.is_follow_up = transaction.is_follow_up(&entry)?;
         transaction.append_entry(&entry, marks)?;
     }
     Ok(())

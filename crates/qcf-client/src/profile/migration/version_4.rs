@@ -1,12 +1,55 @@
 //! The upgrade from format version 4, which had no manifest.
 
+use std::collections::BTreeMap;
+
 use crate::{
-    profile::{Entry, StorageResult, Transaction},
+    profile::{
+        Device, Entry, ProfileErrorKind, StorageResult, Transaction, message_store::SummaryKind,
+    },
     read::{QueueCounts, QueuedPage},
 };
 
 pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
-    recount_page_queue(transaction)
+    recount_page_queue(transaction)?;
+    // A damaged segment fails only the calls that read it, as it did before.
+    match correct_follow_ups(transaction).and_then(|()| add_own_devices(transaction)) {
+        Err(ProfileErrorKind::Damaged(_)) => Ok(()),
+        result => result,
+    }
+}
+
+/// Earlier versions took the first request of a thread to arrive for its start.
+fn correct_follow_ups(transaction: &Transaction) -> StorageResult<()> {
+    let mut threads = BTreeMap::<_, Vec<_>>::new();
+    for summary in transaction.select_summaries(|it| it.kind == SummaryKind::Request)? {
+        threads.entry(summary.thread_tag).or_default().push(summary);
+    }
+    for summaries in threads.values().filter(|summaries| summaries.len() > 1) {
+        for entry in transaction.scan_entries(summaries, |_, entry| Some(entry))? {
+            // The request that proved a follow-up may have been deleted since.
+            let is_follow_up = transaction.is_follow_up(&entry)?
+                || (entry.message.is_follow_up && transaction.claims_thread(&entry)?);
+            if is_follow_up != entry.message.is_follow_up {
+                transaction.edit_message(&entry.message.id, |it| it.is_follow_up = is_follow_up)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Earlier versions forgot a profile's registration when it was renewed.
+fn add_own_devices(transaction: &Transaction) -> StorageResult<()> {
+    for notice in transaction.list_notices()? {
+        let Some(device) = Device::from_notice(&notice) else { continue };
+        // A notice from before version 3 does not have its device's id.
+        let has_id = device.label.keys_end_ms.is_some();
+        let is_own =
+            transaction.get::<Device>(&device.label.id)?.is_none_or(|it| it.is_this_profile);
+        if has_id && is_own && device.is_own {
+            transaction.record_notice(&notice)?;
+        }
+    }
+    Ok(())
 }
 
 /// Version 1 had no count, and later versions counted a page twice that was queued twice.

@@ -43,7 +43,7 @@ struct LogProgress {
     /// The positions that have not been reported. They start at the aligned cursor, so that no
     /// request depends on the exact one.
     unreported: Range<u64>,
-    /// The pages that wait for an earlier one, by their start.
+    /// The pages that wait for an earlier one of this or an earlier period, by their start.
     pages: BTreeMap<u64, VerifiedPage>,
 }
 
@@ -97,6 +97,7 @@ impl Assembler {
             self.reported_count = self.planned_count;
             self.events.push_back(FetchEvent::Total(self.reported_count));
         }
+        self.report_pages();
     }
 
     /// Returns whether `page` has a record that was missing.
@@ -106,14 +107,7 @@ impl Assembler {
             return false;
         };
         log.pages.insert(positions.start, page);
-        while let Some(next) =
-            log.pages.first_entry().filter(|next| *next.key() <= log.unreported.start)
-        {
-            let page = next.remove().skip_to(log.unreported.start);
-            log.unreported.start = page.get_positions().end;
-            log.unreported.end = log.unreported.end.max(log.unreported.start);
-            self.events.push_back(FetchEvent::Page(page));
-        }
+        self.report_pages();
         true
     }
 
@@ -192,10 +186,33 @@ impl Assembler {
         self.plan.get_origin().time_ms.is_some()
     }
 
+    /// Reports no page of a period before those of earlier periods, since a follow-up is shown as one
+    /// only after its request.
+    fn report_pages(&mut self) {
+        for log in self.logs.values_mut() {
+            while let Some(next) =
+                log.pages.first_entry().filter(|next| *next.key() <= log.unreported.start)
+            {
+                let page = next.remove().skip_to(log.unreported.start);
+                log.unreported.start = page.get_positions().end;
+                log.unreported.end = log.unreported.end.max(log.unreported.start);
+                self.events.push_back(FetchEvent::Page(page));
+            }
+            if !log.unreported.is_empty() {
+                return;
+            }
+        }
+    }
+
     fn add_head(&mut self, head: VerifiedHead) {
         let id = head.get_log();
         let start = self.unreported_start.take_if(|_| id.period == *self.plan.periods.start());
         self.events.extend(start.map(|position| FetchEvent::Start { log: id, position }));
+        let mut earlier_logs = self.logs.range(..id).map(|(_, log)| log);
+        let free_count = match earlier_logs.any(|log| log.unreported.end < log.head.get_length()) {
+            true => 0,
+            false => self.plan.max_record_count - self.planned_count,
+        };
         let log = self.logs.entry(id).or_insert_with(|| {
             let cursor = self.plan.cursors.get(&id.period).copied().unwrap_or_default();
             let unreported = align_position(cursor)..align_position(cursor);
@@ -204,11 +221,7 @@ impl Assembler {
         if head.get_length() > log.head.get_length() {
             log.head = head;
         }
-        let end = match log
-            .unreported
-            .end
-            .saturating_add(self.plan.max_record_count - self.planned_count)
-        {
+        let end = match log.unreported.end.saturating_add(free_count) {
             limit if limit < log.head.get_length() => limit - limit % PAGE_RECORD_COUNT,
             _ => log.head.get_length(),
         };

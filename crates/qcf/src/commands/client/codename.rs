@@ -4,9 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::Args;
-use qcf_client::{
-    Client, Codename, Digest, Error, FetchOptions, Freshness, InputError, Profile, ThreadEntry,
-};
+use qcf_client::{Client, Codename, Digest, Error, Freshness, InputError, Profile, ThreadEntry};
 use serde_json::json;
 
 use super::{
@@ -17,7 +15,7 @@ use super::{
 };
 use crate::{
     describe::WIPE_CAVEAT,
-    describe_send::CODENAME_ADVICE,
+    describe_send::{ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, UNADOPTED_CODENAME_TEXT},
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_warning},
     progress::Progress,
     runtime::{block_on, listen_for_termination},
@@ -86,22 +84,25 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
     let codename = codename.or_bad_input()?;
     let client = arguments.client.open_client_in(arguments.temporary)?.without_message_reports();
     let (report, is_fresh) = block_on(async {
-        let _progress = Progress::start("looking for the requests and their replies");
+        let progress = Progress::start("looking for the requests and their replies");
         let report = client.restore_requests(&address, &codename).await.map_err(convert_error)?;
+        if !arguments.temporary && !report.request_ids.is_empty() {
+            progress.suspend(|| match report.is_codename_adopted {
+                true => print_warning(ADOPTED_CODENAME_TEXT),
+                false => print_warning(format!("{UNADOPTED_CODENAME_TEXT} See `qcf codename`.")),
+            });
+        }
         let has_replies = fetch_replies(&client).await?;
         let is_fresh = has_replies && report.freshness == Freshness::Fresh;
         Ok((report, is_fresh))
     })?;
-    if report.has_other_codename {
-        print_warning(
-            "only this profile's own codename will restore its follow-ups: see `qcf codename`",
-        );
-    }
     let entries = list_entries(client.get_profile(), &report.request_ids).map_err(convert_error)?;
     let (entries, mut texts) = render_entries(&entries);
     let address = address.as_str();
     texts.push(match (is_fresh, report.request_ids.len()) {
-        (false, _) => "More requests or replies may exist. Run the command again.".to_owned(),
+        (false, _) if arguments.temporary => "More requests or replies may exist. Run the command \
+            again. Without --temporary, each run continues the last.".to_owned(),
+        (false, _) => "More requests or replies may exist. Run the command again to continue.".to_owned(),
         (true, 0) => format!(
             "This codename has no request to {address}. Check the address; the servers keep a backup for 30 days."
         ),
@@ -109,8 +110,7 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
     });
     let (freshness, exit) =
         if is_fresh { (Freshness::Fresh, Exit::Done) } else { (Freshness::Stale, Exit::Stale) };
-    let json =
-        json!({ "freshness": freshness, "request_ids": report.request_ids, "entries": entries });
+    let json = json!({ "freshness": freshness, "request_ids": report.request_ids, "is_codename_adopted": report.is_codename_adopted, "entries": entries });
     Ok(Report::new(json, texts.join("\n\n")).with_exit(exit))
 }
 
@@ -135,7 +135,7 @@ pub fn run_wipe(arguments: WipeArguments) -> CommandResult {
 
 /// Returns whether the profile now has every reply.
 async fn fetch_replies(client: &Client) -> Result<bool, CommandError> {
-    match client.fetch(&FetchOptions::default()).await {
+    match client.fetch_restored_replies().await {
         Ok(report) => {
             list_warnings(&report.completeness, &[]).iter().for_each(print_warning);
             Ok(report.freshness == Freshness::Fresh)

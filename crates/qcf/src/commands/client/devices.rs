@@ -48,7 +48,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         "is_complete": completeness.is_complete(),
         "checked_time_ms": completeness.get_checked_time_ms(),
     });
-    let mut paragraphs: Vec<_> = devices.iter().map(format_device).collect();
+    let mut paragraphs: Vec<_> = devices.iter().enumerate().map(format_device).collect();
     if devices.iter().any(|device| !device.is_own) {
         paragraphs
             .push(format!("{UNKNOWN_DEVICE_ADVICE} `qcf devices --trust ID` marks a device."));
@@ -60,9 +60,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     Ok(Report::new(json, paragraphs.join("\n\n")))
 }
 
-fn format_device(device: &Device) -> String {
+fn format_device((index, device): (usize, &Device)) -> String {
     let state = match (device.is_this_profile, device.is_own) {
-        (true, _) => "This profile",
+        (true, _) if index == 0 => "This profile",
+        (true, _) => "This profile's other registration",
         (false, true) => "Trusted",
         (false, false) => "UNKNOWN",
     };

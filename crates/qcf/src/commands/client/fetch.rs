@@ -1,10 +1,15 @@
 //! `qcf fetch` and `qcf sync`.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use anyhow::anyhow;
 use clap::Args;
 use qcf_client::{
-    Client, Error, FetchOptions, FetchReport, Freshness, KeyStatus, Mailbox, MailboxRead, Profile,
+    Client, Digest, Error, FetchOptions, FetchReport, Freshness, KeyStatus, Listing, Mailbox,
+    MailboxRead, Profile,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -17,7 +22,7 @@ use super::{
 };
 use crate::{
     describe::{describe_completeness, describe_deadline, format_short_id, format_time},
-    outcome::{CommandResult, Exit, Format, Report, print_line, print_warning},
+    outcome::{CommandResult, Exit, Format, Report, print_warning, write_line},
     progress::Progress,
     runtime::block_on,
 };
@@ -49,44 +54,68 @@ struct FetchJson<'a> {
     messages: Vec<MessageJson<'a>>,
 }
 
+/// The messages of one command, which count as listed only once its output has been written.
+struct Output {
+    format: Format,
+    listing: Listing,
+    /// The first failure to print a message as text.
+    write_error: Arc<OnceLock<std::io::Error>>,
+}
+
 pub fn run_fetch(arguments: FetchArguments, format: Format) -> CommandResult {
-    let client = arguments.common.client.open_client()?;
+    let (client, output) = attach_output(arguments.common.client.open_client()?, format);
     let mut options = FetchOptions::default();
     if let Some(prefix) = &arguments.request {
         options = options.with_mailbox(Mailbox::Reply(
             client.get_profile().find_id(prefix).map_err(convert_error)?,
         ));
     }
-    let fetch = async { Ok(client.fetch(&add_options(options, &arguments.common, format)).await) };
-    create_report(&client, block_on(fetch)?, format, encode_download)
+    let fetch = async { Ok(client.fetch(&add_options(options, &arguments.common, &output)).await) };
+    create_report(&client, block_on(fetch)?, output, encode_download)
 }
 
 pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
-    let client = arguments.client.open_client()?;
+    let (client, output) = attach_output(arguments.client.open_client()?, format);
     let sync =
-        async { Ok(client.sync(&add_options(FetchOptions::default(), &arguments, format)).await) };
-    create_report(&client, block_on(sync)?, format, |report| {
+        async { Ok(client.sync(&add_options(FetchOptions::default(), &arguments, &output)).await) };
+    create_report(&client, block_on(sync)?, output, |report| {
         let mut download = encode_download(report);
         download["next_sync_ms"] = report.completeness.get_next_sync_ms().into();
         download
     })
 }
 
+/// Follows the output of the messages `ids`. A failure only makes the next command list them again.
+pub fn confirm_messages(listing: &Listing, ids: &[Digest]) {
+    if let Err(error) = listing.confirm_messages(ids) {
+        print_warning(format!("the next fetch will list these messages again: {error}"));
+    }
+}
+
+fn attach_output(client: Client, format: Format) -> (Client, Output) {
+    let listing = Listing::new(client.get_profile());
+    (client.with_listing(listing.clone()), Output { format, listing, write_error: Arc::default() })
+}
+
 /// The progress line stays until the result is dropped.
 fn add_options(
     mut options: FetchOptions,
     arguments: &SyncArguments,
-    format: Format,
+    output: &Output,
 ) -> FetchOptions {
     if let Some(time_budget_s) = arguments.time_budget_s {
         options = options.with_time_budget(Duration::from_secs(time_budget_s.into()));
     }
     let progress = Progress::start("waiting for a checkpoint");
-    if format == Format::Text {
-        let progress = progress.clone();
+    if output.format == Format::Text {
+        let (progress, write_error) = (progress.clone(), output.write_error.clone());
         options = options.with_message_listener(move |messages| {
             let texts: Vec<_> = messages.iter().map(|it| format_message(it) + "\n").collect();
-            progress.suspend(|| print_line(format, &texts.join("\n")));
+            progress.suspend(|| {
+                if let Err(error) = write_line(Format::Text, &texts.join("\n")) {
+                    write_error.get_or_init(|| error);
+                }
+            });
         });
     }
     options.with_progress(move |counts| {
@@ -101,7 +130,7 @@ fn add_options(
 fn create_report(
     client: &Client,
     result: Result<FetchReport, Error>,
-    format: Format,
+    Output { format, listing, write_error }: Output,
     encode_download: fn(&FetchReport) -> Value,
 ) -> CommandResult {
     let profile = client.get_profile();
@@ -120,7 +149,14 @@ fn create_report(
     let json = FetchJson { download: encode_download(&report), completeness, messages };
     let exit = if report.freshness == Freshness::Fresh { Exit::Done } else { Exit::Stale };
     let send_lines: String = report.finished_sends.iter().map(format_entry).collect();
-    Ok(Report::new(json, send_lines + &summarize_fetch(profile, &report)).with_exit(exit))
+    let output = Report::new(json, send_lines + &summarize_fetch(profile, &report)).with_exit(exit);
+    match write_error.get() {
+        None => {}
+        Some(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(output),
+        Some(error) => return Err(anyhow!("cannot write to standard output: {error}").into()),
+    }
+    let ids = Vec::from_iter(report.messages.iter().map(|message| message.id));
+    Ok(Report { on_written: Some(Box::new(move || confirm_messages(&listing, &ids))), ..output })
 }
 
 fn encode_download(report: &FetchReport) -> Value {

@@ -103,10 +103,10 @@ pub fn format_message(message: &Message) -> String {
             format!("Reply to your request {request_id}"),
             format!("  session key {}\n{}", encode_session_key(session_key), note()),
         ),
-        MessageKind::Notice { is_own_device, .. } => {
-            let title = match is_own_device {
-                true => "Notice",
-                false => "WARNING: notice of a registration by another device",
+        MessageKind::Notice { .. } => {
+            let title = match message.is_foreign_registration() {
+                false => "Notice",
+                true => "WARNING: notice of a registration by another device",
             };
             (title.to_owned(), format!("  {}", describe_notice(message).unwrap_or_default()))
         }

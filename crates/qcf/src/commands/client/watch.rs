@@ -1,28 +1,33 @@
 //! `qcf watch`.
 
-use std::{collections::BTreeMap, sync::mpsc, thread, time::Duration};
+use std::{collections::BTreeMap, io, sync::mpsc, thread, time::Duration};
 
+use anyhow::{Context, anyhow};
 use clap::Args;
-use qcf_client::{Completeness, Freshness, Mailbox, Message, WatchEvent};
+use qcf_client::{Completeness, Digest, Freshness, Listing, Mailbox, Message, WatchEvent};
 use serde::Serialize;
+use tokio::{sync::oneshot, time::timeout};
 
 use super::{
     completeness::{CompletenessJson, list_warnings},
     context::{ClientArguments, convert_error},
+    fetch::confirm_messages,
     outbox::format_entry,
     render::{MessageJson, format_message, format_message_count},
 };
 use crate::{
     describe::describe_completeness,
-    outcome::{CommandResult, Format, Report, print_diagnostic, print_line, print_warning},
+    outcome::{CommandResult, Format, Report, print_diagnostic, print_warning, write_line},
     runtime::{block_on, listen_for_termination},
 };
 
-/// The events that wait for a blocked standard output. Later ones are dropped: their messages are
-/// in the inbox, and waiting would make the schedule depend on them.
+/// The events that wait for a blocked standard output. Later ones are dropped: the next fetch
+/// lists their messages, and waiting would make the schedule depend on them.
 const MAX_QUEUED_EVENT_COUNT: usize = 4096;
 /// The final JSON object lists this many messages at most.
 const MAX_LISTED_MESSAGE_COUNT: usize = 100_000;
+/// The time for which a watch that has been stopped waits for a blocked output.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -45,6 +50,7 @@ struct WatchJson<'a> {
 /// Prints events, and each problem once while it lasts.
 struct Printer {
     format: Format,
+    listing: Listing,
     problems: BTreeMap<Mailbox, &'static str>,
     warnings: Vec<String>,
     /// Whether the profile was fresh when its completeness was last printed.
@@ -57,6 +63,8 @@ struct Printer {
 pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let client = arguments.client.open_client()?;
     let profile = client.get_profile().clone();
+    let listing = Listing::new(&profile);
+    let client = client.with_listing(listing.clone());
     let completeness = profile.get_completeness().map_err(convert_error)?;
     let notices = profile.list_foreign_registrations().map_err(convert_error)?;
     let (mailbox_count, warnings) =
@@ -64,33 +72,39 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     warnings.iter().for_each(print_warning);
     let interval_s = arguments.interval_s;
     let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
-    let printer = thread::spawn(move || {
-        let mut printer = Printer {
-            format,
-            problems: BTreeMap::new(),
-            warnings,
-            was_fresh: false,
-            messages: Vec::new(),
-            message_count: 0,
-            fetch_count: 0,
-        };
-        receiver.into_iter().for_each(|event| printer.print_event(event));
-        printer
-    });
-    block_on(async move {
+    let (end_sender, mut end_receiver) = oneshot::channel();
+    let mut printer = Printer {
+        format,
+        listing,
+        problems: BTreeMap::new(),
+        warnings,
+        was_fresh: false,
+        messages: Vec::new(),
+        message_count: 0,
+        fetch_count: 0,
+    };
+    thread::Builder::new().spawn(move || {
+        let result = receiver.into_iter().try_for_each(|event| printer.print_event(event));
+        drop(end_sender.send(result.map(|()| printer)));
+    })?;
+    let printed = block_on(async move {
         let termination = listen_for_termination()?;
         print_diagnostic(&format!(
             "Mailboxes: {mailbox_count}. Fetching each about every {interval_s} s; Ctrl-C stops."
         ));
-        let watch = client
-            .watch(Duration::from_secs(interval_s.into()), |event| drop(sender.try_send(event)));
+        let watch = client.watch(Duration::from_secs(interval_s.into()), move |event| {
+            drop(sender.try_send(event))
+        });
         tokio::select! {
-            Err(error) = watch => Err(convert_error(error)),
-            () = termination => Ok(()),
+            Err(error) = watch => return Err(convert_error(error)),
+            printed = &mut end_receiver => return Ok(printed?),
+            () = termination => {}
         }
+        let printed = timeout(OUTPUT_TIMEOUT, end_receiver).await;
+        Ok(printed.map_err(|_| anyhow!("the output is blocked"))??)
     })?;
 
-    let printer = printer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    let printer = printed.context("cannot write to standard output")?;
     let completeness = profile.get_completeness().map_err(convert_error)?;
     let notices = profile.list_foreign_registrations().map_err(convert_error)?;
     let json = WatchJson {
@@ -100,23 +114,31 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
         messages: printer.messages.iter().map(MessageJson::new).collect(),
     };
     let summary = format_message_count(printer.message_count, "new ");
-    Ok(Report::new(
-        json,
-        format!("Stopped after {summary}. {}", describe_completeness(&completeness)),
-    ))
+    let text = format!("Stopped after {summary}. {}", describe_completeness(&completeness));
+    let report = Report::new(json, text);
+    let confirm = move || confirm_messages(&printer.listing, &list_ids(&printer.messages));
+    Ok(Report { on_written: Some(Box::new(confirm)), ..report })
+}
+
+fn list_ids(messages: &[Message]) -> Vec<Digest> {
+    messages.iter().map(|message| message.id).collect()
 }
 
 impl Printer {
-    fn print_event(&mut self, event: WatchEvent) {
+    /// In the JSON format, only the final object lists a message.
+    fn print_event(&mut self, event: WatchEvent) -> io::Result<()> {
         match event {
             WatchEvent::Messages(messages) => {
-                messages
-                    .iter()
-                    .for_each(|message| print_line(self.format, &(format_message(message) + "\n")));
+                for message in &messages {
+                    write_line(self.format, &(format_message(message) + "\n"))?;
+                }
                 self.message_count += messages.len();
-                if self.format == Format::Json {
-                    let free_count = MAX_LISTED_MESSAGE_COUNT - self.messages.len();
-                    self.messages.extend(messages.into_iter().take(free_count));
+                match self.format {
+                    Format::Text => confirm_messages(&self.listing, &list_ids(&messages)),
+                    Format::Json => {
+                        let free_count = MAX_LISTED_MESSAGE_COUNT - self.messages.len();
+                        self.messages.extend(messages.into_iter().take(free_count));
+                    }
                 }
             }
             WatchEvent::Fetched(report) => {
@@ -126,7 +148,7 @@ impl Printer {
                 self.print_problem(report.mailbox, problem);
                 self.print_completeness(&report.completeness);
             }
-            WatchEvent::SendFinished(entry) => print_line(self.format, &format_entry(&entry)),
+            WatchEvent::SendFinished(entry) => write_line(self.format, &format_entry(&entry))?,
             WatchEvent::Unreachable(mailbox, error) => {
                 let problem = match error.is_link_failure() {
                     true => "This device reaches no relay. Fetching continues.",
@@ -140,6 +162,7 @@ impl Printer {
             }
             _ => {}
         }
+        Ok(())
     }
 
     fn print_problem(&mut self, mailbox: Mailbox, problem: Option<&'static str>) {

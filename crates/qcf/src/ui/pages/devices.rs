@@ -33,14 +33,15 @@ pub fn render_devices(devices: &[Device]) -> Markup {
         @if !devices.is_empty() {
             h2 #devices { "Devices that can read your requests" }
             p.hint { "Anyone can choose any name. Before you trust a device, compare its id with the one that it shows for itself." }
-            @for device in devices { (render_device(device)) }
+            @for (index, device) in devices.iter().enumerate() { (render_device(device, index == 0)) }
         }
     }
 }
 
-fn render_device(device: &Device) -> Markup {
+fn render_device(device: &Device, is_first: bool) -> Markup {
     let (tone, state, action) = match (device.is_this_profile, device.is_own) {
-        (true, _) => (Tone::Good, "This device", None),
+        (true, _) if is_first => (Tone::Good, "This device", None),
+        (true, _) => (Tone::Good, "This device's other registration", None),
         (false, true) => (Tone::Good, "Trusted", Some("Stop trusting")),
         (false, false) => (Tone::Danger, "Unknown", Some("It is mine or a colleague's")),
     };

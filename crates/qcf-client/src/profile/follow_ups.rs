@@ -1,0 +1,63 @@
+//! Decides [`Message::is_follow_up`], whatever the order in which a thread's requests arrive.
+
+use super::{Identity, InboxEntry, Message, MessageKind, StorageResult, Transaction};
+
+impl Message {
+    /// Orders the messages of one mailbox as the servers agreed.
+    pub(crate) fn get_log_position(&self) -> (u32, u64) {
+        (self.log.period, self.position)
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns whether `entry` carries the token of a thread, and is not that thread's first request.
+    /// Anyone can send a token of her choice, so this alone proves nothing.
+    pub(crate) fn claims_thread(&self, entry: &InboxEntry) -> StorageResult<bool> {
+        let (MessageKind::Request { sender: None }, Some(capability)) =
+            (&entry.message.kind, &entry.capability)
+        else {
+            return Ok(false);
+        };
+        let token = capability.derive_thread_token();
+        let own_id = self.get::<Identity>(&())?.map(|it| token.compute_thread_id(&it.address));
+        Ok(entry.message.thread_id != own_id)
+    }
+
+    /// Returns whether `entry` claims a thread of which the inbox holds an earlier request.
+    pub(super) fn is_follow_up(&self, entry: &InboxEntry) -> StorageResult<bool> {
+        let is_earlier =
+            |it: &InboxEntry| it.message.get_log_position() < entry.message.get_log_position();
+        Ok(self.list_thread_start(&entry.message)?.iter().any(is_earlier)
+            && self.claims_thread(entry)?)
+    }
+
+    /// Marks the stored follow-ups that `message` precedes, and that arrived without such a request.
+    pub(super) fn prove_later_follow_ups(&self, message: &Message) -> StorageResult<()> {
+        for later in self.list_thread_start(message)? {
+            if message.get_log_position() < later.message.get_log_position()
+                && !later.message.is_follow_up
+                && self.claims_thread(&later)?
+            {
+                self.edit_message(&later.message.id, |it| it.is_follow_up = true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the stored requests of the thread of `message`, or only the first of them to arrive if
+    /// that precedes `message`. So a thread that arrives in order costs one read for each message.
+    fn list_thread_start(&self, message: &Message) -> StorageResult<Vec<InboxEntry>> {
+        let (MessageKind::Request { .. }, Some(thread_id)) = (&message.kind, &message.thread_id)
+        else {
+            return Ok(Vec::new());
+        };
+        let Some(first) = self.find_first_request(thread_id)? else { return Ok(Vec::new()) };
+        let entries = self.scan_entries(&[first], |_, entry| Some(entry))?;
+        if entries.iter().all(|it| it.message.get_log_position() < message.get_log_position()) {
+            return Ok(entries);
+        }
+        let summaries =
+            self.select_summaries(|it| (it.kind, it.thread_tag) == (first.kind, first.thread_tag))?;
+        self.scan_entries(&summaries, |_, entry| Some(entry))
+    }
+}
