@@ -19,7 +19,7 @@ use crate::{
     REQUEST_TIMEOUT, Reservation, SegmentReceiver,
     body::read_body,
     greeting::read_greeting,
-    monitor::{Activity, Monitor, PendingRequest},
+    monitor::{Activity, Lag, Monitor, PendingRequest},
     tls,
 };
 
@@ -59,6 +59,7 @@ pub struct Connection {
     sender: SendRequest<Bytes>,
     open_streams: Arc<Semaphore>,
     greeting: Bytes,
+    handshake_time: Duration,
     max_response_bytes: usize,
     activity: Arc<Activity>,
     /// The driver task holds the sender, and drops it when the connection closes.
@@ -110,9 +111,11 @@ impl Connection {
         tls::check_application_protocol(stream.get_ref().1.alpn_protocol())?;
         let greeting = read_greeting(&mut stream).await?;
         // After a wait notice, the handshake's duration is mostly that of a queue.
+        let handshake_time = start.elapsed();
         if meter.get_wait_notice_count() == 0 {
-            meter.record_round_trip(start.elapsed());
+            meter.record_round_trip(handshake_time);
         }
+        activity.reset_lag();
         let (sender, mut connection) = h2::client::Builder::new()
             .enable_push(false)
             .max_header_list_size(MAX_HEADER_LIST_BYTES)
@@ -136,7 +139,7 @@ impl Connection {
                 biased;
                 _ = connection => {}
                 () = monitor.wait_until_expired() => {}
-                _ = monitor.send_pings(ping_pong) => {}
+                _ = monitor.send_pings(ping_pong, handshake_time) => {}
             }
         });
         let max_response_bytes = options.max_response_bytes;
@@ -144,6 +147,7 @@ impl Connection {
             sender,
             open_streams: Arc::new(Semaphore::new(MAX_OPEN_STREAM_COUNT)),
             greeting,
+            handshake_time,
             max_response_bytes,
             activity,
             is_responsive,
@@ -153,6 +157,20 @@ impl Connection {
 
     pub fn get_greeting(&self) -> &Bytes {
         &self.greeting
+    }
+
+    pub fn get_handshake_time(&self) -> Duration {
+        self.handshake_time
+    }
+
+    /// Returns the lag since the handshake or the last [`Self::reset_lag`].
+    pub fn get_lag(&self) -> Lag {
+        self.activity.get_lag()
+    }
+
+    /// Records that a whole message has arrived.
+    pub fn reset_lag(&self) {
+        self.activity.reset_lag();
     }
 
     /// Sends a POST request and reads the whole response. Dropping the future cancels the request.

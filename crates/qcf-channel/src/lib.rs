@@ -29,6 +29,7 @@ pub use descriptors::{DescriptorLimitError, get_spare_descriptor_count};
 pub use http::StatusCode;
 pub use listener::{Limits, Listener, ListenerStatus, Responder, Segment, Service, serve};
 pub use meter::{LinkMeter, MAX_ROUND_TRIP};
+pub use monitor::Lag;
 use qcf_protocol::version::VersionMismatch;
 pub use segments::SegmentReceiver;
 pub use socket::{bind_listener, connect_tcp, select_bbr};

@@ -3,12 +3,13 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use h2::{Ping, PingPong};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep},
@@ -37,7 +38,23 @@ pub struct Activity {
     has_read: AtomicBool,
     /// The pings since the last request or data.
     ping_count: AtomicU32,
+    /// Whether more than control frames has arrived in this monitor interval.
+    has_read_data: AtomicBool,
+    is_inside_record: AtomicBool,
+    /// When the ping that awaits its acknowledgement is late.
+    ping_deadline: Mutex<Option<Instant>>,
+    lag_interval_count: AtomicU32,
+    lag_byte_count: AtomicU64,
     meter: Arc<LinkMeter>,
+}
+
+/// What a connection has done since its dialer last had a whole message from it. A response that a
+/// party behind the listener withholds causes none.
+#[derive(Clone, Copy, Debug)]
+pub struct Lag {
+    /// The time during which bytes were arriving, or a ping took longer than the handshake.
+    pub duration: Duration,
+    pub byte_count: u64,
 }
 
 impl Activity {
@@ -47,6 +64,24 @@ impl Activity {
 
     pub fn reset_ping_backoff(&self) {
         self.ping_count.store(0, Relaxed);
+    }
+
+    pub fn get_lag(&self) -> Lag {
+        let duration = MONITOR_INTERVAL * self.lag_interval_count.load(Relaxed);
+        Lag { duration, byte_count: self.lag_byte_count.load(Relaxed) }
+    }
+
+    pub fn reset_lag(&self) {
+        self.lag_interval_count.store(0, Relaxed);
+        self.lag_byte_count.store(0, Relaxed);
+    }
+
+    /// Ends one monitor interval.
+    fn update_lag(&self) {
+        let is_lagging = self.has_read_data.swap(false, Relaxed)
+            || self.is_inside_record.load(Relaxed)
+            || self.ping_deadline.lock().is_some_and(|time| time < Instant::now());
+        self.lag_interval_count.fetch_add(is_lagging.into(), Relaxed);
     }
 
     /// Returns the function to call with the bytes of each read from the socket.
@@ -61,9 +96,12 @@ impl Activity {
             self.has_read.fetch_or(!bytes.is_empty(), Relaxed);
             if bytes.len() >= MIN_DATA_READ_BYTES {
                 self.reset_ping_backoff();
+                self.has_read_data.store(true, Relaxed);
             }
+            self.lag_byte_count.fetch_add(bytes.len() as u64, Relaxed);
             self.meter.record_read(bytes.len());
             records.add_bytes(bytes);
+            self.is_inside_record.store(records.is_inside_record(), Relaxed);
             if !records.is_inside_record() {
                 self.meter.record_response();
             }
@@ -110,6 +148,7 @@ impl Monitor {
         let [mut backoff, mut silence, mut idleness] = [Duration::ZERO; 3];
         while silence < self.get_silence_limit() + CLOSE_TIMEOUT && idleness < IDLE_TIMEOUT {
             sleep(MONITOR_INTERVAL).await;
+            self.activity.update_lag();
             if self.activity.has_read.swap(false, Relaxed) {
                 [backoff, silence, idleness] = [Duration::ZERO; 3];
             } else if self.activity.pending_count.load(Relaxed) == 0 {
@@ -135,13 +174,19 @@ impl Monitor {
         self.silence_timeout + 2 * self.activity.meter.get_round_trip()
     }
 
-    pub async fn send_pings(&self, mut ping_pong: PingPong) -> Result<(), h2::Error> {
+    pub async fn send_pings(
+        &self,
+        mut ping_pong: PingPong,
+        handshake_time: Duration,
+    ) -> Result<(), h2::Error> {
         loop {
             self.ping_request.notified().await;
             let _pending = PendingRequest::new(&self.activity);
             let meter = &self.activity.meter;
             let (start, transfer_time_before) = (Instant::now(), meter.get_transfer_time());
+            *self.activity.ping_deadline.lock() = Some(start + handshake_time + MONITOR_INTERVAL);
             ping_pong.ping(Ping::opaque()).await?;
+            *self.activity.ping_deadline.lock() = None;
             self.activity.ping_count.fetch_add(1, Relaxed);
             // The acknowledgement may have waited behind responses.
             let transfer_time = meter.get_transfer_time() - transfer_time_before;

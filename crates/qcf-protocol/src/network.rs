@@ -80,6 +80,7 @@ pub struct Network {
     master_public_key: MasterPublicKey,
     epochs: Vec<Arc<Epoch>>,
     relays: Vec<RelayEntry>,
+    file_relays: Arc<[RelayEntry]>,
     /// The last epoch of the network file, whose list of relays already reflects that epoch.
     file_epoch: u64,
 }
@@ -193,6 +194,7 @@ impl Network {
             master_public_key: MasterPublicKey::decode(master_key_bytes)?,
             genesis: Arc::new(genesis),
             epochs: Vec::new(),
+            file_relays: relays.as_slice().into(),
             relays,
             file_epoch: 0,
         };
@@ -265,6 +267,12 @@ impl Network {
     /// Returns the relays of the network file, or of the latest change of relays after that file.
     pub fn get_relays(&self) -> &[RelayEntry] {
         &self.relays
+    }
+
+    /// Returns the relays of the network file that a later change has removed. They are good for
+    /// transitions only, which verify themselves.
+    pub fn list_former_relays(&self) -> Vec<RelayEntry> {
+        self.file_relays.iter().filter(|relay| !self.relays.contains(relay)).cloned().collect()
     }
 
     /// Returns the latest known configuration.

@@ -32,6 +32,8 @@ use crate::{
 const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// While fewer than a quorum of the servers are reachable, another relay is asked this often.
 const RELAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// And this often in any case: servers that a change has removed may be reachable, and know no later one.
+const IDLE_RELAY_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub type Upstreams = watch::Receiver<UpstreamMap>;
 
@@ -85,14 +87,16 @@ impl RosterFollower {
         let mut server_timer = interval(SERVER_POLL_INTERVAL);
         let mut relay_timer =
             interval_at(Instant::now() + RELAY_POLL_INTERVAL, RELAY_POLL_INTERVAL);
-        for timer in [&mut server_timer, &mut relay_timer] {
+        let mut idle_timer = interval(IDLE_RELAY_POLL_INTERVAL);
+        for timer in [&mut server_timer, &mut relay_timer, &mut idle_timer] {
             timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         }
         let mut polls = JoinSet::new();
         loop {
             let source = tokio::select! {
                 _ = server_timer.tick() => self.choose_server(),
-                _ = relay_timer.tick() => self.choose_relay(&own_key),
+                _ = relay_timer.tick() => self.choose_relay(&own_key).filter(|_| !self.upstreams.borrow().reaches_quorum()),
+                _ = idle_timer.tick() => self.choose_relay(&own_key),
                 // A source that had transitions may have more.
                 Some(Ok((source, transitions))) = polls.join_next() => self.adopt_transitions(transitions).await.then_some(source),
             };
@@ -117,9 +121,13 @@ impl RosterFollower {
     }
 
     fn choose_relay(&self, own_key: &ed25519::PublicKey) -> Option<TransitionSource> {
-        let (network, is_needed) = (self.get_network(), !self.upstreams.borrow().reaches_quorum());
-        let relays = network.get_relays().iter().filter(|relay| is_needed && relay.key != *own_key);
-        relays.choose(&mut rand::rng()).cloned().map(TransitionSource::Relay)
+        let network = self.get_network();
+        // The relays of the latest known list may all have been replaced since.
+        let is_isolated = !self.upstreams.borrow().reaches_quorum();
+        let former_relays = if is_isolated { network.list_former_relays() } else { Vec::new() };
+        let relays = network.get_relays().iter().cloned().chain(former_relays);
+        let relay = relays.filter(|relay| relay.key != *own_key).choose(&mut rand::rng());
+        relay.map(TransitionSource::Relay)
     }
 
     /// Verifies `transitions`, and returns whether they lead to a later epoch.

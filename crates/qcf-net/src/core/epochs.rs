@@ -3,16 +3,16 @@
 //! Transitions come from the relay alone. It knows the roster when no server of an old network file is
 //! left, and a server that asked a client for them with a false epoch would measure its link.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{StreamExt, stream};
 use qcf_protocol::{
-    Checkpoint, EpochRange, Response, ServerIndex, VerifiedCheckpoint, VerifyError, codec,
+    Checkpoint, EpochRange, Network, Response, ServerIndex, VerifiedCheckpoint, VerifyError, codec,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Fault, Operation, TimeoutError,
+    Core, Fault, Operation, TimeoutError,
     hedge::SILENCE_TIMEOUT,
     picker::create_retry_backoff,
     timing::{MAX_LINK_TIME, Stopwatch},
@@ -124,9 +124,34 @@ impl Operation {
     pub(super) async fn try_connect(&self) -> Result<(), ErrorKind> {
         self.state.suspension.start_heartbeat();
         let start = Instant::now();
-        self.core.0.transport.connect(self.get_context()).await.map_err(|error| error.kind)?;
+        let connect = || self.core.0.transport.connect(self.get_context());
+        let mut result = connect().await.map_err(|error| error.kind);
+        if matches!(result, Err(ErrorKind::RelayUnavailable(_))) && self.ask_former_relays().await {
+            self.get_context().reset_relays();
+            result = connect().await.map_err(|error| error.kind);
+        }
+        result?;
         self.add_link_time(start.elapsed());
         self.follow_relay_epoch().await
+    }
+
+    /// Asks the network file's relays that a change has removed for later transitions, and for nothing
+    /// else, once in an operation. Returns whether that has changed the list of relays.
+    async fn ask_former_relays(&self) -> bool {
+        let network = self.get_network();
+        let relays = network.list_former_relays();
+        if relays.is_empty() || self.state.has_asked_former_relays.swap(true, Relaxed) {
+            return false;
+        }
+        let Some(transport) = self.core.0.transport.create_sibling(&relays) else { return false };
+        let operation =
+            Core::new(Network::clone(&network), transport, *self.get_timing()).start_operation();
+        if operation.core.0.transport.connect(operation.get_context()).await.is_ok() {
+            // The transitions before a failure are valid too.
+            let _ = operation.follow_relay_epoch().await;
+        }
+        self.core.adopt_network(Network::clone(&operation.get_network()));
+        self.get_network().get_relays() != network.get_relays()
     }
 
     /// Verifies and adopts the transitions up to `last_epoch`, with `window` batches in flight.

@@ -10,7 +10,7 @@ use qcf_protocol::{
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{Fault, Operation, TimeoutError, hedge::COMMIT_DELAY};
+use super::{Fault, Operation, TimeoutError, device_sleep::SleepMeter, hedge::COMMIT_DELAY};
 
 /// A verified checkpoint, and the heads of one mailbox under it.
 #[derive(Clone, Debug)]
@@ -30,6 +30,7 @@ pub struct FreshCheckpoint {
     beacon: Beacon,
     network: Arc<Network>,
     arrival_time: Instant,
+    sleep_meter: SleepMeter,
 }
 
 impl MailboxHeads {
@@ -60,14 +61,21 @@ impl FreshCheckpoint {
         self.mailbox_heads.get_time_ms()
     }
 
-    /// Returns a local time by which agreed time will have reached `time_ms`.
+    /// Returns a local time by which agreed time will have reached `time_ms`. It is earlier after the
+    /// device has slept.
     pub fn to_instant(&self, time_ms: u64) -> Instant {
-        self.arrival_time + Duration::from_millis(time_ms.saturating_sub(self.get_time_ms()))
+        let duration = Duration::from_millis(time_ms.saturating_sub(self.get_time_ms()));
+        self.arrival_time + duration.saturating_sub(self.sleep_meter.get_sleep_time())
     }
 
     /// Returns an agreed time that has passed by now, in Unix milliseconds.
     pub fn estimate_time_ms(&self) -> u64 {
-        self.get_time_ms() + self.arrival_time.elapsed().as_millis() as u64
+        self.get_time_ms() + self.get_age().as_millis() as u64
+    }
+
+    /// Returns the time since its arrival, the device's sleep included.
+    pub(super) fn get_age(&self) -> Duration {
+        self.arrival_time.elapsed() + self.sleep_meter.get_sleep_time()
     }
 
     pub fn get_period(&self) -> u32 {
@@ -88,20 +96,22 @@ impl FreshCheckpoint {
 impl Operation {
     /// Gets a fresh checkpoint without naming a mailbox.
     pub async fn get_fresh_checkpoint(&self) -> Result<FreshCheckpoint, TimeoutError> {
-        let (mailbox_heads, beacon) = loop {
-            let suspended_time = self.state.suspension.get_suspended_time();
-            let (_, response) = self.get_fresh_heads(None).await?;
+        loop {
+            let watch = self.state.suspension.start_watch();
+            let (_, (mailbox_heads, beacon)) = self.get_fresh_heads(None).await?;
+            let (network, arrival_time) = (self.get_network(), Instant::now());
             // A response that waited through a suspension would make agreed time lag by as much.
-            if self.state.suspension.get_suspended_time() == suspended_time {
-                break response;
+            if !watch.was_suspended() {
+                let sleep_meter = watch.sleep_meter;
+                return Ok(FreshCheckpoint {
+                    mailbox_heads,
+                    beacon,
+                    network,
+                    arrival_time,
+                    sleep_meter,
+                });
             }
-        };
-        Ok(FreshCheckpoint {
-            beacon,
-            mailbox_heads,
-            network: self.get_network(),
-            arrival_time: Instant::now(),
-        })
+        }
     }
 
     pub(super) async fn get_fresh_heads(

@@ -14,11 +14,15 @@ use qcf_protocol::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Operation, RoundTrips, TimeoutError, picker::create_retry_backoff};
+use super::{
+    Operation, RoundTrips, TimeoutError, device_sleep::SleepMeter, picker::create_retry_backoff,
+};
 use crate::transport::{ErrorKind, TransportError};
 
 /// For an offer, a reservation or an upload. An entry waits 20 round trips for its exit.
 const CALL_TIMEOUT: RoundTrips = RoundTrips(30);
+/// Covers the age of a checkpoint at its arrival, and an upload's way to the entry.
+const UPLOAD_LEAD: RoundTrips = RoundTrips(10);
 /// Exceeds the time to encrypt a record, which differs between requests and replies.
 const MIN_PREPARATION_TIME: Duration = Duration::from_millis(128);
 
@@ -63,6 +67,13 @@ pub enum Collection {
     Absent,
 }
 
+impl UploadError {
+    /// Returns whether the slot closed before any byte left, so that the record may take a later one.
+    pub fn has_missed_slot(&self) -> bool {
+        !self.was_sent && matches!(self.cause, MixError::Rejected(MixRejection::Closed))
+    }
+}
+
 impl MixError {
     pub(super) const UNEXPECTED_RESPONSE: Self = Self::Invalid(VerifyError::UnexpectedResponse);
 
@@ -99,13 +110,17 @@ impl Operation {
     }
 
     /// Repeats `envelope`, through other relays too, until its entry has synced it, says that it
-    /// never will, or `deadline` has passed.
+    /// never will, or `deadline` has passed. If a suspension has left no time for the first attempt,
+    /// the error is [`MixRejection::Closed`] with nothing sent.
     pub async fn upload_envelope(
         &self,
         envelope: &Envelope,
         deadline: Instant,
     ) -> Result<(), UploadError> {
         use MixRejection::{Closed, Invalid, SlotFull};
+        let sleep_meter = SleepMeter::start();
+        let get_deadline =
+            || deadline.checked_sub(sleep_meter.get_sleep_time()).unwrap_or_else(Instant::now);
         let connect = async {
             let slot = self.connect_for_slot(envelope.slot);
             timeout_at(deadline, slot).await.map_err(|_| Closed)?
@@ -113,7 +128,15 @@ impl Operation {
         let slot = connect.await.map_err(|cause| UploadError { was_sent: false, cause })?;
         let (mut backoff, mut rng) = (create_retry_backoff(self), self.core.create_schedule_rng());
         let mut error = UploadError { was_sent: false, cause: Closed.into() };
-        while Instant::now() < deadline {
+        loop {
+            // A new connection may take longer than the timeout of a call, which reports any failure.
+            let _ = timeout_at(get_deadline(), self.try_connect()).await;
+            let deadline = get_deadline();
+            if !error.was_sent && self.is_late_after_suspension(deadline) {
+                return Err(UploadError { cause: Closed.into(), ..error });
+            } else if Instant::now() >= deadline {
+                break;
+            }
             let request = MixRequest::Upload(Box::new(envelope.clone()));
             error.cause = match self.request_acknowledgement(&slot, request).await {
                 Ok(()) => return Ok(()),
@@ -175,6 +198,12 @@ impl Operation {
             Some(_) => Err(MixError::UNEXPECTED_RESPONSE),
             None => Err(MixError::TimedOut(get_timeout())),
         }
+    }
+
+    /// Returns whether an envelope that leaves now, after a suspension, might miss `upload_deadline`.
+    /// Its outcome would then be unknown, while one that stays can be sealed again for a later slot.
+    pub(super) fn is_late_after_suspension(&self, upload_deadline: Instant) -> bool {
+        self.was_suspended() && Instant::now() + self.get_delay(UPLOAD_LEAD) >= upload_deadline
     }
 
     async fn request_acknowledgement(

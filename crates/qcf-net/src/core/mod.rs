@@ -8,6 +8,7 @@ mod certificates;
 mod change;
 mod collection;
 mod conditions;
+mod device_sleep;
 mod epochs;
 mod gateway_transitions;
 mod heads;
@@ -35,6 +36,8 @@ use tokio::sync::watch;
 
 pub use self::certificates::CertificateCache;
 use self::conditions::Conditions;
+#[cfg(feature = "testing")]
+pub use self::device_sleep::simulate_device_sleep;
 pub use self::{
     collection::{PendingReceipt, draw_first_collection_ms, get_collection_interval},
     heads::{FreshCheckpoint, MailboxHeads},
@@ -125,6 +128,12 @@ impl Core {
         let mut extended = Network::clone(&self.get_network());
         let result =
             transitions.into_iter().try_for_each(|transition| extended.add_transition(transition));
+        self.adopt_network(extended);
+        result
+    }
+
+    /// Replaces the network with `extended`, which has been verified from it, if that has a later epoch.
+    fn adopt_network(&self, extended: Network) {
         self.0.network.send_if_modified(|network| {
             let is_later = extended.get_config().epoch > network.get_config().epoch;
             if is_later {
@@ -135,7 +144,6 @@ impl Core {
             }
             is_later
         });
-        result
     }
 
     pub fn get_proxy_address(&self) -> Option<&str> {

@@ -1,6 +1,11 @@
 //! Single calls to servers, and the account of what they cost and how they failed.
 
-use std::{fmt, ops::AddAssign, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    ops::AddAssign,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
@@ -9,7 +14,9 @@ use qcf_protocol::{
     VerifyError,
 };
 
-use super::{Core, Timing, epochs::EpochWitnesses, suspension::SuspensionMeter};
+use super::{
+    Core, Timing, device_sleep::SleepMeter, epochs::EpochWitnesses, suspension::SuspensionMeter,
+};
 use crate::transport::{
     ErrorKind, OperationContext, TransportError, TransportResponse, TransportStream,
 };
@@ -31,6 +38,8 @@ pub struct Operation {
 pub(super) struct State {
     context: OperationContext,
     pub suspension: SuspensionMeter,
+    pub sleep_meter: SleepMeter,
+    pub has_asked_former_relays: AtomicBool,
     traffic: Mutex<Traffic>,
     last_fault: Mutex<Option<LastFault>>,
     /// The time that connecting and downloading transitions have taken.
@@ -130,6 +139,8 @@ impl Operation {
         let state = State {
             context: OperationContext::new(core.subscribe_to_network()),
             suspension: SuspensionMeter::default(),
+            sleep_meter: SleepMeter::start(),
+            has_asked_former_relays: AtomicBool::new(false),
             traffic: Mutex::default(),
             last_fault: Mutex::default(),
             setup_time: Mutex::default(),
@@ -252,6 +263,12 @@ impl Operation {
             + self.state.suspension.get_suspended_time()
     }
 
+    /// Returns whether the process was suspended, or the device slept, during this operation.
+    pub(super) fn was_suspended(&self) -> bool {
+        !(self.state.suspension.get_suspended_time() + self.state.sleep_meter.get_sleep_time())
+            .is_zero()
+    }
+
     pub(super) fn add_link_time(&self, duration: Duration) {
         *self.state.setup_time.lock() += duration;
     }
@@ -262,9 +279,9 @@ impl Operation {
 
     /// Returns whether a relay has said that it reaches no quorum.
     pub(super) fn has_seen_outage(&self) -> bool {
-        self.state.traffic.lock().faults.iter().any(|(_, fault)| {
-            matches!(fault, Fault::Transport(error) if error.kind == ErrorKind::QuorumUnreachable)
-        })
+        let is_report = |(_, fault): &(_, Fault)| matches!(fault, Fault::Transport(error) if error.kind == ErrorKind::QuorumUnreachable);
+        self.get_context().is_quorum_unreachable()
+            || self.state.traffic.lock().faults.iter().any(is_report)
     }
 
     pub fn record_congestion(&self) {

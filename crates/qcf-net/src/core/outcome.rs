@@ -12,7 +12,8 @@ pub enum Outcome {
     Refused(Refusal),
     /// The record may or may not appear, and a later call may tell.
     Unknown(UnknownCause),
-    /// The record may or may not have appeared, and no receipt will come.
+    /// The record may or may not have appeared, and no mix will give a receipt. Only a search of its
+    /// log can tell, while that is retained.
     Unresolvable,
 }
 

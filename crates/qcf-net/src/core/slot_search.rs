@@ -3,17 +3,21 @@
 
 use std::time::Duration;
 
-use qcf_crypto::work::Work;
+use qcf_crypto::{ed25519::PublicKey, work::Work};
 use qcf_protocol::{
     Slot, SlotError,
+    constants::OFFER_LEAD_SLOT_COUNT,
     envelope::{
-        MixRejection::{Closed, DiskFull, ExitUnavailable, SlotFull},
+        MixRejection::{Closed, DiskFull, ExitUnavailable, SlotFull, UnknownSlot},
         Ticket, VerifiedOffer,
     },
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{FreshCheckpoint, MixError, Operation, Refusal, picker::create_retry_backoff};
+use super::{
+    FreshCheckpoint, MixError, Operation, Refusal, hedge::COMMIT_DELAY,
+    picker::create_retry_backoff, suspension::SuspensionWatch,
+};
 
 /// A slot must leave this many measured round trips for the offer, the reservation and their retries.
 const LINK_ROUND_TRIP_COUNT: u32 = 8;
@@ -55,7 +59,12 @@ pub struct SlotSearch<'a> {
     /// The total duration of the attempts that found their slot closed.
     late_duration: Duration,
     reservation_count: u32,
+    /// Started with the search for the last offer.
+    suspension: SuspensionWatch<'a>,
 }
+
+/// The slots whose entries gave no offer in one round, in order.
+type Failures = Vec<(Slot, MixError)>;
 
 impl<'a> SlotSearch<'a> {
     pub fn new(operation: &'a Operation) -> Self {
@@ -67,6 +76,7 @@ impl<'a> SlotSearch<'a> {
             attempt_start: Instant::now(),
             late_duration: Duration::ZERO,
             reservation_count: 0,
+            suspension: operation.state.suspension.start_watch(),
         }
     }
 
@@ -81,14 +91,63 @@ impl<'a> SlotSearch<'a> {
         &mut self,
         estimate_work: impl Fn(u32) -> Duration,
     ) -> Result<(FreshCheckpoint, VerifiedOffer), Refusal> {
-        let timeout = self.operation.get_timeout();
-        let is_recent = |it: &FreshCheckpoint| it.to_instant(it.get_time_ms()).elapsed() < timeout;
-        let checkpoint = match self.checkpoint.take().filter(is_recent) {
-            Some(checkpoint) => checkpoint,
-            None => self.operation.get_fresh_checkpoint().await.map_err(Refusal::NeverSent)?,
-        };
-        let offer = self.request_offers(&checkpoint, estimate_work).await;
-        Ok((self.checkpoint.insert(checkpoint).clone(), offer.map_err(Refusal::NoOffer)?))
+        let operation = self.operation;
+        self.suspension = operation.state.suspension.start_watch();
+        let mut checkpoint = self.get_checkpoint(operation.get_timeout()).await?;
+        let (mut stopwatch, mut backoff) =
+            (operation.start_stopwatch(), create_retry_backoff(operation));
+        let (mut failures, mut last_error, mut wait_count) = (Failures::new(), None, 0);
+        loop {
+            let max_age = operation.get_delay(COMMIT_DELAY);
+            let slots = match self.list_usable_slots(&checkpoint, &estimate_work) {
+                Ok(slots) => slots,
+                // The offer horizon has moved since.
+                Err(OfferError::TooSlow { .. }) if checkpoint.get_age() > max_age => {
+                    checkpoint = self.get_checkpoint(max_age).await?;
+                    continue;
+                }
+                Err(error) => return Err(Refusal::NoOffer(last_error.unwrap_or(error))),
+            };
+            for slot in slots {
+                let Some(last_start) = self.find_last_start(&checkpoint, &slot, &estimate_work)
+                else {
+                    continue;
+                };
+                if failures.iter().any(|(failed, cause)| cause.applies_to(failed, &slot)) {
+                    continue;
+                }
+                self.attempt_start = Instant::now();
+                let deadline = last_start.min(self.attempt_start + get_retry_duration(&slot));
+                let cause = match self.retry_call(deadline, || operation.request_offer(&slot)).await
+                {
+                    Ok(offer) => return Ok((checkpoint, offer)),
+                    Err(cause) => cause,
+                };
+                failures.push((slot, cause.clone()));
+                let timeout = operation.get_timeout() + 2 * get_retry_duration(&slot);
+                let (elapsed, slot) = (stopwatch.get_elapsed_time(), slot.number);
+                let error = OfferError::Unavailable { elapsed, slot, cause: Box::new(cause) };
+                if operation.has_expired(stopwatch, timeout)
+                    && !self.has_bypass_slot(&checkpoint, &failures, &estimate_work)
+                {
+                    return Err(Refusal::NoOffer(error));
+                }
+                last_error = Some(error);
+            }
+            if wait_count < OFFER_LEAD_SLOT_COUNT
+                && self.has_bypass_slot(&checkpoint, &failures, &estimate_work)
+                && let Ok(current) = checkpoint.get_network().get_slot_at(checkpoint.get_time_ms())
+            {
+                // That slot lies beyond the offer horizon, which moves at the end of the current one.
+                sleep_until(checkpoint.to_instant(current.end_ms)).await;
+                (self.checkpoint, stopwatch) = (None, operation.start_stopwatch());
+                wait_count += 1;
+            } else {
+                failures.clear();
+                sleep(backoff.draw_delay(&mut operation.core.create_schedule_rng())).await;
+            }
+            checkpoint = self.get_checkpoint(operation.get_timeout()).await?;
+        }
     }
 
     /// Returns whether the entry of `slot`, that of the last offer, waits for the envelope with
@@ -113,54 +172,54 @@ impl<'a> SlotSearch<'a> {
             sleep(backoff.draw_delay(&mut operation.core.create_schedule_rng())).await;
             result = self.retry_call(deadline, request).await;
         }
-        let Err(cause) = result else { return Ok(true) };
+        let upload_deadline =
+            self.checkpoint.as_ref().map(|it| it.to_instant(slot.get_upload_deadline_ms()));
+        let cause = match result {
+            Ok(()) if upload_deadline.is_some_and(|it| operation.is_late_after_suspension(it)) => {
+                Closed.into()
+            }
+            Ok(()) => return Ok(true),
+            Err(cause) => cause,
+        };
         self.min_number = slot.number + 1;
-        self.reservation_count += 1;
+        // A suspension says nothing about the network or the device's speed.
+        self.reservation_count += u32::from(!self.suspension.was_suspended());
         if self.reservation_count < MAX_RESERVATION_COUNT {
             return Ok(false);
         }
         Err(Refusal::NoOffer(OfferError::NotReserved { slot: slot.number, cause: Box::new(cause) }))
     }
 
-    async fn request_offers(
-        &mut self,
+    /// Returns the last checkpoint, or a new one if that is older than `max_age`.
+    async fn get_checkpoint(&mut self, max_age: Duration) -> Result<FreshCheckpoint, Refusal> {
+        let checkpoint = match self.checkpoint.take().filter(|it| it.get_age() < max_age) {
+            Some(checkpoint) => checkpoint,
+            None => self.operation.get_fresh_checkpoint().await.map_err(Refusal::NeverSent)?,
+        };
+        Ok(self.checkpoint.insert(checkpoint).clone())
+    }
+
+    /// Returns whether one faulty mix explains `failures`, and a usable slot behind them avoids that
+    /// mix. With three mixes, one is on the routes of four slots in a row.
+    fn has_bypass_slot(
+        &self,
         checkpoint: &FreshCheckpoint,
+        failures: &Failures,
         estimate_work: impl Fn(u32) -> Duration,
-    ) -> Result<VerifiedOffer, OfferError> {
-        let operation = self.operation;
-        let (stopwatch, mut backoff) =
-            (operation.start_stopwatch(), create_retry_backoff(operation));
-        let mut last_error = None;
-        loop {
-            let slots = self.list_usable_slots(checkpoint, &estimate_work);
-            let mut failures: Vec<(Slot, MixError)> = Vec::new();
-            for slot in slots.map_err(|error| last_error.take().unwrap_or(error))? {
-                let Some(last_start) = self.find_last_start(checkpoint, &slot, &estimate_work)
-                else {
-                    continue;
-                };
-                if failures.iter().any(|(failed, cause)| cause.applies_to(failed, &slot)) {
-                    continue;
-                }
-                self.attempt_start = Instant::now();
-                let deadline = last_start.min(self.attempt_start + get_retry_duration(&slot));
-                let cause = match self.retry_call(deadline, || operation.request_offer(&slot)).await
-                {
-                    Ok(offer) => return Ok(offer),
-                    Err(cause) => cause,
-                };
-                failures.push((slot, cause.clone()));
-                // A dead mix is on the routes of two slots in a row.
-                let timeout = operation.get_timeout() + 2 * get_retry_duration(&slot);
-                let (elapsed, slot) = (stopwatch.get_elapsed_time(), slot.number);
-                let error = OfferError::Unavailable { elapsed, slot, cause: Box::new(cause) };
-                if operation.has_expired(stopwatch, timeout) {
-                    return Err(error);
-                }
-                last_error = Some(error);
-            }
-            sleep(backoff.draw_delay(&mut operation.core.create_schedule_rng())).await;
-        }
+    ) -> bool {
+        let faults = Vec::from_iter(failures.iter().filter(|(_, cause)| !cause.is_about_slot()));
+        let (Some((first, _)), Some((last, _))) = (faults.first(), failures.last()) else {
+            return false;
+        };
+        let mut suspects = vec![first.entry, first.exit];
+        suspects.retain(|mix| faults.iter().all(|(slot, cause)| cause.may_be_fault_of(mix, slot)));
+        let is_bypass = |slot: Slot| {
+            suspects.iter().any(|mix| ![slot.entry, slot.exit].contains(mix))
+                && slot.end_ms <= self.max_end_ms
+                && self.find_last_start(checkpoint, &slot, &estimate_work).is_some()
+        };
+        let numbers = last.number + 1..=first.number + OFFER_LEAD_SLOT_COUNT;
+        numbers.filter_map(|number| checkpoint.get_network().get_slot(number).ok()).any(is_bypass)
     }
 
     /// Repeats `call` after a failure that may pass, but not after `deadline`.
@@ -171,7 +230,11 @@ impl<'a> SlotSearch<'a> {
     ) -> Result<T, MixError> {
         let mut backoff = create_retry_backoff(self.operation);
         loop {
-            let result = call().await;
+            // A new connection, as on another circuit, may take longer than the timeout of a call.
+            let result = match self.operation.try_connect().await {
+                Ok(()) => call().await,
+                Err(kind) => Err(kind.into_unsent_error().into()),
+            };
             match result {
                 Ok(_) | Err(MixError::Rejected(DiskFull | SlotFull)) => return result,
                 Err(MixError::Rejected(Closed)) => {
@@ -193,11 +256,11 @@ impl<'a> SlotSearch<'a> {
 
     /// Returns the slots from the first that ends late enough, up to the last that no change since
     /// `checkpoint` can have altered. There is one at least.
-    fn list_usable_slots<'b, F: Fn(u32) -> Duration>(
+    fn list_usable_slots(
         &self,
-        checkpoint: &'b FreshCheckpoint,
-        estimate_work: &F,
-    ) -> Result<impl Iterator<Item = Slot> + use<'b, F>, OfferError> {
+        checkpoint: &FreshCheckpoint,
+        estimate_work: &impl Fn(u32) -> Duration,
+    ) -> Result<Vec<Slot>, OfferError> {
         let (network, max_end_ms) = (checkpoint.get_network(), self.max_end_ms);
         let current =
             network.get_slot_at(checkpoint.get_time_ms()).map_err(|_| OfferError::NoMix)?;
@@ -214,7 +277,10 @@ impl<'a> SlotSearch<'a> {
             Some(Slot { end_ms, .. }) if end_ms > max_end_ms => {
                 Err(OfferError::TooLate { end_ms, max_end_ms })
             }
-            first => Ok(first.into_iter().chain(slots.filter(move |it| it.end_ms <= max_end_ms))),
+            first => Ok(first
+                .into_iter()
+                .chain(slots.filter(move |it| it.end_ms <= max_end_ms))
+                .collect()),
         }
     }
 
@@ -243,6 +309,17 @@ impl<'a> SlotSearch<'a> {
 }
 
 impl MixError {
+    /// Returns whether working mixes give this answer for some slots.
+    fn is_about_slot(&self) -> bool {
+        matches!(self, Self::Rejected(Closed | SlotFull | UnknownSlot))
+    }
+
+    /// Returns whether a fault of `mix` would explain this failure of an offer for `slot`.
+    fn may_be_fault_of(&self, mix: &PublicKey, slot: &Slot) -> bool {
+        let is_exit_suspect = matches!(self, Self::Rejected(ExitUnavailable));
+        !self.is_link_failure() && (*mix == slot.entry || (is_exit_suspect && *mix == slot.exit))
+    }
+
     /// Returns whether this failure of an offer for `failed` would repeat for `other`.
     fn applies_to(&self, failed: &Slot, other: &Slot) -> bool {
         match self {

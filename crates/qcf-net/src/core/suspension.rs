@@ -10,12 +10,21 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::device_sleep::SleepMeter;
+
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer gap between heartbeats is a suspension.
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct SuspensionMeter(Arc<Mutex<State>>);
+
+/// Tells whether the process was suspended, or the device slept, after the creation of this value.
+pub(super) struct SuspensionWatch<'a> {
+    meter: &'a SuspensionMeter,
+    suspended_time: Duration,
+    pub sleep_meter: SleepMeter,
+}
 
 #[derive(Default)]
 struct State {
@@ -37,6 +46,18 @@ impl SuspensionMeter {
     /// Includes a suspension that has just ended, also if the heartbeat has yet to run.
     pub fn get_suspended_time(&self) -> Duration {
         self.0.lock().record_heartbeat()
+    }
+
+    pub fn start_watch(&self) -> SuspensionWatch<'_> {
+        let (suspended_time, sleep_meter) = (self.get_suspended_time(), SleepMeter::start());
+        SuspensionWatch { meter: self, suspended_time, sleep_meter }
+    }
+}
+
+impl SuspensionWatch<'_> {
+    pub fn was_suspended(&self) -> bool {
+        self.meter.get_suspended_time() > self.suspended_time
+            || !self.sleep_meter.get_sleep_time().is_zero()
     }
 }
 

@@ -20,8 +20,9 @@ use crate::blocking::run_blocking;
 const ROUND_DURATION: Duration = Duration::from_millis(100);
 /// About 8 ms. A thread costs more than it saves for less.
 const MIN_EVALUATIONS_PER_THREAD: u32 = 64;
-/// A measurement of the speed costs one part in this many of the work.
-const DIFFICULTY_PER_SAMPLE: u32 = 32;
+/// A sample of the speed costs one part in this many of the work, and [`SAMPLE_DURATION`] at most.
+const DIFFICULTY_PER_SAMPLE: u32 = 64;
+const SAMPLE_DURATION: Duration = Duration::from_millis(50);
 /// The p99 of a sum of 4 exponential times, over its mean.
 const P99_PER_MEAN: f64 = 2.52;
 
@@ -55,16 +56,19 @@ impl WorkState {
 }
 
 impl WorkSpeed {
-    /// Takes 100 ms at most.
+    /// Takes 100 ms at most. The faster of two samples counts, since a suspension or a stall in one
+    /// would be multiplied by the whole work.
     pub async fn measure(difficulty: u32) -> Self {
-        run_blocking(move || {
+        let take_sample = move || {
             // The estimate selects a slot, so it uses the runtime's clock, as the slots do.
             let start = tokio::time::Instant::now();
-            let end_counter = difficulty / DIFFICULTY_PER_SAMPLE + 1;
-            let state = run_round(&Digest([0; 32]), difficulty, WorkState::default(), end_counter);
-            Self { time_per_evaluation: start.elapsed() / state.next_counter.max(1) }
-        })
-        .await
+            let (state, end_counter) =
+                (WorkState::default(), difficulty / DIFFICULTY_PER_SAMPLE + 1);
+            let state =
+                run_round(&Digest([0; 32]), difficulty, state, end_counter, SAMPLE_DURATION);
+            start.elapsed() / state.next_counter.max(1)
+        };
+        Self { time_per_evaluation: run_blocking(move || take_sample().min(take_sample())).await }
     }
 
     pub fn estimate_p99_duration(&self, difficulty: u32) -> Duration {
@@ -88,15 +92,24 @@ pub async fn resume_work(
     mut on_progress: impl FnMut(&WorkState),
 ) -> Option<Work> {
     while state.solutions.len() < SOLUTION_COUNT && state.next_counter < u32::MAX {
-        state = run_blocking(move || run_round(&challenge, difficulty, state, u32::MAX)).await;
+        state = run_blocking(move || {
+            run_round(&challenge, difficulty, state, u32::MAX, ROUND_DURATION)
+        })
+        .await;
         on_progress(&state);
     }
     state.solutions.first_chunk().copied().map(Work)
 }
 
-/// Tests counters below `end_counter` for [`ROUND_DURATION`], or until there are enough solutions.
-fn run_round(challenge: &Digest, difficulty: u32, state: WorkState, end_counter: u32) -> WorkState {
-    let deadline = Instant::now() + ROUND_DURATION;
+/// Tests counters below `end_counter` for `duration`, or until there are enough solutions.
+fn run_round(
+    challenge: &Digest,
+    difficulty: u32,
+    state: WorkState,
+    end_counter: u32,
+    duration: Duration,
+) -> WorkState {
+    let deadline = Instant::now() + duration;
     let (next_counter, solutions) =
         (AtomicU32::new(state.next_counter), Mutex::new(state.solutions));
     let test_counters = || {
@@ -132,6 +145,18 @@ mod tests {
 
     const DIFFICULTY: u32 = 512;
 
+    /// The paused clock advances only by the suspension, so the right estimate is zero.
+    #[tokio::test(start_paused = true)]
+    async fn suspension_during_the_measurement_does_not_count_as_work() {
+        const SLOW_DIFFICULTY: u32 = 1 << 24;
+        let suspend = async {
+            thread::sleep(Duration::from_millis(20));
+            tokio::time::advance(Duration::from_secs(45)).await;
+        };
+        let (speed, ()) = tokio::join!(WorkSpeed::measure(SLOW_DIFFICULTY), suspend);
+        assert_eq!(speed.estimate_p99_duration(SLOW_DIFFICULTY), Duration::ZERO);
+    }
+
     #[tokio::test]
     async fn parallel_and_resumed_searches_find_the_solutions_of_one_thread() {
         for challenge in [1, 2, 3].map(|byte| Digest([byte; 32])) {
@@ -139,7 +164,13 @@ mod tests {
             assert_eq!(solve_work(challenge, DIFFICULTY).await, expected);
 
             let end_counter = expected.unwrap().0[2];
-            let state = run_round(&challenge, DIFFICULTY, WorkState::default(), end_counter);
+            let state = run_round(
+                &challenge,
+                DIFFICULTY,
+                WorkState::default(),
+                end_counter,
+                ROUND_DURATION,
+            );
             let mut percents = vec![state.estimate_percent(DIFFICULTY)];
             let record_percent =
                 |state: &WorkState| percents.push(state.estimate_percent(DIFFICULTY));

@@ -22,10 +22,6 @@ const DIAL_STAGGER: Duration = Duration::from_millis(400);
 const PROXY_CONNECT_STAGGER: Duration = MAX_ROUND_TRIP.saturating_add(PROXY_HANDSHAKE_STAGGER);
 /// The TLS handshake behind a proxy may take this much longer than the proxy took to connect.
 const PROXY_HANDSHAKE_STAGGER: Duration = Duration::from_secs(2);
-/// Once this many relays have said that a dial waits, the next dial is [`OVERLOAD_STAGGER`] later.
-/// Each would take a connection of one more overloaded relay.
-const MAX_WAITING_DIAL_COUNT: usize = 2;
-const OVERLOAD_STAGGER: Duration = Duration::from_secs(30);
 /// An operation that has left a relay returns to it if no other connects within this time plus
 /// [`REPLACEMENT_ROUND_TRIP_COUNT`] measured round trips.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -101,6 +97,16 @@ impl<'a> Connector<'a> {
         exceeds_unreachable_limit
     }
 
+    /// Returns whether the operation has accepted an outage, and is connected to no relay outside
+    /// `excluded`.
+    pub fn needs_dial_in_outage(self, excluded: &[usize]) -> bool {
+        let selection = self.context.selection.lock();
+        let is_open = |index: &usize| self.context.connections.is_open(*index);
+        selection.is_outage()
+            && self.pool.pooling == Pooling::PerOperation
+            && !selection.list_candidates(excluded).iter().any(is_open)
+    }
+
     /// Makes this and other operations try the relay last.
     pub fn record_failure(self, relay_index: usize) {
         self.pool.record_failure(relay_index);
@@ -154,9 +160,6 @@ impl<'a> Connector<'a> {
             .is_ok()
         {
             sleep(factor * (PROXY_HANDSHAKE_STAGGER + start.elapsed())).await;
-        }
-        if meter.get_wait_notice_count() >= MAX_WAITING_DIAL_COUNT {
-            sleep(OVERLOAD_STAGGER).await;
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct OperationContext {
     pub(super) queue_timer: QueueTimer,
     pub(super) selection: Mutex<RelaySelection>,
     pub(super) connections: Connections,
+    /// Held by the one call that waits for a further relay during an outage.
+    pub(super) outage_dial: tokio::sync::Mutex<()>,
     /// Notified whenever the proxy has connected to a relay, before the TLS handshake.
     pub(super) proxy_connected: Arc<Notify>,
 }
@@ -54,6 +56,7 @@ impl OperationContext {
             queue_timer: QueueTimer::default(),
             selection: Mutex::default(),
             connections: Connections::default(),
+            outage_dial: tokio::sync::Mutex::default(),
             proxy_connected: Arc::default(),
         }
     }
@@ -84,6 +87,11 @@ impl OperationContext {
         self.is_congested.load(Relaxed)
     }
 
+    /// Returns whether the relays that answer reach no quorum, also before a call has ended with that.
+    pub(crate) fn is_quorum_unreachable(&self) -> bool {
+        self.selection.lock().is_quorum_unreachable()
+    }
+
     /// Says that a person waits for this operation's read. The relay then sends padding while the
     /// first request is under way, which takes the connection through most of TCP's slow start.
     pub fn set_interactive(&self) {
@@ -103,6 +111,11 @@ impl OperationContext {
     /// Returns the latest epoch that the current relay has claimed since the last call.
     pub(crate) fn take_epoch_claim(&self) -> Option<EpochClaim> {
         self.selection.lock().take_epoch_claim()
+    }
+
+    /// Makes the next call choose anew among the transport's relays, whose list has changed.
+    pub(crate) fn reset_relays(&self) {
+        *self.selection.lock() = RelaySelection::default();
     }
 
     /// Leaves the relay that made `claim`.

@@ -66,7 +66,7 @@ struct ChunkReceiver {
     segments: SegmentReceiver,
     opener: ResponseOpener,
     /// A dial of the same relay may replace it in its pool.
-    _connection: Arc<RelayConnection>,
+    connection: Arc<RelayConnection>,
 }
 
 impl Exchange<'_> {
@@ -111,7 +111,7 @@ impl Exchange<'_> {
                 StreamResponse::Opened(status, segments) => {
                     self.check_response(HttpResponse::from_status(status))?;
                     let mut receiver =
-                        ChunkReceiver { segments, opener, _connection: self.connection.clone() };
+                        ChunkReceiver { segments, opener, connection: self.connection.clone() };
                     let first_chunk =
                         receiver.receive_chunk().await?.ok_or(SealError::Truncated)?;
                     self.record_answer(server);
@@ -215,9 +215,10 @@ impl Exchange<'_> {
 
     async fn post(&self, path: &str, body: Vec<u8>) -> Result<HttpResponse, ErrorKind> {
         self.traffic.bytes_sent.fetch_add(body.len() as u64, Relaxed);
-        self.check_response(
-            self.connection.channel.post(path, body.into()).await.map_err(blame_relay)?,
-        )
+        let response =
+            self.connection.channel.post(path, body.into()).await.map_err(blame_relay)?;
+        self.connection.channel.reset_lag();
+        self.check_response(response)
     }
 
     /// Counts `response`, and returns it if its status is 200, 203 or 409.
@@ -246,6 +247,7 @@ impl ChunkReceiver {
             error => blame_relay(error),
         });
         let segment = segment?.ok_or(SealError::Truncated)?;
+        self.connection.channel.reset_lag();
         let Some(message) = self.opener.open_segment(&segment)? else { return Ok(None) };
         Ok(Some((ReadChunk::decode(&message).map_err(SealError::from)?, segment.len() as u64)))
     }

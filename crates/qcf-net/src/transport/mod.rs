@@ -7,11 +7,14 @@ mod connector;
 mod context;
 mod exchange;
 mod health;
+mod lag;
 mod pool;
 mod queue;
 mod relay;
 mod selection;
 mod socks5;
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 pub use context::{OperationContext, OperationId};
@@ -75,6 +78,11 @@ pub trait Transport: Send + Sync {
 
     /// Replaces the relays that new connections go to, if the transport has any.
     fn set_relays(&self, _relays: &[RelayEntry]) {}
+
+    /// Returns a transport like this one, with the same proxy, that uses `relays` alone.
+    fn create_sibling(&self, _relays: &[RelayEntry]) -> Option<Arc<dyn Transport>> {
+        None
+    }
 
     /// Connects to every relay, if the transport has any.
     async fn check_relays(&self, _context: &OperationContext) -> Vec<RelayHealth> {

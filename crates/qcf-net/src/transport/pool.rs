@@ -3,7 +3,10 @@
 use std::{
     collections::HashMap,
     fmt::Display,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -27,6 +30,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use tokio_util::io::InspectReader;
+
 use super::{ErrorKind, OperationContext, Socks5Dialer, Socks5Error};
 
 /// The TCP handshake and the TLS handshake each take one round trip, which is not yet measured.
@@ -35,7 +40,7 @@ const HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(2);
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// The circuits of an anonymity network often pause for a few seconds.
-const PROXY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const PROXY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Under [`Pooling::Shared`], the interval between attempts to use a failed relay again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Under [`Pooling::PerOperation`], how long a failed relay is tried last. A probe would be a
@@ -81,13 +86,19 @@ pub struct Pool {
     relays: Mutex<RelayTable>,
     pub pooling: Pooling,
     pub proxy_address: Option<String>,
+    /// The total of all connections, which share the device's link.
+    pub received_bytes: Arc<AtomicU64>,
     /// By relay index and connection index. Each dial runs as a task, so it outlives a call.
     shared_dials: Mutex<HashMap<(usize, u64), Dial>>,
 }
 
 /// The connections that one operation owns, by relay index.
 #[derive(Default)]
-pub struct Connections(Mutex<HashMap<usize, ConnectionState>>);
+pub struct Connections {
+    states: Mutex<HashMap<usize, ConnectionState>>,
+    /// Whether one has been abandoned.
+    has_abandoned: AtomicBool,
+}
 
 enum ConnectionState {
     /// The dial ends with the last call that waits for it.
@@ -98,6 +109,8 @@ enum ConnectionState {
 struct Relay {
     index: usize,
     entry: RelayEntry,
+    /// That of [`Pool::received_bytes`].
+    received_bytes: Arc<AtomicU64>,
     /// Set while the relay counts as failed: the time of the failure or of the last probe.
     failure_time: Mutex<Option<Instant>>,
 }
@@ -113,6 +126,7 @@ impl Pool {
             relays: Mutex::default(),
             pooling,
             proxy_address,
+            received_bytes: Arc::default(),
             shared_dials: Mutex::default(),
         };
         pool.set_relays(entries);
@@ -124,7 +138,8 @@ impl Pool {
         let find_or_add = |entry: &RelayEntry| {
             relays.iter().position(|relay| relay.entry == *entry).unwrap_or_else(|| {
                 let (index, entry) = (relays.len(), entry.clone());
-                relays.push(Arc::new(Relay { index, entry, failure_time: None.into() }));
+                let (received_bytes, failure_time) = (self.received_bytes.clone(), None.into());
+                relays.push(Arc::new(Relay { index, entry, received_bytes, failure_time }));
                 index
             })
         };
@@ -175,7 +190,7 @@ impl Pool {
             return dial.await;
         }
         let dial = {
-            let mut states = context.connections.0.lock();
+            let mut states = context.connections.states.lock();
             let running_dial = match states.get(&relay_index) {
                 Some(ConnectionState::Open(connection)) if !connection.channel.is_closed() => {
                     return Ok(connection.clone());
@@ -198,7 +213,11 @@ impl Pool {
             })
         };
         let connection = dial.await?;
-        context.connections.0.lock().insert(relay_index, ConnectionState::Open(connection.clone()));
+        context
+            .connections
+            .states
+            .lock()
+            .insert(relay_index, ConnectionState::Open(connection.clone()));
         Ok(connection)
     }
 
@@ -254,13 +273,25 @@ impl RelayConnection {
 }
 
 impl Connections {
+    /// Makes later calls to its relay dial again. `connection` closes when its last call has ended.
+    pub fn abandon(&self, connection: &Arc<RelayConnection>) {
+        let is_it = |state: &ConnectionState| matches!(state, ConnectionState::Open(it) if Arc::ptr_eq(it, connection));
+        self.states.lock().retain(|_, state| !is_it(state));
+        self.has_abandoned.store(true, Relaxed);
+    }
+
+    pub fn is_open(&self, relay_index: usize) -> bool {
+        let states = self.states.lock();
+        matches!(states.get(&relay_index), Some(ConnectionState::Open(it)) if !it.channel.is_closed())
+    }
+
     pub fn are_all_silent(&self) -> bool {
-        let states = self.0.lock();
+        let states = self.states.lock();
         let is_silent = states.values().filter_map(|state| match state {
             ConnectionState::Open(connection) => Some(!connection.channel.is_responsive()),
             ConnectionState::Dialing(_) => None,
         });
-        is_silent.reduce(|left, right| left && right).unwrap_or(false)
+        is_silent.reduce(|left, right| left && right).unwrap_or(self.has_abandoned.load(Relaxed))
     }
 }
 
@@ -296,6 +327,10 @@ impl Relay {
                 (stream, PROXY_SILENCE_TIMEOUT)
             }
         };
+        let received_bytes = self.received_bytes.clone();
+        let stream = InspectReader::new(stream, move |bytes: &[u8]| {
+            received_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        });
         let (options, notices) =
             (ConnectionOptions::new(MAX_SEALED_SIZE, silence_timeout), meter.clone());
         let mut handshake = Connection::establish_with_meter(stream, key, options, meter).boxed();

@@ -8,8 +8,8 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, select_ok},
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
+    future::{BoxFuture, Either, OptionFuture, select},
 };
 use qcf_crypto::ed25519;
 use qcf_protocol::{Descriptor, EpochRange, ReadRequest, RelayEntry, Request, Response};
@@ -20,6 +20,7 @@ use super::{
     connector::Connector,
     exchange::{Exchange, Traffic},
     health::{self, RelayHealth},
+    lag::{MessageLimit, wait_until_trickling},
     pool::{Pool, Pooling, RelayConnection},
     selection::Admission,
 };
@@ -33,7 +34,7 @@ const REFUSAL_ATTEMPT_COST: usize = 2;
 const QUEUE_HEDGE_DELAY: Duration = Duration::from_secs(10);
 
 /// Sends each call through one of several relays, and repeats it through another if that relay is
-/// dead, paused or overloaded, or reports more than f servers as unreachable.
+/// dead, paused, trickling or overloaded, or reports more than f servers as unreachable.
 pub struct RelayTransport {
     pool: Pool,
 }
@@ -51,7 +52,14 @@ impl RelayTransport {
     }
 
     fn create_call<'a>(&'a self, target: Target<'a>, context: &'a OperationContext) -> Call<'a> {
-        Call { connector: Connector::new(&self.pool, context), target, traffic: Arc::default() }
+        let message_limit = match target {
+            Target::Mix => Some(MessageLimit::Small),
+            Target::Read(_) => Some(MessageLimit::Stream),
+            Target::Relay => Some(MessageLimit::Transitions),
+            Target::Server(_) | Target::Queue => None,
+        };
+        let connector = Connector::new(&self.pool, context);
+        Call { connector, target, message_limit, traffic: Arc::default() }
     }
 }
 
@@ -72,7 +80,11 @@ impl Transport for RelayTransport {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        let call = self.create_call(Target::Server(&server.identity_key), context);
+        let mut call = self.create_call(Target::Server(&server.identity_key), context);
+        // Other requests can be large, and a ping that waits behind one would look like lag.
+        if matches!(request, Request::Fresh(..) | Request::Head(_) | Request::Submit(_)) {
+            call.message_limit = Some(MessageLimit::Small);
+        }
         call.get_response(|exchange| exchange.call_gateway(&server.identity_key, request)).await
     }
 
@@ -137,6 +149,11 @@ impl Transport for RelayTransport {
         self.pool.set_relays(relays);
     }
 
+    fn create_sibling(&self, relays: &[RelayEntry]) -> Option<Arc<dyn Transport>> {
+        let pool = Pool::new(relays, Pooling::PerOperation, self.pool.proxy_address.clone());
+        Some(Arc::new(Self { pool }))
+    }
+
     async fn check_relays(&self, context: &OperationContext) -> Vec<RelayHealth> {
         health::check_relays(&self.pool, context).await
     }
@@ -154,6 +171,8 @@ impl Transport for RelayTransport {
 struct Call<'a> {
     connector: Connector<'a>,
     target: Target<'a>,
+    /// Present if the call leaves a relay that trickles.
+    message_limit: Option<MessageLimit>,
     traffic: Arc<Traffic>,
 }
 
@@ -176,7 +195,9 @@ impl<'a> Call<'a> {
         if connector.context.selection.lock().admission == Admission::Admitted {
             return Ok(());
         }
-        Call { connector, target: Target::Queue, traffic }.run_call(Exchange::wait_in_queue).await
+        Call { connector, target: Target::Queue, message_limit: None, traffic }
+            .run_call(Exchange::wait_in_queue)
+            .await
     }
 
     async fn get_response<F: Future<Output = Result<Response, ErrorKind>> + Send>(
@@ -204,7 +225,7 @@ impl<'a> Call<'a> {
     }
 
     /// Runs `attempt` at the first relay outside `excluded` that connects, and at the next one if
-    /// that fails or becomes silent. A silent relay may still answer first.
+    /// that fails or stalls. A stalled relay may still answer first.
     fn run_attempts<'b, T: Send + 'b, F: Future<Output = Result<T, ErrorKind>> + Send + 'b>(
         &'a self,
         attempt: &'b (impl Fn(Exchange<'a>) -> F + Sync),
@@ -226,15 +247,26 @@ impl<'a> Call<'a> {
             if let Target::Read(server) = self.target {
                 exchange.check_key_list(server)?;
             }
-            let hedge_delay = if matches!(self.target, Target::Queue) { QUEUE_HEDGE_DELAY } else { Duration::MAX };
+            // Behind a proxy the circuit may be what stalls, and a new connection has another.
+            let has_circuit = self.connector.pool.proxy_address.is_some() && !matches!(self.target, Target::Queue);
             let mut exchange = pin!(attempt(exchange));
             let result = tokio::select! {
                 result = &mut exchange => result,
-                _ = timeout(hedge_delay, connection.channel.wait_until_silent()), if attempt_count > 1 && has_candidate(&excluded) => {
+                () = self.wait_until_stalled(&connection), if attempt_count > 1 && (has_circuit || has_candidate(&excluded)) => {
                     self.connector.record_failure(relay_index);
+                    if has_circuit {
+                        context.connections.abandon(&connection);
+                        excluded.pop();
+                    }
                     let next = self.run_attempts(attempt, excluded, attempt_count - 1);
-                    let attempts = [exchange.left_future(), next.right_future()];
-                    return select_ok(attempts).await.map(|(response, _)| response);
+                    // The bytes of the stalled connection would go on stopping the operation's timeouts.
+                    let next = next.inspect_ok(|_| context.connections.abandon(&connection));
+                    let (first, second) = match select(exchange, next).await {
+                        Either::Left((result, next)) => (result, next.left_future()),
+                        Either::Right((result, exchange)) => (result, exchange.right_future()),
+                    };
+                    let Err(error) = first else { return first };
+                    return second.await.map_err(|later| self.choose_error(error, later));
                 }
             };
             let Err(error) = &result else { return result };
@@ -248,9 +280,44 @@ impl<'a> Call<'a> {
             if attempt_count <= attempt_cost || !has_candidate(&excluded) {
                 return result;
             }
-            self.run_attempts(attempt, excluded, attempt_count - attempt_cost).await
+            // In an outage, one call waits for a relay that does not connect. The others end with their
+            // answers, so that a fetch finds the servers that are left.
+            let dial_guard = match self.connector.needs_dial_in_outage(&excluded) {
+                true => Some(context.outage_dial.try_lock().map_err(|_| error.clone())?),
+                false => None,
+            };
+            let next = self.run_attempts(attempt, excluded, attempt_count - attempt_cost);
+            let next = next.inspect(|_| drop(dial_guard));
+            next.await.map_err(|later| self.choose_error(error.clone(), later))
         }
         .boxed()
+    }
+
+    /// Returns when the call should go through another connection too.
+    async fn wait_until_stalled(&self, connection: &RelayConnection) {
+        let (pool, channel) = (self.connector.pool, &connection.channel);
+        let delay = if let Target::Queue = self.target { QUEUE_HEDGE_DELAY } else { Duration::MAX };
+        // The calls of other operations keep a shared connection busy.
+        let limit = self.message_limit.filter(|_| pool.pooling == Pooling::PerOperation);
+        let trickle = OptionFuture::from(limit.map(|it| wait_until_trickling(pool, channel, it)));
+        tokio::select! {
+            _ = timeout(delay, channel.wait_until_silent()) => {}
+            Some(()) = trickle => {}
+        }
+    }
+
+    /// Returns the error of a call whose attempts have failed with `earlier` and `later`. A relay that
+    /// gave no answer says nothing about the destination, so its failure hides no other relay's answer.
+    fn choose_error(&self, earlier: ErrorKind, later: ErrorKind) -> ErrorKind {
+        let get_rank = |error: &ErrorKind| match error {
+            ErrorKind::RelayUnavailable(_)
+            | ErrorKind::RelayVersion { .. }
+            | ErrorKind::ProxyUnavailable(_) => 0,
+            // The sender then takes a slot of another mix, where a backoff would repeat this call.
+            ErrorKind::RelayOverloaded if matches!(self.target, Target::Mix) => 1,
+            _ => 2,
+        };
+        if get_rank(&earlier) > get_rank(&later) { earlier } else { later }
     }
 
     /// Returns the attempts that `error` uses up, or `None` if another relay is no remedy.
@@ -280,7 +347,7 @@ impl<'a> Call<'a> {
             ErrorKind::QuorumUnreachable => {
                 self.connector.record_failure(relay_index);
                 let mut selection = selection.lock();
-                selection.exclude_relay(relay_index);
+                selection.record_missing_quorum(relay_index);
                 // The next attempt then waits in a relay's queue, which ends as the servers return.
                 if matches!(self.target, Target::Read(_)) {
                     selection.admission = Admission::Unknown;

@@ -19,6 +19,8 @@ pub struct RelaySelection {
     excluded_relays: Vec<usize>,
     /// Whether the relays that were left are used again, for a stale read.
     is_outage: bool,
+    /// Whether a relay has said that it reaches no quorum.
+    has_quorum_report: bool,
     /// By relay index and server: whether the last call reached that server.
     reachability: HashMap<(usize, ed25519::PublicKey), bool>,
     /// By relay index.
@@ -93,6 +95,17 @@ impl RelaySelection {
         if self.excluded_relays.len() >= self.get_exclusion_limit() {
             self.accept_outage();
         }
+    }
+
+    /// Leaves a relay that says that it reaches no quorum.
+    pub fn record_missing_quorum(&mut self, relay_index: usize) {
+        self.has_quorum_report = true;
+        self.exclude_relay(relay_index);
+    }
+
+    /// Returns whether a relay reaches no quorum, and no other relay has been a remedy.
+    pub fn is_quorum_unreachable(&self) -> bool {
+        self.has_quorum_report && self.is_outage
     }
 
     /// Returns to the relays that were left, which are connected.

@@ -1,5 +1,6 @@
 //! Real clients, relays and gateways over loopback sockets.
 
+mod combined_faults;
 mod failover;
 mod forwarding;
 mod harness;
@@ -11,4 +12,5 @@ mod node;
 mod overload;
 mod roster;
 mod socks5;
+mod stalling;
 mod streams;

@@ -1,6 +1,7 @@
 //! A relay follows verified roster changes, and only those.
 
 use std::{
+    fs,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
@@ -10,7 +11,7 @@ use qcf_net::{
     core::{Core, Timing},
     transport::{Pooling, RelayTransport},
 };
-use qcf_protocol::{Config, EpochTransition, Nonce, RelayEntry};
+use qcf_protocol::{Config, EpochTransition, Network, Nonce, RelayEntry};
 
 use crate::{
     harness::{Cluster, ROUND_TRIP, SERVER_COUNT, create_query, read_records, wait_until},
@@ -117,4 +118,51 @@ async fn offline_relay_and_founding_file_follow_200_epochs_to_a_wholly_new_roste
     assert!(reaches_new_roster(&relays[0]).await);
     cluster.start_relay(1);
     wait_until("relay 1 has caught up", async || reaches_new_roster(&relays[1]).await).await;
+}
+
+/// Returns `network` after a change that lists only `relay`.
+fn replace_relays(cluster: &mut Cluster, mut network: Network, relay: &RelayEntry) -> Network {
+    let mut config = network.get_config().clone();
+    let mut header =
+        cluster.keys.create_heads(&Nonce([0; 32]), &create_query()).0.checkpoint.header;
+    (header.epoch, config.epoch) = (config.epoch, config.epoch + 1);
+    config.parameters.relays = vec![relay.clone()];
+    header.config_digest = config.compute_digest();
+    let checkpoint = cluster.keys.certify(header);
+    network.add_transition(EpochTransition { checkpoint, config }).unwrap();
+    network
+}
+
+async fn wait_for_epoch(cluster: &Cluster, epoch: u64) {
+    wait_until("relay 0 has followed", async || {
+        cluster.wait_for_complete_greeting().await.epoch == epoch
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn client_whose_latest_relay_is_lost_learns_the_next_from_the_relay_of_its_file() {
+    let mut cluster = Cluster::start(3);
+    let [first, lost, last] = cluster.relay_entries.clone().try_into().unwrap();
+    let file = Network::new(cluster.keys.network.get_genesis().clone(), vec![first]).unwrap();
+    let known_network = replace_relays(&mut cluster, file, &lost);
+    let latest_network = replace_relays(&mut cluster, known_network.clone(), &last);
+    cluster.script.ledger.lock().network = latest_network;
+    cluster.relays[1].kill();
+    wait_for_epoch(&cluster, 2).await;
+
+    let core = Core::with_standard_transport(known_network, None, None);
+    core.start_operation().get_fresh_checkpoint().await.unwrap();
+    assert_eq!(core.get_network().get_relays(), [last]);
+}
+
+#[tokio::test]
+async fn relay_whose_servers_withhold_a_change_gets_it_from_another_relay() {
+    let mut cluster = Cluster::prepare(2);
+    cluster.list_relays_in_network_file();
+    let (network, relay) = (cluster.keys.network.clone(), cluster.relay_entries[1].clone());
+    let network = replace_relays(&mut cluster, network, &relay);
+    fs::write(cluster.relay_configs[1].get_state_file(), network.to_toml()).unwrap();
+    cluster.start_all();
+    wait_for_epoch(&cluster, 1).await;
 }

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Reports the credentials and target of each connection, and connects it to the next of `relays`.
-async fn serve_socks5(
+pub async fn serve_socks5(
     listener: TcpListener,
     relays: Vec<SocketAddr>,
     reports: mpsc::UnboundedSender<((String, String), TargetAddr)>,

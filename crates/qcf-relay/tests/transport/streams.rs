@@ -180,7 +180,11 @@ async fn fetch_that_outlasts_the_hold_of_the_relay_waits_in_the_queue_again() {
 #[tokio::test]
 async fn only_the_first_read_of_an_interactive_operation_gets_padding() {
     let cluster = Cluster::start(1);
-    cluster.wait_for_complete_greeting().await;
+    // A read that passes through the queue receives a second greeting.
+    wait_until("the relay has no queue", async || {
+        !cluster.wait_for_complete_greeting().await.has_queue
+    })
+    .await;
     let (transport, server) =
         (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
     let contexts = [(); 2].map(|()| cluster.create_context());

@@ -40,7 +40,11 @@ impl Handler for Service {
 
 impl Service {
     async fn answer_request(&self, request: Request) -> Result<Response, Rejection> {
-        let tip = self.replica.get_serving_tip()?;
+        let tip = match request {
+            // They verify themselves, and a relay that was away may know only removed servers.
+            Request::Transitions(_) => self.replica.get_tip().ok_or(Rejection::Unavailable)?,
+            _ => self.replica.get_serving_tip()?,
+        };
         Ok(match request {
             Request::Head(query) => Response::Heads(tip.prove_heads(&query)),
             Request::Transitions(first_epoch) => Response::Transitions(

@@ -12,7 +12,8 @@ use super::{FetchEvent, FetchPlan, Freshness, run_session};
 use crate::core::{Operation, Outcome, Refusal, TimeoutError};
 
 impl Operation {
-    /// Reads the part of the log that can hold the record. Returns `None` if it has not expired.
+    /// Reads the part of the log that can hold the record. Returns `None` if it is not there and
+    /// has not expired.
     ///
     /// It passes `on_progress` each position before which the record is not. That stays valid as the log
     /// grows, so a later call can take it as `cursor`. Without one it starts from the record's time.
@@ -25,11 +26,10 @@ impl Operation {
         let (log, record) = (submission.log, &submission.record);
         let selector = select_log(&self.get_network(), log);
         let (_, (mailbox_heads, _)) = self.get_fresh_heads(Some(&selector)).await?;
-        if !record.is_expired(mailbox_heads.get_time_ms()) {
-            return Ok(None);
-        }
+        // Only a log that is read after the expiry can show that the record will never appear.
+        let is_expired = record.is_expired(mailbox_heads.get_time_ms());
         if mailbox_heads.heads.iter().all(|head| head.get_log() != log) {
-            return Ok(Some(Outcome::Unresolvable));
+            return Ok(is_expired.then_some(Outcome::Unresolvable));
         }
 
         let lifetime_ms = self.get_network().get_max_record_lifetime_ms();
@@ -61,7 +61,8 @@ impl Operation {
         match receipt.map(|proof| proof.verify(&self.get_network())) {
             Some(Ok(receipt)) => Ok(Some(Outcome::Saved(Box::new(receipt)))),
             None if has_passed_expiry || has_read_log => {
-                Ok(Some(Outcome::Refused(Refusal::Expired(Box::new(mailbox_heads)))))
+                let refusal = Refusal::Expired(Box::new(mailbox_heads));
+                Ok(is_expired.then_some(Outcome::Refused(refusal)))
             }
             _ => Err(self.describe_timeout("the mailbox's records")),
         }

@@ -1,0 +1,69 @@
+//! A dead or paused relay together with a fault behind the other relays.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use qcf_crypto::ed25519::SigningKey;
+use qcf_net::{
+    core::{Core, FetchPlan, Timing},
+    transport::{ErrorKind, Pooling, Transport},
+};
+use qcf_protocol::{Address, Request};
+use tokio::time::timeout;
+
+use crate::harness::{Cluster, SERVER_COUNT};
+
+/// Enough operations that the dead relay is the last choice of one.
+const OPERATION_COUNT: usize = 32;
+
+/// Starts two of three relays, and no server.
+fn start_with_dead_relay() -> Cluster {
+    let mut cluster = Cluster::prepare(3);
+    (1..3).for_each(|index| cluster.start_relay(index));
+    cluster
+}
+
+#[tokio::test]
+async fn dead_relay_is_not_blamed_for_an_unreachable_mix_or_server() {
+    let cluster = start_with_dead_relay();
+    let (mix, request) = (SigningKey::from_bytes(&[7; 32]), Request::Transitions(1));
+    for _ in 0..OPERATION_COUNT {
+        let transport = cluster.create_transport(Pooling::PerOperation);
+        let context = cluster.create_context();
+        let result = transport.call_mix(&mix.get_public_key(), &request, &context).await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::MixUnreachable);
+        let result = transport.call(&cluster.get_server(0), &request, &context).await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::QuorumUnreachable);
+    }
+}
+
+/// A relay holds a read for 6 s while no server serves, and each further call would wait again.
+#[tokio::test]
+async fn fetch_in_an_outage_ends_in_time_and_blames_the_servers_although_a_relay_is_dead() {
+    let cluster = start_with_dead_relay();
+    let network = cluster.keys.network.clone();
+    let plan = FetchPlan::new(network.select_mailbox(&Address::parse("a@news.example").unwrap()));
+    let transport = Arc::new(cluster.create_transport(Pooling::PerOperation));
+    let operation = Core::new(network, transport, Timing::default()).start_operation();
+    let result = timeout(Duration::from_secs(25), operation.fetch(&plan, drop)).await;
+    let error = result.expect("the fetch outlasts twice its timeout").unwrap_err();
+    assert!(!error.is_link_failure(), "{error}");
+}
+
+/// A fetch gets its stale result only if it passes over the dead servers quickly.
+#[tokio::test]
+async fn paused_relay_holds_one_call_at_most_in_an_outage() {
+    let mut cluster = Cluster::prepare(2);
+    (0..2).for_each(|index| cluster.start_relay(index));
+    let _pause = cluster.relays[1].pause().await;
+    let (transport, context) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.create_context());
+    transport.connect(&context).await.unwrap();
+    let (server, request) = (cluster.get_server(0), Request::Transitions(1));
+    let calls = FuturesUnordered::from_iter(
+        (0..SERVER_COUNT).map(|_| transport.call(&server, &request, &context)),
+    );
+    // The handshake with the paused relay fails after 12 s.
+    let results = timeout(Duration::from_secs(10), calls.take(SERVER_COUNT - 1).count()).await;
+    results.expect("several calls wait for the paused relay");
+}

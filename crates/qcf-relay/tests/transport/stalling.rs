@@ -1,0 +1,121 @@
+//! Relays and circuits that stay connected, and delay an operation without failing it.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use qcf_net::{
+    core::{Core, Timing},
+    transport::{Pooling, RelayTransport, Transport},
+};
+use qcf_protocol::{MailboxQuery, Nonce, RelayEntry, Request};
+use tokio::{
+    io::{self, AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    harness::{Cluster, read_records},
+    node::Node,
+    socks5::serve_socks5,
+};
+
+/// Enough operations that the healthy relay is the last choice of one.
+const OPERATION_COUNT: usize = 24;
+const WAIT_NOTICE: [u8; 7] = [0x15, 3, 3, 0, 2, 1, 0x5a];
+/// Holds a relay's handshake and greeting, and no response.
+const HANDSHAKE_BYTES: u64 = 1500;
+
+async fn send_wait_notices(listener: TcpListener) -> io::Result<()> {
+    let mut sockets = Vec::new();
+    loop {
+        let (mut socket, _) = listener.accept().await?;
+        socket.write_all(&WAIT_NOTICE).await?;
+        sockets.push(socket);
+    }
+}
+
+/// Forwards connections to `relay`. After the handshake, each byte from the relay takes `byte_interval`.
+async fn throttle_relay(
+    listener: TcpListener,
+    relay: SocketAddr,
+    byte_interval: Duration,
+) -> io::Result<()> {
+    loop {
+        let (mut from_client, mut to_client) = listener.accept().await?.0.into_split();
+        let (mut from_relay, mut to_relay) = TcpStream::connect(relay).await?.into_split();
+        tokio::spawn(async move { io::copy(&mut from_client, &mut to_relay).await });
+        tokio::spawn(async move {
+            io::copy(&mut (&mut from_relay).take(HANDSHAKE_BYTES), &mut to_client).await?;
+            while let Ok(byte) = from_relay.read_u8().await {
+                sleep(byte_interval).await;
+                to_client.write_u8(byte).await?;
+            }
+            io::Result::Ok(())
+        });
+    }
+}
+
+/// Returns the entries of the cluster's relay, and of `nodes` under its key.
+fn list_relays(cluster: &Cluster, nodes: &[Node]) -> Vec<RelayEntry> {
+    let relay = &cluster.relay_entries[0];
+    let to_entry =
+        |node: &Node| RelayEntry { address: node.get_address().to_string(), key: relay.key };
+    nodes.iter().map(to_entry).chain([relay.clone()]).collect()
+}
+
+/// Fails if one of [`OPERATION_COUNT`] runs of `operation` takes over `limit`.
+async fn expect_each_within(limit: Duration, operation: impl AsyncFn()) {
+    let operations = join_all((0..OPERATION_COUNT).map(|_| operation()));
+    timeout(limit, operations).await.expect("an operation stays with a relay that stalls");
+}
+
+#[tokio::test]
+async fn two_relays_that_send_a_wait_notice_and_stall_delay_no_dial_of_the_third() {
+    let (cluster, mut nodes) = (Cluster::start(1), [(); 2].map(|()| Node::reserve_port()));
+    nodes.iter_mut().for_each(|node| node.start(send_wait_notices));
+    cluster.wait_for_complete_greeting().await;
+    expect_each_within(Duration::from_secs(20), async || {
+        let transport = RelayTransport::new(&list_relays(&cluster, &nodes), Pooling::PerOperation);
+        transport.connect(&cluster.create_context()).await.unwrap();
+    })
+    .await;
+}
+
+/// A response would take five minutes, and the connection is never silent.
+#[tokio::test]
+async fn relay_that_trickles_holds_neither_a_send_nor_a_read() {
+    let (cluster, mut nodes) = (Cluster::start(1), [Node::reserve_port()]);
+    let (relay, interval) = (cluster.relays[0].get_address(), Duration::from_millis(100));
+    nodes[0].start(|listener| throttle_relay(listener, relay, interval));
+    cluster.wait_for_complete_greeting().await;
+    let (server, request) =
+        (cluster.get_server(0), Request::Fresh(Nonce([1; 32]), MailboxQuery(Vec::new())));
+    let create_transport =
+        || RelayTransport::new(&list_relays(&cluster, &nodes), Pooling::PerOperation);
+    let send = expect_each_within(Duration::from_secs(30), async || {
+        create_transport().call(&server, &request, &cluster.create_context()).await.unwrap();
+    });
+    let read = expect_each_within(Duration::from_secs(30), async || {
+        read_records(&create_transport(), &server, &cluster.create_context(), 32).await.unwrap();
+    });
+    tokio::join!(send, read);
+}
+
+#[tokio::test]
+async fn circuit_to_the_only_relay_that_goes_silent_is_replaced() {
+    let (cluster, [mut circuit, mut proxy]) =
+        (Cluster::start(1), [(); 2].map(|()| Node::reserve_port()));
+    let relay = cluster.relays[0].get_address();
+    circuit.start(|listener| throttle_relay(listener, relay, Duration::from_secs(3600)));
+    let (sender, _reports) = tokio::sync::mpsc::unbounded_channel();
+    proxy.start(|listener| serve_socks5(listener, vec![circuit.get_address(), relay], sender));
+    cluster.wait_for_complete_greeting().await;
+
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let core = Core::new(cluster.keys.network.clone(), Arc::new(transport), Timing::default());
+    let start = Instant::now();
+    core.start_operation().get_fresh_checkpoint().await.unwrap();
+    assert!(start.elapsed() > Duration::from_secs(4), "the first circuit has answered");
+}
