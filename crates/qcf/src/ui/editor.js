@@ -1,23 +1,57 @@
 // Keeps what the user types in a note's form. Every page also works without this script.
 const AUTOSAVE_DELAY_MS = 500;
-// The draft was sent or deleted elsewhere. Only a post of the form stores its text, as a new draft.
+// The draft was changed, sent or deleted elsewhere. Edited text then goes into a new draft.
 const STATUS_CONFLICT = 409;
+const STATUS_TOO_LARGE = 413;
+const STATUS_SERVER_ERROR = 500;
 
 const form = document.getElementById("editor");
-const encodeForm = () => new URLSearchParams(new FormData(form)).toString();
-let savedContent = encodeForm();
+const { draft_id: draftId, version } = form.elements;
+let savedText = encodeText();
+let lastSave = Promise.resolve();
 let autosaveTimer;
 let isSubmitting = false;
 
-// Returns whether this launch of `qcf ui` has stored the form's text, or will when it is posted.
-async function saveDraft() {
-  const content = encodeForm();
-  const request = fetch("autosave", { method: "POST", body: content });
-  const response = await request.catch(() => Response.error());
-  if (response.ok) savedContent = content;
-  const canPost = response.ok || response.status === STATUS_CONFLICT;
-  document.getElementById("unsaved").hidden = canPost;
-  return canPost;
+function encodeText() {
+  const fields = new URLSearchParams(new FormData(form));
+  for (const field of [draftId, version]) fields.delete(field.name);
+  return fields.toString();
+}
+
+// Returns whether the form may be posted. Each save starts from the version that the last has stored.
+function saveDraft() {
+  return (lastSave = lastSave.then(postDraft).catch(() => showProblem("unsaved", true)));
+}
+
+async function postDraft() {
+  if (!(await verifyLaunch())) return showProblem("unsaved", false);
+  const text = encodeText();
+  const body = `draft_id=${draftId.value}&version=${version.value}&${text}`;
+  const response = await fetch("autosave", { method: "POST", body });
+  const storedId = response.headers.get("qcf-draft-id");
+  const isMoved = storedId && storedId !== draftId.value;
+  if (storedId) {
+    [draftId.value, version.value] = [storedId, response.headers.get("qcf-draft-version")];
+  }
+  if (isMoved) {
+    history.replaceState(null, "", `write?draft=${storedId}`);
+    document.getElementById("moved").textContent = await response.text();
+    showProblem("moved", true);
+  }
+  const isSaved = response.ok || response.status === STATUS_CONFLICT;
+  if (isSaved && text !== savedText) document.getElementById("invalid")?.classList.add("outdated");
+  if (isSaved) savedText = text;
+  if (response.status >= STATUS_SERVER_ERROR) {
+    const page = new DOMParser().parseFromString(await response.text(), "text/html");
+    document.getElementById("cause").textContent = page.querySelector("main")?.textContent;
+  }
+  showProblem("truncated", response.status === STATUS_TOO_LARGE);
+  showProblem("unsaved", !isSaved && response.status !== STATUS_TOO_LARGE);
+  return isSaved && !isMoved;
+}
+
+function showProblem(id, isShown) {
+  document.getElementById(id).hidden = !isShown;
 }
 
 function showRemainingSize() {
@@ -40,11 +74,16 @@ form.addEventListener("submit", async (event) => {
   if (isSubmitting) return;
   event.preventDefault();
   clearTimeout(autosaveTimer);
-  isSubmitting = await saveDraft();
-  if (isSubmitting) form.requestSubmit(event.submitter);
+  // The second click of a double click must not send what the first has moved to a new draft.
+  const clickedId = draftId.value;
+  if (!(await saveDraft()) || draftId.value !== clickedId) {
+    return document.querySelector("#stopped:not([hidden])")?.scrollIntoView();
+  }
+  isSubmitting = true;
+  form.requestSubmit(event.submitter);
+  isSubmitting = false;
 });
 
-addEventListener("pageshow", () => (isSubmitting = false));
 addEventListener("beforeunload", (event) => {
-  if (!isSubmitting && encodeForm() !== savedContent) event.preventDefault();
+  if (encodeText() !== savedText) event.preventDefault();
 });

@@ -125,6 +125,6 @@ pub async fn check_request(
 }
 
 /// Returns 128 random bits in hexadecimal.
-fn generate_token() -> String {
+pub fn generate_token() -> String {
     hex::encode(rand::random::<[u8; 16]>())
 }

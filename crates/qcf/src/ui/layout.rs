@@ -7,7 +7,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
 };
 use maud::{DOCTYPE, Markup, html};
-use qcf_client::{Address, Error, InputError};
+use qcf_client::{Address, Error, InputError, Profile, ProfileError, ProfileErrorKind};
 
 use super::{App, form::PostedForm, format::render_address};
 use crate::{
@@ -69,6 +69,8 @@ impl App {
             })
             .await?;
         let content = html! {
+            script src="launch.js" data-secret=(self.launch_secret) {}
+            p.banner.danger #stopped role="alert" hidden {}
             @if self.client.get_profile().is_temporary() {
                 p.status { (render_badge(Tone::Caution, "Temporary")) " All of this ends with qcf ui. To read replies later, you need a codename: see Profile." }
             }
@@ -134,7 +136,22 @@ impl<E: Into<anyhow::Error>> From<E> for PageError {
             Some(Error::Input(_)) => StatusCode::UNPROCESSABLE_ENTITY,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        Self { status, text: format!("The action failed: {error}.") }
+        let profile_error = match error.downcast_ref() {
+            Some(Error::Profile(error)) => Some(error),
+            _ => error.downcast_ref::<ProfileError>(),
+        };
+        let text = match profile_error {
+            Some(ProfileError { kind: ProfileErrorKind::PassphraseChanged, .. }) => {
+                "Another command has changed the profile's passphrase. Stop qcf ui and start it again.".to_owned()
+            }
+            Some(ProfileError { directory, kind: ProfileErrorKind::Damaged(_) | ProfileErrorKind::Io(_) })
+                if !Profile::exists(directory) =>
+            {
+                "The profile has been wiped or removed. Stop qcf ui.".to_owned()
+            }
+            _ => format!("The action failed: {error}."),
+        };
+        Self { status, text }
     }
 }
 
@@ -156,7 +173,7 @@ pub fn find_section_link(link: &str) -> Option<&'static str> {
     SECTIONS.into_iter().map(|section| section.1).find(|known| *known == link)
 }
 
-/// Makes the browser load the page again after `interval_s`.
+/// Makes the browser check every `interval_s` whether the page has changed, and then load it again.
 pub fn add_refresh_header(mut response: Response, interval_s: u64) -> Response {
     response.headers_mut().insert(REFRESH, interval_s.into());
     response

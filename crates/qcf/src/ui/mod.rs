@@ -8,9 +8,11 @@ mod form;
 mod format;
 mod guard;
 mod layout;
+mod message_lists;
 mod pages;
 mod polling;
 mod query;
+mod refresh;
 mod registration;
 mod searches;
 mod unsaved_text;
@@ -24,8 +26,9 @@ use qcf_client::{Client, Error, Profile};
 use tokio::{net::TcpListener, sync::Notify, time::sleep};
 
 use self::{
-    drafts::Drafts, guard::Guard, layout::PageError, polling::Polling, registration::Registration,
-    searches::Searches, unsaved_text::EditedPages,
+    drafts::Drafts, guard::Guard, layout::PageError, message_lists::MessageLists, polling::Polling,
+    refresh::PageUpdates, registration::Registration, searches::Searches,
+    unsaved_text::EditedPages,
 };
 
 /// After a wipe, the browser gets this long to load the last page and its style sheet.
@@ -44,7 +47,11 @@ struct App {
     registration: Registration,
     drafts: Drafts,
     searches: Searches,
+    message_lists: MessageLists,
     edited_pages: EditedPages,
+    page_updates: PageUpdates,
+    /// Lets a page's script tell this launch from a later listener on its address.
+    launch_secret: String,
     wipe_signal: Notify,
     /// Held while the codename's missing backups are being sent.
     backup_lock: Arc<tokio::sync::Mutex<()>>,
@@ -92,6 +99,9 @@ impl Ui {
             drafts: Drafts::default(),
             searches: Searches::default(),
             edited_pages: EditedPages::default(),
+            message_lists: MessageLists::default(),
+            page_updates: PageUpdates::default(),
+            launch_secret: guard::generate_token(),
             wipe_signal: Notify::new(),
             backup_lock: Arc::default(),
         });
@@ -100,6 +110,7 @@ impl Ui {
             .nest("/{token}/", pages::create_router())
             .fallback(async || PageError::not_found("There is no such page."))
             .with_state(app.clone())
+            .layer(middleware::from_fn_with_state(app.clone(), refresh::update_on_change))
             .layer(middleware::from_fn_with_state(app.clone(), unsaved_text::intercept_reload))
             .layer(middleware::from_fn_with_state(Arc::new(self.guard), guard::check_request));
         let serve_listener = |listener| axum::serve(listener, router.clone()).into_future();

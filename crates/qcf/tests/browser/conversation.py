@@ -50,7 +50,7 @@ def activate(page: Page, element: Locator) -> None:
     with page.expect_navigation() as navigation:
         page.keyboard.press("Enter")
     # The pages of a running send or registration reload themselves.
-    while "refresh" in navigation.value.headers:
+    while "qcf-page-version" in navigation.value.headers:
         with page.expect_navigation() as navigation:
             pass
     assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_WIDTH, (

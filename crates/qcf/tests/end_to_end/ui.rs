@@ -429,3 +429,47 @@ fn service_worker_of_an_earlier_origin_does_not_control_the_next_launch_in_chrom
             .env("QCF_PROFILE", &client.profile),
     );
 }
+
+/// Runs the checks `names` of `tabs.py` with the profile of `client`.
+#[cfg(feature = "interop-tests")]
+#[track_caller]
+fn run_tab_checks(client: &TestClient, names: &[&str]) {
+    crate::harness::run_program(
+        std::process::Command::new("python3")
+            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser/tabs.py"))
+            .arg(env!("CARGO_BIN_EXE_qcf"))
+            .args(names)
+            .env("QCF_NETWORK", &client.network_file)
+            .env("QCF_PROFILE", &client.profile),
+    );
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn inbox_actions_cover_only_what_was_shown_in_chromium() {
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let names = [
+        "select_all_covers_what_was_listed",
+        "paging_skips_nothing",
+        "forms_follow_the_opened_message",
+        "deleted_reply_leaves_its_follow_up",
+    ];
+    run_tab_checks(&reporter, &names);
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn no_tab_loses_text_or_a_click_in_chromium() {
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[0, 1]);
+    let names = [
+        "older_tab_overwrites_nothing",
+        "text_outlasts_its_deleted_draft",
+        "slow_click_cancels_the_send",
+        "no_text_reaches_a_later_listener",
+        "wipe_names_the_running_send",
+    ];
+    run_tab_checks(&cluster.create_client("source"), &names);
+}

@@ -43,18 +43,22 @@ pub async fn start_backups(app: AppState) -> PageResult {
 }
 
 pub async fn show_codename(app: AppState) -> PageResult {
-    let is_running = app.backup_lock.try_lock().is_err() || app.drafts.has_running_send();
+    // A note that has no record yet is not among the missing backups.
+    let drafts = app.use_profile(|profile| Ok(profile.list_drafts_with_sending_flag()?)).await?;
+    let has_sending_draft = drafts.iter().any(|(_, is_sending)| *is_sending);
+    let is_running =
+        has_sending_draft || app.backup_lock.try_lock().is_err() || app.drafts.has_running_send();
     let read_state =
         app.use_profile(|profile| Ok((profile.has_codename()?, profile.list_missing_backups()?)));
     let (true, missing_ids) = read_state.await? else {
         return Ok(Redirect::to("profile").into_response());
     };
     let words = app.client.get_codename().await?.to_words();
-    let is_waiting = is_running && !missing_ids.is_empty();
+    let is_waiting = has_sending_draft || (is_running && !missing_ids.is_empty());
     let content = html! {
         .heading { h1 { "Your codename" } }
         p.status role="status" {
-            @if missing_ids.is_empty() {
+            @if missing_ids.is_empty() && !is_waiting {
                 (render_badge(Tone::Good, "Ready")) " It restores your anonymous requests. Write it down on paper."
             } @else if is_running {
                 (render_badge(Tone::Neutral, "Backing up")) " This takes as long as a send. Keep qcf ui running until this says Ready."

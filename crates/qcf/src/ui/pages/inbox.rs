@@ -1,5 +1,7 @@
 //! The list of messages, with the fresh or stale label.
 
+use std::collections::HashSet;
+
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
 use qcf_client::{Completeness, Error, InboxFilter, InputError, Message};
@@ -8,7 +10,6 @@ use super::{
     AppState, IdQuery, Query,
     inbox_view::{Category, InboxView},
     message::{render_body, render_title},
-    pagination::{PAGE_SIZE, PageQuery, Pagination},
 };
 use crate::{
     describe::{
@@ -25,20 +26,29 @@ use crate::{
 pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageResult {
     let filter = view.get_filter(&app)?;
     let (search_text, is_filtered) = (filter.search_text.clone(), filter != InboxFilter::default());
-    let read_page = app.use_profile(move |profile| {
+    let read_ids = app.use_profile(move |profile| {
         // In this order, the messages include every record that the label describes.
-        let completeness = profile.get_completeness()?;
-        let offset = view.page.saturating_sub(1).saturating_mul(PAGE_SIZE);
-        let (mut messages, total_count) = profile.search_messages(&filter, offset, PAGE_SIZE)?;
-        let pagination = Pagination::new(&PageQuery { page: view.page }, total_count);
-        if pagination.get_offset() != offset {
-            messages = profile.search_messages(&filter, pagination.get_offset(), PAGE_SIZE)?.0;
-        }
-        Ok((completeness, profile.get_inbox_summary()?, pagination, messages, total_count))
+        let (completeness, ids) = (profile.get_completeness()?, profile.list_message_ids(&filter)?);
+        let selectable = HashSet::<_>::from_iter(profile.select_message_ids(&Default::default())?);
+        let selectable_ids =
+            Vec::from_iter(ids.iter().copied().filter(|id| selectable.contains(id)));
+        Ok((completeness, profile.get_inbox_summary()?, ids, selectable_ids))
     });
-    let (mut completeness, summary, pagination, messages, total_count) = read_page.await?;
+    let (mut completeness, summary, ids, selectable_ids) = read_ids.await?;
+    let pagination = view.find_page(&app, &ids);
+    let (offset, end_offset) = (pagination.get_offset(), pagination.get_end_offset());
+    let page_ids = ids[offset as usize..end_offset as usize].to_vec();
+    let messages = app.use_profile(move |profile| Ok(profile.get_messages(&page_ids)?)).await?;
+    let list_id = app.message_lists.add_list(&ids);
+    let view = view.with_offset(list_id, offset);
+    let selection = (offset == 0 && !selectable_ids.is_empty())
+        .then(|| (app.message_lists.add_list(&selectable_ids), selectable_ids.len() as u32));
     let label = app.polling.decide_label(&mut completeness);
-    let page_links = pagination.render(&view.format_query_prefix());
+    let page_links = pagination.render_with_queries(
+        &view.format_query_prefix(),
+        &InboxView { is_newer: true, ..view }.format_query(),
+        &view.with_offset(list_id, end_offset).format_query(),
+    );
     let content = html! {
         .heading {
             h1 { "Inbox" }
@@ -50,7 +60,7 @@ pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageRes
         @if !messages.is_empty() {
             (page_links)
             form.stack method="post" action={ "bulk?" (view.format_query()) } autocomplete="off" {
-                (render_bulk_actions(&messages, total_count, pagination.get_offset() == 0))
+                (render_bulk_actions(selection))
                 ol.list { @for message in &messages { (render_item(message, view)) } }
             }
         } @else if label == Label::NoMailbox {
@@ -80,7 +90,7 @@ pub async fn start_search(
 ) -> Response {
     let text = form.get_text("words");
     let search = (!text.trim().is_empty()).then(|| app.searches.add_text(&text));
-    InboxView { search, page: 1, ..view }.redirect_to_inbox()
+    InboxView { search, ..view.to_first_page() }.redirect_to_inbox()
 }
 
 pub async fn fetch_now(app: AppState) -> PageResult {
@@ -103,7 +113,7 @@ fn render_filters(view: InboxView, search_text: &str, unread_count: u32) -> Mark
         .toolbar {
             nav.filters aria-label="Filter" {
                 @for show in [Category::All, Category::Unread, Category::Unanswered] {
-                    a href={ "./?" (InboxView { show, page: 1, ..view }.format_query()) } aria-current=[(show == view.show).then_some("true")] {
+                    a href={ "./?" (InboxView { show, ..view.to_first_page() }.format_query()) } aria-current=[(show == view.show).then_some("true")] {
                         (format!("{show:?}"))
                         @if show == Category::Unread && unread_count > 0 { " (" (format_count(unread_count)) ")" }
                     }
@@ -117,12 +127,12 @@ fn render_filters(view: InboxView, search_text: &str, unread_count: u32) -> Mark
     }
 }
 
-fn render_bulk_actions(messages: &[Message], total_count: u32, is_first_page: bool) -> Markup {
-    let newest = messages.iter().find(|message| !message.is_foreign_registration());
+/// `selection` is the id and the length of the list that Select all covers.
+fn render_bulk_actions(selection: Option<(u64, u32)>) -> Markup {
     html! {
         .toolbar.compact {
-            @if let Some(newest) = newest.filter(|_| is_first_page) {
-                label.choice { input type="checkbox" name="all_from" value=(newest.id); "Select all " (format_count(total_count)) }
+            @if let Some((list_id, count)) = selection {
+                label.choice { input type="checkbox" name="all_from" value=(list_id); "Select all " (format_count(count)) }
             }
             .toolbar {
                 @for (action, text) in [("read", "Mark read"), ("unread", "Mark unread"), ("delete", "Delete")] {

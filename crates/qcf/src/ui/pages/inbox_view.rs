@@ -1,10 +1,13 @@
 //! The part of the inbox that the user is looking at. Links and forms carry it, so that she returns
 //! there.
 
+use std::collections::HashSet;
+
 use axum::response::{IntoResponse, Redirect, Response};
-use qcf_client::InboxFilter;
+use qcf_client::{Digest, InboxFilter};
 use serde::Deserialize;
 
+use super::pagination::{PAGE_SIZE, PageQuery, Pagination};
 use crate::ui::{App, layout::PageError};
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -12,7 +15,13 @@ use crate::ui::{App, layout::PageError};
 pub struct InboxView {
     pub show: Category,
     pub search: Option<u32>,
+    /// Applies only without a `list`.
     pub page: u32,
+    /// The id of a list that the user has seen. The page starts at its message `offset`, or with
+    /// `is_newer` ends before that, so that paging skips nothing although the inbox has changed.
+    pub list: Option<u64>,
+    pub offset: u32,
+    pub is_newer: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -36,6 +45,30 @@ impl InboxView {
         })
     }
 
+    pub fn to_first_page(self) -> Self {
+        Self { show: self.show, search: self.search, ..Self::default() }
+    }
+
+    /// Returns the view of the page that starts at `offset` of the list `list_id`.
+    pub fn with_offset(self, list_id: u64, offset: u32) -> Self {
+        Self { list: (offset > 0).then_some(list_id), offset, ..self.to_first_page() }
+    }
+
+    /// Returns the page of `ids`, which the filter selects now.
+    pub fn find_page(self, app: &App, ids: &[Digest]) -> Pagination {
+        let total_count = ids.len() as u32;
+        let Some(list) = self.list.and_then(|list_id| app.message_lists.get_list(list_id)) else {
+            return Pagination::new(&PageQuery { page: self.page }, total_count);
+        };
+        let older_ids = HashSet::<_>::from_iter(list.iter().skip(self.offset as usize));
+        let index = ids.iter().position(|id| older_ids.contains(id));
+        let offset = match index.map_or(total_count, |index| index as u32) {
+            end if self.is_newer || end == total_count => end.saturating_sub(PAGE_SIZE),
+            start => start,
+        };
+        Pagination::from_offset(offset, total_count)
+    }
+
     /// Returns every parameter but the page, each followed by `&`.
     pub fn format_query_prefix(self) -> String {
         let search = self.search.map(|id| format!("search={id}&")).unwrap_or_default();
@@ -43,7 +76,11 @@ impl InboxView {
     }
 
     pub fn format_query(self) -> String {
-        format!("{}page={}", self.format_query_prefix(), self.page.max(1))
+        let (prefix, Self { offset, is_newer, .. }) = (self.format_query_prefix(), self);
+        match self.list {
+            Some(list_id) => format!("{prefix}list={list_id}&offset={offset}&is_newer={is_newer}"),
+            None => format!("{prefix}page={}", self.page.max(1)),
+        }
     }
 
     pub fn redirect_to_inbox(self) -> Response {

@@ -71,6 +71,9 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/style.css", serve_asset("text/css; charset=utf-8", include_str!("../style.css")))
         .route("/icon.svg", serve_asset("image/svg+xml", include_str!("../icon.svg")))
         .route("/editor.js", serve_asset("text/javascript", include_str!("../editor.js")))
+        .route("/launch.js", serve_asset("text/javascript", include_str!("../launch.js")))
+        .route("/refresh.js", serve_asset("text/javascript", include_str!("../refresh.js")))
+        .route("/launch-secret", get(async |app: AppState| app.launch_secret.clone()))
         .method_not_allowed_fallback(async || {
             PageError::new(
                 StatusCode::METHOD_NOT_ALLOWED,

@@ -13,35 +13,52 @@ pub struct PageQuery {
     pub page: u32,
 }
 
+#[derive(Clone, Copy)]
 pub struct Pagination {
-    /// Counts from 1.
-    page: u32,
-    last_page: u32,
+    offset: u32,
     total_count: u32,
 }
 
 impl Pagination {
-    /// Selects the nearest page that exists.
+    /// Selects the nearest page that exists. Pages count from 1.
     pub fn new(query: &PageQuery, total_count: u32) -> Self {
         let last_page = total_count.div_ceil(PAGE_SIZE).max(1);
-        Self { page: query.page.clamp(1, last_page), last_page, total_count }
+        Self::from_offset((query.page.clamp(1, last_page) - 1) * PAGE_SIZE, total_count)
+    }
+
+    pub fn from_offset(offset: u32, total_count: u32) -> Self {
+        Self { offset, total_count }
     }
 
     pub fn get_offset(&self) -> u32 {
-        (self.page - 1) * PAGE_SIZE
+        self.offset
+    }
+
+    pub fn get_end_offset(&self) -> u32 {
+        self.total_count.min(self.offset.saturating_add(PAGE_SIZE))
     }
 
     /// `query_prefix` holds the other parameters of each link, and is empty or ends in `&`.
     pub fn render(&self, query_prefix: &str) -> Markup {
-        let Self { page, last_page, total_count } = *self;
-        let (first, last) =
-            (self.get_offset() + 1, total_count.min(page.saturating_mul(PAGE_SIZE)));
+        let index = self.offset / PAGE_SIZE;
+        let [newer, older] = [index, index + 2].map(|page| format!("{query_prefix}page={page}"));
+        self.render_with_queries(query_prefix, &newer, &older)
+    }
+
+    /// Like [`Self::render`], with the whole queries of the two neighbouring pages.
+    pub fn render_with_queries(
+        &self,
+        prefix: &str,
+        newer_query: &str,
+        older_query: &str,
+    ) -> Markup {
+        let (Self { offset, total_count }, end) = (*self, self.get_end_offset());
         html! {
-            @if last_page > 1 {
+            @if offset > 0 || end < total_count {
                 nav.pagination aria-label="Pages" {
-                    span.muted { (format_count(first)) "–" (format_count(last)) " of " (format_count(total_count)) }
-                    @if page > 1 { a href={ "?" (query_prefix) "page=1" } { "Newest" } a href={ "?" (query_prefix) "page=" (page - 1) } { "Newer" } }
-                    @if page < last_page { a href={ "?" (query_prefix) "page=" (page + 1) } { "Older" } a href={ "?" (query_prefix) "page=" (last_page) } { "Oldest" } }
+                    span.muted { (format_count(offset + 1)) "–" (format_count(end)) " of " (format_count(total_count)) }
+                    @if offset > 0 { a href={ "?" (prefix) "page=1" } { "Newest" } a href={ "?" (newer_query) } { "Newer" } }
+                    @if end < total_count { a href={ "?" (older_query) } { "Older" } a href={ "?" (prefix) "page=" (total_count.div_ceil(PAGE_SIZE)) } { "Oldest" } }
                 }
             }
         }

@@ -2,6 +2,8 @@
 
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
+use parking_lot::Mutex;
+use qcf_client::{Error, Profile};
 use zeroize::Zeroizing;
 
 use super::{AppState, wipe::render_wipe_form};
@@ -21,17 +23,29 @@ pub async fn show_profile(app: AppState) -> PageResult {
 pub async fn set_passphrase(app: AppState, form: PostedForm) -> PageResult {
     let [passphrase, repetition] =
         ["passphrase", "repetition"].map(|name| Zeroizing::new(form.get_text(name)));
-    let cause = if app.client.get_profile().has_passphrase() {
-        "The profile has a passphrase already."
-    } else if passphrase != repetition {
+    let cause = if passphrase != repetition {
         "The two passphrases differ."
     } else if passphrase.trim().is_empty() || check_passphrase_characters(&passphrase).is_err() {
         "The passphrase is blank, or has a control character."
     } else {
-        app.use_profile(move |profile| Ok(profile.set_passphrase(Some(&passphrase))?)).await?;
-        return Ok(Redirect::to("profile").into_response());
+        if app.use_profile(move |profile| set_first_passphrase(profile, &passphrase)).await? {
+            return Ok(Redirect::to("profile").into_response());
+        }
+        "The profile is encrypted already. This form was submitted twice, or another was first; the first passphrase stays."
     };
     app.render_rejected_form(Section::Profile, cause, render_profile(&app).await?).await
+}
+
+/// Returns false if the profile has a passphrase.
+fn set_first_passphrase(profile: &Profile, passphrase: &str) -> Result<bool, Error> {
+    /// Keeps a second post from replacing the passphrase of the first.
+    static LOCK: Mutex<()> = Mutex::new(());
+    let _guard = LOCK.lock();
+    let is_first = !profile.has_passphrase();
+    if is_first {
+        profile.set_passphrase(Some(passphrase))?;
+    }
+    Ok(is_first)
 }
 
 async fn render_profile(app: &AppState) -> Result<Markup, PageError> {
@@ -48,7 +62,7 @@ async fn render_profile(app: &AppState) -> Result<Markup, PageError> {
             }
             p { a href="restore" { "Restore from a codename" } }
         }
-        (render_wipe_form(app).await?)
+        (render_wipe_form(app, false).await?)
     })
 }
 

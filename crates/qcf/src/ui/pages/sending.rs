@@ -10,8 +10,11 @@ use super::{
     write::{redirect_to_draft, render_draft_title},
 };
 use crate::ui::{
+    drafts::compute_version,
+    form::PostedForm,
     format::render_note,
-    layout::{PageResult, Section, Tone, add_refresh_header, render_action, render_badge},
+    layout::{PageResult, Section, Tone, add_refresh_header, render_badge},
+    refresh::render_progress,
 };
 
 const REFRESH_INTERVAL_S: u64 = 1;
@@ -26,30 +29,50 @@ pub async fn show_progress(app: AppState, Query(IdQuery { id }): Query<IdQuery>)
         p.status role="status" {
             (render_badge(Tone::Neutral, "Sending"))
             " The note is being sent, and has not left this device yet. Closing this tab does not stop it."
-            @if let Some(progress) = app.drafts.get_progress(&id) {
-                br; "Now " (progress) "."
-                @if let SendProgress::Working { percent } = progress { progress max="100" value=(percent) {} }
-            }
         }
         article.card {
             (render_note(&draft.note))
-            (render_action(&format!("delete-draft?id={id}"), "Cancel and delete"))
+            form method="post" action={ "delete-draft?id=" (id) } {
+                input type="hidden" name="version" value=(compute_version(&draft));
+                button.secondary name="is_cancellation" value="true" { "Cancel and delete" }
+            }
+        }
+        // Below the button, which must not move.
+        p.status {
+            (render_progress(html! {
+                @if let Some(progress) = app.drafts.get_progress(&id) {
+                    "Now " (progress) "."
+                    @if let SendProgress::Working { percent } = progress { progress max="100" value=(percent) {} }
+                }
+            }))
+            noscript { " Reload to see the latest step." }
         }
     };
     Ok(add_refresh_header(app.render_page(Section::Write, content).await?, REFRESH_INTERVAL_S))
 }
 
-pub async fn delete_draft(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
-    let location = app.use_profile(move |profile| match profile.delete_draft(&id) {
-        Ok(deletion) if deletion.cancelled_ids.contains(&id) => Ok("cancelled".to_owned()),
-        Ok(_) => Ok("write".to_owned()),
-        Err(Error::Input(InputError::DraftAlreadySent { record_id })) => {
-            Ok(format!("record?id={record_id}&is_too_late=true"))
+/// An editor's form names its draft itself, since its script may have moved the text to a new one.
+pub async fn delete_draft(
+    app: AppState,
+    Query(query): Query<IdQuery>,
+    form: PostedForm,
+) -> PageResult {
+    let id = form.get_text("draft_id").parse().unwrap_or(query.id);
+    let location = match app.delete_shown_draft(id, form.get_text("version").parse().ok()).await? {
+        None => return Ok(redirect_to_draft(&id)),
+        Some(Ok(deletion)) if deletion.cancelled_ids.contains(&id) => "cancelled".to_owned(),
+        // The send has been refused since its page was shown.
+        Some(Ok(deletion))
+            if deletion.deleted_ids.contains(&id) && form.has_field("is_cancellation") =>
+        {
+            "cancelled".to_owned()
         }
-        Err(error) => Err(error),
-    });
-    let location = location.await?;
-    app.drafts.set_feedback(id, None);
+        Some(Ok(_)) => "write".to_owned(),
+        Some(Err(Error::Input(InputError::DraftAlreadySent { record_id }))) => {
+            format!("record?id={record_id}&is_too_late=true")
+        }
+        Some(Err(error)) => return Err(error.into()),
+    };
     Ok(Redirect::to(&location).into_response())
 }
 

@@ -2,17 +2,48 @@
 
 use axum::response::IntoResponse;
 use maud::{Markup, html};
+use qcf_client::{Digest, Error, Profile, ProfileError, ProfileErrorKind, SendStatus};
 
 use super::AppState;
 use crate::{
     describe::WIPE_CAVEAT,
-    ui::layout::{PageError, PageResult, render_frame},
+    ui::{
+        form::PostedForm,
+        layout::{PageError, PageResult, Section, render_frame},
+    },
 };
 
-pub async fn wipe_profile(app: AppState) -> PageResult {
+/// What a wipe would destroy before it has reached the network.
+struct PendingText {
+    draft_ids: Vec<Digest>,
+    /// The drafts of the notes that no mix has accepted yet.
+    undelivered_ids: Vec<Digest>,
+    missing_backup_ids: Vec<Digest>,
+}
+
+/// Asks again if the profile has pending text of which the form did not warn.
+pub async fn wipe_profile(app: AppState, form: PostedForm) -> PageResult {
+    // A profile that cannot be read must still be wiped.
+    if let Ok(pending) = app.use_profile(PendingText::load).await
+        && pending.list_fields().any(|name| !form.has_field(&name))
+    {
+        let cause = "Nothing was wiped: the profile has changed since that page was shown. Read the warning below, and press Wipe permanently again.";
+        let form = render_wipe_form(&app, true).await?;
+        return app.render_rejected_form(Section::Profile, cause, form).await;
+    }
     // On a task of its own, so that closing the tab does not leave the command running.
     let wipe = tokio::spawn(async move {
-        let result = app.use_profile(|profile| Ok(profile.wipe_files()?)).await;
+        let result = app
+            .use_profile(|profile| match profile.wipe_files() {
+                // A double click, another tab or `qcf wipe` has removed the directory.
+                Err(ProfileError { kind: ProfileErrorKind::Io(_), directory })
+                    if directory.try_exists().is_ok_and(|exists| !exists) =>
+                {
+                    Ok(())
+                }
+                result => Ok(result?),
+            })
+            .await;
         result.map(|()| app.wipe_signal.notify_one())
     });
     wipe.await??;
@@ -26,22 +57,62 @@ pub async fn wipe_profile(app: AppState) -> PageResult {
     Ok((clear_cached_pages, render_frame(&[], None, None, content)).into_response())
 }
 
-pub async fn render_wipe_form(app: &AppState) -> Result<Markup, PageError> {
-    let read_state = app.use_profile(|profile| {
-        Ok((profile.has_codename()?, profile.list_missing_backups()?.len()))
-    });
-    let (has_codename, missing_backup_count) = read_state.await?;
+pub async fn render_wipe_form(app: &AppState, is_open: bool) -> Result<Markup, PageError> {
+    let read_state =
+        app.use_profile(|profile| Ok((profile.has_codename()?, PendingText::load(profile)?)));
+    let (has_codename, pending) = read_state.await?;
+    let count_notes = |ids: &[Digest], noun| match ids.len() {
+        1 => format!("1 {noun}"),
+        count => format!("{count} {noun}s"),
+    };
     Ok(html! {
-        details.card {
+        details.card open[is_open] {
             summary { "Wipe this profile" }
+            @if !pending.undelivered_ids.is_empty() {
+                p { strong { "This device is still sending " (count_notes(&pending.undelivered_ids, "note")) ". If you wipe now, that is lost and may never arrive: wait until Sent says Accepted." } }
+            }
             p {
                 "Every key, note and message of this profile is destroyed, and qcf ui stops. "
+                @if !pending.draft_ids.is_empty() { strong { "That includes " (count_notes(&pending.draft_ids, "unsent draft")) ". " } }
                 @if !has_codename { "Without a codename, you can read no more replies." }
-                @else if missing_backup_count > 0 { strong { "Your codename may not restore " (missing_backup_count) " of your requests yet." } }
+                @else if !pending.missing_backup_ids.is_empty() { strong { "Your codename may not restore " (pending.missing_backup_ids.len()) " of your requests yet." } }
                 @else { "Write your codename down first." }
             }
             @if !app.client.get_profile().is_temporary() { p.hint { (WIPE_CAVEAT) } }
-            form method="post" action="wipe" { button.destructive { "Wipe permanently" } }
+            form method="post" action="wipe" {
+                @for name in pending.list_fields() { input type="hidden" name=(name); }
+                button.destructive { "Wipe permanently" }
+            }
         }
     })
+}
+
+impl PendingText {
+    /// Reads in the order in which a send advances, so that it misses none.
+    fn load(profile: &Profile) -> Result<Self, Error> {
+        let (mut draft_ids, mut undelivered_ids) = (Vec::new(), Vec::new());
+        for (draft, is_sending) in profile.list_drafts_with_sending_flag()? {
+            match is_sending {
+                true => undelivered_ids.push(draft.id),
+                false => draft_ids.extend((!draft.note.trim().is_empty()).then_some(draft.id)),
+            }
+        }
+        for entry in profile.list_outbox()? {
+            if matches!(entry.status, SendStatus::Uploading(..)) {
+                let draft = profile.get_sent_draft(&entry.get_id())?;
+                undelivered_ids.push(draft.map_or(entry.get_id(), |draft| draft.id));
+            }
+        }
+        Ok(Self { draft_ids, undelivered_ids, missing_backup_ids: profile.list_missing_backups()? })
+    }
+
+    /// Returns one name of a form field for each fact that the warning covers.
+    fn list_fields(&self) -> impl Iterator<Item = String> {
+        let groups = [
+            ("draft", &self.draft_ids),
+            ("undelivered", &self.undelivered_ids),
+            ("backup", &self.missing_backup_ids),
+        ];
+        groups.into_iter().flat_map(|(kind, ids)| ids.iter().map(move |id| format!("{kind}_{id}")))
+    }
 }

@@ -18,12 +18,12 @@ use super::{
 use crate::{
     describe_send::NAMED_REQUEST_WARNING,
     ui::{
-        drafts::{Feedback, Post},
-        form::PostedForm,
+        drafts::{Feedback, Post, compute_version},
+        form::{PostedForm, TRUNCATION_WARNING},
         format::{render_address, render_line, render_note},
         layout::{
             PageError, PageResult, Section, Tone, find_section_link, render_banner,
-            render_delete_form, render_typed_text,
+            render_delete_box, render_typed_text,
         },
     },
 };
@@ -61,7 +61,9 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
         (render_feedback(app.drafts.get_feedback(&id).as_ref()))
         (render_editor(&app, &draft).await?)
         @if !same_drafts.is_empty() {
-            (render_delete_form(&format!("delete-draft?id={id}"), "The draft is overwritten on this device."))
+            (render_delete_box("The draft is overwritten on this device.", html! {
+                button.destructive form="editor" formaction={ "delete-draft?id=" (id) } formnovalidate { "Delete permanently" }
+            }))
         }
         (render_draft_list("Being sent", &filter_drafts(&other_drafts, true)))
         (render_draft_list("Drafts that were not sent", &filter_drafts(&other_drafts, false)))
@@ -69,32 +71,34 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
     app.render_page(Section::Write, content).await
 }
 
-pub async fn autosave_form(app: AppState, form: PostedForm) -> Result<StatusCode, PageError> {
-    let draft = parse_draft(&form);
-    Ok(match app.use_profile(move |profile| Ok(profile.save_draft(&draft)?)).await? {
-        DraftStatus::Unsent(_) => StatusCode::NO_CONTENT,
-        // Another tab or command has sent or deleted the draft, so nothing was stored.
-        _ => StatusCode::CONFLICT,
-    })
+/// The headers name the draft that has stored the text, and the body says why that is a new one.
+pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
+    let post = parse_post(&form);
+    let version = compute_version(&post.draft);
+    let Some((id, conflict)) = app.autosave_draft(post).await? else {
+        return Ok(StatusCode::CONFLICT.into_response());
+    };
+    let status = match conflict {
+        _ if form.is_truncated => StatusCode::PAYLOAD_TOO_LARGE,
+        Some(_) => StatusCode::CONFLICT,
+        None => StatusCode::NO_CONTENT,
+    };
+    let headers = [("qcf-draft-id", id.to_string()), ("qcf-draft-version", version.to_string())];
+    Ok((status, headers, conflict.unwrap_or_default()).into_response())
 }
 
 pub async fn send_form(app: AppState, form: PostedForm) -> Response {
-    let next_link = find_section_link(&form.get_text("next"));
+    let (next_link, post) = (find_section_link(&form.get_text("next")), parse_post(&form));
     if let Some(link) = next_link
-        && ["address", "note"].iter().all(|name| form.get_text(name).trim().is_empty())
+        && !post.is_edited()
     {
         return Redirect::to(link).into_response();
     }
-    let post = Post {
-        draft: parse_draft(&form),
-        is_truncated: form.is_truncated,
-        is_save_only: form.has_field("is_save_only") || next_link.is_some(),
-        confirmed_doubt: form.get_text("confirmed_doubt"),
-    };
     // On a task of its own, so that closing the tab does not cancel the send.
     let result = tokio::spawn(async move {
+        let (posted_id, is_truncated) = (post.draft.id, post.is_truncated);
         let id = app.0.clone().submit_draft(post).await?;
-        if let Some(link) = next_link {
+        if let Some(link) = next_link.filter(|_| id == posted_id && !is_truncated) {
             return Ok(Redirect::to(link).into_response());
         }
         Ok(redirect_by_status(&id, app.load_draft_status(id).await?.as_ref()))
@@ -127,6 +131,7 @@ pub fn render_form(
         }
         form.card #editor method="post" action="write" autocomplete="off" {
             input type="hidden" name="draft_id" value=(draft.id);
+            input type="hidden" name="version" value=(compute_version(draft));
             @match &draft.recipient {
                 Recipient::Address { address, is_named } => {
                     label for="address" { "To" }
@@ -154,8 +159,11 @@ pub fn render_form(
             " " button.secondary name="is_save_only" value="true" formnovalidate { "Save draft" }
             noscript { p.hint { "Save or send the note before you close this tab. If the browser then shows an error, go back at once to copy it." } }
             p.banner.danger #unsaved role="alert" hidden {
-                "Your text cannot be saved or sent: qcf ui has stopped, or its disk has failed. Copy the text before you leave this page."
+                "Your text could not be saved, so it cannot be sent. Copy the text before you leave this page. "
+                span #cause {}
             }
+            p.banner.danger #truncated role="alert" hidden { (TRUNCATION_WARNING) " Shorten the text, or copy it." }
+            p.banner.caution #moved role="alert" hidden {}
             script src="editor.js" {}
         }
     }
@@ -163,6 +171,16 @@ pub fn render_form(
 
 pub fn redirect_to_draft(draft_id: &Digest) -> Response {
     Redirect::to(&format_draft_link(draft_id)).into_response()
+}
+
+fn parse_post(form: &PostedForm) -> Post {
+    Post {
+        draft: parse_draft(form),
+        base_version: form.get_text("version").parse().ok(),
+        is_truncated: form.is_truncated,
+        is_save_only: form.has_field("is_save_only") || form.has_field("next"),
+        confirmed_doubt: form.get_text("confirmed_doubt"),
+    }
 }
 
 fn parse_draft(form: &PostedForm) -> Draft {
@@ -192,7 +210,7 @@ async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageErro
         @if let Some(request) = &request {
             article.card { p { (render_title(request)) } (render_body(request)) }
         } @else {
-            p.status { "The request has been deleted, so it can no longer be answered. Your text is below." }
+            p.status { "The message that this answers has been deleted, so it can no longer be answered. Your text is below." }
         }
         (render_form(app, draft, None, request.as_ref()))
     })
@@ -208,6 +226,9 @@ fn render_feedback(feedback: Option<&Feedback>) -> Markup {
             Tone::Caution,
             &format!("Nothing was sent yet. {text} Correct it, or press Send anyway."),
         ),
+        Some(Feedback::InvalidInput(text)) => {
+            html! { #invalid { (render_banner(Tone::Caution, text)) } }
+        }
         Some(Feedback::Problem(text)) => render_banner(Tone::Caution, text),
     }
 }

@@ -1,0 +1,325 @@
+"""Checks that each button of `qcf ui` does what its page says, beside other tabs and commands.
+
+Arguments: QCF_PROGRAM CHECK_NAME... QCF_NETWORK and QCF_PROFILE name the client's files.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler
+from socketserver import ThreadingTCPServer
+from typing import Any
+from urllib.parse import urlsplit
+
+from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+
+QCF_PROGRAM, *CHECK_NAMES = sys.argv[1:]
+ADDRESS = "ada@news.example"
+SOURCE_OPTIONS = ["--profile", os.environ["QCF_PROFILE"] + "-source"]
+# Only a failing test waits this long.
+TIMEOUT_S = int(os.environ.get("TIMEOUT_S", "120"))
+# A page that reloaded itself every second would do so twice in this time.
+PRESS_DURATION_MS = 2500
+
+
+def run_qcf(*arguments: str) -> Any:
+    command = [QCF_PROGRAM, *arguments, "--json"]
+    return json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL))
+
+
+def send_tip(note: str) -> str:
+    return run_qcf("send", ADDRESS, "--note", note, *SOURCE_OPTIONS)["id"]
+
+
+def list_inbox_notes() -> list[str]:
+    messages = run_qcf("inbox")["messages"]
+    return [message["note"] for message in messages if message["kind"] != "notice"]
+
+
+def list_draft_notes(*options: str) -> list[str]:
+    return sorted(draft["note"] for draft in run_qcf("outbox", *options)["drafts"])
+
+
+@contextlib.contextmanager
+def launch_ui(*options: str) -> Iterator[str]:
+    command = [QCF_PROGRAM, "ui", *options]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout
+            yield process.stdout.readline().split()[-1]
+        finally:
+            process.terminate()
+
+
+@contextlib.contextmanager
+def start_paused_send(note: str) -> Iterator[subprocess.Popen[bytes]]:
+    """Keeps a draft in the state of being sent. The network must be down."""
+    command = [QCF_PROGRAM, "send", ADDRESS, "--note", note]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL) as process:
+        try:
+            while not any(it["is_sending"] for it in run_qcf("outbox")["drafts"]):
+                assert process.poll() is None, "the send has ended"
+            while True:
+                process.send_signal(signal.SIGSTOP)
+                # It may have stopped inside a transaction.
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    subprocess.check_call([QCF_PROGRAM, "proxy", "--remove"], timeout=5)
+                    break
+                process.send_signal(signal.SIGCONT)
+                time.sleep(0.1)
+            yield process
+        finally:
+            process.kill()
+
+
+def open_tab(browser: Browser, url: str, has_script: bool = True) -> Page:
+    page = browser.new_page(java_script_enabled=has_script)
+    page.set_default_timeout(TIMEOUT_S * 1000)
+    page.goto(url)
+    return page
+
+
+def find_control(page: Page, name: str) -> Locator:
+    button = page.get_by_role("button", name=name, exact=True)
+    return button.or_(page.get_by_role("link", name=name, exact=True)).first
+
+
+def click(page: Page, name: str) -> None:
+    with page.expect_navigation():
+        find_control(page, name).click()
+
+
+def open_message(page: Page, note: str) -> None:
+    with page.expect_navigation():
+        page.get_by_text(note, exact=True).click()
+
+
+def list_shown_notes(page: Page) -> list[str]:
+    return page.locator(".list .note").all_inner_texts()
+
+
+def check_select_all_covers_what_was_listed(browser: Browser) -> None:
+    kept_id, _, gone_id = (send_tip(note) for note in ("KEEP", "spam", "gone"))
+    run_qcf("fetch")
+    run_qcf("mark", "read", "--unread")
+    run_qcf("mark", "unread", "--search", "spam")
+    run_qcf("mark", "unread", gone_id)
+    with launch_ui() as url:
+        page = open_tab(browser, url + "?show=Unread", has_script=False)
+        run_qcf("delete", gone_id)
+        run_qcf("mark", "unread", kept_id)
+        page.get_by_label("Select all 2").check()
+        click(page, "Delete")
+        expect(page.get_by_role("heading")).to_have_text("Delete 1 message?")
+        run_qcf("mark", "unread", "--read")
+        action = page.locator("main form").get_attribute("action")
+        list_id = page.locator("[name=all_from]").input_value()
+        click(page, "Delete permanently")
+        second_click = page.request.post(
+            f"{url}{action}",
+            form={"all_from": list_id, "action": "confirm-delete"},
+            headers={"Origin": f"http://{urlsplit(url).netloc}"},
+        )
+        assert second_click.ok, second_click.text()
+    assert list_inbox_notes() == ["KEEP"]
+    run_qcf("delete", kept_id)
+
+
+def check_paging_skips_nothing(browser: Browser) -> None:
+    with ThreadPoolExecutor(8) as executor:
+        notes = [f"tip {number:02}" for number in range(56)]
+        ids = dict(zip(notes, executor.map(send_tip, notes)))
+    run_qcf("fetch")
+    with launch_ui() as url:
+        page = open_tab(browser, url + "?show=Unread")
+        first_notes = list_shown_notes(page)
+        run_qcf("mark", "read", *(ids[note] for note in first_notes[:3]))
+        run_qcf("delete", ids[first_notes[-1]])
+        click(page, "Older")
+        second_notes = list_shown_notes(page)
+        assert sorted(first_notes + second_notes) == notes
+        run_qcf("mark", "unread", *(ids[note] for note in first_notes[:3]))
+        click(page, "Newer")
+        assert list_shown_notes(page)[:49] == first_notes[:-1]
+
+        for note in first_notes[:3]:
+            page.locator(f'[name="{ids[note]}"]').check()
+        run_qcf("delete", ids[first_notes[0]])
+        click(page, "Delete")
+        run_qcf("delete", ids[first_notes[1]])
+        click(page, "Delete permanently")
+    assert sorted(list_inbox_notes()) == sorted(first_notes[3:-1] + second_notes)
+    run_qcf("delete", "--search", "tip")
+
+
+def check_forms_follow_the_opened_message(browser: Browser) -> None:
+    tip_id = send_tip("first tip")
+    run_qcf("fetch")
+    reply_id = run_qcf("reply", tip_id, "--note", "answer")["id"]
+    run_qcf("fetch", *SOURCE_OPTIONS)
+    run_qcf("reply", reply_id, "--note", "follow-up", *SOURCE_OPTIONS)
+    run_qcf("fetch")
+    with launch_ui() as url:
+        page = open_tab(browser, url)
+        open_message(page, "first tip")
+        order = page.locator(".note, textarea, details.card").evaluate_all(
+            "elements => elements.map(it => it.matches('.note') ? it.innerText : it.localName)"
+        )
+        assert order == ["first tip", "textarea", "details", "answer", "follow-up"]
+        expect(page.locator("article").last).to_contain_text("Unread")
+
+
+def check_deleted_reply_leaves_its_follow_up(browser: Browser) -> None:
+    tip_id = send_tip("second tip")
+    run_qcf("fetch")
+    run_qcf("reply", tip_id, "--note", "second answer")
+    run_qcf("fetch", *SOURCE_OPTIONS)
+    with launch_ui(*SOURCE_OPTIONS) as url:
+        page = open_tab(browser, url)
+        open_message(page, "second answer")
+        with page.expect_response("**/autosave"):
+            page.get_by_label("Your reply").fill("unsent follow-up")
+        page.get_by_text("Delete", exact=True).click()
+        click(page, "Delete permanently")
+    assert list_draft_notes(*SOURCE_OPTIONS) == ["unsent follow-up"]
+
+
+def check_older_tab_overwrites_nothing(browser: Browser) -> None:
+    with launch_ui() as url:
+        for has_script in (True, False):
+            for action in ("Send", "Inbox", "Delete permanently", "edit"):
+                older = open_tab(browser, url + "write", has_script)
+                older.get_by_label("To", exact=True).fill(ADDRESS)
+                older.get_by_label("Note").fill("old")
+                click(older, "Save draft")
+                newer = open_tab(browser, older.url, has_script)
+                newer.get_by_label("Note").fill("old and new")
+                click(newer, "Save draft")
+                expected_notes = ["old and new"]
+                if action == "edit":
+                    older.get_by_label("Note").fill("old!")
+                    if not has_script:
+                        click(older, "Inbox")
+                    expect(older.get_by_text("now a second draft")).to_be_visible()
+                    older.get_by_label("Note").fill("old!!")
+                    click(older, "Save draft")
+                    expected_notes.append("old!!")
+                else:
+                    older.get_by_text("Delete", exact=True).click()
+                    click(older, action)
+                if action in ("Send", "Delete permanently"):
+                    expect(older.get_by_role("alert")).to_contain_text("another tab")
+                    expect(older.get_by_label("Note")).to_have_value("old and new")
+                assert list_draft_notes() == expected_notes, (has_script, action)
+                run_qcf("delete", *(it["id"] for it in run_qcf("outbox")["drafts"]))
+                older.close()
+                newer.close()
+
+
+def check_text_outlasts_its_deleted_draft(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_tab(browser, url + "write")
+        with page.expect_response("**/autosave"):
+            page.get_by_label("Note").fill("first")
+        run_qcf("delete", run_qcf("outbox")["drafts"][0]["id"])
+        page.get_by_label("Note").fill("second")
+        expect(page.get_by_role("alert")).to_contain_text("new draft")
+        page.reload()
+        expect(page.get_by_label("Note")).to_have_value("second")
+
+        page = open_tab(browser, page.url, has_script=False)
+        page.get_by_label("Note").fill("")
+        click(page, "Inbox")
+    assert list_draft_notes() == [""]
+    run_qcf("delete", run_qcf("outbox")["drafts"][0]["id"])
+
+
+def check_slow_click_cancels_the_send(browser: Browser) -> None:
+    with launch_ui() as url:
+        for has_script in (True, False):
+            for is_cancelled in (True, False):
+                with start_paused_send("waiting") as process:
+                    page = open_tab(browser, url + "write", has_script)
+                    page.get_by_text("waiting").click()
+                    button = find_control(page, "Cancel and delete")
+                    if is_cancelled:
+                        button.click(delay=PRESS_DURATION_MS)
+                        expect(page.get_by_role("status")).to_contain_text(
+                            "is cancelled"
+                        )
+                        assert list_draft_notes() == []
+                    else:
+                        button.focus()
+                        time.sleep(PRESS_DURATION_MS / 1000)
+                        assert page.locator("button:focus").count() == 1
+                        process.kill()
+                        expect(page.get_by_label("Note")).to_have_value("waiting")
+                        run_qcf("delete", run_qcf("outbox")["drafts"][0]["id"])
+                    page.close()
+
+
+def check_wipe_names_the_running_send(browser: Browser) -> None:
+    run_qcf("codename")
+    with launch_ui() as url:
+        page = open_tab(browser, url + "profile")
+        with start_paused_send("waiting"):
+            codename_page = open_tab(browser, url + "codename")
+            page.get_by_text("Wipe this profile").click()
+            click(page, "Wipe permanently")
+            expect(page.get_by_role("alert")).to_contain_text("Nothing was wiped")
+            expect(page.get_by_text("still sending 1 note")).to_be_visible()
+            expect(codename_page.get_by_role("status")).to_contain_text("Backing up")
+            click(page, "Wipe permanently")
+            expect(page.get_by_role("status")).to_contain_text("The profile is wiped")
+
+
+def check_no_text_reaches_a_later_listener(browser: Browser) -> None:
+    received: list[str] = []
+
+    class Server(ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(204)
+            self.end_headers()
+
+        def do_POST(self) -> None:
+            received.append(self.path)
+            self.do_GET()
+
+    with launch_ui() as url:
+        editor, form = (open_tab(browser, url + it) for it in ("write", "restore"))
+    parts = urlsplit(url)
+    assert parts.hostname and parts.port
+    with Server((parts.hostname, parts.port), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        for page, name in ((editor, "Send"), (form, "Restore")):
+            for field in page.get_by_role("textbox").all():
+                field.fill("secret")
+            find_control(page, name).click()
+            expect(page.get_by_role("alert")).to_contain_text("qcf ui has stopped")
+        server.shutdown()
+    assert received == []
+
+
+def main() -> None:
+    chromium_path = shutil.which("chromium")
+    assert chromium_path, "chromium is not on PATH"
+    expect.set_options(timeout=TIMEOUT_S * 1000)
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=chromium_path)
+        for name in CHECK_NAMES:
+            globals()[f"check_{name}"](browser)
+
+
+if __name__ == "__main__":
+    main()
