@@ -141,6 +141,9 @@ pub fn describe_foreign_registration(message: &Message) -> Option<String> {
 pub fn describe_health(health: &NetworkHealth) -> String {
     let NetworkHealth { active_count, quorum, servers, .. } = health;
     let consequence = match health.tolerated_failures {
+        None if *active_count > 0 => {
+            "Blocks are finalized, but no address can register while fewer are active.".to_owned()
+        }
         None => {
             let answering_count = servers.iter().filter(|server| server.height.is_some()).count();
             return format!(
