@@ -1,7 +1,8 @@
 //! What one member keeps on disk about one ceremony, in the order in which it is written.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{File, ReadDir, TryLockError},
+    io::ErrorKind,
     path::PathBuf,
 };
 
@@ -151,7 +152,27 @@ impl Attempt {
         erase_path(&self.path.join(SEED_FILE))
     }
 
+    /// Erases the terms last, since they show a later call that an interrupted erasure is due.
     pub fn erase(&self) -> Result<(), Error> {
+        self.erase_consent()?;
+        self.list_entries()?
+            .iter()
+            .filter(|path| !path.ends_with(TERMS_FILE))
+            .try_for_each(|path| erase_path(path))?;
         erase_path(&self.path)
+    }
+
+    /// Returns whether an erasure was interrupted at its last file.
+    pub fn has_only_damaged_terms(&self) -> Result<bool, Error> {
+        let path = self.path.join(TERMS_FILE);
+        Ok(is_damaged(&path)? && self.list_entries()? == [path])
+    }
+
+    fn list_entries(&self) -> Result<Vec<PathBuf>, Error> {
+        let list_paths = |entries: ReadDir| entries.map(|entry| Ok(entry?.path())).collect();
+        match self.path.read_dir().and_then(list_paths) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            result => result.map_err(Error::wrap_io(&self.path)),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, DirBuilder, OpenOptions},
-    io::{self, Read},
+    io::{self, Write},
     os::unix::fs::DirBuilderExt,
     path::Path,
 };
@@ -111,7 +111,8 @@ fn erase_existing_path(path: &Path) -> io::Result<()> {
     } else {
         if metadata.is_file() {
             let mut file = OpenOptions::new().write(true).open(path)?;
-            io::copy(&mut io::repeat(0).take(metadata.len()), &mut file)?;
+            // The kernel would first read a page that is written in part, which fails on a bad sector.
+            file.write_all(&vec![0; metadata.len().next_multiple_of(4096) as usize])?;
             file.sync_all()?;
         }
         fs::remove_file(path)?;

@@ -1,11 +1,14 @@
 //! The founding file, and the ceremony that turns it into a network file.
 
-use std::path::Path;
+use std::{
+    path::Path,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use qcf_crypto::{Digest, hash::hash_labeled};
 use qcf_protocol::{
     Config, Descriptor, Genesis, Network, Parameters, RelayEntry, Schedule,
-    constants::{MAX_MAILBOX_BITS, MIN_PERIOD_MS},
+    constants::{MAX_CLOCK_LEAD_MS, MAX_MAILBOX_BITS, MIN_PERIOD_MS},
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,9 +43,13 @@ pub fn found_network(
     network_file: &Path,
 ) -> Result<Network, Error> {
     let founding = Founding::load(founding_file)?;
+    let keys = KeyDirectory::open(key_directory)?;
+    if let Some(network) = founding.find_network(&keys)? {
+        tracing::warn!("network_file is missing; restoring it from key_directory");
+        return save_network(network_file, &network).map(|()| network);
+    }
     tracing::info!(digest = %founding.compute_short_digest(), "joining the founding ceremony");
-    let (network, _) =
-        founding.join(&KeyDirectory::open(key_directory)?, JoinOptions::new(listen))?;
+    let (network, _) = founding.join(&keys, JoinOptions::new(listen))?;
     save_network(network_file, &network)?;
     tracing::info!(network_id = %network.get_id(), "the founding ceremony is complete");
     Ok(network)
@@ -61,6 +68,7 @@ impl Founding {
     ) -> Result<(Network, Linger), Error> {
         self.validate()?;
         self.check_key_directory(keys)?;
+        self.check_start_time()?;
         let (result, linger) = run_ceremony(self.build_plan(), keys, options)?;
         let genesis = Genesis {
             max_mailbox_bits: self.max_mailbox_bits,
@@ -68,6 +76,29 @@ impl Founding {
             config: Config::create_genesis(self.parameters.clone(), result.roster),
         };
         Ok((Network::new(genesis, self.relays.clone())?, linger))
+    }
+
+    /// Returns the network in `keys` if it is the one that this founding created.
+    pub fn find_network(&self, keys: &KeyDirectory) -> Result<Option<Network>, Error> {
+        Ok(keys.load_network()?.filter(|network| {
+            let Genesis { schedule, config, .. } = network.get_genesis();
+            let descriptors = config.roster.members.iter().map(|member| &member.descriptor);
+            *schedule == self.schedule && descriptors.eq(&self.list_descriptors())
+        }))
+    }
+
+    /// Agreed time begins at `start_ms`, and no slot ends before the servers' clocks have passed it.
+    pub fn check_start_time(&self) -> Result<(), Error> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let lead = Duration::from_millis(self.schedule.start_ms).saturating_sub(now);
+        if lead > Duration::from_millis(MAX_CLOCK_LEAD_MS) {
+            return Err(Error::Invalid(format!(
+                "the founding's start_ms is {} s ahead of this machine's clock; correct the clock \
+                 of this machine, or that of the one that assembled it and assemble it again",
+                lead.as_secs()
+            )));
+        }
+        Ok(())
     }
 
     /// Checks that a server with `keys` can found the network.

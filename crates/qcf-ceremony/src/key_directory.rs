@@ -122,7 +122,9 @@ impl KeyDirectory {
     pub fn erase_abandoned_keys(&self, config: &Config, time_ms: u64) -> Result<(), Error> {
         let is_abandoned = |terms: Terms| terms.epoch <= config.epoch || terms.expiry_ms < time_ms;
         for (_, attempt) in self.list_attempts(|version| version > config.roster.version)? {
-            if attempt.load_terms()?.is_some_and(is_abandoned) {
+            if attempt.load_terms()?.is_some_and(is_abandoned)
+                || attempt.has_only_damaged_terms()?
+            {
                 attempt.erase()?;
             }
         }
@@ -182,13 +184,15 @@ impl KeyDirectory {
         Ok(false)
     }
 
-    /// Returns the transitions of the network that was last saved here.
-    pub fn load_transitions(&self) -> Result<Vec<EpochTransition>, Error> {
+    /// Returns the network that was last saved here, which is none before its first change.
+    pub fn load_network(&self) -> Result<Option<Network>, Error> {
         let path = self.path.join(NETWORK_FILE);
-        if !path.try_exists().map_err(Error::wrap_io(&path))? {
-            return Ok(Vec::new());
-        }
-        Ok(load_network(&path)?.list_transitions())
+        path.try_exists().map_err(Error::wrap_io(&path))?.then(|| load_network(&path)).transpose()
+    }
+
+    /// Returns the transitions of [`Self::load_network`].
+    pub fn load_transitions(&self) -> Result<Vec<EpochTransition>, Error> {
+        Ok(self.load_network()?.map_or_else(Vec::new, |network| network.list_transitions()))
     }
 
     /// Does nothing if the saved network has as many transitions. The server's tasks and `qcf change join`

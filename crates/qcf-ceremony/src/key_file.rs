@@ -5,6 +5,7 @@ use std::{fs::File, io, path::Path};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_parts;
 use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, write_atomically};
+use qcf_store::is_media_error;
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -36,7 +37,7 @@ pub(crate) fn read_private<T: BorshDeserialize>(path: &Path) -> Result<Option<T>
     let Some(mut bytes) = read_file(path)? else { return Ok(None) };
     let invalid = |reason: &str| Error::InvalidFile { path: path.into(), reason: reason.into() };
     if !is_intact(&bytes) && !correct_bit(&mut bytes) {
-        return Err(invalid("the checksum does not match"));
+        return Err(invalid("the checksum does not match, or the disk cannot read it"));
     }
     match bytes[..bytes.len() - CHECKSUM_BYTES].strip_prefix(MAGIC) {
         Some([FORMAT_VERSION, encoded @ ..]) => borsh::from_slice(encoded)
@@ -47,7 +48,7 @@ pub(crate) fn read_private<T: BorshDeserialize>(path: &Path) -> Result<Option<T>
     }
 }
 
-/// Returns whether the file exists and fails its checksum.
+/// Returns whether the file exists, and is unreadable or fails its checksum.
 pub(crate) fn is_damaged(path: &Path) -> Result<bool, Error> {
     Ok(read_file(path)?.is_some_and(|bytes| !is_intact(&bytes)))
 }
@@ -61,9 +62,14 @@ pub(crate) fn repair_file(path: &Path) -> Result<bool, Error> {
     write_atomically(path, &bytes, 0o600).map(|()| true).map_err(Error::wrap_io(path))
 }
 
+/// A file on a bad sector reads as empty, and so as damaged.
 fn read_file(path: &Path) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
     match File::open(path).and_then(|file| read_bytes(file, MAX_SETTINGS_FILE_SIZE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if is_media_error(&error) => {
+            tracing::debug!(path = %path.display(), %error, "a key file is unreadable");
+            Ok(Some(Zeroizing::default()))
+        }
         result => result.map(Some).map_err(Error::wrap_io(path)),
     }
 }

@@ -24,6 +24,7 @@ pub use block_log::BlockLog;
 pub use damage::{DamageCounts, ExtentId};
 pub use error::{Error, Result};
 pub use inspect::check_period_files;
+pub use os::is_media_error;
 pub use period::MAX_COPY_SIZE;
 pub use scrubber::{ScrubProgress, Scrubber};
 pub use store::Store;

@@ -33,7 +33,7 @@ pub(crate) fn open_uncached(_path: &Path) -> io::Result<File> {
 }
 
 /// Returns whether `error` reports a bad sector, or a bad checksum of the file system.
-pub(crate) fn is_media_error(error: &io::Error) -> bool {
+pub fn is_media_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 

@@ -1,7 +1,13 @@
 //! Damaged key files, and those of a later release.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Command, Stdio},
+};
 
+use qcf_ceremony::Error;
 use qcf_crypto::hash::hash_parts;
 use qcf_protocol::Roster;
 
@@ -49,4 +55,47 @@ fn unreadable_share_is_refused_by_its_cause_and_stays_until_a_later_roster() {
     }
     server.keys.erase_retired_keys(&Roster { version: 1, ..roster }).unwrap();
     assert!(!path.exists());
+}
+
+/// Reading the start of a process's memory fails with `EIO`, as a bad sector does.
+#[cfg(target_os = "linux")]
+#[test]
+fn share_on_a_bad_sector_counts_as_damaged() {
+    let (server, roster, path) = found_server();
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    assert!(matches!(server.keys.load_roster_keys(&roster), Err(Error::InvalidFile { .. })));
+    server.keys.erase_retired_keys(&roster).unwrap();
+    assert!(path.is_symlink());
+}
+
+/// The order of a directory's entries depends on the file system, so one of many fails the erasure.
+#[test]
+fn failed_erasure_of_an_expired_reshare_keeps_its_terms_for_the_next() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let mut file = propose_roster(&network, &servers).unwrap();
+    add_approvals(&mut file, &network, &servers);
+    run_concurrently(&servers, |server| {
+        file.clone().join(&network, &server.keys, server.get_options()).unwrap().wait_for_peers();
+    });
+    let server = &servers[0];
+    let terms = server.list_key_files().into_iter().find(|path| path.ends_with("terms")).unwrap();
+    let busy_file = terms.with_file_name("program");
+    for index in 0..16 {
+        // Nobody can open a running program for writing.
+        let path = busy_file.with_extension(index.to_string());
+        assert!(Command::new("cp").arg("/bin/sh").arg(&path).status().unwrap().success());
+        let mut child = Command::new(&path).arg0("sh").stdin(Stdio::piped()).spawn().unwrap();
+        let result = server.keys.erase_abandoned_keys(network.get_config(), u64::MAX);
+        child.wait().unwrap();
+        fs::remove_file(path).unwrap();
+        assert!(result.is_err() && terms.exists(), "file {index}");
+    }
+    fs::write(&terms, [0; 85]).unwrap();
+    for name in ["roster.key", "endorsements"] {
+        let _ = fs::remove_file(terms.with_file_name(name));
+    }
+    server.keys.erase_abandoned_keys(network.get_config(), 0).unwrap();
+    assert!(!terms.parent().unwrap().exists());
 }

@@ -61,3 +61,12 @@ fn key_directory_that_has_served_one_network_founds_no_other() {
     let options = JoinOptions { timeout: Some(Default::default()), ..server.get_options() };
     assert_error(founding.join(&server.keys, options), "belongs to another network");
 }
+
+#[test]
+fn founding_that_starts_in_the_future_is_refused() {
+    let servers = create_servers(4);
+    let mut founding = assemble_founding(&servers);
+    founding.schedule.start_ms = compute_expiry_ms(std::time::Duration::from_secs(7200));
+    let options = JoinOptions { timeout: Some(Default::default()), ..servers[0].get_options() };
+    assert_error(founding.join(&servers[0].keys, options), "ahead of this machine's clock");
+}

@@ -3,15 +3,14 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    process::{Child, Stdio},
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use qcf_ceremony::{ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, OperatorKey, load_network};
 use qcf_protocol::{Config, Network, Parameters};
 
-use super::{Cluster, Process, poll_until};
+use super::{Cluster, Process, kill_processes, poll_until};
 use crate::{
     operator::{SubmitError, connect_to_network, submit_change},
     runtime::get_unix_time_ms,
@@ -21,10 +20,7 @@ use crate::{
 const CEREMONY_TIMEOUT_S: u64 = 120;
 
 /// A `qcf change join` process, which is killed on drop.
-struct CeremonyProcess {
-    child: Child,
-    log_file: PathBuf,
-}
+struct CeremonyProcess(Process);
 
 /// Unlocks on drop. Closing the file does not while a child that another thread has just forked
 /// still holds a copy of it.
@@ -144,9 +140,16 @@ impl Cluster {
         let spawn = |(index, config_file): (usize, &PathBuf)| {
             self.spawn_member(index, config_file, &get_output(index))
         };
-        let mut members = config_files.iter().enumerate().map(spawn).collect::<Result<Vec<_>>>()?;
+        let members = config_files.iter().enumerate().map(spawn).collect::<Result<Vec<_>>>()?;
         let finished = poll_until(Duration::from_secs(2 * CEREMONY_TIMEOUT_S), || {
-            members.iter_mut().try_for_each(CeremonyProcess::check_exit)?;
+            for (index, member) in members.iter().enumerate() {
+                // A member that has succeeded wrote its output before it exited.
+                if let Err(error) = member.0.ensure_running()
+                    && !get_output(index).exists()
+                {
+                    return Err(error);
+                }
+            }
             let count = (0..members.len()).filter(|&index| get_output(index).exists()).count();
             observe(&format!("Resharing the master key: {count}/{}", members.len()))?;
             Ok((count == members.len()).then_some(()))
@@ -161,16 +164,15 @@ impl Cluster {
         config_file: &Path,
         output: &Path,
     ) -> Result<CeremonyProcess> {
-        let log_file = self.layout.get_server(index).get_directory().join("ceremony.log");
-        let child = (self.get_qcf_program()?.build_command())
-            .args(["change", "join", "--timeout-s", &CEREMONY_TIMEOUT_S.to_string()])
-            .arg(self.get_change_file())
-            .args(["--config".as_ref(), config_file, "--output".as_ref(), output])
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
-            .stderr(File::create(&log_file)?)
-            .spawn()?;
-        Ok(CeremonyProcess { child, log_file })
+        let (process, change_file) = (self.layout.get_ceremony(index), self.get_change_file());
+        fs::create_dir_all(process.get_directory())?;
+        let timeout_s = CEREMONY_TIMEOUT_S.to_string();
+        let program =
+            self.get_qcf_program()?.with_arguments(&["change", "join", "--timeout-s", &timeout_s]);
+        let arguments =
+            [&*change_file, "--config".as_ref(), config_file, "--output".as_ref(), output];
+        process.spawn_with_arguments(&program, &arguments.map(Path::as_os_str))?;
+        Ok(CeremonyProcess(process))
     }
 
     /// Submits the change file if its ceremony completed, installs the replacements that the
@@ -179,6 +181,9 @@ impl Cluster {
         &self,
         observe: &mut impl FnMut(&str) -> Result<()>,
     ) -> Result<Network> {
+        // A launcher that was killed has left the members of its reshare running.
+        let indexes = 0..self.get_server_count();
+        kill_processes(&Vec::from_iter(indexes.map(|index| self.layout.get_ceremony(index))))?;
         let mut network = self.fetch_network()?;
         let change_file = self.get_change_file();
         if change_file.exists() {
@@ -213,22 +218,9 @@ impl Cluster {
     }
 }
 
-impl CeremonyProcess {
-    /// Fails with the end of the log if the process has failed.
-    fn check_exit(&mut self) -> Result<()> {
-        if let Some(status) = self.child.try_wait()?.filter(|status| !status.success()) {
-            let log = fs::read_to_string(&self.log_file)?;
-            let last_line = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
-            bail!("the reshare failed ({status}): {last_line} (see {})", self.log_file.display());
-        }
-        Ok(())
-    }
-}
-
 impl Drop for CeremonyProcess {
     fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        let _ = self.0.kill();
     }
 }
 

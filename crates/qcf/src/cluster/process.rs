@@ -152,7 +152,11 @@ impl Process {
         Err(anyhow!("{} exited: {last_line} (see {})", self.name, log_file.display()))
     }
 
-    fn spawn_with_arguments(&self, program: &Program, arguments: &[&OsStr]) -> Result<()> {
+    pub(super) fn spawn_with_arguments(
+        &self,
+        program: &Program,
+        arguments: &[&OsStr],
+    ) -> Result<()> {
         let pid_file =
             File::options().write(true).create(true).truncate(false).open(self.get_pid_file())?;
         poll_until(PID_FILE_TIMEOUT, || Ok(is_lock_acquired(pid_file.try_lock())?.then_some(())))?

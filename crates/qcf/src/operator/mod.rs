@@ -4,10 +4,10 @@ mod readiness;
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use qcf_client::{
     core::{Core, FreshCheckpoint, TimeoutError, Timing},
-    transport::{Pooling, RelayTransport},
+    transport::{Pooling, RelayHealth, RelayTransport},
 };
 use qcf_protocol::{Change, ChangeError, Config, Network, RelayEntry, VerifyError};
 use tokio::time::sleep;
@@ -51,6 +51,23 @@ pub fn connect_with_extra_relays(
         None => RelayTransport::new(&relays, Pooling::PerOperation),
     });
     Ok(Core::new(network, transport, Timing { timeout: TIMEOUT, ..Timing::default() }))
+}
+
+/// Fails unless each of the `proposed` relays that the network does not list yet answers with its key.
+/// Clients and mixes that moved to a dead list could not see the change that corrects it.
+pub async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
+    let network = core.get_network();
+    let new_relays = proposed.iter().filter(|relay| !network.get_relays().contains(relay));
+    let new_addresses = Vec::from_iter(new_relays.map(|relay| &relay.address));
+    if new_addresses.is_empty() {
+        return Ok(());
+    }
+    for RelayHealth { address, cause, .. } in core.check_relays().await {
+        if let Some(cause) = cause.filter(|_| new_addresses.contains(&&address)) {
+            bail!("the new relay {address} does not answer, so nothing was submitted: {cause}");
+        }
+    }
+    Ok(())
 }
 
 /// Returns the configuration that `change` starts, once a verified checkpoint commits to it.

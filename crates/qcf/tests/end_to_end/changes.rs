@@ -366,6 +366,62 @@ fn cluster_restarts_with_a_replacement_that_had_taken_over_but_not_moved() {
 }
 
 #[test]
+fn change_to_a_relay_that_does_not_answer_with_its_key_is_not_submitted() {
+    let cluster = TestCluster::launch(4);
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let [first, second] = network.get_relays() else { panic!("the cluster has two relays") };
+    let options = format!(
+        "--remove-relay {} --relay {}={}",
+        first.address,
+        first.address.replace("127.0.0.1", "localhost"),
+        second.key
+    );
+    let proposal =
+        run_in_cluster(&cluster, &format!("change propose --output proposal.toml {options}"));
+    approve_proposal(&cluster, &proposal.expect_json(0), &[0, 1, 2]);
+    run_in_cluster(&cluster, "change submit proposal.toml")
+        .expect_error(1, "the new relay localhost:");
+    assert_eq!(run_in_cluster(&cluster, "status").expect_json(0)["epoch"], 0);
+}
+
+#[test]
+fn replacement_succeeds_after_one_that_was_killed_during_its_reshare() {
+    let cluster = TestCluster::launch(4);
+    // The first reshare cannot end, since member 2 is stopped before it starts.
+    let script = r#"case "$*" in *join*server-2*) kill -STOP $$;; esac; exec "$0" "$@""#;
+    let manifest_file = cluster.get_path("cluster.toml");
+    let manifest_text = fs::read_to_string(&manifest_file).unwrap();
+    let mut manifest: toml::Table = manifest_text.parse().unwrap();
+    let program = qcf::cluster::Program::new("sh", &["-c", script, env!("CARGO_BIN_EXE_qcf")]);
+    manifest["spec"]["qcf_program"] = toml::Value::try_from(program).unwrap();
+    fs::write(&manifest_file, manifest.to_string()).unwrap();
+    let mut command = build_command(cluster.get_layout().get_root(), "cluster replace 1 --dir .");
+    let mut launcher = command.0.stderr(Stdio::null()).spawn().unwrap();
+    let address = cluster.get_topology().servers[3].ceremony.listen;
+    wait_until("the last member listens", || std::net::TcpStream::connect(address).is_ok());
+    launcher.kill().unwrap();
+    launcher.wait().unwrap();
+    fs::write(manifest_file, manifest_text).unwrap();
+    assert_eq!(cluster.run_cluster_command(&["replace", "1"]).expect_json(0)["roster_version"], 1);
+}
+
+#[test]
+fn server_that_loses_its_network_file_after_a_reshare_restores_it() {
+    let cluster = TestCluster::launch(4);
+    let old_roster = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    cluster.run_cluster_command(&["replace", "3"]).expect_json(0);
+    wait_for_erasure(&cluster, 0, &old_roster.get_config().roster);
+    cluster.kill_servers(&[0]);
+    let config = cluster.load_server_config(0).unwrap();
+    assert!(config.founding_file.is_some());
+    fs::remove_dir_all(config.data_directory).unwrap();
+    fs::remove_file(config.network_file).unwrap();
+    run_in_cluster(&cluster, "server check --config server-0/config.toml").expect_json(0);
+    cluster.start_server(0).unwrap();
+    cluster.wait_for_server(0, ServerState::Active);
+}
+
+#[test]
 fn bad_and_superseded_changes_are_refused() {
     let cluster = TestCluster::launch(4);
     for (arguments, cause) in [

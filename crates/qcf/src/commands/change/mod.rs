@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     describe::format_time,
-    operator::{SubmitError, connect_with_extra_relays, submit_change},
+    operator::{SubmitError, check_new_relays, connect_with_extra_relays, submit_change},
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
     progress::Progress,
     runtime::block_on,
@@ -218,6 +218,7 @@ fn submit_file(
     let change = file.build_change(&network).or_bad_input()?;
     let core = connection.connect(network.clone(), &file.get_proposal().parameters.relays)?;
     let progress = Progress::start("Submitting the change");
+    block_on(async { Ok(check_new_relays(&core, &change.proposal.parameters.relays).await?) })?;
     let (start_time, mut last_line) = (Instant::now(), String::new());
     let observe = |line: &str| {
         if line != last_line {

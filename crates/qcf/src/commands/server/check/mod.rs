@@ -206,7 +206,13 @@ fn check_open_files(config: &ServerConfig) -> CheckResult {
 fn check_founding(founding_file: &Path, config: &ServerConfig) -> CheckResult {
     let founding = Founding::load(founding_file)?;
     let keys = open_intact_keys(&config.key_directory)?;
+    if let Some(network) = founding.find_network(&keys)? {
+        let (_, detail) = check_keys(&config.key_directory, &network)?;
+        let effect = "network_file is missing, and the server restores it at its next start";
+        return Ok((CheckStatus::Warning, format!("{detail}; {effect}")));
+    }
     founding.check_key_directory(&keys)?;
+    founding.check_start_time()?;
     let identity = keys.load_identity()?.get_public_key();
     let is_member =
         founding.list_descriptors().iter().any(|server| server.identity_key == identity);
