@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use crate::{
-    Outcome, SendReport, SendStatus,
+    BackupStatus, Outcome, SearchResult, SendReport, SendStatus,
     core::{OfferError, Refusal, TimeoutError},
 };
 
@@ -13,45 +13,80 @@ const REFUSED_TEXT: &str = "Nothing will arrive, so it is safe to send again.";
 const LINK_FAILURE_TEXT: &str =
     "This device cannot reach the network: check its connection, and its proxy if it has one.";
 pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
-pub const NO_RECEIPT_TEXT: &str = "No receipt will come, so it may or may not have arrived. If you \
+pub const NO_RECEIPT_TEXT: &str = "No mix will give a receipt, so it may or may not have arrived. If you \
     send the note again, use another connection: whoever dropped it may be watching for that.";
+/// Belongs wherever the user may start a search.
+pub const SEARCH_TEXT: &str = "Before you send it again, you can search the recipient's mailbox for it, \
+    for 30 days. That finds its receipt, or proves after about an hour that it will never arrive. It can \
+    show a server or an observer whom you wrote to.";
+const MISSING_BACKUP_TEXT: &str = "The note may arrive, but the network has not confirmed the backup \
+    from which your codename restores it. Stay online while it is being sent. If the send has ended, \
+    back up your requests again. Do not send the note again.";
 
-/// Returns the name of `status`, and what it means for the sender.
-pub fn describe_status(status: &SendStatus) -> (&'static str, String) {
+/// Returns the name of an outbox entry's `status`, and what it means for the sender. `backup_status`
+/// is that of [`Profile::get_backup_status`](crate::Profile::get_backup_status).
+pub fn describe_status(
+    status: &SendStatus,
+    backup_status: Option<BackupStatus>,
+) -> (&'static str, String) {
     match status {
-        SendStatus::Uploading(pending, _) => ("Unconfirmed", describe_pending(false, pending.due_ms)),
-        SendStatus::Accepted(pending) => ("Accepted", describe_pending(true, pending.due_ms)),
-        SendStatus::Saved(_) => (
-            "Saved",
-            SAVED_TEXT.into(),
-        ),
+        SendStatus::Uploading(pending, _) => {
+            ("Unconfirmed", describe_pending(false, pending.due_ms))
+        }
+        SendStatus::Accepted(pending) if status.is_accepted_with(backup_status) => {
+            ("Accepted", describe_pending(true, pending.due_ms))
+        }
+        SendStatus::Accepted(_) => ("Unconfirmed", MISSING_BACKUP_TEXT.into()),
+        SendStatus::Saved(_) => ("Saved", describe_saved(backup_status)),
         SendStatus::Refused => ("Refused", REFUSED_TEXT.into()),
-        SendStatus::Unresolvable => ("Unknown", NO_RECEIPT_TEXT.into()),
-        SendStatus::Unknown => (
-            "Unknown",
-            "An earlier release sent it and got no receipt. `qcf outbox --search` looks for it in the \
-             recipient's mailbox, which can show an observer whom you wrote to.".into(),
-        ),
+        SendStatus::Unresolvable => ("Unknown", format!("{NO_RECEIPT_TEXT} {SEARCH_TEXT}")),
+        SendStatus::Unknown => {
+            ("Unknown", format!("An earlier release sent it and got no receipt. {SEARCH_TEXT}"))
+        }
     }
 }
 
 /// Returns what the outcome of `report` means for the sender.
 pub fn describe_outcome(report: &SendReport) -> String {
     match &report.outcome {
-        Outcome::Saved(_) => SAVED_TEXT.into(),
+        Outcome::Saved(_) => describe_saved(report.backup_status),
         Outcome::Refused(refusal) => format!("{} {REFUSED_TEXT}", describe_refusal(refusal)),
+        Outcome::Unknown(_) if report.backup_status == Some(BackupStatus::Missing) => {
+            MISSING_BACKUP_TEXT.into()
+        }
         Outcome::Unknown(_) => {
             describe_pending(report.is_accepted, report.receipt_due_ms.unwrap_or_default())
         }
-        Outcome::Unresolvable => NO_RECEIPT_TEXT.into(),
+        Outcome::Unresolvable => format!("{NO_RECEIPT_TEXT} {SEARCH_TEXT}"),
     }
+}
+
+/// Returns why a search has left an entry unknown, or `None` if it has not.
+pub fn describe_search_result(result: SearchResult) -> Option<String> {
+    Some(match result {
+        SearchResult::Resolved => return None,
+        SearchResult::NotDue => "Its receipt is not due yet, so nothing was searched.".into(),
+        SearchResult::NotExpired { expiry_ms } => format!(
+            "The mailbox does not hold it yet. It can arrive until {}, so search again after that.",
+            format_time(expiry_ms)
+        ),
+        SearchResult::PeriodDeleted => {
+            "The servers have deleted the records of that time, so no search can tell.".into()
+        }
+        SearchResult::Unfinished => {
+            "The search did not finish. The next one continues where it stopped.".into()
+        }
+    })
 }
 
 /// Returns the cause of `refusal` without protocol terms, and what the sender can do.
 pub fn describe_refusal(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::NeverSent(error) => describe_outage(error),
-        Refusal::NotUploaded(_) => LINK_FAILURE_TEXT,
+        Refusal::NotUploaded(error) if error.is_link_failure() => LINK_FAILURE_TEXT,
+        Refusal::NoOffer(
+            OfferError::Unavailable { cause, .. } | OfferError::NotReserved { cause, .. },
+        ) if cause.is_link_failure() => LINK_FAILURE_TEXT,
         Refusal::NoOffer(OfferError::NoMix) => {
             "The network takes no notes until its operators add a mix."
         }
@@ -59,6 +94,7 @@ pub fn describe_refusal(refusal: &Refusal) -> &'static str {
             "This device or its connection was too slow. Close other programs and try again."
         }
         Refusal::NoOffer(_) => "The network takes no notes at the moment. Try again later.",
+        Refusal::Expired(_) => "The note has expired on its way.",
         _ => "The send ended before the note left this device.",
     }
 }
@@ -71,6 +107,17 @@ pub fn describe_pending(is_accepted: bool, receipt_due_ms: u64) -> String {
         false => "The network has not confirmed it yet, so it may or may not arrive",
     };
     format!("{state}; its receipt is due at {}. Do not send it again.", format_time(receipt_due_ms))
+}
+
+fn describe_saved(backup_status: Option<BackupStatus>) -> String {
+    let caveat = match backup_status {
+        Some(BackupStatus::Missing) => {
+            " Your codename may not restore it: its backup has no receipt."
+        }
+        Some(BackupStatus::Accepted) => " The receipt of its codename backup has not come yet.",
+        Some(BackupStatus::Saved) | None => "",
+    };
+    format!("{SAVED_TEXT}{caveat}")
 }
 
 pub fn describe_outage(error: &TimeoutError) -> &'static str {

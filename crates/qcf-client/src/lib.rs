@@ -14,7 +14,7 @@
 //!     Outcome::Saved(receipt) => println!("saved at position {}", receipt.get_proof().position),
 //!     Outcome::Refused(reason) => println!("safe to send again: {reason}"),
 //!     Outcome::Unknown(_) => println!("sync or resolve_outbox collects the receipt later"),
-//!     Outcome::Unresolvable => println!("no receipt will come; it may or may not have arrived"),
+//!     Outcome::Unresolvable => println!("it may have arrived; search_unknown_records tells"),
 //! }
 //!
 //! let report = client.fetch(&FetchOptions::default()).await?;
@@ -56,7 +56,8 @@ pub use self::{
         Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
     send::{
-        AddressHint, Deletion, Draft, DraftStatus, Note, OutboxEntry, PrivacyWarning, Recipient,
-        RecordBuilder, SendOptions, SendProgress, SendReport, SendStatus,
+        AddressHint, BackupReport, BackupStatus, Deletion, Draft, DraftStatus, Note, OutboxEntry,
+        PrivacyWarning, Recipient, RecordBuilder, SearchResult, SendOptions, SendProgress,
+        SendReport, SendStatus,
     },
 };

@@ -3,8 +3,8 @@
 use std::{future::pending, sync::Arc};
 
 use qcf_client::{
-    Network, Note, Profile, SendOptions, SendStatus,
-    explanation::{describe_outcome, describe_status},
+    BackupStatus, Digest, Network, Note, Profile, SendOptions, SendStatus,
+    explanation::{describe_outcome, describe_search_result, describe_status},
 };
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     receipt::Receipt,
 };
 
-/// What became of a record. Only `Unknown` ever changes.
+/// What became of a record. `Saved` and `Refused` never change.
 #[derive(uniffi::Enum)]
 pub enum Outcome {
     /// A quorum saved it, and there is a receipt.
@@ -24,8 +24,8 @@ pub enum Outcome {
     Refused,
     /// It has no receipt yet. Do not send it again; `sync`, `watch` or `resolve_outbox` collects it.
     Unknown,
-    /// It may or may not have arrived, and no receipt will come. If the user sends it again, advise
-    /// another connection.
+    /// It may or may not have arrived, and no mix will give a receipt. Offer `search_unknown_records`
+    /// before the user sends it again, and advise another connection for that.
     Unresolvable,
 }
 
@@ -43,9 +43,11 @@ pub struct SendReport {
     pub receipt: Option<Receipt>,
     /// Present for a reply that was not refused.
     pub session_key: Option<Vec<u8>>,
-    /// Whether a mix has acknowledged the record. That does not make it saved.
+    /// Whether a mix has acknowledged the record, and the backup that it needs. That does not make it
+    /// saved.
     pub is_accepted: bool,
-    /// If false, the codename may not restore this request until `back_up_requests` has run.
+    /// If false, the codename may not restore this request until `back_up_requests` has run, or a later
+    /// call has collected the backup's receipt.
     pub is_backed_up: Option<bool>,
     /// For an unknown outcome, the agreed time at which the receipt is due, in Unix milliseconds.
     pub receipt_due_ms: Option<u64>,
@@ -62,7 +64,7 @@ pub enum SendProgress {
     Working { percent: u8 },
     /// The note is in this outbox entry, and may have left the device.
     Uploading { id: String },
-    /// A mix has the record on disk, so the app may quit. It is not saved yet.
+    /// A mix has the record on disk, and the backup that it needs, so the app may quit. It is not saved yet.
     Accepted { id: String, receipt_due_ms: u64 },
 }
 
@@ -86,10 +88,24 @@ pub struct OutboxEntry {
     pub session_key: Option<Vec<u8>>,
     /// Absent a month after the receipt, and for an entry that release 0.1 stored.
     pub note: Option<String>,
-    /// Whether a mix has acknowledged the record, or it is saved.
+    /// Whether it is saved, or a mix has acknowledged the record and the backup that it needs.
     pub is_accepted: bool,
     /// Present for an unknown outcome, unless only `search_unknown_records` can resolve it.
     pub receipt_due_ms: Option<u64>,
+    /// Whether its codename backup has a receipt. Absent if it needs none.
+    #[uniffi(default = None)]
+    pub is_backed_up: Option<bool>,
+    /// Whether it is signed with the profile's address. Absent if `note` is.
+    #[uniffi(default = None)]
+    pub is_named: Option<bool>,
+}
+
+/// An outbox entry that a search has left neither saved nor refused.
+#[derive(uniffi::Record)]
+pub struct UnresolvedEntry {
+    pub id: String,
+    /// Why, and what the user can do, in English.
+    pub explanation: String,
 }
 
 #[uniffi::export]
@@ -150,10 +166,25 @@ impl Client {
         self.list_outbox().await
     }
 
-    /// Looks for the unknown records of an earlier release in their recipients' mailboxes. That can
-    /// show an observer whom the user wrote to, so call it only at the user's command.
-    pub async fn search_unknown_records(&self) -> Result<()> {
-        self.run(|client| async move { Ok(client.search_unknown_records().await?) }).await
+    /// Looks in its recipient's mailbox for each record that has no receipt, or only for that of the
+    /// outbox entry `id`. That makes it saved, or after its expiry refused. It can show an observer whom
+    /// the user wrote to, so call it only at the user's command. Returns the entries that stay unknown.
+    #[uniffi::method(default(id = None))]
+    pub async fn search_unknown_records(&self, id: Option<String>) -> Result<Vec<UnresolvedEntry>> {
+        let id = id.as_deref().map(parse_id).transpose()?;
+        let results = self.run(|client| async move {
+            Ok(match id {
+                Some(id) => vec![(id, client.search_unknown_record(&id).await?)],
+                None => client.search_unknown_records().await?,
+            })
+        });
+        let convert_result = |(id, result): (Digest, _)| {
+            Some(UnresolvedEntry {
+                id: id.to_string(),
+                explanation: describe_search_result(result)?,
+            })
+        };
+        Ok(results.await?.into_iter().filter_map(convert_result).collect())
     }
 
     /// Returns a sentence if `address` has a likely typo or a look-alike letter. Show it before the
@@ -224,12 +255,16 @@ impl From<qcf_client::SendProgress> for SendProgress {
 
 fn list_entries(profile: &Profile) -> Result<Vec<OutboxEntry>> {
     let convert_entry = |entry: qcf_client::OutboxEntry| {
+        let draft = profile.get_sent_draft(&entry.get_id())?;
+        let backup_status = profile.get_backup_status(&entry.get_id())?;
         Ok(OutboxEntry {
             id: entry.get_id().to_string(),
-            note: profile.get_sent_draft(&entry.get_id())?.map(|draft| draft.note.clone()),
+            is_named: draft.as_ref().map(qcf_client::Draft::is_named),
+            note: draft.map(|draft| draft.note),
             outcome: (&entry.status).into(),
-            explanation: describe_status(&entry.status).1,
-            is_accepted: entry.status.is_accepted(),
+            explanation: describe_status(&entry.status, backup_status).1,
+            is_accepted: entry.status.is_accepted_with(backup_status),
+            is_backed_up: backup_status.map(|status| status == BackupStatus::Saved),
             receipt_due_ms: entry.status.get_pending_receipt().map(|pending| pending.due_ms),
             address: entry.address.as_ref().map(format_address),
             session_key: entry.session_key.map(convert_key),

@@ -55,25 +55,39 @@ pub struct Report {
     pub exit: Exit,
     /// Runs once standard output has taken the whole report.
     pub on_written: Option<Box<dyn FnOnce() + Send>>,
+    /// Whether [`Exit::Done`] stands if standard output fails.
+    pub is_output_optional: bool,
 }
 
 impl Report {
     /// `json` must serialize to an object. An empty `text` prints nothing.
     pub fn new(json: impl Serialize, text: impl Into<String>) -> Self {
         match serde_json::to_string(&json) {
-            Ok(json) => Self { json, text: text.into(), exit: Exit::Done, on_written: None },
+            Ok(json) => Self {
+                json,
+                text: text.into(),
+                exit: Exit::Done,
+                on_written: None,
+                is_output_optional: false,
+            },
             Err(error) => Self {
                 json: json!({ "error": format!("cannot encode the result as JSON: {error}") })
                     .to_string(),
                 text: text.into(),
                 exit: Exit::Failed,
                 on_written: None,
+                is_output_optional: false,
             },
         }
     }
 
     pub fn with_exit(self, exit: Exit) -> Self {
         Self { exit, ..self }
+    }
+
+    /// For a write that has happened, which a script would repeat after a failure code.
+    pub fn with_optional_output(self) -> Self {
+        Self { is_output_optional: true, ..self }
     }
 }
 
@@ -169,7 +183,8 @@ pub fn print_result(result: CommandResult, format: Format) -> ExitCode {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
             print_diagnostic(&format!("error: cannot write to standard output: {error}"));
             // Any other code describes the outcome of a write, which the caller still needs.
-            ExitCode::from(if report.exit == Exit::Done { Exit::Failed } else { report.exit } as u8)
+            let has_failed = report.exit == Exit::Done && !report.is_output_optional;
+            ExitCode::from(if has_failed { Exit::Failed } else { report.exit } as u8)
         }
         _ => ExitCode::from(report.exit as u8),
     }

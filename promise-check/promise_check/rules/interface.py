@@ -18,6 +18,8 @@ def check_outputs(history: History, verdict: Verdict) -> None:
             is_valid = command.exit_code == 1 and command.name not in OFFLINE_COMMANDS
         else:
             result = output.get("outcome") or output.get("freshness") or ""
+            if result == "saved" and output.get("is_backed_up") is False:
+                result = "unknown"
             is_valid = bool(output) and command.exit_code == EXIT_CODES.get(result, 0)
         verdict.expect(
             is_valid and not command.is_timed_out,

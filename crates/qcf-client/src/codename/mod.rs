@@ -9,10 +9,7 @@ mod words;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
-use qcf_protocol::{
-    Digest, Network,
-    backup::{BackupKey, RequestBackup},
-};
+use qcf_protocol::{Address, Digest, Network, backup::BackupKey};
 use zeroize::ZeroizeOnDrop;
 
 pub(crate) use self::restore::RestoredRequest;
@@ -21,8 +18,8 @@ pub use self::{
     words::{Codename, CodenameError},
 };
 use crate::{
-    Client, Error, Mailbox, OutboxEntry, Profile, ProfileError,
-    profile::{Entry, OpenRequest, SentRequest, StorageResult, Transaction, hash_passphrase},
+    Client, Error, Profile, ProfileError,
+    profile::{Entry, StorageResult, Transaction, hash_passphrase},
 };
 
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -82,44 +79,15 @@ impl Profile {
     pub fn has_codename(&self) -> Result<bool, ProfileError> {
         self.read(|transaction| Ok(transaction.get::<StoredCodename>(&())?.is_some()))
     }
-
-    /// Returns the open anonymous requests for whose backup the profile has no receipt. There are none
-    /// without a codename.
-    pub fn list_missing_backups(&self) -> Result<Vec<Digest>, ProfileError> {
-        self.read(|transaction| {
-            let mut ids = Vec::new();
-            for request in transaction.list::<OpenRequest>()? {
-                ids.extend(transaction.find_missing_backup(&request.id)?.map(|_| request.id));
-            }
-            Ok(ids)
-        })
-    }
 }
 
 impl Transaction<'_> {
-    /// The replies to a named request arrive in the own mailbox, which no codename reads.
-    pub(crate) fn find_missing_backup(
+    /// Returns the key of the backups of requests to `recipient`, if the profile has a codename.
+    pub(crate) fn derive_backup_key(
         &self,
-        id: &Digest,
-    ) -> StorageResult<Option<(BackupKey, RequestBackup)>> {
-        let Some(codename) = self.get::<StoredCodename>(&())? else { return Ok(None) };
-        let (
-            Some(OpenRequest { mailbox: Mailbox::Reply(_), key, .. }),
-            None::<SavedBackup>,
-            Some(sent),
-            Some(entry),
-        ) = (
-            self.get(id)?,
-            self.get(id)?,
-            self.get::<SentRequest>(id)?,
-            self.get::<OutboxEntry>(id)?,
-        )
-        else {
-            return Ok(None);
-        };
-        let note = self.get_sent_draft(id)?.map(|sent| sent.draft.note).unwrap_or_default();
-        let backup = RequestBackup::new(*id, entry.get_log().period, &key, sent.token, note);
-        Ok(Some((BackupKey::derive(&codename.seed, &sent.address), backup)))
+        recipient: &Address,
+    ) -> StorageResult<Option<BackupKey>> {
+        Ok(self.get::<StoredCodename>(&())?.map(|it| BackupKey::derive(&it.seed, recipient)))
     }
 
     /// Stores `codename` unless the profile has one, and returns the profile's.

@@ -38,6 +38,7 @@ impl Transaction<'_> {
         self.delete::<OpenRequest>(id)?;
         self.delete::<SavedBackup>(id)?;
         self.erase_scans_of_request(id)?;
+        self.delete_pending_backups(id)?;
         if let Some(restored) = self.get(id)? {
             self.put(&RestoredRequest { note: String::new(), ..restored })?;
         }

@@ -11,7 +11,9 @@ use super::{
     Entry, Message, Profile, ProfileError, StorageResult, Transaction,
     message_store::{MessageSummary, get_thread_tag},
 };
-use crate::{OutboxEntry, Recipient, SendStatus, codename::RestoredRequest, send::SentDraft};
+use crate::{
+    BackupStatus, OutboxEntry, Recipient, SendStatus, codename::RestoredRequest, send::SentDraft,
+};
 
 /// One step of a thread.
 #[derive(Clone, Debug)]
@@ -34,6 +36,8 @@ pub struct SentNote {
     pub time_ms: Option<u64>,
     /// `None` for a request that was restored from a codename.
     pub status: Option<SendStatus>,
+    /// That of [`Profile::get_backup_status`].
+    pub backup_status: Option<BackupStatus>,
 }
 
 /// What a follow-up needs of a request or follow-up that this profile has sent. It outlasts the
@@ -203,8 +207,14 @@ impl Transaction<'_> {
                 Recipient::Address { .. } => Vec::new(),
             };
             let slot_time_ms = get_slot_time_ms(submission.record.get_expiry_s());
-            let note =
-                SentNote { id, address, note: sent.draft.note, time_ms, status: Some(status) };
+            let note = SentNote {
+                id,
+                address,
+                note: sent.draft.note,
+                time_ms,
+                status: Some(status),
+                backup_status: self.get_backup_status(&id)?,
+            };
             nodes.push(ThreadNode { id, parent_ids, slot_time_ms, entry: ThreadEntry::Sent(note) });
         }
         Ok(nodes)
@@ -218,7 +228,14 @@ impl Transaction<'_> {
         for RestoredRequest { id, note, time_ms } in self.list()? {
             if let Some(request) = self.get::<SentRequest>(&id)?.filter(&predicate) {
                 let address = Some(request.address);
-                notes.push(SentNote { id, address, note, time_ms: Some(time_ms), status: None });
+                notes.push(SentNote {
+                    id,
+                    address,
+                    note,
+                    time_ms: Some(time_ms),
+                    status: None,
+                    backup_status: self.get_backup_status(&id)?,
+                });
             }
         }
         Ok(notes)

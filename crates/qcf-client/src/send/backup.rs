@@ -9,94 +9,204 @@ use qcf_protocol::{
 };
 
 use super::{
-    RecordBuilder, SendOptions,
+    BackupStatus, RecordBuilder, SendOptions,
+    backup_status::PendingBackup,
     content::SealedDraft,
-    delivery::{Delivery, PreparedSend},
+    delivery::{Delivery, MAX_ENVELOPE_COUNT},
 };
 use crate::{
     Client, Error, Outcome,
-    codename::SavedBackup,
-    core::{Traffic, UnknownCause},
+    core::{FreshCheckpoint, PendingReceipt, Refusal, Traffic, UnknownCause},
+    explanation::describe_refusal,
     profile::OpenRequest,
 };
 
+/// The result of [`Client::back_up_requests_with_report`].
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct BackupReport {
+    /// The requests that the codename may still not restore.
+    pub missing_ids: Vec<Digest>,
+    /// Why a backup could not leave the device.
+    pub refusal: Option<Refusal>,
+}
+
 /// A backup whose envelope may have reached a mix.
 pub(super) struct BackupUpload<'a> {
-    request_id: Digest,
+    /// The id of the backup's own record.
+    id: Digest,
     delivery: Delivery<'a>,
-    prepared: PreparedSend,
+    checkpoint: FreshCheckpoint,
+    pending: PendingReceipt,
+}
+
+impl BackupReport {
+    /// Returns why backups are missing, in English and without protocol terms, if any is.
+    pub fn describe_failure(&self) -> Option<&'static str> {
+        let cause = self.refusal.as_ref().map(describe_refusal);
+        (!self.missing_ids.is_empty())
+            .then(|| cause.unwrap_or("The network gave no receipt in time."))
+    }
 }
 
 impl Client {
-    /// Sends a backup for each of [`Profile::list_missing_backups`](crate::Profile::list_missing_backups),
-    /// waits for the receipts, and returns the requests that are still on that list.
+    /// Gets a receipt for the backup of each of
+    /// [`Profile::list_missing_backups`](crate::Profile::list_missing_backups), and returns the
+    /// requests that are still on that list. It waits for a backup that a mix has, and sends another if
+    /// there is none or that gets no receipt.
     pub async fn back_up_requests(&self) -> Result<Vec<Digest>, Error> {
-        let send_backups = async {
-            let mut uploads = Vec::new();
-            for id in self.profile.run_blocking(|it| it.list_missing_backups()).await? {
-                self.check_proxy().await?;
-                let Some(backup) = self.find_missing_backup(id).await? else { continue };
-                let Some(upload) = self.upload_backup(&backup).await else { break };
-                uploads.push(upload);
-            }
-            join_all(uploads.into_iter().map(|upload| self.wait_for_backup(upload, false))).await;
-            Ok::<_, Error>(())
-        };
-        self.store_transitions_during(Box::pin(send_backups)).await?;
-        Ok(self.profile.run_blocking(|profile| profile.list_missing_backups()).await?)
+        Ok(self.back_up_requests_with_report().await?.missing_ids)
     }
 
-    /// Returns `None` if nothing has left the device.
+    /// Like [`Self::back_up_requests`], with the cause of a failure.
+    pub async fn back_up_requests_with_report(&self) -> Result<BackupReport, Error> {
+        let send_all = async {
+            let mut ids = self.profile.run_blocking(|it| it.list_missing_backups()).await?;
+            let read_pending = self.profile.run_blocking(|it| it.read(|it| it.list()));
+            let mut accepted: Vec<PendingBackup> = read_pending.await?;
+            accepted.retain(|it| it.status.is_accepted() && ids.contains(&it.request_id));
+            let is_accepted = |id: &mut Digest| accepted.iter().any(|it| it.request_id == *id);
+            let accepted_ids = Vec::from_iter(ids.extract_if(.., is_accepted));
+            let finish_accepted = async {
+                match self.wait_for_accepted_backups(&accepted).await? {
+                    None => self.send_backups(accepted_ids).await,
+                    refusal => Ok(refusal),
+                }
+            };
+            let refusals = tokio::try_join!(self.send_backups(ids), finish_accepted)?;
+            Ok::<_, Error>(refusals.0.or(refusals.1))
+        };
+        let refusal = self.store_transitions_during(Box::pin(send_all)).await?;
+        let missing_ids = self.profile.run_blocking(|it| it.list_missing_backups()).await?;
+        Ok(BackupReport { missing_ids, refusal })
+    }
+
+    /// Seals envelopes until a mix acknowledges one. Fails if none has left the device.
     pub(super) async fn upload_backup(
         &self,
+        backup: &(BackupKey, RequestBackup),
+    ) -> Result<BackupUpload<'_>, Refusal> {
+        let mut result = Err(Refusal::Interrupted);
+        for _ in 0..MAX_ENVELOPE_COUNT {
+            let upload = match self.upload_backup_once(backup).await {
+                Ok(upload) if upload.is_accepted() => return Ok(upload),
+                Ok(upload) => upload,
+                Err(refusal) => return result.or(Err(refusal)),
+            };
+            result = match upload.delivery.report.outcome {
+                Outcome::Refused(refusal) => result.or(Err(refusal)),
+                _ => Ok(upload),
+            };
+        }
+        result
+    }
+
+    /// Sends the backups that the requests `ids` still lack, and waits for their receipts.
+    async fn send_backups(&self, ids: Vec<Digest>) -> Result<Option<Refusal>, Error> {
+        let (mut uploads, mut refusal) = (Vec::new(), None);
+        for id in ids {
+            self.check_proxy().await?;
+            let network = self.core.get_network();
+            let backup = self.profile.run_blocking(move |profile| {
+                profile.read(|transaction| transaction.find_missing_backup(&id, &network))
+            });
+            let Some(backup) = backup.await? else { continue };
+            match self.upload_backup(&backup).await {
+                Ok(upload) => uploads.push(upload),
+                Err(cause) => {
+                    refusal = Some(cause);
+                    break;
+                }
+            }
+        }
+        join_all(uploads.into_iter().map(BackupUpload::wait_for_receipt)).await;
+        Ok(refusal)
+    }
+
+    /// Returns a refusal if there is no fresh checkpoint, which tells when the receipts are due.
+    async fn wait_for_accepted_backups(
+        &self,
+        backups: &[PendingBackup],
+    ) -> Result<Option<Refusal>, Error> {
+        if backups.is_empty() {
+            return Ok(None);
+        }
+        self.check_proxy().await?;
+        let checkpoint = self.core.start_operation().get_fresh_checkpoint().await;
+        let checkpoint = match checkpoint {
+            Ok(checkpoint) => checkpoint,
+            Err(error) => return Ok(Some(Refusal::NeverSent(error))),
+        };
+        let resume_upload = |backup: &PendingBackup| {
+            Some(BackupUpload {
+                id: backup.id,
+                delivery: self.start_backup_delivery(backup.request_id),
+                checkpoint: checkpoint.clone(),
+                pending: backup.status.get_pending_receipt()?.clone(),
+            })
+        };
+        join_all(backups.iter().filter_map(resume_upload).map(BackupUpload::wait_for_receipt))
+            .await;
+        Ok(None)
+    }
+
+    async fn upload_backup_once(
+        &self,
         (key, backup): &(BackupKey, RequestBackup),
-    ) -> Option<BackupUpload<'_>> {
-        let mut delivery = Delivery::new(self, SendOptions::default(), backup.id, None);
+    ) -> Result<BackupUpload<'_>, Refusal> {
+        let mut delivery = self.start_backup_delivery(backup.id);
         let create_record = |builder: RecordBuilder| {
             let submission = builder.create_backup(key, backup);
             Ok(SealedDraft { submission, request: None, session_key: None })
         };
         let operation = self.core.start_operation();
-        let prepared = delivery.prepare_envelope(&operation, create_record).await.ok()?.ok()?;
+        let prepared = delivery.prepare_envelope(&operation, create_record).await;
+        let prepared = prepared.expect("a backup has no input that can be invalid")?;
         let id = prepared.sealed_draft.submission.compute_id();
-        delivery.report.outcome = Outcome::Unknown(UnknownCause::NotAwaited);
-        delivery.upload_envelope(operation, id, &prepared).await;
-        let is_refused = matches!(delivery.report.outcome, Outcome::Refused(_));
-        (!is_refused).then_some(BackupUpload { request_id: backup.id, delivery, prepared })
-    }
-
-    /// Returns whether the backup is saved, and its traffic.
-    pub(super) async fn wait_for_backup(
-        &self,
-        BackupUpload { request_id, mut delivery, prepared }: BackupUpload<'_>,
-        skips_receipt: bool,
-    ) -> (bool, Traffic) {
-        if !skips_receipt {
-            delivery
-                .wait_for_receipt(prepared.sealed_draft.submission.compute_id(), &prepared)
-                .await;
-        }
-        let is_saved = matches!(delivery.report.outcome, Outcome::Saved(_));
-        if is_saved {
-            // After an error, a later call only sends the backup again.
-            let stored = self.profile.run_blocking(move |profile| {
-                profile.write(|transaction| match transaction.get::<OpenRequest>(&request_id)? {
-                    Some(_) => transaction.put(&SavedBackup(request_id)),
+        let stored = PendingBackup { id, request_id: backup.id, status: prepared.to_status() };
+        // After an error the backup still leaves, and a later call only sends it again.
+        let stored = self.profile.run_blocking(move |profile| {
+            profile.write(|transaction| {
+                match transaction.get::<OpenRequest>(&stored.request_id)? {
+                    Some(_) => transaction.put(&stored),
                     None => Ok(()),
-                })
-            });
-            let _ = stored.await;
+                }
+            })
+        });
+        let _ = stored.await;
+        if let Err(error) = delivery.upload_envelope(operation, id, &prepared).await
+            && !error.was_sent
+        {
+            delivery.report.outcome = Outcome::Refused(Refusal::NotUploaded(error.cause));
         }
-        (is_saved, delivery.report.traffic)
+        let (checkpoint, pending) = (prepared.checkpoint, prepared.pending);
+        Ok(BackupUpload { id, delivery, checkpoint, pending })
     }
 
-    async fn find_missing_backup(
-        &self,
-        id: Digest,
-    ) -> Result<Option<(BackupKey, RequestBackup)>, Error> {
-        Ok(self
-            .profile
-            .run_blocking(move |profile| profile.read(|it| it.find_missing_backup(&id)))
-            .await?)
+    fn start_backup_delivery(&self, request_id: Digest) -> Delivery<'_> {
+        let mut delivery = Delivery::new(self, SendOptions::default(), request_id, None);
+        delivery.report.outcome = Outcome::Unknown(UnknownCause::NotAwaited);
+        delivery
+    }
+}
+
+impl BackupUpload<'_> {
+    pub fn is_accepted(&self) -> bool {
+        self.delivery.report.is_accepted
+    }
+
+    /// Returns the state of the backup, and its traffic.
+    pub fn finish(self) -> (BackupStatus, Traffic) {
+        let status = match self.delivery.report.outcome {
+            Outcome::Saved(_) => BackupStatus::Saved,
+            Outcome::Unknown(_) if self.is_accepted() => BackupStatus::Accepted,
+            _ => BackupStatus::Missing,
+        };
+        (status, self.delivery.report.traffic)
+    }
+
+    pub async fn wait_for_receipt(mut self) -> Self {
+        self.delivery.wait_for_receipt(self.id, &self.checkpoint, &self.pending).await;
+        self
     }
 }

@@ -1,4 +1,5 @@
-//! Finishing the sends that their own calls have left: uploads after a kill, and due receipts.
+//! Finishing the sends that their own calls have left: uploads after a kill, and due receipts. That
+//! includes the backups of a codename.
 
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
@@ -9,7 +10,10 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-use super::{OutboxEntry, SendStatus, outbox::SendEvent};
+use super::{
+    OutboxEntry, SendStatus,
+    outbox::{PendingSend, SendEvent},
+};
 use crate::{
     Client, Error, FetchReport,
     core::{FreshCheckpoint, MAX_CALL_DURATION, get_collection_interval},
@@ -48,7 +52,7 @@ impl Entry for OverdueRequests {
 
 /// What one turn has done with an outbox entry.
 enum TurnResult {
-    /// Holds `None` if the entry was deleted meanwhile.
+    /// Holds `None` for a backup, and if the entry was deleted meanwhile.
     Final(Option<Box<OutboxEntry>>),
     RetryAt(Digest, Instant),
 }
@@ -104,8 +108,8 @@ impl Client {
     ) -> Result<Vec<TurnResult>, Error> {
         let entries = self.profile.run_blocking(move |profile| {
             profile.read(|transaction| match caller {
-                Caller::Outbox => transaction.list_pending_entries(),
-                _ => transaction.drop_overdue_entries(transaction.list_pending_entries()?),
+                Caller::Outbox => transaction.list_pending_sends(),
+                _ => transaction.drop_overdue_entries(transaction.list_pending_sends()?),
             })
         });
         self.run_turns(entries.await?, time_budget.unwrap_or(MAX_CALL_DURATION), caller).await
@@ -142,7 +146,7 @@ impl Client {
     /// Returns the results of the turns that end within `time_budget`.
     async fn run_turns(
         &self,
-        entries: Vec<OutboxEntry>,
+        entries: Vec<PendingSend>,
         time_budget: Duration,
         caller: Caller,
     ) -> Result<Vec<TurnResult>, Error> {
@@ -162,10 +166,7 @@ impl Client {
                 .is_err_and(|error| error.is_link_failure() || caller == Caller::Sync)
             {
                 let time = Instant::now() + OUTAGE_RETRY_INTERVAL;
-                return Ok(entries
-                    .iter()
-                    .map(|it| TurnResult::RetryAt(it.get_id(), time))
-                    .collect());
+                return Ok(entries.iter().map(|it| TurnResult::RetryAt(it.id, time)).collect());
             }
             if caller == Caller::Sync {
                 deadline =
@@ -189,11 +190,11 @@ impl Client {
     /// servers' outage, so it is asked anyway.
     async fn run_turn(
         &self,
-        entry: OutboxEntry,
+        entry: PendingSend,
         checkpoint: Option<&FreshCheckpoint>,
         connections: &Semaphore,
     ) -> Result<TurnResult, Error> {
-        let id = entry.get_id();
+        let id = entry.id;
         let Some(pending) = entry.status.get_pending_receipt() else {
             return Ok(TurnResult::Final(None));
         };
@@ -229,20 +230,21 @@ impl Client {
     /// Counts before any request, so that one which is cancelled at a hanging entry counts too.
     async fn count_overdue_requests(
         &self,
-        entries: &[OutboxEntry],
+        entries: &[PendingSend],
         time_ms: u64,
     ) -> Result<(), Error> {
-        let is_overdue = |entry: &&OutboxEntry| {
+        let is_overdue = |entry: &&PendingSend| {
             let pending = entry.status.get_pending_receipt();
             pending
                 .is_some_and(|it| time_ms > it.slot.get_expiry_ms() + ANSWER_TRANSFER_DURATION_MS)
         };
-        let ids = Vec::from_iter(entries.iter().filter(is_overdue).map(OutboxEntry::get_id));
+        let ids = Vec::from_iter(entries.iter().filter(is_overdue).map(|entry| entry.id));
         if ids.is_empty() {
             return Ok(());
         }
         let add_requests = move |transaction: &Transaction| {
-            for id in transaction.list_pending_ids()?.into_iter().filter(|id| ids.contains(id)) {
+            let pending_ids = transaction.list_pending_sends()?.into_iter().map(|send| send.id);
+            for id in pending_ids.filter(|id| ids.contains(id)) {
                 let count = transaction.get_overdue_request_count(&id)?.saturating_add(1);
                 transaction.put(&OverdueRequests { id, count })?;
             }
@@ -258,9 +260,10 @@ impl Client {
         envelope: &Envelope,
         deadline: Instant,
     ) -> Result<bool, Error> {
-        let entry = self.record_event(id, SendEvent::UploadRepeated).await?;
+        self.record_event(id, SendEvent::UploadRepeated).await?;
         // The original call may have reported the envelope as refused since it was listed.
-        if entry.is_none_or(|entry| entry.status.is_final()) {
+        let sends = self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends())).await?;
+        if sends.iter().all(|send| send.id != id) {
             return Ok(false);
         }
         let operation = self.core.start_operation();
@@ -281,32 +284,32 @@ impl Transaction<'_> {
     /// Returns the agreed time at which a pending receipt next needs a call, if the last one was at
     /// agreed time `time_ms`.
     pub(crate) fn get_next_collection_ms(&self, time_ms: u64) -> StorageResult<Option<u64>> {
-        let get_next_ms = |entry: &OutboxEntry| {
+        let get_next_ms = |entry: &PendingSend| {
             let pending = entry.status.get_pending_receipt()?;
             let is_early =
                 time_ms < pending.due_ms && matches!(entry.status, SendStatus::Accepted(_));
             let interval_ms = get_collection_interval(&pending.slot, time_ms).as_millis() as u64;
             Some(if is_early { pending.due_ms } else { time_ms + interval_ms })
         };
-        let entries = self.drop_overdue_entries(self.list_pending_entries()?)?;
+        let entries = self.drop_overdue_entries(self.list_pending_sends()?)?;
         Ok(entries.iter().filter_map(get_next_ms).min())
     }
 
     /// Returns the pending entries that no running send waits for, except `skipped_ids`.
-    fn list_unattended_entries(&self, skipped_ids: &[Digest]) -> StorageResult<Vec<OutboxEntry>> {
+    fn list_unattended_entries(&self, skipped_ids: &[Digest]) -> StorageResult<Vec<PendingSend>> {
         let mut entries = Vec::new();
-        for id in self.list_pending_ids()? {
-            if !skipped_ids.contains(&id) && !self.has_running_attempt(&id)? {
-                entries.extend(self.get::<OutboxEntry>(&id)?);
+        for send in self.list_pending_sends()? {
+            if !skipped_ids.contains(&send.id) && !self.has_running_attempt(&send.entry_id)? {
+                entries.push(send);
             }
         }
         self.drop_overdue_entries(entries)
     }
 
     /// Returns those of `entries` that have had fewer than [`MAX_OVERDUE_REQUEST_COUNT`] overdue requests.
-    fn drop_overdue_entries(&self, entries: Vec<OutboxEntry>) -> StorageResult<Vec<OutboxEntry>> {
-        let check_entry = |entry: OutboxEntry| {
-            let count = self.get_overdue_request_count(&entry.get_id());
+    fn drop_overdue_entries(&self, entries: Vec<PendingSend>) -> StorageResult<Vec<PendingSend>> {
+        let check_entry = |entry: PendingSend| {
+            let count = self.get_overdue_request_count(&entry.id);
             count.map(|count| (count < MAX_OVERDUE_REQUEST_COUNT).then_some(entry)).transpose()
         };
         entries.into_iter().filter_map(check_entry).collect()

@@ -11,9 +11,10 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    Draft, OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress, SendReport,
-    SendStatus,
+    BackupStatus, Draft, OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress,
+    SendReport, SendStatus,
     attempt::SendAttempt,
+    backup::BackupUpload,
     content::{CheckedDraft, SealedDraft},
     outbox::SendEvent,
 };
@@ -21,13 +22,16 @@ use crate::{
     Client, Error, InputError,
     core::{
         FreshCheckpoint, OfferError, Operation, Outcome, PendingReceipt, Refusal, SlotSearch,
-        Traffic, UnknownCause, WorkSpeed, WorkState, get_collection_interval, pad_preparation_time,
-        resume_work,
+        Traffic, UnknownCause, UploadError, WorkSpeed, WorkState, get_collection_interval,
+        pad_preparation_time, resume_work,
     },
 };
 
 /// A send waits for a late receipt for one slot length, and this long at least.
 const MIN_OVERDUE_WAIT_MS: u64 = 20_000;
+/// The envelopes that one call seals for a record. A note gets another only if no byte of the last one
+/// has left the device.
+pub(super) const MAX_ENVELOPE_COUNT: usize = 5;
 
 pub(super) struct Delivery<'a> {
     client: &'a Client,
@@ -40,10 +44,17 @@ pub(super) struct Delivery<'a> {
 
 /// An envelope of which nothing has left the device.
 pub(super) struct PreparedSend {
-    checkpoint: FreshCheckpoint,
+    pub checkpoint: FreshCheckpoint,
     pub sealed_draft: SealedDraft,
     envelope: Envelope,
-    pending: PendingReceipt,
+    pub pending: PendingReceipt,
+}
+
+/// How the delivery of one envelope has ended.
+enum Delivered {
+    Finished,
+    /// The slot closed before any byte left, as during a suspension. The outbox entry is refused.
+    MissedSlot,
 }
 
 enum Interruption {
@@ -69,7 +80,9 @@ impl Client {
         self.store_transitions_during(steps).await?;
         let mut report = delivery.report;
         report.session_key.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
-        report.is_backed_up.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
+        report.backup_status.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
+        report.is_backed_up = report.backup_status.map(|status| status == BackupStatus::Saved);
+        report.is_accepted |= matches!(report.outcome, Outcome::Saved(_));
         report.receipt_due_ms.take_if(|_| !matches!(report.outcome, Outcome::Unknown(_)));
         Ok(report)
     }
@@ -85,6 +98,13 @@ impl Client {
             })
         });
         Ok(started.await??)
+    }
+}
+
+impl PreparedSend {
+    /// Returns the status with which the envelope is stored before its upload.
+    pub fn to_status(&self) -> SendStatus {
+        SendStatus::Uploading(Box::new(self.pending.clone()), Box::new(self.envelope.clone()))
     }
 }
 
@@ -104,6 +124,7 @@ impl<'a> Delivery<'a> {
             session_key: None,
             is_accepted: false,
             is_backed_up: None,
+            backup_status: None,
             receipt_due_ms: None,
             privacy_warning: None,
             traffic: Traffic::default(),
@@ -119,29 +140,36 @@ impl<'a> Delivery<'a> {
         attempt: &SendAttempt,
         stop: impl Future<Output = ()>,
     ) -> Result<(), Error> {
-        let (operation, mut stop) = (self.client.core.start_operation(), pin!(stop));
-        self.slot_limit = checked_draft.get_slot_limit(&operation.get_network());
-        let prepare = self.prepare_envelope(&operation, |it| checked_draft.create_record(it));
-        let prepared = run_until_interrupted(prepare, stop.as_mut(), attempt).await;
-        self.report.traffic = operation.get_traffic();
-        let prepared = match prepared {
-            Ok(prepared) => prepared?,
-            Err(Interruption::Stopped) => Err(Refusal::Interrupted),
-            Err(Interruption::Deleted) => return Err(InputError::DraftDeleted.into()),
-        };
-        let prepared = match prepared {
-            Ok(prepared) => prepared,
-            Err(refusal) => {
-                self.report.outcome = Outcome::Refused(refusal);
-                return Ok(());
+        let mut stop = pin!(stop);
+        for _ in 0..MAX_ENVELOPE_COUNT {
+            let operation = self.client.core.start_operation();
+            self.slot_limit = checked_draft.get_slot_limit(&operation.get_network());
+            let prepare = self.prepare_envelope(&operation, |it| checked_draft.create_record(it));
+            let prepared = match run_until_interrupted(prepare, stop.as_mut(), attempt).await {
+                Ok(prepared) => prepared?,
+                Err(Interruption::Stopped) => Err(Refusal::Interrupted),
+                Err(Interruption::Deleted) => return Err(InputError::DraftDeleted.into()),
+            };
+            let prepared = match prepared {
+                Ok(prepared) => prepared,
+                Err(refusal) => {
+                    self.report.outcome = Outcome::Refused(refusal);
+                    self.report.traffic += operation.get_traffic();
+                    break;
+                }
+            };
+            let (id, backup) = self.store_envelope(draft.clone(), &prepared).await?;
+            let deliver = self.deliver_envelope(operation, id, &prepared, backup);
+            match run_until_interrupted(deliver, stop.as_mut(), attempt).await {
+                Ok(Delivered::MissedSlot) => continue,
+                Err(Interruption::Deleted)
+                    if matches!(self.report.outcome, Outcome::Unknown(_)) =>
+                {
+                    self.report.outcome = Outcome::Unresolvable;
+                }
+                Ok(Delivered::Finished) | Err(_) => {}
             }
-        };
-        let (id, backup) = self.store_envelope(draft.clone(), &prepared).await?;
-        let deliver = self.deliver_envelope(operation, id, &prepared, backup);
-        if let Err(Interruption::Deleted) = run_until_interrupted(deliver, stop, attempt).await
-            && matches!(self.report.outcome, Outcome::Unknown(_))
-        {
-            self.report.outcome = Outcome::Unresolvable;
+            break;
         }
         Ok(())
     }
@@ -153,15 +181,23 @@ impl<'a> Delivery<'a> {
         id: Digest,
         prepared: &PreparedSend,
         backup: Option<(BackupKey, RequestBackup)>,
-    ) {
+    ) -> Delivered {
         let (client, skips_receipt) = (self.client, self.options.skips_receipt);
-        self.upload_envelope(operation, id, prepared).await;
-        let upload = match backup.filter(|_| !matches!(self.report.outcome, Outcome::Refused(_))) {
-            Some(backup) => Box::pin(client.upload_backup(&backup)).await,
+        let PreparedSend { checkpoint, pending, .. } = prepared;
+        let result = self.upload_envelope(operation, id, prepared).await;
+        if let Outcome::Refused(_) = self.report.outcome {
+            let has_missed_slot = result.is_err_and(|error| error.has_missed_slot());
+            return if has_missed_slot { Delivered::MissedSlot } else { Delivered::Finished };
+        }
+        let upload = match backup {
+            Some(backup) => Box::pin(client.upload_backup(&backup)).await.ok(),
             None => None,
         };
+        if upload.as_ref().is_some_and(BackupUpload::is_accepted) {
+            self.report.backup_status = Some(BackupStatus::Accepted);
+            self.report.is_accepted = result.is_ok();
+        }
         if self.report.is_accepted {
-            let PreparedSend { checkpoint, pending, .. } = prepared;
             let time_until_due = checkpoint.to_instant(pending.due_ms) - Instant::now();
             self.options.report_progress(SendProgress::Accepted {
                 id,
@@ -169,15 +205,19 @@ impl<'a> Delivery<'a> {
                 time_until_due,
             });
         }
-        let backup_wait =
-            upload.map(|upload| Box::pin(client.wait_for_backup(upload, skips_receipt)));
-        let wait = (!skips_receipt).then(|| self.wait_for_receipt(id, prepared));
-        let (backup_result, _) =
-            tokio::join!(OptionFuture::from(backup_wait), OptionFuture::from(wait));
-        if let Some((is_saved, traffic)) = backup_result {
-            self.report.is_backed_up = Some(is_saved);
+        let upload = match skips_receipt {
+            true => upload,
+            false => {
+                let backup_wait = upload.map(|upload| Box::pin(upload.wait_for_receipt()));
+                let wait = self.wait_for_receipt(id, checkpoint, pending);
+                tokio::join!(OptionFuture::from(backup_wait), wait).0
+            }
+        };
+        if let Some((status, traffic)) = upload.map(BackupUpload::finish) {
+            self.report.backup_status = Some(status);
             self.report.traffic += traffic;
         }
+        Delivered::Finished
     }
 
     pub async fn prepare_envelope(
@@ -238,12 +278,12 @@ impl<'a> Delivery<'a> {
         draft: Draft,
         prepared: &PreparedSend,
     ) -> Result<(Digest, Option<(BackupKey, RequestBackup)>), Error> {
-        let PreparedSend { sealed_draft, envelope, pending, .. } = prepared;
+        let PreparedSend { sealed_draft, pending, .. } = prepared;
         let entry = OutboxEntry {
             submission: sealed_draft.submission.clone(),
             address: self.report.address.clone(),
             session_key: sealed_draft.session_key.clone(),
-            status: SendStatus::Uploading(Box::new(pending.clone()), Box::new(envelope.clone())),
+            status: prepared.to_status(),
             is_resubmitted: false,
         };
         let (id, log) = (entry.get_id(), entry.get_log());
@@ -259,7 +299,7 @@ impl<'a> Delivery<'a> {
                     transaction.open_request(request, log.period)?;
                 }
                 transaction.put_outbox_entry(&entry)?;
-                transaction.find_missing_backup(&id).map(Ok)
+                transaction.find_missing_backup(&id, &network).map(Ok)
             })
         });
         let backup = stored.await??;
@@ -269,7 +309,7 @@ impl<'a> Delivery<'a> {
             (Some(id), Some(log), Some(pending.due_ms));
         report.session_key = sealed_draft.session_key.clone();
         report.privacy_warning = PrivacyWarning::from_slot(&pending.slot);
-        report.is_backed_up = backup.as_ref().map(|_| false);
+        report.backup_status = backup.as_ref().map(|_| BackupStatus::Missing);
         Ok((id, backup))
     }
 
@@ -278,16 +318,20 @@ impl<'a> Delivery<'a> {
         operation: Operation,
         id: Digest,
         prepared: &PreparedSend,
-    ) {
+    ) -> Result<(), UploadError> {
         let PreparedSend { checkpoint, envelope, pending, .. } = prepared;
         self.options.report_progress(SendProgress::Uploading { id });
+        // An interruption drops `operation`, so its traffic so far is reported first.
+        let earlier_traffic = self.report.traffic.clone();
+        self.report.traffic += operation.get_traffic();
         let deadline = checkpoint.to_instant(pending.slot.get_upload_deadline_ms());
         let result = operation.upload_envelope(envelope, deadline).await;
-        self.report.traffic = operation.get_traffic();
+        self.report.traffic = earlier_traffic;
+        self.report.traffic += operation.get_traffic();
         drop(operation);
-        match result {
+        match &result {
             Ok(()) => {
-                self.report.is_accepted = true;
+                self.report.is_accepted = self.report.backup_status != Some(BackupStatus::Missing);
                 // If the profile fails now, a later call repeats the upload or collects the receipt.
                 // An error would make the user send the note twice.
                 let _ = self.client.record_event(id, SendEvent::Acknowledged).await;
@@ -299,20 +343,27 @@ impl<'a> Delivery<'a> {
                         self.client.record_event(id, SendEvent::NeverLeft).await
                     && entry.status == SendStatus::Refused
                 {
-                    self.report.outcome = Outcome::Refused(Refusal::NotUploaded(error.cause));
+                    self.report.outcome =
+                        Outcome::Refused(Refusal::NotUploaded(error.cause.clone()));
                 }
             }
         }
+        result
     }
 
-    /// Also follows an upload without an acknowledgement, which the entry may have stored anyway.
-    pub async fn wait_for_receipt(&mut self, id: Digest, prepared: &PreparedSend) {
-        let PreparedSend { checkpoint, pending, .. } = prepared;
+    /// Also follows an upload without an acknowledgement, which the entry may have stored anyway. Asks
+    /// once at least.
+    pub async fn wait_for_receipt(
+        &mut self,
+        id: Digest,
+        checkpoint: &FreshCheckpoint,
+        pending: &PendingReceipt,
+    ) {
         let slot = &pending.slot;
         let overdue_wait_ms = MIN_OVERDUE_WAIT_MS.max(slot.end_ms - slot.start_ms);
         let deadline = checkpoint.to_instant(pending.due_ms + overdue_wait_ms);
         let mut request_time = checkpoint.to_instant(pending.due_ms);
-        while matches!(self.report.outcome, Outcome::Unknown(_)) && request_time < deadline {
+        while matches!(self.report.outcome, Outcome::Unknown(_)) && request_time <= deadline {
             sleep_until(request_time).await;
             if self.client.check_proxy().await.is_err() {
                 return;

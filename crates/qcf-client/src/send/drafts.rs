@@ -75,6 +75,11 @@ impl Draft {
         Self { id: Self::generate_id(), recipient, note: note.into() }
     }
 
+    /// Returns whether it is a request that proves the profile's address.
+    pub fn is_named(&self) -> bool {
+        matches!(self.recipient, Recipient::Address { is_named: true, .. })
+    }
+
     pub fn generate_id() -> Digest {
         Digest(rand::random())
     }

@@ -1,4 +1,4 @@
-//! Outcomes of the records that an earlier release sent straight to the servers.
+//! Searching a recipient's mailbox for a record that has no receipt, at the user's command.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::Digest;
@@ -7,12 +7,27 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{OutboxEntry, SendStatus, outbox::SendEvent};
+use super::{Draft, OutboxEntry, SendStatus, SentDraft, outbox::SendEvent};
 use crate::{
-    Client, Error,
+    Client, Error, InputError, Profile, ProfileError,
     core::{MAX_CALL_DURATION, Outcome},
     profile::{Entry, StorageResult, Transaction},
 };
+
+/// What a search has learned of one outbox entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SearchResult {
+    /// The entry is saved with a receipt, or refused.
+    Resolved,
+    /// The receipt is not due yet, so the mailbox was not read.
+    NotDue,
+    /// The mailbox lacks the record, which may still arrive until this agreed time, in Unix milliseconds.
+    NotExpired { expiry_ms: u64 },
+    /// The servers no longer hold the record's period, so nothing can tell.
+    PeriodDeleted,
+    /// The call ran out of time. The next one continues the search.
+    Unfinished,
+}
 
 /// How far the log has been searched for a record.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -32,28 +47,80 @@ impl Entry for OutcomeSearch {
 }
 
 impl Client {
-    /// Looks for the record of each [`SendStatus::Unknown`] entry in its recipient's mailbox. That
-    /// shows the mailbox to a server, and hints at it to an observer of the connection, so call it
+    /// Collects the due receipts, and then looks in its recipient's mailbox for each record that is
+    /// still neither saved nor refused. That finds its receipt, or after its expiry proves it refused.
+    /// It shows the mailbox to a server, and hints at it to an observer of the connection, so call it
     /// only at the user's command.
     ///
-    /// Fails if no server answers. After [`MAX_CALL_DURATION`] it leaves the rest to the next call.
-    pub async fn search_unknown_records(&self) -> Result<(), Error> {
-        self.check_proxy().await?;
-        let deadline = Instant::now() + MAX_CALL_DURATION;
-        for entry in self.profile.run_blocking(|profile| profile.list_outbox()).await? {
-            if entry.status == SendStatus::Unknown && Instant::now() < deadline {
-                let outcome =
-                    self.store_transitions_during(self.search_record(&entry, deadline)).await?;
-                if let Some(event) = outcome.as_ref().and_then(SendEvent::from_outcome) {
-                    self.record_event(entry.get_id(), event).await?;
-                }
-            }
-        }
-        Ok(())
+    /// Returns the result for each such entry. Fails without a fresh checkpoint. After
+    /// [`MAX_CALL_DURATION`] it leaves the rest to the next call.
+    pub async fn search_unknown_records(&self) -> Result<Vec<(Digest, SearchResult)>, Error> {
+        self.search_entries(None).await
     }
 
-    /// Returns `None` at `deadline`, and before the record has expired. The search is stored as it
-    /// advances, so that the next call continues it.
+    /// Like [`Self::search_unknown_records`], and shows only the mailbox of the outbox entry `id`.
+    pub async fn search_unknown_record(&self, id: &Digest) -> Result<SearchResult, Error> {
+        let id = *id;
+        let entry = self.profile.run_blocking(move |profile| profile.get_outbox_entry(&id));
+        entry.await?.ok_or(InputError::UnknownId)?;
+        Ok(self.search_entries(Some(id)).await?.pop().map_or(SearchResult::Resolved, |it| it.1))
+    }
+
+    async fn search_entries(
+        &self,
+        only_id: Option<Digest>,
+    ) -> Result<Vec<(Digest, SearchResult)>, Error> {
+        let deadline = Instant::now() + MAX_CALL_DURATION;
+        let mut entries = self.resolve_outbox().await?;
+        entries.retain(|it| !it.status.is_resolved() && only_id.is_none_or(|id| id == it.get_id()));
+        if entries.is_empty() {
+            return Ok(Vec::new());
+        }
+        // It names no mailbox, and tells which searches would show one in vain.
+        let get_checkpoint =
+            async { Ok::<_, Error>(self.core.start_operation().get_fresh_checkpoint().await?) };
+        let time_ms = self.store_transitions_during(get_checkpoint).await?.get_time_ms();
+        let mut results = Vec::new();
+        for entry in entries {
+            results.push((entry.get_id(), self.search_entry(&entry, time_ms, deadline).await?));
+        }
+        Ok(results)
+    }
+
+    /// `time_ms` is an agreed time that has passed.
+    async fn search_entry(
+        &self,
+        entry: &OutboxEntry,
+        time_ms: u64,
+        deadline: Instant,
+    ) -> Result<SearchResult, Error> {
+        let periods = self.core.get_network().get_schedule().get_retained_periods(time_ms);
+        let outcome = if entry.get_log().period < *periods.start() {
+            Some(Outcome::Unresolvable)
+        } else if entry.status.get_pending_receipt().is_some_and(|it| time_ms < it.due_ms) {
+            return Ok(SearchResult::NotDue);
+        } else if Instant::now() < deadline {
+            self.check_proxy().await?;
+            self.store_transitions_during(self.search_record(entry, deadline)).await?
+        } else {
+            None
+        };
+        // An entry mix may hold a receipt for longer than the servers hold a short period.
+        let is_deleted = matches!(outcome, Some(Outcome::Unresolvable));
+        let event = outcome.as_ref().and_then(SendEvent::from_outcome);
+        if let Some(event) = event.filter(|_| !is_deleted || entry.status == SendStatus::Unknown) {
+            self.record_event(entry.get_id(), event).await?;
+        }
+        Ok(match outcome {
+            Some(_) if is_deleted => SearchResult::PeriodDeleted,
+            Some(_) => SearchResult::Resolved,
+            None if Instant::now() >= deadline => SearchResult::Unfinished,
+            None => SearchResult::NotExpired { expiry_ms: entry.get_expiry_ms() },
+        })
+    }
+
+    /// Returns `None` at `deadline`, and for an absent record that has not expired. The search is stored
+    /// as it advances, so that the next call continues it.
     async fn search_record(
         &self,
         entry: &OutboxEntry,
@@ -87,13 +154,29 @@ impl Client {
     }
 }
 
+impl Profile {
+    /// Returns the id of an outbox entry with the recipient and the note of `draft` that may have
+    /// arrived, and gets no receipt without a search. Offer that search before sending `draft`.
+    pub fn find_unknown_copy(&self, draft: &Draft) -> Result<Option<Digest>, ProfileError> {
+        self.read(|transaction| {
+            for SentDraft { record_id, draft: sent } in transaction.list()? {
+                if (&sent.recipient, &sent.note) == (&draft.recipient, &draft.note)
+                    && let Some(OutboxEntry { status, .. }) = transaction.get(&record_id)?
+                    && matches!(status, SendStatus::Unknown | SendStatus::Unresolvable)
+                {
+                    return Ok(Some(record_id));
+                }
+            }
+            Ok(None)
+        })
+    }
+}
+
 impl Transaction<'_> {
     /// Does nothing if entry `id` has been resolved or deleted meanwhile.
     fn store_outcome_search(&self, id: Digest, cursor: Option<u64>) -> StorageResult<()> {
         match self.get::<OutboxEntry>(&id)? {
-            Some(entry) if entry.status == SendStatus::Unknown => {
-                self.put(&OutcomeSearch { id, cursor })
-            }
+            Some(entry) if !entry.status.is_resolved() => self.put(&OutcomeSearch { id, cursor }),
             _ => Ok(()),
         }
     }

@@ -5,6 +5,7 @@
 mod address_hint;
 mod attempt;
 mod backup;
+mod backup_status;
 mod collection;
 mod content;
 mod deletion;
@@ -23,8 +24,11 @@ use qcf_protocol::{Address, Digest, LogId, reply::SessionKey};
 pub(crate) use self::drafts::SentDraft;
 pub use self::{
     address_hint::AddressHint,
+    backup::BackupReport,
+    backup_status::BackupStatus,
     deletion::Deletion,
     drafts::{Draft, DraftStatus, Recipient},
+    log_search::SearchResult,
     outbox::{OutboxEntry, SendStatus},
     privacy::PrivacyWarning,
     progress::{SendOptions, SendProgress},
@@ -50,11 +54,14 @@ pub struct SendReport {
     pub address: Option<Address>,
     /// Present for a reply that was not refused.
     pub session_key: Option<SessionKey>,
-    /// Whether the entry mix has acknowledged the envelope. That does not make the record saved.
+    /// Whether a mix has acknowledged the envelope, and that of its backup if it needs one. That does
+    /// not make the record saved.
     pub is_accepted: bool,
     /// Whether the request's backup has a receipt. `None` for a record that gets none: a reply, a named
     /// request, or any of a profile without a codename.
     pub is_backed_up: Option<bool>,
+    /// Present if `is_backed_up` is.
+    pub backup_status: Option<BackupStatus>,
     /// For [`Outcome::Unknown`], the agreed time from which the receipt can be collected, in Unix
     /// milliseconds.
     pub receipt_due_ms: Option<u64>,

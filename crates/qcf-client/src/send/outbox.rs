@@ -6,7 +6,10 @@ use qcf_protocol::{
     envelope::Envelope, reply::SessionKey,
 };
 
-use super::{collection::OverdueRequests, log_search::OutcomeSearch};
+use super::{
+    BackupStatus, backup_status::PendingBackup, collection::OverdueRequests,
+    log_search::OutcomeSearch,
+};
 use crate::{
     Client, Profile, ProfileError,
     codename::RestoredRequest,
@@ -38,11 +41,13 @@ pub enum SendStatus {
     Saved(Box<ReceiptProof>),
     /// The record will never appear.
     Refused,
-    /// The record may or may not have arrived, and no receipt will come.
+    /// The record may or may not have arrived, and no mix will give a receipt.
+    /// [`Client::search_unknown_records`] tells the outcome while the record's period is retained.
     Unresolvable,
     /// The envelope may have left the device, and no mix has acknowledged it.
     Uploading(Box<PendingReceipt>, Box<Envelope>),
-    /// The entry mix has acknowledged the envelope. The record is not saved yet.
+    /// The entry mix has acknowledged the envelope. The record is not saved yet. Its sender may go
+    /// offline unless [`Profile::get_backup_status`] says that its backup is missing.
     Accepted(Box<PendingReceipt>),
 }
 
@@ -57,6 +62,14 @@ pub(super) enum SendEvent {
     /// The record has expired, and its verified log lacks it.
     NotInLog,
     NoReceipt,
+}
+
+/// A record that awaits its receipt: that of an outbox entry, or a backup.
+pub(super) struct PendingSend {
+    pub id: Digest,
+    /// Differs from `id` for a backup, which belongs to its request.
+    pub entry_id: Digest,
+    pub status: SendStatus,
 }
 
 /// The id of an entry with a pending receipt, so that a sync need not read the whole outbox.
@@ -82,9 +95,14 @@ impl Entry for OutboxEntry {
 }
 
 impl SendStatus {
-    /// Returns whether no call will try to learn more.
+    /// Returns whether no call will try to learn more, unless the user asks for a search.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Saved(_) | Self::Refused | Self::Unresolvable)
+    }
+
+    /// Returns whether the record is saved or refused, which nothing changes.
+    pub fn is_resolved(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Refused)
     }
 
     /// Returns whether a mix holds the record, or the servers do.
@@ -92,10 +110,33 @@ impl SendStatus {
         matches!(self, Self::Accepted(_) | Self::Saved(_))
     }
 
+    /// Returns whether the record is saved, or a mix holds it and the backup that it needs.
+    pub fn is_accepted_with(&self, backup_status: Option<BackupStatus>) -> bool {
+        match self {
+            Self::Accepted(_) => backup_status != Some(BackupStatus::Missing),
+            status => status.is_accepted(),
+        }
+    }
+
     pub fn get_pending_receipt(&self) -> Option<&PendingReceipt> {
         match self {
             Self::Uploading(pending, _) | Self::Accepted(pending) => Some(pending),
             Self::Unknown | Self::Saved(_) | Self::Refused | Self::Unresolvable => None,
+        }
+    }
+
+    /// Concurrent calls report in any order, so an event that comes too late changes nothing.
+    pub(super) fn apply_event(self, event: SendEvent, is_resubmitted: bool) -> Self {
+        use SendStatus::{Accepted, Refused, Saved, Unresolvable, Uploading};
+        match (self, event) {
+            (status @ (Saved(_) | Refused), _) => status,
+            (_, SendEvent::Saved(proof)) => Saved(proof),
+            (_, SendEvent::NoReceipt) => Unresolvable,
+            (_, SendEvent::NotInLog) => Refused,
+            // Another call may have asked for the receipt while the original send was suspended.
+            (Uploading(..) | Unresolvable, SendEvent::NeverLeft) if !is_resubmitted => Refused,
+            (Uploading(pending, _), SendEvent::Acknowledged) => Accepted(pending),
+            (status, _) => status,
         }
     }
 }
@@ -121,6 +162,11 @@ impl OutboxEntry {
         self.submission.log
     }
 
+    /// Returns the last agreed time at which the record can be saved, in Unix milliseconds.
+    pub fn get_expiry_ms(&self) -> u64 {
+        u64::from(self.submission.record.get_expiry_s()) * 1000
+    }
+
     /// Returns whether the record is known to be a reply. A refusal erases the session key, which
     /// is all that tells the reply to a named request from a request.
     pub fn is_reply(&self) -> bool {
@@ -133,19 +179,9 @@ impl OutboxEntry {
         proof.clone().verify(network).map(Some)
     }
 
-    /// Concurrent calls report in any order, so an event that comes too late changes nothing.
     fn apply_event(mut self, event: SendEvent) -> Self {
-        use SendStatus::{Accepted, Refused, Saved, Unknown, Unresolvable, Uploading};
         self.is_resubmitted |= matches!(event, SendEvent::UploadRepeated);
-        self.status = match (self.status, event) {
-            (status @ (Saved(_) | Refused), _) => status,
-            (_, SendEvent::Saved(proof)) => Saved(proof),
-            (_, SendEvent::NoReceipt) => Unresolvable,
-            (Unknown, SendEvent::NotInLog) => Refused,
-            (Uploading(..), SendEvent::NeverLeft) if !self.is_resubmitted => Refused,
-            (Uploading(pending, _), SendEvent::Acknowledged) => Accepted(pending),
-            (status, _) => status,
-        };
+        self.status = self.status.apply_event(event, self.is_resubmitted);
         self
     }
 }
@@ -175,7 +211,7 @@ impl Profile {
 }
 
 impl Client {
-    /// Applies `event` to entry `id`, and returns the entry unless it has been deleted.
+    /// Applies `event` to the entry or the backup `id`, and returns the entry unless it has been deleted.
     pub(super) async fn record_event(
         &self,
         id: Digest,
@@ -184,14 +220,18 @@ impl Client {
         let network = self.core.get_network();
         let recorded = self.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
-                let Some(entry) = transaction.get::<OutboxEntry>(&id)? else { return Ok(None) };
+                let Some(entry) = transaction.get::<OutboxEntry>(&id)? else {
+                    return transaction.apply_backup_event(&id, event).map(|()| None);
+                };
                 let mut entry = entry.apply_event(event);
                 if entry.status == SendStatus::Refused {
                     transaction.close_request(&id)?;
                     entry.session_key = None;
                 }
                 transaction.store_network(&network)?;
-                transaction.delete::<OutcomeSearch>(&id)?;
+                if entry.status.is_resolved() {
+                    transaction.delete::<OutcomeSearch>(&id)?;
+                }
                 transaction.put_outbox_entry(&entry).map(|()| Some(entry))
             })
         });
@@ -217,12 +257,17 @@ impl Transaction<'_> {
         Ok(self.list()?.iter().map(OutboxEntry::get_id).chain(restored_ids).collect())
     }
 
-    pub(super) fn list_pending_ids(&self) -> StorageResult<Vec<Digest>> {
-        Ok(self.list()?.into_iter().map(|PendingId(id)| id).collect())
-    }
-
-    pub(super) fn list_pending_entries(&self) -> StorageResult<Vec<OutboxEntry>> {
-        self.list_pending_ids()?.iter().filter_map(|id| self.get(id).transpose()).collect()
+    /// Returns the outbox entries and the backups that await a receipt.
+    pub(super) fn list_pending_sends(&self) -> StorageResult<Vec<PendingSend>> {
+        let mut sends = Vec::new();
+        for PendingId(id) in self.list()? {
+            let status = self.get::<OutboxEntry>(&id)?.map(|entry| entry.status);
+            sends.extend(status.map(|status| PendingSend { id, entry_id: id, status }));
+        }
+        for PendingBackup { id, request_id, status } in self.list()? {
+            sends.push(PendingSend { id, entry_id: request_id, status });
+        }
+        Ok(sends)
     }
 
     /// Overwrites entry `id` with its note and keys, and returns it.

@@ -30,7 +30,7 @@ pub enum SendProgress {
     Working { percent: u8 },
     /// The note is in the outbox entry `id`, and may have left the device.
     Uploading { id: Digest },
-    /// A mix has the envelope on disk, so the app may quit. The record is not saved yet.
+    /// A mix has the envelope on disk, and that of its backup, so the app may quit. The record is not saved yet.
     Accepted { id: Digest, receipt_due_ms: u64, time_until_due: Duration },
 }
 

@@ -1,5 +1,8 @@
 //! Sending through mixes: outcomes, kills, and what the sender's link shows.
 
+mod backups;
+mod later_slots;
+
 use std::{
     future::pending,
     sync::{Arc, mpsc},
@@ -77,7 +80,6 @@ async fn link_shows_the_same_calls_whatever_the_exit_answers() {
         }
         simulation.advance_time(DAY_MS);
         assert!(resolve_status(&user).await.is_final());
-        user.search_unknown_records().await.unwrap();
         let mut call_times = Vec::new();
         for call in simulation.take_calls() {
             assert!(

@@ -1,17 +1,18 @@
 //! The durable outbox.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
 use qcf_protocol::{Request, Submission};
 use tokio::time::{Instant, timeout};
 
 use super::{
     simulated_mixes::MixBehavior,
-    simulation::{Behavior, Simulation},
-    user::{DAY_MS, User, create_note, get_ada},
+    simulation::{Behavior, Call, Simulation},
+    user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada},
 };
 use crate::{
-    Draft, DraftStatus, Error, InputError, OutboxEntry, Outcome, Recipient, SendReport, SendStatus,
+    Draft, DraftStatus, Error, InputError, OutboxEntry, Outcome, Recipient, SendOptions,
+    SendReport, SendStatus,
 };
 
 /// Sends a request while the mixes have `behavior`.
@@ -20,6 +21,12 @@ pub async fn send_into(simulation: &Simulation, user: &User, behavior: MixBehavi
     let report = user.send(&get_ada(), &create_note("in flight")).await.unwrap();
     simulation.set_mix_behavior(MixBehavior::Honest);
     report
+}
+
+/// Returns whether a call since the last check has named a mailbox to a server.
+fn names_a_mailbox(simulation: &Simulation) -> bool {
+    let is_plain = |call: &Call| matches!(&call.request, Request::Fresh(_, it) if it.0.is_empty());
+    !simulation.take_calls().iter().all(is_plain)
 }
 
 /// Stores what a release without mixes left of a send that got no receipt.
@@ -125,4 +132,64 @@ async fn search_for_an_unknown_outcome_continues_after_each_cancellation() {
         }
         assert!(slice_count > 4);
     }
+}
+
+/// Returns the status of the only entry after a search.
+async fn search_status(user: &User) -> SendStatus {
+    user.reopen().search_unknown_records().await.unwrap();
+    user.get_profile().list_outbox().unwrap().remove(0).status
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_finds_the_receipt_that_a_mix_has_withheld_also_before_the_expiry() {
+    for delay_ms in [0, 29 * DAY_MS] {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        let report = send_into(&simulation, &user, MixBehavior::OmitReceipt).await;
+        assert!(matches!(report.outcome, Outcome::Unresolvable));
+        simulation.advance_time(delay_ms);
+        assert!(matches!(search_status(&user).await, SendStatus::Saved(_)), "{delay_ms} ms");
+        let entry = user.get_profile().list_outbox().unwrap().remove(0);
+        let receipt = entry.get_receipt(&simulation.initial_network).unwrap().unwrap();
+        assert_eq!(Some(receipt.compute_record_id()), report.id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_refuses_a_lost_record_only_after_its_expiry_and_while_its_period_is_retained() {
+    // The second entry stays pending, since its mix never answers.
+    for later_behavior in [MixBehavior::Honest, MixBehavior::Dead] {
+        let simulation = Simulation::new(4);
+        let (user, late_user) = (User::new(&simulation), User::new(&simulation));
+        simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+        let (draft, options) = (create_draft("lost"), SendOptions::default().without_waiting());
+        for user in [&user, &late_user] {
+            assert!(user.send_with_options(&draft, &options, pending()).await.unwrap().is_accepted);
+        }
+        simulation.set_mix_behavior(later_behavior);
+        let entry = user.get_profile().list_outbox().unwrap().remove(0);
+        let expiry_ms = u64::from(entry.submission.record.get_expiry_s()) * 1000;
+        simulation.lock().ledger.time_ms = expiry_ms - 1000;
+        assert_ne!(search_status(&user).await, SendStatus::Refused);
+        simulation.lock().ledger.time_ms = expiry_ms + 1;
+        assert_eq!(search_status(&user).await, SendStatus::Refused, "{later_behavior:?}");
+        let status = user.get_profile().get_draft_status(&draft.id).unwrap();
+        assert_eq!(status, Some(DraftStatus::Unsent(draft)));
+
+        simulation.advance_time(3 * PERIOD_MS);
+        simulation.take_calls();
+        assert_eq!(search_status(&late_user).await, SendStatus::Unresolvable);
+        assert!(!names_a_mailbox(&simulation));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_shows_no_mailbox_for_a_receipt_that_is_not_due_or_can_be_collected() {
+    let simulation = Simulation::with_mixes(4, 4, 600);
+    let (user, options) = (User::new(&simulation), SendOptions::default().without_waiting());
+    let report = user.send_with_options(&create_draft("note"), &options, pending()).await.unwrap();
+    assert!(matches!(search_status(&user).await, SendStatus::Accepted(_)));
+    simulation.lock().ledger.time_ms = report.receipt_due_ms.unwrap();
+    assert!(matches!(search_status(&user).await, SendStatus::Saved(_)));
+    assert!(!names_a_mailbox(&simulation));
 }

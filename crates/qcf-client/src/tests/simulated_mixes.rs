@@ -26,6 +26,10 @@ pub enum MixBehavior {
     Honest,
     /// The relay reports the mix as unreachable.
     Dead,
+    /// Only the mix with this index is dead, as an entry and as an exit.
+    OneDead(usize),
+    /// Is honest until it has stored an envelope, and dead afterwards.
+    DeadAfterUpload,
     /// The relay holds each request this long, and the entry refuses a slot that has ended by then.
     DelayRequests(Duration),
     RejectReservation(MixRejection),
@@ -105,10 +109,24 @@ impl Simulation {
             sleep(delay).await;
             self.advance_time(delay.as_millis() as u64);
         }
-        match (behavior, &**request) {
-            (MixBehavior::Dead, _) => {
-                Err(TransportError { kind: ErrorKind::MixUnreachable, was_sent: true })
+        let unreachable = TransportError { kind: ErrorKind::MixUnreachable, was_sent: true };
+        if let (MixBehavior::OneDead(index), MixRequest::Offer { slot }) = (behavior, &**request) {
+            let ledger = &self.lock().ledger;
+            let (slot, dead) =
+                (ledger.network.get_slot(*slot).unwrap(), create_mix_key(index).get_public_key());
+            assert!(slot.end_ms <= ledger.network.get_offer_horizon_ms(ledger.time_ms));
+            if slot.entry == dead {
+                return Err(unreachable);
+            } else if slot.exit == dead {
+                let response = MixResponse::Rejected(MixRejection::ExitUnavailable);
+                return Ok(TransportResponse::from_response(Response::Mix(response)));
             }
+        }
+        if let (MixBehavior::DeadAfterUpload, MixRequest::Upload(_)) = (behavior, &**request) {
+            self.set_mix_behavior(MixBehavior::Dead);
+        }
+        match (behavior, &**request) {
+            (MixBehavior::Dead, _) => Err(unreachable),
             (MixBehavior::StallOneReservation, MixRequest::Reserve(_)) => {
                 self.set_mix_behavior(MixBehavior::Honest);
                 std::future::pending().await

@@ -53,8 +53,8 @@ struct App {
     /// Lets a page's script tell this launch from a later listener on its address.
     launch_secret: String,
     wipe_signal: Notify,
-    /// Held while the codename's missing backups are being sent.
-    backup_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the codename's missing backups are being sent. Holds why the last attempt failed.
+    backup_lock: Arc<tokio::sync::Mutex<Option<String>>>,
 }
 
 impl Ui {

@@ -23,6 +23,7 @@ mod operations;
 mod outage;
 mod registration;
 mod resources;
+mod sending;
 mod storage;
 #[cfg(target_os = "linux")]
 mod terminal;

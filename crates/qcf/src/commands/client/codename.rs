@@ -10,13 +10,17 @@ use serde_json::json;
 use super::{
     completeness::list_warnings,
     context::{ClientArguments, ProfileArguments, convert_error},
-    input::{ask_confirmation, read_address, read_codename},
+    input::{ask_confirmation, is_interactive, read_address, read_codename},
     thread::render_entries,
 };
 use crate::{
     describe::WIPE_CAVEAT,
-    describe_send::{ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, UNADOPTED_CODENAME_TEXT},
-    outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_warning},
+    describe_send::{
+        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, UNADOPTED_CODENAME_TEXT,
+    },
+    outcome::{
+        CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
+    },
     progress::Progress,
     runtime::{block_on, listen_for_termination},
 };
@@ -53,15 +57,24 @@ pub struct WipeArguments {
 
 pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
     let client = arguments.client.open_client()?;
-    let words = block_on(async {
-        let codename = client.get_codename().await.map_err(convert_error)?;
+    let (words, failure) = block_on(async {
+        let words = client.get_codename().await.map_err(convert_error)?.to_words();
+        let missing_ids = client.get_profile().list_missing_backups().map_err(convert_error)?;
+        if is_interactive() && !missing_ids.is_empty() {
+            print_diagnostic(&format!(
+                "Your codename: {}\nIt does not restore your requests until this command has ended.",
+                *words
+            ));
+        }
         let _progress =
             Progress::start("backing up the open requests, which takes as long as a send");
-        tokio::select! {
-            result = client.back_up_requests() => drop(result.map_err(convert_error)?),
-            () = listen_for_termination()? => {}
-        }
-        Ok(codename.to_words())
+        let failure = tokio::select! {
+            report = client.back_up_requests_with_report() => {
+                report.map_err(convert_error)?.describe_failure()
+            }
+            () = listen_for_termination()? => None,
+        };
+        Ok((words, failure.map(|text| format!(" {text}")).unwrap_or_default()))
     })?;
     let missing_ids = client.get_profile().list_missing_backups().map_err(convert_error)?;
     let json = json!({ "codename": *words, "missing_backups": missing_ids });
@@ -71,7 +84,7 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
         count => Report::new(
             json,
             format!(
-                "{text}\nIt may not restore {count} of your requests yet. Run `qcf codename` again."
+                "{text}\nIt may not restore {count} of your requests yet.{failure} Run `qcf codename` again."
             ),
         )
         .with_exit(Exit::Unknown),
@@ -101,11 +114,12 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
     let address = address.as_str();
     texts.push(match (is_fresh, report.request_ids.len()) {
         (false, _) if arguments.temporary => "More requests or replies may exist. Run the command \
-            again. Without --temporary, each run continues the last.".to_owned(),
-        (false, _) => "More requests or replies may exist. Run the command again to continue.".to_owned(),
-        (true, 0) => format!(
-            "This codename has no request to {address}. Check the address; the servers keep a backup for 30 days."
-        ),
+            again. Without --temporary, each run continues the last."
+            .to_owned(),
+        (false, _) => {
+            "More requests or replies may exist. Run the command again to continue.".to_owned()
+        }
+        (true, 0) => format!("This codename has no request to {address}. {NO_BACKUP_FOUND_ADVICE}"),
         (true, count) => format!("Found {count} of your requests to {address}."),
     });
     let (freshness, exit) =

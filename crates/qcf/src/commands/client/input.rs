@@ -82,8 +82,12 @@ pub fn ask_confirmation(question: &str) -> io::Result<bool> {
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
-/// Returns `argument`, or else the next line of standard input, which no shell's history keeps.
 pub fn read_address(argument: Option<&str>) -> Result<Address, CommandError> {
+    parse_address(&read_address_text(argument)?)
+}
+
+/// Returns `argument`, or else the next line of standard input, which no shell's history keeps.
+pub fn read_address_text(argument: Option<&str>) -> Result<String, CommandError> {
     let mut line = String::new();
     if argument.is_none() {
         if io::stdin().is_terminal() {
@@ -97,7 +101,7 @@ pub fn read_address(argument: Option<&str>) -> Result<Address, CommandError> {
             )));
         }
     }
-    parse_address(argument.unwrap_or(line.trim()))
+    Ok(argument.unwrap_or(line.trim()).to_owned())
 }
 
 /// Returns the content of `file`, or else asks on the terminal.

@@ -78,7 +78,7 @@ impl Command {
         match self {
             Self::Register(arguments) => register::run(*arguments),
             Self::Devices(arguments) => devices::run(arguments),
-            Self::Send(arguments) => send::run_send(arguments),
+            Self::Send(arguments) => send::run_send(arguments, format),
             Self::Fetch(arguments) => fetch::run_fetch(arguments, format),
             Self::Sync(arguments) => fetch::run_sync(arguments, format),
             Self::Watch(arguments) => watch::run(arguments, format),

@@ -2,7 +2,9 @@
 
 use clap::Args;
 use qcf_client::{
-    Address, Draft, OutboxEntry, Recipient, SendStatus, explanation::describe_status,
+    Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, OutboxEntry, Profile,
+    Recipient, SearchResult, SendStatus,
+    explanation::{describe_search_result, describe_status},
 };
 use serde_json::{Value, json};
 
@@ -20,30 +22,44 @@ use crate::{
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Look for the unknown records of an earlier release in their recipients' mailboxes. This can
-    /// show a server, or someone who watches the connection, whom you wrote to
-    #[arg(long)]
-    search: bool,
+    /// Look in its recipient's mailbox for each record that has no receipt, or only for entry ID. That
+    /// makes it saved, or after its expiry refused. It can show a server, or someone who watches the
+    /// connection, whom you wrote to
+    #[arg(long, value_name = "ID")]
+    search: Option<Option<String>>,
     #[command(flatten)]
     client: ClientArguments,
+}
+
+/// What the profile and this command know of an outbox entry besides its status.
+#[derive(Default)]
+struct EntryDetails {
+    draft: Option<Draft>,
+    backup_status: Option<BackupStatus>,
+    /// The entry in which the note of this refused one was sent again.
+    resent_id: Option<Digest>,
+    search_result: Option<SearchResult>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
     arguments.client.profile.warn_if_new();
     let client = arguments.client.open_client()?;
-    let entries = block_on(async {
+    let search_results = block_on(async {
         let _progress = Progress::start("collecting receipts");
-        if arguments.search {
-            client.search_unknown_records().await.map_err(convert_error)?;
+        match &arguments.search {
+            Some(prefix) => search_entries(&client, prefix.as_deref()).await,
+            None => client.resolve_outbox().await.map(|_| Vec::new()),
         }
-        client.resolve_outbox().await.map_err(convert_error)
+        .map_err(convert_error)
     })?;
-    let render_with_note = |entry: &OutboxEntry| {
-        let draft = client.get_profile().get_sent_draft(&entry.get_id()).map_err(convert_error)?;
-        Ok(render_entry(entry, draft.as_ref().map(|draft| draft.note.as_str())))
+    let render_with_details = |entry: &OutboxEntry| {
+        let details = load_details(client.get_profile(), entry).map_err(convert_error)?;
+        let search_result = search_results.iter().find(|it| it.0 == entry.get_id()).map(|it| it.1);
+        Ok(render_entry(entry, &EntryDetails { search_result, ..details }))
     };
+    let entries = client.get_profile().list_outbox().map_err(convert_error)?;
     let (json, lines): (Vec<_>, String) =
-        entries.iter().map(render_with_note).collect::<Result<_, CommandError>>()?;
+        entries.iter().map(render_with_details).collect::<Result<_, CommandError>>()?;
     let restored = client.get_profile().list_restored_requests().map_err(convert_error)?;
     let lines = String::from_iter(restored.iter().map(|it| format_sent_note(it) + "\n")) + &lines;
     let text = if lines.is_empty() { "The outbox is empty.\n".to_owned() } else { lines };
@@ -57,10 +73,41 @@ pub fn run(arguments: Arguments) -> CommandResult {
     Ok(Report::new(json, text + &draft_lines))
 }
 
+/// Returns the sentence that says how to search for the record of entry `id`.
+pub fn format_search_command(id: &Digest) -> String {
+    format!("`qcf outbox --search {}` searches for it.", format_short_id(id))
+}
+
+/// Returns what `qcf send --draft ID` needs to send `draft` as it is.
+pub fn get_named_option(draft: &Draft) -> &'static str {
+    if draft.is_named() { " --named" } else { "" }
+}
+
+async fn search_entries(
+    client: &Client,
+    prefix: Option<&str>,
+) -> Result<Vec<(Digest, SearchResult)>, Error> {
+    let Some(prefix) = prefix else { return client.search_unknown_records().await };
+    let id = client.get_profile().find_id(prefix)?;
+    Ok(vec![(id, client.search_unknown_record(&id).await?)])
+}
+
+fn load_details(profile: &Profile, entry: &OutboxEntry) -> Result<EntryDetails, Error> {
+    let id = entry.get_id();
+    let draft = profile.get_sent_draft(&id)?;
+    let resent_id = match draft.as_ref().map(|it| profile.get_draft_status(&it.id)).transpose()? {
+        Some(Some(DraftStatus::Sent { record_id })) if record_id != id => Some(record_id),
+        _ => None,
+    };
+    let backup_status = profile.get_backup_status(&id)?;
+    Ok(EntryDetails { draft, backup_status, resent_id, search_result: None })
+}
+
 fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
     let (title, address, request_id) = match &draft.recipient {
-        Recipient::Address { address, .. } => {
-            (format!("draft to {}", escape_line(address)), Some(address), None)
+        Recipient::Address { address, is_named } => {
+            let kind = if *is_named { "draft of a named request" } else { "draft" };
+            (format!("{kind} to {}", escape_line(address)), Some(address), None)
         }
         Recipient::SenderOf { request_id } => {
             (format!("draft of a reply to {}", format_short_id(request_id)), None, Some(request_id))
@@ -69,7 +116,9 @@ fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
     let short_id = format_short_id(&draft.id);
     let status = match is_sending {
         true => format!("being sent (`qcf delete {short_id}` cancels it)"),
-        false => format!("not sent (`qcf send --draft {short_id}` sends it)"),
+        false => {
+            format!("not sent (`qcf send --draft {short_id}{}` sends it)", get_named_option(draft))
+        }
     };
     let text = format!("{}\n  {title}: {status}\n{}\n", draft.id, quote_text(&draft.note, "  | "));
     let json = json!({
@@ -77,6 +126,7 @@ fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
         "address": address,
         "request_id": request_id,
         "note": draft.note,
+        "is_named": draft.is_named(),
         "is_sending": is_sending,
     });
     (json, text)
@@ -84,13 +134,17 @@ fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
 
 /// Returns the lines that report the new status of `entry`.
 pub fn format_entry(entry: &OutboxEntry) -> String {
-    render_entry(entry, None).1
+    render_entry(entry, &EntryDetails::default()).1
 }
 
-fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {
-    let (id, log) = (entry.get_id(), entry.get_log());
-    let (name, explanation) = describe_status(&entry.status);
-    let (outcome, position, detail) = match &entry.status {
+fn render_entry(entry: &OutboxEntry, details: &EntryDetails) -> (Value, String) {
+    let (id, log, draft) = (entry.get_id(), entry.get_log(), details.draft.as_ref());
+    let (note, is_named) = (draft.map(|draft| draft.note.as_str()), draft.map(Draft::is_named));
+    let (name, mut explanation) = describe_status(&entry.status, details.backup_status);
+    if let Some(id) = &details.resent_id {
+        explanation = format!("Its note was sent again, as {}.", format_short_id(id));
+    }
+    let (outcome, position, mut detail) = match &entry.status {
         SendStatus::Saved(proof) => {
             let (period, mailbox, position) = (log.period, log.mailbox, proof.position);
             (
@@ -102,7 +156,18 @@ fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {
         SendStatus::Refused => ("refused", None, format!("\n  {explanation}")),
         _ => ("unknown", None, format!("\n  {explanation}")),
     };
-    let title = if entry.is_reply() { "reply to" } else { "to" };
+    let search_text = details.search_result.and_then(describe_search_result);
+    let is_searchable = matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable);
+    let advice = search_text.clone().or_else(|| is_searchable.then(|| format_search_command(&id)));
+    detail.extend(advice.map(|advice| format!("\n  {advice}")));
+    if details.backup_status == Some(BackupStatus::Missing) {
+        detail += "\n  Your codename may not restore it: `qcf codename` backs it up.";
+    }
+    let title = match is_named {
+        Some(true) => "named request to",
+        _ if entry.is_reply() => "reply to",
+        _ => "to",
+    };
     let session_key = entry.session_key.as_ref().map(encode_session_key);
     let recipient = entry.address.as_ref().map_or("an anonymous source", Address::as_str);
     let key_line =
@@ -116,7 +181,9 @@ fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {
         "id": id,
         "outcome": outcome,
         "final": entry.status.is_final(),
-        "is_accepted": entry.status.is_accepted(),
+        "is_accepted": entry.status.is_accepted_with(details.backup_status),
+        "is_backed_up": details.backup_status.map(|status| status == BackupStatus::Saved),
+        "search_result": search_text,
         "receipt_due_ms": entry.status.get_pending_receipt().map(|pending| pending.due_ms),
         "address": entry.address,
         "period": log.period,
@@ -124,6 +191,7 @@ fn render_entry(entry: &OutboxEntry, note: Option<&str>) -> (Value, String) {
         "position": position,
         "session_key": session_key,
         "note": note,
+        "is_named": is_named,
     });
     (json, text)
 }

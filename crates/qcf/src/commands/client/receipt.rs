@@ -85,7 +85,7 @@ fn verify_file(path: &Path, network: &Network) -> CommandResult {
         Err(cause) => {
             let error = format!("the receipt {} is not valid: {cause}", path.display());
             print_diagnostic(&format!("error: {error}"));
-            let json = json!({ "valid": false, "error": error, "period": null, "mailbox": null, "position": null, "signers": null });
+            let json = json!({ "valid": false, "error": error, "id": null, "period": null, "mailbox": null, "position": null, "signers": null, "time_ms": null });
             Ok(Report::new(json, "").with_exit(Exit::Failed))
         }
     }

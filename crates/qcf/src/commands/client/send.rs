@@ -1,15 +1,15 @@
 //! `qcf send` and `qcf reply`.
 
 use std::{
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     path::PathBuf,
 };
 
 use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{
-    Address, Client, Digest, Draft, DraftStatus, Error, InputError, Outcome, Profile, ProfileError,
-    Recipient, SendOptions, SendProgress, SendReport, SendStatus,
+    Address, BackupStatus, Client, Digest, Draft, DraftStatus, InputError, Outcome, Profile,
+    ProfileError, Recipient, SendOptions, SendProgress, SendReport, SendStatus,
     core::UnknownCause,
     explanation::{NO_RECEIPT_TEXT, describe_outcome, describe_pending, describe_refusal},
 };
@@ -19,14 +19,18 @@ use zeroize::Zeroizing;
 
 use super::{
     context::{ClientArguments, convert_error, parse_address},
-    input::{ask_confirmation, read_address, read_note_text},
+    input::{ask_confirmation, is_interactive, read_address_text, read_note_text},
+    outbox::{format_search_command, get_named_option},
     receipt::{check_receipt_path, describe_receipt, write_receipt},
 };
 use crate::{
     describe::{encode_session_key, format_short_id},
-    describe_send::{CODENAME_ADVICE, NAMED_REQUEST_WARNING, describe_doubts},
+    describe_send::{
+        CODENAME_ADVICE, NAMED_REQUEST_WARNING, describe_input_doubts, describe_resend,
+    },
     outcome::{
-        CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
+        CommandError, CommandResult, Exit, Format, OrBadInput, Report, print_diagnostic,
+        print_warning,
     },
     progress::Progress,
     runtime::{block_on, listen_for_termination},
@@ -40,9 +44,9 @@ pub struct SendArguments {
     /// The recipient's email address [default: a prompt, or the first line of standard input]
     #[arg(allow_hyphen_values = true)]
     address: Option<String>,
-    /// Send a draft that `qcf outbox` lists, or the note of an entry that will get no receipt. ADDRESS
+    /// Send a draft that `qcf outbox` lists, or the note of an entry whose outcome is unknown. ADDRESS
     /// replaces the address of a request
-    #[arg(long, value_name = "ID", conflicts_with = "named")]
+    #[arg(long, value_name = "ID")]
     draft: Option<String>,
     /// Replace the note of the draft with standard input, as --note does with its text
     #[arg(long, requires = "draft")]
@@ -51,6 +55,9 @@ pub struct SendArguments {
     /// note must be shorter
     #[arg(long)]
     named: bool,
+    /// Send the draft of a named request without this profile's address
+    #[arg(long, requires = "draft", conflicts_with = "named")]
+    anonymous: bool,
     /// Keep nothing on disk, and show the codename with which `qcf restore` reads the replies
     #[arg(long, conflicts_with_all = ["draft", "named", "no_wait"])]
     temporary: bool,
@@ -77,68 +84,107 @@ struct CommonArguments {
     /// Exit with code 4 once a mix has accepted the note; `qcf outbox` collects the receipt later
     #[arg(long)]
     no_wait: bool,
-    /// Send without asking, although the address looks mistyped or the note is empty
+    /// Send without asking, although the address looks mistyped, the note is empty, or an earlier send
+    /// of it may have arrived
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
 
-pub fn run_send(arguments: SendArguments) -> CommandResult {
+/// Where the note comes from, and where it is kept.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    NewNote,
+    StoredDraft,
+    /// A new note in a temporary profile, with the format in which its codename is shown.
+    Temporary(Format),
+}
+
+pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
     let common = &arguments.common;
+    if arguments.named {
+        print_diagnostic(NAMED_REQUEST_WARNING);
+    }
     if let Some(prefix) = &arguments.draft {
-        return common.run(false, |profile| {
-            let mut draft = find_draft(profile, prefix).map_err(convert_error)?;
-            if let Some(input) = &arguments.address {
-                let Recipient::Address { address, .. } = &mut draft.recipient else {
-                    return Err(anyhow!("the draft is a reply, so it takes no ADDRESS"))
-                        .or_bad_input();
-                };
-                *address = parse_address(input)?.as_str().to_owned();
-            }
+        return common.run(Mode::StoredDraft, |profile| {
+            let (mut draft, unknown_id) = find_draft(profile, prefix)?;
+            let copy_id = profile.find_unknown_copy(&draft).map_err(convert_error)?;
+            let offer =
+                unknown_id.or(copy_id).map(|id| describe_resend(&format_search_command(&id)));
+            offer.map_or(Ok(()), |offer| common.confirm_doubts(&offer))?;
+            arguments.change_recipient(&mut draft.recipient)?;
             match arguments.edit || common.note.is_some() {
                 true => Ok(Draft { id: draft.id, ..common.create_draft(draft.recipient)? }),
                 false => Ok(draft),
             }
         });
     }
-    let address = read_address(arguments.address.as_deref())?.as_str().to_owned();
-    if arguments.named {
-        print_diagnostic(NAMED_REQUEST_WARNING);
-    }
-    common.run(arguments.temporary, |_| {
-        common.create_draft(Recipient::Address { address, is_named: arguments.named })
-    })
+    let text = read_address_text(arguments.address.as_deref())?;
+    let create_draft =
+        |address| common.create_draft(Recipient::Address { address, is_named: arguments.named });
+    let address = match parse_address(&text) {
+        Ok(address) => address.as_str().to_owned(),
+        Err(error)
+            if arguments.temporary || (common.note.is_none() && io::stdin().is_terminal()) =>
+        {
+            return Err(error);
+        }
+        Err(error) => {
+            // The note has been written already.
+            let draft = create_draft(text).ok().filter(|draft| !draft.note.trim().is_empty());
+            let client = draft.as_ref().and_then(|_| common.client.open_client().ok());
+            let Some((draft, client)) = draft.zip(client) else { return Err(error) };
+            return Err(keep_draft_after(error, client.get_profile(), &draft));
+        }
+    };
+    let mode = if arguments.temporary { Mode::Temporary(format) } else { Mode::NewNote };
+    common.run(mode, |_| create_draft(address))
 }
 
 pub fn run_reply(arguments: ReplyArguments) -> CommandResult {
-    arguments.common.run(false, |profile| {
+    arguments.common.run(Mode::NewNote, |profile| {
         let request_id = profile.find_id(&arguments.id).map_err(convert_error)?;
         arguments.common.create_draft(Recipient::SenderOf { request_id })
     })
 }
 
-/// Returns the draft whose id, or whose outbox entry's id, starts with `prefix`.
-fn find_draft(profile: &Profile, prefix: &str) -> Result<Draft, Error> {
-    let id = profile.find_id(prefix)?;
-    match profile.get_draft_status(&id)? {
-        Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => Ok(draft),
+/// Returns the draft whose id, or whose outbox entry's id, starts with `prefix`. For an entry that may
+/// have arrived, returns a new draft and the entry's id.
+fn find_draft(profile: &Profile, prefix: &str) -> Result<(Draft, Option<Digest>), CommandError> {
+    let id = profile.find_id(prefix).map_err(convert_error)?;
+    let get_status = |id| profile.get_draft_status(&id).map_err(convert_error);
+    let get_sent_draft = |id, error: InputError| {
+        profile.get_sent_draft(&id).map_err(convert_error)?.ok_or_else(|| convert_error(error))
+    };
+    let draft = match get_status(id)? {
+        Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => return Ok((draft, None)),
+        // Its send fails, and an edited note is then kept.
         Some(DraftStatus::Sent { record_id }) => {
-            Err(InputError::DraftAlreadySent { record_id }.into())
+            let draft = get_sent_draft(record_id, InputError::DraftAlreadySent { record_id });
+            return Ok((draft?, None));
         }
-        Some(DraftStatus::Deleted) => Err(InputError::DraftDeleted.into()),
-        None => {
-            let draft = profile.get_sent_draft(&id)?.ok_or(InputError::UnknownId)?;
-            Ok(match profile.get_outbox_entry(&id)?.map(|entry| entry.status) {
-                Some(SendStatus::Unresolvable) => Draft::new(draft.recipient, draft.note),
-                _ => draft,
-            })
+        Some(DraftStatus::Deleted) => return Err(convert_error(InputError::DraftDeleted)),
+        None => get_sent_draft(id, InputError::UnknownId)?,
+    };
+    let status = profile.get_outbox_entry(&id).map_err(convert_error)?.map(|entry| entry.status);
+    match (status, get_status(draft.id)?) {
+        (Some(SendStatus::Unresolvable), _) => {
+            Ok((Draft::new(draft.recipient, draft.note), Some(id)))
         }
+        (_, Some(DraftStatus::Unsent(edited))) if edited != draft => {
+            Err(CommandError::bad_input(anyhow!(
+                "nothing was sent: the note of that entry has been edited since, as the draft {}, \
+                 which `qcf outbox` shows",
+                format_short_id(&edited.id)
+            )))
+        }
+        _ => Ok((draft, None)),
     }
 }
 
 /// Stores the text of a send that has not started. Returns the id of the draft that holds it, unless
-/// there is no text, or the draft was sent or deleted.
+/// there is no text, or that same text is being sent, was sent or was deleted.
 fn keep_draft(profile: &Profile, draft: &Draft) -> Result<Option<Digest>, ProfileError> {
     if profile.is_temporary() || draft.note.trim().is_empty() {
         return Ok(None);
@@ -147,7 +193,54 @@ fn keep_draft(profile: &Profile, draft: &Draft) -> Result<Option<Digest>, Profil
     if let Some(copy) = profile.list_drafts()?.into_iter().find(is_copy) {
         return Ok(Some(copy.id));
     }
-    Ok(matches!(profile.save_draft(draft)?, DraftStatus::Unsent(_)).then_some(draft.id))
+    match profile.save_draft(draft)? {
+        DraftStatus::Unsent(_) => Ok(Some(draft.id)),
+        DraftStatus::Deleted => Ok(None),
+        DraftStatus::Sent { record_id }
+            if profile.get_sent_draft(&record_id)?.as_ref().is_some_and(is_copy) =>
+        {
+            Ok(None)
+        }
+        DraftStatus::Sending(_) | DraftStatus::Sent { .. } => {
+            keep_draft(profile, &Draft::new(draft.recipient.clone(), &draft.note))
+        }
+    }
+}
+
+/// Keeps `draft`, whose send has failed with `error`, and adds where it is to that error.
+fn keep_draft_after(error: CommandError, profile: &Profile, draft: &Draft) -> CommandError {
+    let Ok(Some(id)) = keep_draft(profile, draft) else { return error };
+    let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(draft));
+    let cause = anyhow!(
+        "{cause:#}\nThe note is kept as a draft: `qcf outbox` shows it, `qcf send [ADDRESS] --draft {id}{option} \
+         [--edit]` sends it, and `qcf delete {id}` erases it."
+    );
+    CommandError { cause, ..error }
+}
+
+impl SendArguments {
+    /// Applies the arguments to a stored draft. Only `--named` on this command line signs a request.
+    fn change_recipient(&self, recipient: &mut Recipient) -> Result<(), CommandError> {
+        let Recipient::Address { address, is_named } = recipient else {
+            return match self.address.is_some() || self.named || self.anonymous {
+                true => Err(CommandError::bad_input(anyhow!(
+                    "the draft is a reply, so it takes no ADDRESS, --named or --anonymous"
+                ))),
+                false => Ok(()),
+            };
+        };
+        if *is_named && !self.named && !self.anonymous {
+            return Err(CommandError::bad_input(anyhow!(
+                "nothing was sent: the draft is a named request. Pass --named to sign it with your \
+                 address, which its recipient can prove to anyone, or --anonymous to send it without."
+            )));
+        }
+        *is_named = self.named;
+        if let Some(input) = &self.address {
+            *address = parse_address(input)?.as_str().to_owned();
+        }
+        Ok(())
+    }
 }
 
 impl CommonArguments {
@@ -158,12 +251,30 @@ impl CommonArguments {
         })
     }
 
-    fn confirm_draft(&self, client: &Client, draft: &Draft) -> Result<(), CommandError> {
-        let doubts = describe_doubts(client, draft, self.note.is_some());
-        let Some(text) = doubts.filter(|_| !self.yes) else { return Ok(()) };
+    fn confirm_draft(
+        &self,
+        client: &Client,
+        draft: &Draft,
+        mode: Mode,
+    ) -> Result<(), CommandError> {
+        // A script may well send one text several times.
+        let copy_id = match mode == Mode::NewNote && is_interactive() {
+            true => client.get_profile().find_unknown_copy(draft).map_err(convert_error)?,
+            false => None,
+        };
+        let offer = copy_id.map(|id| describe_resend(&format_search_command(&id)));
+        let doubts = describe_input_doubts(client, draft, self.note.is_some());
+        let texts = Vec::from_iter(offer.into_iter().chain(doubts));
+        if texts.is_empty() || self.yes {
+            return Ok(());
+        }
         // The user may answer with Ctrl-C.
         keep_draft(client.get_profile(), draft).map_err(convert_error)?;
-        match ask_confirmation(&format!("{text} Send anyway?"))? {
+        self.confirm_doubts(&texts.join(" "))
+    }
+
+    fn confirm_doubts(&self, text: &str) -> Result<(), CommandError> {
+        match self.yes || ask_confirmation(&format!("{text} Send anyway?"))? {
             true => Ok(()),
             false => {
                 Err(anyhow!("nothing was sent. {text} Pass --yes to send anyway.")).or_bad_input()
@@ -173,35 +284,28 @@ impl CommonArguments {
 
     fn run(
         &self,
-        is_temporary: bool,
+        mode: Mode,
         get_draft: impl FnOnce(&Profile) -> Result<Draft, CommandError>,
     ) -> CommandResult {
         self.receipt.as_deref().map(check_receipt_path).transpose()?;
-        let client = self.client.open_client_in(is_temporary)?;
+        let client = self.client.open_client_in(matches!(mode, Mode::Temporary(_)))?;
         client.get_privacy_warning().iter().for_each(print_warning);
         let draft = get_draft(client.get_profile())?;
-        self.send_draft(&client, &draft).map_err(|error| {
-            let Ok(Some(id)) = keep_draft(client.get_profile(), &draft) else { return error };
-            let (cause, id) = (&error.cause, format_short_id(&id));
-            let cause = anyhow!(
-                "{cause:#}\nThe note is kept as a draft: `qcf outbox` shows it, `qcf send [ADDRESS] --draft {id} \
-                 [--edit]` sends it, and `qcf delete {id}` erases it."
-            );
-            CommandError { cause, ..error }
-        })
+        self.send_draft(&client, &draft, mode)
+            .map_err(|error| keep_draft_after(error, client.get_profile(), &draft))
     }
 
-    fn send_draft(&self, client: &Client, draft: &Draft) -> CommandResult {
+    fn send_draft(&self, client: &Client, draft: &Draft, mode: Mode) -> CommandResult {
         let (is_temporary, known_warning) =
             (client.get_profile().is_temporary(), client.get_privacy_warning());
-        self.confirm_draft(client, draft)?;
+        self.confirm_draft(client, draft, mode)?;
         let mut words = None;
         let report = block_on(async {
-            if is_temporary {
+            if let Mode::Temporary(format) = mode {
                 let codename = client.get_codename().await.map_err(convert_error)?;
                 // Before the send, which a kill may interrupt.
-                let words = words.insert(codename.to_words()).as_str();
-                print_diagnostic(&format!("Your codename: {words}\n{CODENAME_ADVICE}"));
+                print_codename(words.insert(codename.to_words()), format)
+                    .context("nothing was sent, because the codename cannot be shown")?;
             }
             let (options, termination) =
                 (create_options(!self.no_wait, is_temporary), listen_for_termination()?);
@@ -216,15 +320,37 @@ impl CommonArguments {
             print_warning(format!("{error:#}; `qcf receipt export` writes it from the outbox"));
         }
         if report.is_backed_up == Some(false) {
-            print_warning(match is_temporary {
-                true => {
+            print_warning(match (is_temporary, report.backup_status) {
+                (true, _) => {
                     "the request's backup has no receipt; if `qcf restore` does not find it in an hour, send the note again"
                 }
-                false => "the request's backup has no receipt; `qcf codename` sends it again",
+                (false, Some(BackupStatus::Accepted)) => {
+                    "the request's backup has no receipt yet; `qcf outbox` or `qcf codename` collects it"
+                }
+                (false, _) => "the request's backup has no receipt; `qcf codename` sends it again",
             });
         }
-        Ok(create_report(&report, words.as_deref().map(String::as_str)))
+        let output = create_report(&report, draft, words.as_deref().map(String::as_str));
+        // Only there may the result be the one place that shows the codename.
+        Ok(if mode == Mode::Temporary(Format::Json) {
+            output
+        } else {
+            output.with_optional_output()
+        })
     }
+}
+
+/// Writes `words` to standard error, and in the text format to standard output, unless both are the
+/// terminal. Fails if the stream that shows the send's other text does not take them.
+fn print_codename(words: &str, format: Format) -> io::Result<()> {
+    let text = Zeroizing::new(format!("Your codename: {words}\n{CODENAME_ADVICE}"));
+    if format == Format::Json {
+        return writeln!(io::stderr(), "{}", *text);
+    }
+    if !(io::stdout().is_terminal() && io::stderr().is_terminal()) {
+        print_diagnostic(&text);
+    }
+    writeln!(io::stdout(), "{}", *text).and_then(|()| io::stdout().flush())
 }
 
 /// The progress line stays until the result is dropped.
@@ -260,14 +386,19 @@ fn read_note() -> Result<Zeroizing<String>, CommandError> {
 }
 
 /// `codename` is that of a temporary profile, which keeps no draft and no outbox.
-fn create_report(report: &SendReport, codename: Option<&str>) -> Report {
+fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> Report {
     let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
     let (outcome, exit, receipt, reason) = match &report.outcome {
+        // After exit code 0, a source may rely on her codename alone.
+        Outcome::Saved(receipt) if report.is_backed_up == Some(false) => {
+            let reason = "the request is saved, and its backup has no receipt";
+            ("saved", Exit::Unknown, Some(receipt), Some(reason.to_owned()))
+        }
         Outcome::Saved(receipt) => ("saved", Exit::Done, Some(receipt), None),
         Outcome::Refused(refusal) => ("refused", Exit::Refused, None, Some(refusal.to_string())),
         Outcome::Unknown(cause) => ("unknown", Exit::Unknown, None, Some(cause.to_string())),
         Outcome::Unresolvable => {
-            ("unknown", Exit::Unknown, None, Some("no receipt will come".to_owned()))
+            ("unknown", Exit::Unknown, None, Some("no mix will give a receipt".to_owned()))
         }
     };
     let mut text = match &report.outcome {
@@ -280,14 +411,22 @@ fn create_report(report: &SendReport, codename: Option<&str>) -> Report {
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
             describe_refusal(refusal)
         ),
+        Outcome::Unknown(UnknownCause::NotAwaited) if codename.is_some() && report.is_accepted => {
+            format!(
+                "Accepted for {recipient}. The note still travels, and you get no receipt. Do not send it again."
+            )
+        }
         Outcome::Unknown(cause) if codename.is_some() => {
-            format!("Unknown for {recipient}: {cause}. {NO_RECEIPT_TEXT}")
+            format!(
+                "Unknown for {recipient}: {cause}. The note may or may not arrive, and you get no receipt."
+            )
         }
         Outcome::Refused(refusal) => format!(
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again: \
-             `qcf send --draft {}`",
+             `qcf send --draft {}{}`",
             describe_refusal(refusal),
-            format_short_id(&report.draft_id)
+            format_short_id(&report.draft_id),
+            get_named_option(draft)
         ),
         Outcome::Unknown(cause) => format!(
             "{} for {recipient}{}.\n{}\n`qcf outbox` {}.",
@@ -304,7 +443,14 @@ fn create_report(report: &SendReport, codename: Option<&str>) -> Report {
                 "continues the send, so run it soon"
             },
         ),
-        Outcome::Unresolvable => format!("Unknown for {recipient}. {NO_RECEIPT_TEXT}"),
+        Outcome::Unresolvable => match report.id.filter(|_| codename.is_none()) {
+            Some(id) => format!(
+                "Unknown for {recipient}. {}\n{}",
+                describe_outcome(report),
+                format_search_command(&id)
+            ),
+            None => format!("Unknown for {recipient}. {NO_RECEIPT_TEXT}"),
+        },
     };
     let session_key = report.session_key.as_ref().map(encode_session_key);
     text.extend(report.id.map(|id| format!("\n  id {id}")));

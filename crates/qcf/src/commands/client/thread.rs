@@ -61,7 +61,12 @@ pub fn format_sent_note(sent: &SentNote) -> String {
     let time = sent.time_ms.map(|time_ms| format!("\n  {}", format_time(time_ms)));
     format!(
         "You wrote to {recipient} ({})\n  id {}{}\n{}",
-        get_outcome_name(sent),
+        match sent.status {
+            Some(SendStatus::Uploading(..) | SendStatus::Accepted(_)) => {
+                "awaiting its receipt: see `qcf outbox`"
+            }
+            _ => get_outcome_name(sent),
+        },
         sent.id,
         time.unwrap_or_default(),
         quote_text(&sent.note, "  | ")

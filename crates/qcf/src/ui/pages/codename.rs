@@ -2,14 +2,16 @@
 
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
-use qcf_client::{Address, Codename, Error, Freshness, RestoreReport};
+use qcf_client::{Address, BackupStatus, Codename, Error, Freshness, RestoreReport};
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
 use super::{AppState, Query};
 use crate::{
     describe::describe_outage,
-    describe_send::{ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, UNADOPTED_CODENAME_TEXT},
+    describe_send::{
+        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, UNADOPTED_CODENAME_TEXT,
+    },
     ui::{
         form::PostedForm,
         layout::{
@@ -32,11 +34,12 @@ pub struct RestoreQuery {
 /// Creates the codename unless there is one, and starts sending the missing backups.
 pub async fn start_backups(app: AppState) -> PageResult {
     app.client.get_codename().await?;
-    if let Ok(guard) = app.backup_lock.clone().try_lock_owned() {
+    if let Ok(mut failure) = app.backup_lock.clone().try_lock_owned() {
         tokio::spawn(async move {
-            // After any failure, the page counts the backups that are still missing.
-            let _ = app.client.back_up_requests().await;
-            drop(guard);
+            *failure = match app.client.back_up_requests_with_report().await {
+                Ok(report) => report.describe_failure().map(str::to_owned),
+                Err(error) => Some(format!("The backup failed: {error}.")),
+            };
         });
     }
     Ok(Redirect::to("codename").into_response())
@@ -46,27 +49,38 @@ pub async fn show_codename(app: AppState) -> PageResult {
     // A note that has no record yet is not among the missing backups.
     let drafts = app.use_profile(|profile| Ok(profile.list_drafts_with_sending_flag()?)).await?;
     let has_sending_draft = drafts.iter().any(|(_, is_sending)| *is_sending);
-    let is_running =
-        has_sending_draft || app.backup_lock.try_lock().is_err() || app.drafts.has_running_send();
-    let read_state =
-        app.use_profile(|profile| Ok((profile.has_codename()?, profile.list_missing_backups()?)));
-    let (true, missing_ids) = read_state.await? else {
+    let failure = app.backup_lock.try_lock().map(|failure| failure.clone());
+    let is_running = has_sending_draft || failure.is_err() || app.drafts.has_running_send();
+    let read_state = app.use_profile(|profile| {
+        let missing_ids = profile.list_missing_backups()?;
+        let statuses = missing_ids.iter().map(|id| profile.get_backup_status(id));
+        Ok((profile.has_codename()?, statuses.collect::<Result<Vec<_>, _>>()?))
+    });
+    let (true, missing_statuses) = read_state.await? else {
         return Ok(Redirect::to("profile").into_response());
     };
     let words = app.client.get_codename().await?.to_words();
-    let is_waiting = has_sending_draft || (is_running && !missing_ids.is_empty());
+    let missing_count = missing_statuses.len();
+    // The background fetches collect these receipts.
+    let is_accepted = missing_statuses.iter().all(|it| *it == Some(BackupStatus::Accepted));
+    let is_waiting = has_sending_draft || ((is_running || is_accepted) && missing_count > 0);
     let content = html! {
         .heading { h1 { "Your codename" } }
         p.status role="status" {
-            @if missing_ids.is_empty() && !is_waiting {
+            @if missing_count == 0 && !is_waiting {
                 (render_badge(Tone::Good, "Ready")) " It restores your anonymous requests. Write it down on paper."
             } @else if is_running {
                 (render_badge(Tone::Neutral, "Backing up")) " This takes as long as a send. Keep qcf ui running until this says Ready."
+            } @else if is_accepted {
+                (render_badge(Tone::Neutral, "Awaiting receipts")) " The network has the backups of " (missing_count) " of your requests, and has not saved them yet. Keep qcf ui running until this says Ready."
             } @else {
-                (render_badge(Tone::Caution, "Incomplete")) " It may not restore " (missing_ids.len()) " of your requests: the backup has no receipt."
+                (render_badge(Tone::Caution, "Incomplete")) " It may not restore " (missing_count) " of your requests: the backup has no receipt."
             }
         }
-        @if !is_running && !missing_ids.is_empty() { (render_action("codename", "Back up again")) }
+        @if !is_running && missing_count > 0 {
+            @if let Ok(Some(failure)) = &failure { (render_banner(Tone::Caution, failure)) }
+            (render_action("codename", "Back up again"))
+        }
         .card {
             ol.codename { @for word in words.split(' ') { li { (word) } } }
             p.hint { (CODENAME_ADVICE) }
@@ -122,7 +136,7 @@ async fn find_requests(
             Err("The search did not finish, so requests may be missing. Try again: it continues where it stopped.".to_owned())
         }
         Ok(report) if report.request_ids.is_empty() => Err(
-            "This codename has no request to that address. Check the address; the servers keep a backup for 30 days.".to_owned(),
+            format!("This codename has no request to that address. {NO_BACKUP_FOUND_ADVICE}"),
         ),
         Ok(report) => Ok(report),
         Err(Error::Timeout(error)) => Err(describe_outage(&error).to_owned()),

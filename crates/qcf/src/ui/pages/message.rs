@@ -92,7 +92,7 @@ fn render_thread_entry(entry: &ThreadEntry, opened: &Message, view: InboxView) -
                 .row {
                     span {
                         strong { "You" } @if let Some(address) = &sent.address { " to " (render_address(address)) } " "
-                        @if let Some(status) = &sent.status { a href={ "record?id=" (sent.id) } { (render_status_badge(status)) } }
+                        @if let Some(status) = &sent.status { a href={ "record?id=" (sent.id) } { (render_status_badge(status, sent.backup_status)) } }
                     }
                     (sent.time_ms.map(render_time).unwrap_or_default())
                 }

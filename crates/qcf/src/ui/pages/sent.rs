@@ -1,13 +1,16 @@
 //! The outbox and its receipts.
 
+use std::time::UNIX_EPOCH;
+
 use axum::{
     http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
     response::{IntoResponse, Redirect, Response},
 };
 use maud::{Markup, html};
 use qcf_client::{
-    Digest, DraftStatus, OutboxEntry, Receipt, Recipient, SendStatus, SessionKey,
-    explanation::describe_status,
+    BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
+    SearchResult, SendStatus, SessionKey,
+    explanation::{SEARCH_TEXT, describe_search_result, describe_status},
 };
 use serde::Deserialize;
 
@@ -18,6 +21,7 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_time},
+    describe_send::NAMED_REQUEST_WARNING,
     ui::{
         format::{format_short_id, render_address, render_note, render_time},
         layout::{
@@ -29,6 +33,10 @@ use crate::{
 
 /// Every 15 s at the default slot length.
 const REFRESHES_PER_SLOT: u64 = 40;
+/// A search is offered for a receipt that is this late.
+const OVERDUE_DELAY_MS: u64 = 20_000;
+/// While only a backup is unfinished.
+const BACKUP_REFRESH_INTERVAL_S: u64 = 2;
 
 #[derive(Deserialize)]
 pub struct EntryQuery {
@@ -36,6 +44,23 @@ pub struct EntryQuery {
     /// Whether the user has just tried to delete the entry's draft.
     #[serde(default)]
     is_too_late: bool,
+    /// Why the search that redirected here has left the entry unknown.
+    search: Option<SearchFailure>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum SearchFailure {
+    NotDue,
+    NotExpired,
+    PeriodDeleted,
+    Unfinished,
+}
+
+/// An outbox entry with the state of its codename backup.
+struct ShownEntry {
+    entry: OutboxEntry,
+    backup_status: Option<BackupStatus>,
 }
 
 pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageResult {
@@ -45,6 +70,8 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
         let entries = profile.list_newest_outbox_entries(pagination.get_offset(), PAGE_SIZE)?;
         let sent_drafts = entries.iter().map(|entry| profile.get_sent_draft(&entry.get_id()));
         let sent_drafts = sent_drafts.collect::<Result<Vec<_>, _>>()?;
+        let entries = entries.into_iter().map(|entry| ShownEntry::load(profile, entry));
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
         Ok((filter_drafts(&drafts, true), entries, sent_drafts, pagination))
     });
     let (sending_drafts, entries, sent_drafts, pagination) = read_page.await?;
@@ -64,10 +91,10 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             .card.empty { p.muted { "Nothing has been sent." } }
         } @else if !entries.is_empty() {
             ol.list {
-                @for (entry, draft) in entries.iter().zip(&sent_drafts) {
+                @for (ShownEntry { entry, backup_status }, draft) in entries.iter().zip(&sent_drafts) {
                     @let id = entry.get_id();
                     li { a href={ "record?id=" (id) } { .row {
-                        span { strong { (render_title(entry)) } " " (render_status_badge(&entry.status)) }
+                        span { strong { (render_title(entry)) } " " (render_status_badge(&entry.status, *backup_status)) }
                         @if let SendStatus::Saved(proof) = &entry.status { (render_time(proof.checkpoint.header.time_ms)) }
                     } @if let Some(draft) = draft { (render_note(&draft.note)) } } }
                 }
@@ -86,17 +113,29 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             }
         }
     };
-    Ok(refresh_while_pending(app.render_page(Section::Sent, content).await?, &entries))
+    Ok(refresh_while_pending(&app, app.render_page(Section::Sent, content).await?, &entries))
 }
 
-pub async fn search_unknown_records(app: AppState) -> PageResult {
-    app.client.search_unknown_records().await?;
-    Ok(Redirect::to("sent").into_response())
+/// Searches for the one record whose page has the button.
+pub async fn search_unknown_records(
+    app: AppState,
+    Query(IdQuery { id }): Query<IdQuery>,
+) -> PageResult {
+    let failure = match app.client.search_unknown_record(&id).await? {
+        SearchResult::Resolved => return Ok(redirect_to_entry(&id)),
+        SearchResult::NotDue => "not_due",
+        SearchResult::NotExpired { .. } => "not_expired",
+        SearchResult::PeriodDeleted => "period_deleted",
+        SearchResult::Unfinished => "unfinished",
+    };
+    Ok(Redirect::to(&format!("record?id={id}&search={failure}")).into_response())
 }
 
 pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageResult {
     let id = query.id;
-    let (entry, receipt) = load_entry(&app, id).await?;
+    let (shown, receipt) = load_entry(&app, id).await?;
+    let (entry, backup_status) = (&shown.entry, shown.backup_status);
+    let search_failure = query.search.filter(|_| !entry.status.is_resolved());
     let draft = app.load_sent_draft(id).await?;
     let draft_status = match draft.as_ref().map(|draft| draft.id) {
         Some(draft_id) if entry.status == SendStatus::Refused => {
@@ -104,7 +143,6 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
         _ => None,
     };
-    let missing_backups = app.use_profile(|profile| Ok(profile.list_missing_backups()?)).await?;
     let consequence = match entry.session_key {
         _ if entry.status == SendStatus::Refused => "The note is overwritten on this device.",
         Some(_) => {
@@ -114,17 +152,25 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
             "The note and the receipt are overwritten on this device, and no reply can be read. The request is not withdrawn."
         }
     };
+    let is_overdue = is_receipt_overdue(&app, &entry.status).await?;
+    let search_button = render_action(&format!("search-logs?id={id}"), "Search the mailbox");
     let content = html! {
         @if query.is_too_late {
             (render_banner(Tone::Caution, "It is too late to cancel: the note has left this device. Nothing was deleted."))
         }
-        .heading {
-            h1.compact { (render_title(&entry)) }
-            @if entry.status == SendStatus::Unknown { (render_action("search-logs", "Search the mailboxes")) }
+        @if let Some(text) = search_failure.and_then(|it| describe_search_result(it.to_result(entry))) {
+            (render_banner(Tone::Caution, &text))
         }
-        p.status role="status" { (render_status_badge(&entry.status)) " " (describe_status(&entry.status).1) }
+        .heading {
+            h1.compact { (render_title(entry)) }
+            @if matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable) { (search_button) }
+        }
+        p.status role="status" {
+            (render_status_badge(&entry.status, backup_status)) " " (describe_status(&entry.status, backup_status).1)
+        }
         article.card {
             @if let Some(draft) = &draft { (render_note(&draft.note)) }
+            @if draft.as_ref().is_some_and(|draft| draft.is_named()) { p.hint { (NAMED_REQUEST_WARNING) } }
             @match &draft_status {
                 Some(DraftStatus::Unsent(draft)) => { a.button href=(format_draft_link(&draft.id)) { "Edit and send again" } }
                 Some(DraftStatus::Sent { record_id }) => {
@@ -140,7 +186,12 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                 _ if entry.status.is_accepted() && !entry.is_reply() => p.hint { "Replies appear in your " a href="./" { "inbox" } " and can come for 30 days." },
                 _ => {}
             }
-            @if missing_backups.contains(&id) { p { a href="codename" { "Your codename may not restore this yet" } } }
+            @if is_overdue {
+                h2 { "If the receipt does not come" }
+                p.hint { (SEARCH_TEXT) }
+                (search_button)
+            }
+            @if backup_status == Some(BackupStatus::Missing) { p { a href="codename" { "Your codename may not restore this yet" } } }
             @if let Some(session_key) = &entry.session_key { (render_session_key(session_key)) }
             details {
                 summary { "Technical details" }
@@ -153,7 +204,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
         (render_delete_form(&format!("delete-record?id={id}"), consequence))
     };
-    Ok(refresh_while_pending(app.render_page(Section::Sent, content).await?, &[entry]))
+    Ok(refresh_while_pending(&app, app.render_page(Section::Sent, content).await?, &[shown]))
 }
 
 pub async fn download_receipt(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
@@ -184,35 +235,72 @@ pub fn render_session_key(key: &SessionKey) -> Markup {
     }
 }
 
+impl SearchFailure {
+    fn to_result(self, entry: &OutboxEntry) -> SearchResult {
+        match self {
+            Self::NotDue => SearchResult::NotDue,
+            Self::NotExpired => SearchResult::NotExpired { expiry_ms: entry.get_expiry_ms() },
+            Self::PeriodDeleted => SearchResult::PeriodDeleted,
+            Self::Unfinished => SearchResult::Unfinished,
+        }
+    }
+}
+
+impl ShownEntry {
+    fn load(profile: &Profile, entry: OutboxEntry) -> Result<Self, ProfileError> {
+        Ok(Self { backup_status: profile.get_backup_status(&entry.get_id())?, entry })
+    }
+}
+
+/// Either clock suffices, since this only decides whether the page offers a search.
+async fn is_receipt_overdue(app: &AppState, status: &SendStatus) -> Result<bool, PageError> {
+    let Some(pending) = status.get_pending_receipt() else { return Ok(false) };
+    let agreed_ms = app.use_profile(|it| Ok(it.get_completeness()?.latest_time_ms)).await?;
+    let device_ms = UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64);
+    Ok(agreed_ms.max(device_ms) > Some(pending.due_ms + OVERDUE_DELAY_MS))
+}
+
 /// Returns the entry, and its receipt verified again.
 async fn load_entry(
     app: &AppState,
     id: Digest,
-) -> Result<(OutboxEntry, Option<Receipt>), PageError> {
-    let entry = app.use_profile(move |profile| Ok(profile.get_outbox_entry(&id)?)).await?;
-    let entry = entry.ok_or_else(|| PageError::not_found("The outbox has no such record."))?;
-    let receipt = entry.get_receipt(&app.client.get_core().get_network())?;
-    Ok((entry, receipt))
+) -> Result<(ShownEntry, Option<Receipt>), PageError> {
+    let shown = app.use_profile(move |profile| {
+        let entry = profile.get_outbox_entry(&id)?;
+        Ok(entry.map(|entry| ShownEntry::load(profile, entry)).transpose()?)
+    });
+    let shown =
+        shown.await?.ok_or_else(|| PageError::not_found("The outbox has no such record."))?;
+    let receipt = shown.entry.get_receipt(&app.client.get_core().get_network())?;
+    Ok((shown, receipt))
 }
 
-pub fn render_status_badge(status: &SendStatus) -> Markup {
+pub fn render_status_badge(status: &SendStatus, backup_status: Option<BackupStatus>) -> Markup {
     let tone = match status {
         SendStatus::Saved(_) => Tone::Good,
-        SendStatus::Accepted(_) => Tone::Neutral,
-        SendStatus::Uploading(..) | SendStatus::Unknown | SendStatus::Unresolvable => Tone::Caution,
         SendStatus::Refused => Tone::Danger,
+        status if status.is_accepted_with(backup_status) => Tone::Neutral,
+        _ => Tone::Caution,
     };
-    render_badge(tone, describe_status(status).0)
+    render_badge(tone, describe_status(status, backup_status).0)
 }
 
-/// Makes the page reload itself while one of `entries` waits for its receipt.
-fn refresh_while_pending(response: Response, entries: &[OutboxEntry]) -> Response {
-    let get_interval_s = |entry: &OutboxEntry| match &entry.status {
-        SendStatus::Uploading(..) => Some(1),
-        SendStatus::Accepted(pending) => {
+/// Makes the page reload itself while one of `entries` or its backup is being sent, or waits for its
+/// receipt.
+fn refresh_while_pending(app: &AppState, response: Response, entries: &[ShownEntry]) -> Response {
+    let get_interval_s = |shown: &ShownEntry| match (&shown.entry.status, shown.backup_status) {
+        (SendStatus::Uploading(..), _) => Some(1),
+        (SendStatus::Accepted(_), Some(BackupStatus::Missing)) if app.drafts.has_running_send() => {
+            Some(1)
+        }
+        (SendStatus::Accepted(pending), _) => {
             let slot_s = (pending.slot.end_ms - pending.slot.start_ms) / 1000;
             Some(slot_s.div_ceil(REFRESHES_PER_SLOT))
         }
+        (_, Some(BackupStatus::Missing)) if app.drafts.has_running_send() => {
+            Some(BACKUP_REFRESH_INTERVAL_S)
+        }
+        (_, Some(BackupStatus::Accepted)) => Some(BACKUP_REFRESH_INTERVAL_S),
         _ => None,
     };
     match entries.iter().filter_map(get_interval_s).min() {

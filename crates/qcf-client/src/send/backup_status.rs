@@ -1,0 +1,167 @@
+//! Which requests the profile's codename restores, and the backups that await their receipts.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    Digest, Network,
+    backup::{BackupKey, RequestBackup},
+    constants::SLOT_LIFETIME_MS,
+    reply::ReplyKey,
+};
+
+use super::{OutboxEntry, SendStatus, collection::OverdueRequests, outbox::SendEvent};
+use crate::{
+    Mailbox, Profile, ProfileError, ProfileErrorKind,
+    codename::{RestoredRequest, SavedBackup},
+    profile::{Entry, OpenRequest, SentRequest, StorageResult, Transaction},
+};
+
+/// The state of the backup from which the profile's codename restores an open anonymous request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupStatus {
+    /// No mix has acknowledged a backup, or none will give its receipt. Unless its send is still
+    /// running, call [`Client::back_up_requests`](crate::Client::back_up_requests).
+    Missing,
+    /// A mix has it on disk. Its receipt is collected like that of a request.
+    Accepted,
+    Saved,
+}
+
+/// A backup record that may have left the device, until its receipt has come or cannot come.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct PendingBackup {
+    /// The id of the backup's own record.
+    pub id: Digest,
+    pub request_id: Digest,
+    /// [`SendStatus::Uploading`] or [`SendStatus::Accepted`].
+    pub status: SendStatus,
+}
+
+impl Entry for PendingBackup {
+    const TABLE: &'static str = "pending_backup";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
+
+impl Profile {
+    /// Returns the open anonymous requests for whose backup the profile has no receipt, with those that
+    /// another codename has restored. There are none without a codename.
+    pub fn list_missing_backups(&self) -> Result<Vec<Digest>, ProfileError> {
+        self.read(|transaction| {
+            let mut ids = Vec::new();
+            for request in transaction.list::<OpenRequest>()? {
+                let status = transaction.get_backup_status(&request.id)?;
+                ids.extend(status.filter(|it| *it != BackupStatus::Saved).map(|_| request.id));
+            }
+            Ok(ids)
+        })
+    }
+
+    /// Returns `None` for a record that needs no backup: a reply, a named or closed request, or any of a
+    /// profile without a codename.
+    pub fn get_backup_status(&self, id: &Digest) -> Result<Option<BackupStatus>, ProfileError> {
+        self.read(|transaction| transaction.get_backup_status(id))
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns what to seal for request `id`, unless it needs no backup or has a saved one.
+    pub(super) fn find_missing_backup(
+        &self,
+        id: &Digest,
+        network: &Network,
+    ) -> StorageResult<Option<(BackupKey, RequestBackup)>> {
+        let (Some((backup_key, key, sent)), None::<SavedBackup>) =
+            (self.find_backup_inputs(id)?, self.get(id)?)
+        else {
+            return Ok(None);
+        };
+        let backup = match (self.get::<OutboxEntry>(id)?, self.get::<RestoredRequest>(id)?) {
+            (Some(entry), _) => {
+                let note = self.get_sent_draft(id)?.map(|sent| sent.draft.note).unwrap_or_default();
+                Some(RequestBackup::new(*id, entry.get_log().period, &key, sent.token, note))
+            }
+            (None, restored) => restored.and_then(|it| recreate_backup(&it, &key, &sent, network)),
+        };
+        let describe_damage = || ProfileErrorKind::Damaged(format!("request {id} has no period"));
+        Ok(Some((backup_key, backup.ok_or_else(describe_damage)?)))
+    }
+
+    /// Does nothing unless `id` is that of a pending backup.
+    pub(super) fn apply_backup_event(&self, id: &Digest, event: SendEvent) -> StorageResult<()> {
+        let Some(backup) = self.get::<PendingBackup>(id)? else { return Ok(()) };
+        match backup.status.apply_event(event, false) {
+            SendStatus::Saved(_) => {
+                self.put(&SavedBackup(backup.request_id))?;
+                self.delete_pending_backups(&backup.request_id)
+            }
+            status if status.is_final() => self.delete_pending_backup(id),
+            status => self.put(&PendingBackup { status, ..backup }),
+        }
+    }
+
+    pub(crate) fn delete_pending_backups(&self, request_id: &Digest) -> StorageResult<()> {
+        let backups = self.list_pending_backups(request_id)?;
+        backups.iter().try_for_each(|backup| self.delete_pending_backup(&backup.id))
+    }
+
+    pub(crate) fn get_backup_status(&self, id: &Digest) -> StorageResult<Option<BackupStatus>> {
+        if self.find_backup_inputs(id)?.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(if self.get::<SavedBackup>(id)?.is_some() {
+            BackupStatus::Saved
+        } else if self.list_pending_backups(id)?.iter().any(|it| it.status.is_accepted()) {
+            BackupStatus::Accepted
+        } else {
+            BackupStatus::Missing
+        }))
+    }
+
+    /// The replies to a named request arrive in the own mailbox, which no codename reads.
+    fn find_backup_inputs(
+        &self,
+        id: &Digest,
+    ) -> StorageResult<Option<(BackupKey, ReplyKey, SentRequest)>> {
+        let (Some(OpenRequest { mailbox: Mailbox::Reply(_), key, .. }), Some(sent)) =
+            (self.get(id)?, self.get::<SentRequest>(id)?)
+        else {
+            return Ok(None);
+        };
+        Ok(self.derive_backup_key(&sent.address)?.map(|backup_key| (backup_key, key, sent)))
+    }
+
+    fn list_pending_backups(&self, request_id: &Digest) -> StorageResult<Vec<PendingBackup>> {
+        let mut backups = self.list::<PendingBackup>()?;
+        backups.retain(|backup| backup.request_id == *request_id);
+        Ok(backups)
+    }
+
+    fn delete_pending_backup(&self, id: &Digest) -> StorageResult<()> {
+        self.delete::<OverdueRequests>(id)?;
+        self.delete::<PendingBackup>(id).map(drop)
+    }
+}
+
+/// Returns the backup from which `restored` came. The profile does not store its period, which is the
+/// one near its expiry that yields `key`.
+fn recreate_backup(
+    restored: &RestoredRequest,
+    key: &ReplyKey,
+    sent: &SentRequest,
+    network: &Network,
+) -> Option<RequestBackup> {
+    let (schedule, expiry_ms) = (network.get_schedule(), restored.time_ms + SLOT_LIFETIME_MS + 1);
+    let first_period =
+        schedule.get_period(expiry_ms.saturating_sub(schedule.get_max_lifetime_ms() + 1));
+    let get_hash = |key: &ReplyKey| key.get_capability().select_mailbox().hash;
+    (first_period..=schedule.get_period(expiry_ms)).find_map(|period| {
+        let (token, note) = (sent.token.clone(), restored.note.clone());
+        let mut backup = RequestBackup::new(restored.id, period, key, token, note);
+        backup.expiry_s = u32::try_from(expiry_ms / 1000).ok()?;
+        let candidate = backup.restore_key(network, &sent.address, backup.expiry_s)?;
+        (get_hash(&candidate) == get_hash(key)).then_some(backup)
+    })
+}

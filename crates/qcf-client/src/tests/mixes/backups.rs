@@ -1,0 +1,126 @@
+//! A request with a codename counts as accepted only together with its backup.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use qcf_protocol::envelope::MixRequest;
+use tokio::time::{sleep, timeout};
+
+use super::{SLOT_S, send_without_waiting, take_mix_requests};
+use crate::{
+    Codename, FetchOptions, Outcome, SendOptions, SendProgress,
+    tests::{
+        simulated_mixes::MixBehavior,
+        simulation::{Behavior, Simulation},
+        user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada, list_notes},
+    },
+};
+
+async fn create_source(simulation: &Arc<Simulation>) -> (User, Codename) {
+    let source = User::new(simulation);
+    let codename = source.get_codename().await.unwrap();
+    (source, codename)
+}
+
+fn take_upload_count(simulation: &Simulation) -> usize {
+    let is_upload = |request: &&MixRequest| matches!(request, MixRequest::Upload(_));
+    take_mix_requests(simulation).iter().filter(is_upload).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_send_is_accepted_only_if_a_mix_has_its_backup_too() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let (source, _) = create_source(&simulation).await;
+    let mut states = Vec::new();
+    for delay_ms in (5..2500).step_by(90) {
+        let (draft, options) = (create_draft("note"), SendOptions::default());
+        let stop = sleep(Duration::from_millis(delay_ms));
+        let report = source.send_with_options(&draft, &options, stop).await.unwrap();
+        states.push((take_upload_count(&simulation), report.is_accepted));
+    }
+    states.dedup();
+    assert_eq!(states, [(0, false), (1, false), (2, false), (2, true)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_whose_backup_finds_no_mix_is_not_accepted() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let ((source, _), steps) = (create_source(&simulation).await, Arc::new(Mutex::new(Vec::new())));
+    let recorded_steps = steps.clone();
+    let options = SendOptions::default().without_waiting();
+    let options = options.with_progress(move |step| recorded_steps.lock().push(step));
+    simulation.set_mix_behavior(MixBehavior::DeadAfterUpload);
+    let report =
+        source.send_with_options(&create_draft("note"), &options, pending()).await.unwrap();
+    assert!(matches!(report.outcome, Outcome::Unknown(_)) && !report.is_accepted, "{report:?}");
+    assert!(!steps.lock().iter().any(|step| matches!(step, SendProgress::Accepted { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_later_call_collects_the_receipt_of_a_backup_and_sends_no_second_one() {
+    for caller in ["outbox", "sync", "watch", "codename", "early codename"] {
+        let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+        let (source, _) = create_source(&simulation).await;
+        assert!(send_without_waiting(&source).await.is_accepted);
+        if caller != "early codename" {
+            simulation.advance_time(2 * u64::from(SLOT_S) * 1000);
+        }
+        let client = source.reopen();
+        match caller {
+            "outbox" => drop(client.resolve_outbox().await.unwrap()),
+            "sync" => drop(client.sync(&FetchOptions::default()).await.unwrap()),
+            "watch" => {
+                let watch = client.watch(Duration::from_secs(10), drop);
+                timeout(Duration::from_secs(5), watch).await.unwrap_err();
+            }
+            _ => drop(client.back_up_requests().await.unwrap()),
+        }
+        assert_eq!(client.get_profile().list_missing_backups().unwrap(), [], "{caller}");
+        assert_eq!(take_upload_count(&simulation), 2, "{caller}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_whose_mix_lost_it_is_sent_again_only_on_request() {
+    let simulation = Simulation::new(4);
+    let (source, _) = create_source(&simulation).await;
+    simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    let id = send_without_waiting(&source).await.id.unwrap();
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    simulation.advance_time(60_000);
+    source.resolve_outbox().await.unwrap();
+    assert_eq!(source.get_profile().list_missing_backups().unwrap(), [id]);
+    assert_eq!(take_upload_count(&simulation), 2);
+
+    simulation.set_all(Behavior::NoQuorum);
+    assert_eq!(source.back_up_requests().await.unwrap(), [id]);
+    simulation.set_all(Behavior::Honest);
+    assert_eq!(source.back_up_requests().await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_that_another_codename_restored_is_backed_up_under_the_own_one() {
+    // The records of a period's last hour and of the next one's first minutes have close expiries.
+    for send_time_ms in [DAY_MS, PERIOD_MS - 120_000, PERIOD_MS + 1000] {
+        let simulation = Simulation::new(4);
+        let reporter = User::register(&simulation, &get_ada());
+        let start_ms = simulation.initial_network.get_schedule().start_ms;
+        simulation.lock().ledger.time_ms = start_ms + send_time_ms;
+        let (source, first_codename) = create_source(&simulation).await;
+        let id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+        simulation.advance_time(DAY_MS);
+
+        let (device, codename) = create_source(&simulation).await;
+        device.restore_requests(&get_ada(), &first_codename).await.unwrap();
+        assert_eq!(device.get_profile().list_missing_backups().unwrap(), [id]);
+        assert_eq!(device.back_up_requests().await.unwrap(), []);
+        reporter.fetch_fresh().await;
+        let _ = reporter.reply(&id, &create_note("who?")).await.unwrap();
+
+        let last_device = User::new(&simulation);
+        let report = last_device.restore_requests(&get_ada(), &codename).await.unwrap();
+        assert_eq!(report.request_ids, [id]);
+        assert_eq!(list_notes(&last_device.fetch_fresh().await), ["who?"]);
+        assert_eq!(last_device.get_profile().list_missing_backups().unwrap(), []);
+    }
+}

@@ -1,0 +1,202 @@
+//! What `qcf send`, `qcf outbox` and the page say of a send whose output, receipt or backup fails.
+
+use std::{
+    fs::{self, File},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+};
+
+use async_trait::async_trait;
+use qcf_gateway::Handler;
+use qcf_mix::Mix;
+use qcf_protocol::{
+    Request, Response,
+    envelope::{MixRejection, MixResponse},
+};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::{
+    harness::{TestClient, TestCluster, wait_until},
+    ui::TestUi,
+};
+
+const REPORTER: &str = "ada@news.example";
+
+/// A mix that releases every record, and denies having the next answers.
+struct DenyingEntry {
+    handler: Arc<dyn Handler>,
+    denial_count: Arc<AtomicUsize>,
+}
+
+/// A cluster whose only mix is a [`DenyingEntry`].
+struct DenyingCluster {
+    _runtime: Runtime,
+    cluster: TestCluster,
+    denial_count: Arc<AtomicUsize>,
+}
+
+#[async_trait]
+impl Handler for DenyingEntry {
+    async fn handle(&self, request: Request) -> Response {
+        let response = self.handler.handle(request).await;
+        let take_denial = || self.denial_count.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1));
+        match response {
+            Response::Mix(MixResponse::Answer { .. }) if take_denial().is_ok() => {
+                Response::Mix(MixResponse::Rejected(MixRejection::Absent))
+            }
+            response => response,
+        }
+    }
+}
+
+impl DenyingCluster {
+    fn launch() -> Self {
+        let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
+        cluster.start_all();
+        cluster.list_mixes()[0].stop().unwrap();
+        let config = cluster.load_mix_config(0).unwrap();
+        let (key, network) = (config.load_identity_key().unwrap(), config.load_network().unwrap());
+        let (runtime, denial_count) = (Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let shared_count = denial_count.clone();
+        let wrap_handler = |handler| -> Arc<dyn Handler> {
+            Arc::new(DenyingEntry { handler, denial_count: shared_count })
+        };
+        runtime.spawn(Mix::open(config, key, network).unwrap().serve_with(wrap_handler));
+        let operator = cluster.create_client("operator");
+        wait_until("the mix is active", || {
+            operator.run(&["status"]).expect_json(0)["mixes"][0]["state"] == "active"
+        });
+        Self { _runtime: runtime, cluster, denial_count }
+    }
+
+    /// Returns the id of a request that has arrived, and that is unknown to its sender.
+    fn send_without_receipt(&self, source: &TestClient, note: &str) -> String {
+        self.denial_count.store(1, SeqCst);
+        let sent = source.run(&["send", REPORTER, "--note", note]).expect_json(4);
+        sent["id"].as_str().unwrap().to_owned()
+    }
+}
+
+fn list_outcomes(outbox: &Value) -> Value {
+    outbox["entries"].as_array().unwrap().iter().map(|entry| entry["outcome"].clone()).collect()
+}
+
+#[test]
+fn unknown_send_is_resolved_on_request_and_that_is_offered_before_a_resend() {
+    let denying = DenyingCluster::launch();
+    let source = denying.cluster.create_client("source");
+    let ids = ["first", "second", "third"].map(|note| denying.send_without_receipt(&source, note));
+    let outbox = source.run(&["outbox"]).expect_json(0);
+    assert_eq!(list_outcomes(&outbox), json!(["unknown", "unknown", "unknown"]));
+    source.run(&["send", "--draft", &ids[0]]).expect_error(2, "qcf outbox --search");
+    let outbox = source.run(&["outbox", "--search", &ids[0][..8]]).expect_json(0);
+    assert_eq!(list_outcomes(&outbox), json!(["saved", "unknown", "unknown"]));
+    assert_eq!(outbox["drafts"], json!([]));
+
+    let ui = TestUi::launch(&source);
+    let form = format!("address={REPORTER}&note=second");
+    let response = ui.post("write", &form).text;
+    let location = response.lines().find_map(|line| line.strip_prefix("location: ")).unwrap();
+    ui.get(location).expect(200, "You have sent this note before");
+    let (page, action) = (format!("record?id={}", ids[1]), format!("search-logs?id={}", ids[1]));
+    ui.get(&page).expect(200, &action);
+    ui.post(&action, "").expect(303, &page);
+    ui.get(&page).expect(200, "Download the receipt");
+    let outbox = source.run(&["outbox"]).expect_json(0);
+    assert_eq!(list_outcomes(&outbox), json!(["saved", "saved", "unknown"]));
+
+    source.run(&["send", "--draft", &ids[2], "--yes"]).expect_json(0);
+    let outbox = source.run(&["outbox", "--search"]).expect_json(0);
+    assert_eq!(list_outcomes(&outbox), json!(vec!["saved"; 4]));
+}
+
+#[test]
+fn send_does_not_exit_with_0_unless_its_backup_has_a_receipt_too() {
+    let denying = DenyingCluster::launch();
+    let source = denying.cluster.create_client("source");
+    // The first answer is the request's or the backup's, by their random due times.
+    wait_until("a saved request has a backup without a receipt", || {
+        denying.denial_count.store(1, SeqCst);
+        let sent = source.run(&["send", REPORTER, "--temporary", "--note", "tip"]).expect_json(4);
+        sent["outcome"] == "saved" && sent["is_backed_up"] == false
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn failing_output_loses_no_codename_and_makes_no_saved_send_a_failure() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(REPORTER);
+    let run_send = |note, options: &[&str], is_stdout_full| {
+        let arguments = [&["send", REPORTER, "--note", note], options].concat();
+        let (mut command, file) = (source.build_command(&arguments), File::create("/dev/full"));
+        match is_stdout_full {
+            true => command.0.stdout(file.unwrap()),
+            false => command.0.stderr(file.unwrap()),
+        };
+        command.run_text()
+    };
+    let output = run_send("shown", &["--temporary"], false);
+    assert!(output.exit_code == Some(0) && output.stdout.contains("Your codename: "), "{output:?}");
+    assert_eq!(run_send("not shown", &["--temporary"], true).exit_code, Some(1));
+    run_send("not shown", &["--temporary", "--json"], false).expect_error(1, "nothing was sent");
+    assert_eq!(run_send("stored", &[], true).exit_code, Some(0));
+    assert_eq!(reporter.fetch_notes(), ["shown", "stored"]);
+    let verdict = source.run(&["receipt", "verify", "/dev/null"]).expect_json(1);
+    assert_eq!(
+        (verdict.get("id"), verdict.get("time_ms")),
+        (Some(&Value::Null), Some(&Value::Null))
+    );
+}
+
+#[test]
+fn draft_is_kept_for_an_invalid_address_and_signed_only_with_the_named_option() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(REPORTER);
+    source.register("source@firm.example");
+    for (option, expected_sender) in
+        [("--anonymous", json!(null)), ("--named", json!("source@firm.example"))]
+    {
+        let send = source.run(&["send", "ada@news..example", "--named", "--note", "tip"]);
+        send.expect_error(2, "kept as a draft");
+        let draft = source.run(&["outbox"]).expect_json(0)["drafts"][0].take();
+        assert_eq!((&draft["note"], &draft["is_named"]), (&json!("tip"), &json!(true)));
+        let arguments = ["send", REPORTER, "--draft", draft["id"].as_str().unwrap(), option];
+        source.run(&arguments[..4]).expect_error(2, "--anonymous");
+        source.run(&arguments).expect_json(0);
+        assert_eq!(
+            reporter.run(&["fetch"]).expect_json(0)["messages"][0]["sender"],
+            expected_sender
+        );
+    }
+}
+
+#[test]
+fn edit_of_a_draft_that_was_sent_is_kept_as_a_new_draft() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let sent = source.send(REPORTER, "first");
+    let edit =
+        source.build_command(&["send", "--draft", sent["draft_id"].as_str().unwrap(), "--edit"]);
+    edit.with_stdin(b"second").run_json().expect_error(2, "kept as a draft");
+    assert_eq!(source.run(&["outbox"]).expect_json(0)["drafts"][0]["note"], "second");
+}
+
+#[test]
+fn send_that_awaits_its_slot_is_called_neither_unknown_nor_misaddressed() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
+    let (source, file) = (cluster.create_client("source"), cluster.get_path("codename"));
+    fs::write(&file, source.run(&["codename"]).expect_json(0)["codename"].as_str().unwrap())
+        .unwrap();
+    let sent = source.run(&["send", REPORTER, "--note", "tip", "--no-wait"]).expect_json(4);
+    let thread = source.build_command(&["thread", sent["id"].as_str().unwrap()]).run_text();
+    assert!(thread.stdout.contains("awaiting its receipt"), "{thread:?}");
+    let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
+    let restore = restore.with_option("--codename-file", &file).run_text();
+    assert!(restore.stdout.contains("may still be on its way"), "{restore:?}");
+}
