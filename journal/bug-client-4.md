@@ -6,7 +6,7 @@
 
 **Cause.** Every file without SQLite's magic counted as a damaged profile.
 
-**Fix.** A file needs one signature of a profile: the application id, the schema in the first page, or, if the magic is gone, a pointer map with exactly four roots in the second page. A file of zeros is an interrupted wipe. The first page is overwritten last, so that an interrupted wipe stays recognizable. A journal is recognized by its header.
+**Fix.** A file needs one signature of a profile: the application id, the schema in the first page, or, if the magic is gone, a pointer map with the number of roots of a profile in the second page. A file of zeros is an interrupted wipe. The first page is overwritten last, so that an interrupted wipe stays recognizable. A journal is recognized by its header.
 
 **Set aside, and wrong guesses.** Accepting any file that starts with zeros would cover disk images. Refusing every hard link would refuse a profile that a backup tool has linked.
 

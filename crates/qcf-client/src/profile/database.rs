@@ -58,11 +58,16 @@ pub(crate) trait Entry: BorshSerialize + BorshDeserialize {
 pub(super) struct Database {
     pub directory: PathBuf,
     connection: Connection,
+    /// That of the file that `connection` has open. `None` for a profile in memory.
+    file_id: Option<FileId>,
     cipher: Cipher,
     cache: Cache,
     #[cfg(test)]
     pub remaining_write_count: Option<usize>,
 }
+
+/// The device and the inode of a file.
+type FileId = (u64, u64);
 
 /// What transactions have decoded. It outlasts each one that commits, until another connection writes.
 #[derive(Default)]
@@ -91,7 +96,7 @@ impl Database {
             create_file(directory, new_cipher.insert(Cipher::generate(secret)?))?;
         }
         restrict_to_owner(&path)?;
-        let connection = connect(&path)?;
+        let (file_id, connection) = (read_file_id(&path)?, connect(&path)?);
         let version = read_format_version(&connection)?;
         let header = read_header(&connection)?;
         // The header differs if a concurrent command created the file first.
@@ -100,8 +105,16 @@ impl Database {
             None => Cipher::unlock(header, secret)?,
         };
         let mut database = Self::new(std::path::absolute(directory)?, connection, cipher);
+        database.file_id = file_id;
         if version < FORMAT_VERSION {
-            database.run_transaction(TransactionBehavior::Immediate, |it| it.upgrade_format())?;
+            let result =
+                database.run_transaction(TransactionBehavior::Immediate, |it| it.upgrade_format());
+            result.map_err(|kind| match kind {
+                ProfileErrorKind::Io(error) => add_context(error, format_args!(
+                    "its upgrade from format version {version} needs a writable disk with free space"
+                )).into(),
+                kind => kind,
+            })?;
             database.normalize_layout();
         }
         Ok(database)
@@ -118,6 +131,7 @@ impl Database {
         Self {
             directory,
             connection,
+            file_id: None,
             cipher,
             cache: Cache::default(),
             #[cfg(test)]
@@ -133,6 +147,17 @@ impl Database {
         self.cipher.is_encrypted()
     }
 
+    /// Call it before each use of the connection. SQLite finds the journal by its path, so it would
+    /// take that of a later profile in the directory for its own, and delete it.
+    pub fn check_file(&self) -> StorageResult<()> {
+        match self.file_id {
+            Some(id) if read_file_id(&self.directory.join(FILE_NAME))? != Some(id) => {
+                Err(ProfileErrorKind::Removed)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Commits if `body` succeeds.
     pub fn run_transaction<T>(
         &mut self,
@@ -144,6 +169,7 @@ impl Database {
             let is_write = matches!(behavior, TransactionBehavior::Immediate);
             *count = count.checked_sub(1).ok_or(ProfileErrorKind::Locked)? + usize::from(!is_write);
         }
+        self.check_file()?;
         let inner = self.connection.transaction_with_behavior(behavior)?;
         if !read_header(&inner)?.has_same_key(&self.cipher.header) {
             return Err(ProfileErrorKind::PassphraseChanged);
@@ -171,6 +197,7 @@ impl Database {
         &mut self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> StorageResult<T> {
+        self.check_file()?;
         self.connection.pragma_update(None, "synchronous", "FULL")?;
         let result = self.run_transaction(TransactionBehavior::Immediate, body);
         self.connection.pragma_update(None, "synchronous", "EXTRA")?;
@@ -193,12 +220,13 @@ impl Database {
     fn normalize_layout(&mut self) {
         if self.is_encrypted() {
             let _ = self.run_transaction(TransactionBehavior::Immediate, |it| it.renumber_rows());
-            let _ = self.connection.execute_batch("VACUUM");
+            let _ = self.check_file().map(|()| self.connection.execute_batch("VACUUM"));
         }
     }
 
     /// Shrinks the file if it has many free pages.
     pub fn release_free_pages(&mut self) -> StorageResult<()> {
+        self.check_file()?;
         if !has_many_free_pages(&self.connection)? {
             return Ok(());
         }
@@ -468,10 +496,34 @@ fn restrict_to_owner(path: &Path) -> io::Result<()> {
         use std::os::unix::fs::PermissionsExt;
         let mode = fs::metadata(path)?.permissions().mode();
         if mode & 0o077 != 0 {
-            fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700))?;
+            match fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700)) {
+                // Nothing can be added to the file either, so reading it exposes no more.
+                Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
+                result => result.map_err(|error| {
+                    let (path, mode) = (path.display(), mode & 0o777);
+                    add_context(error, format_args!("other users can access {path}, and its mode {mode:04o} cannot be changed"))
+                })?,
+            }
         }
     }
     Ok(())
+}
+
+fn add_context(error: io::Error, context: std::fmt::Arguments) -> io::Error {
+    io::Error::new(error.kind(), format!("{context}: {error}"))
+}
+
+/// Returns `None` if there is no such file, and on a platform that cannot remove an open one.
+fn read_file_id(path: &Path) -> io::Result<Option<FileId>> {
+    match fs::metadata(path) {
+        #[cfg(unix)]
+        Ok(metadata) => {
+            use std::os::unix::fs::MetadataExt;
+            Ok(Some((metadata.dev(), metadata.ino())))
+        }
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(None),
+    }
 }
 
 fn connect(path: &Path) -> StorageResult<Connection> {

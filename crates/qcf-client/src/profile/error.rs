@@ -30,6 +30,8 @@ pub enum ProfileErrorKind {
     EmptyPassphrase,
     #[error("another process changed the passphrase; open the profile again")]
     PassphraseChanged,
+    #[error("it has been wiped, moved or replaced since it was opened")]
+    Removed,
     #[error("it belongs to another network than the one in the network file")]
     WrongNetwork,
     #[error(

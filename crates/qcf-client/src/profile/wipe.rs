@@ -39,6 +39,8 @@ impl Profile {
     /// Like [`Self::wipe`] for this profile, between two of its transactions. A temporary one has no files.
     pub fn wipe_files(&self) -> Result<(), ProfileError> {
         let database = self.database.lock();
+        // The directory may hold another profile by now.
+        database.check_file().map_err(|kind| self.describe_error(kind))?;
         if database.is_in_memory() { Ok(()) } else { Self::wipe(&database.directory) }
     }
 }
@@ -213,6 +215,26 @@ mod tests {
             fs::write(path, content).unwrap();
             Profile::wipe(&directory).unwrap();
             assert!(!directory.exists(), "{range:?}");
+        }
+    }
+
+    #[test]
+    fn client_of_a_wiped_profile_leaves_the_next_one_and_its_journal_alone() {
+        let directory = tempfile::tempdir().unwrap();
+        let old_profile = Profile::open(&directory, None).unwrap();
+        Profile::wipe(&directory).unwrap();
+        let (path, _) = create_profile(directory.path());
+        let writer = rusqlite::Connection::open(&path).unwrap();
+        writer.execute_batch("PRAGMA synchronous = OFF; BEGIN; CREATE TABLE t (c)").unwrap();
+        let journal = directory.path().join("profile.db-journal");
+        for result in [
+            old_profile.count_messages().map(drop),
+            old_profile.write_repeatable(|_| Ok(())),
+            old_profile.release_free_pages(),
+            old_profile.wipe_files(),
+        ] {
+            assert!(path.exists() && journal.exists());
+            assert!(result.unwrap_err().to_string().contains("wiped"));
         }
     }
 

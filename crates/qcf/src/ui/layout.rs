@@ -7,7 +7,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
 };
 use maud::{DOCTYPE, Markup, html};
-use qcf_client::{Address, Error, InputError, Profile, ProfileError, ProfileErrorKind};
+use qcf_client::{Address, Error, InputError, ProfileError, ProfileErrorKind};
 
 use super::{App, form::PostedForm, format::render_address};
 use crate::{
@@ -80,6 +80,12 @@ impl App {
                     a href="register#devices" { "See your devices" }
                 }
             }
+            @if notices.len() > MAX_NOTICE_BANNER_COUNT {
+                .banner.danger role="alert" {
+                    "In all, " (notices.len()) " unknown devices have registered this address. "
+                    a href="register#devices" { "See your devices" }
+                }
+            }
             @for warning in &completeness.warnings {
                 .banner.caution role="alert" {
                     p { (describe_warning(warning)) }
@@ -144,10 +150,8 @@ impl<E: Into<anyhow::Error>> From<E> for PageError {
             Some(ProfileError { kind: ProfileErrorKind::PassphraseChanged, .. }) => {
                 "Another command has changed the profile's passphrase. Stop qcf ui and start it again.".to_owned()
             }
-            Some(ProfileError { directory, kind: ProfileErrorKind::Damaged(_) | ProfileErrorKind::Io(_) })
-                if !Profile::exists(directory) =>
-            {
-                "The profile has been wiped or removed. Stop qcf ui.".to_owned()
+            Some(ProfileError { kind: ProfileErrorKind::Removed, .. }) => {
+                "The profile has been wiped, moved or replaced since qcf ui started. Stop qcf ui.".to_owned()
             }
             _ => format!("The action failed: {error}."),
         };

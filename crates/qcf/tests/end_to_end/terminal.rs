@@ -186,3 +186,22 @@ fn deletion_by_search_spares_the_notes_without_the_word() {
     assert_eq!(delete("लोन"), serde_json::json!([spam["id"]]));
     assert_eq!(delete("LODZ").as_array().unwrap().len(), 1);
 }
+
+#[test]
+fn profile_that_others_can_read_is_listed_on_a_read_only_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    qcf_client::Profile::open(&directory, None).unwrap();
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+    fs::set_permissions(directory.path().join("profile.db"), permissions).unwrap();
+    let run_on_read_only_disk = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c"]);
+        command.arg(format!(r#"mount --bind -o ro "$1" "$1" && {script}"#));
+        command.arg(env!("CARGO_BIN_EXE_qcf")).arg(directory.path());
+        QcfCommand(command).run_text()
+    };
+    if run_on_read_only_disk("true").exit_code != Some(0) {
+        return eprintln!("skipped: this user cannot create a mount namespace");
+    }
+    run_on_read_only_disk(r#""$0" inbox --json --profile "$1""#).expect_json(0);
+}

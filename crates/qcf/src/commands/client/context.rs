@@ -190,7 +190,7 @@ pub fn convert_error(error: impl Into<Error>) -> CommandError {
     let error = error.into();
     let exit = match &error {
         Error::Profile(ProfileError {
-            kind: ProfileErrorKind::Io(_) | ProfileErrorKind::Locked,
+            kind: ProfileErrorKind::Io(_) | ProfileErrorKind::Locked | ProfileErrorKind::Removed,
             ..
         }) => Exit::Failed,
         Error::Input(_) | Error::Profile(_) => Exit::BadInput,

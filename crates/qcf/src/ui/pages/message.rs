@@ -141,7 +141,7 @@ fn render_actions(message: &Message, view: InboxView) -> Markup {
             "The message above and its session key are overwritten on this device. {KEPT_FOLLOW_UPS_TEXT}"
         ),
         MessageKind::Notice { .. } => {
-            "The notice and its warning disappear. The device that registered keeps its keys."
+            "The notice disappears. The device keeps its keys, and the warning of an unknown one stays until you trust it."
         }
     };
     html! {

@@ -2,7 +2,7 @@
 
 use axum::response::IntoResponse;
 use maud::{Markup, html};
-use qcf_client::{Digest, Error, Profile, ProfileError, ProfileErrorKind, SendStatus};
+use qcf_client::{Digest, Error, Profile, SendStatus};
 
 use super::AppState;
 use crate::{
@@ -31,20 +31,17 @@ pub async fn wipe_profile(app: AppState, form: PostedForm) -> PageResult {
         let form = render_wipe_form(&app, true).await?;
         return app.render_rejected_form(Section::Profile, cause, form).await;
     }
+    static IS_WIPED: tokio::sync::Mutex<bool> = tokio::sync::Mutex::const_new(false);
     // On a task of its own, so that closing the tab does not leave the command running.
     let wipe = tokio::spawn(async move {
-        let result = app
-            .use_profile(|profile| match profile.wipe_files() {
-                // A double click, another tab or `qcf wipe` has removed the directory.
-                Err(ProfileError { kind: ProfileErrorKind::Io(_), directory })
-                    if directory.try_exists().is_ok_and(|exists| !exists) =>
-                {
-                    Ok(())
-                }
-                result => Ok(result?),
-            })
-            .await;
-        result.map(|()| app.wipe_signal.notify_one())
+        let mut is_wiped = IS_WIPED.lock().await;
+        // A double click posts twice.
+        if !*is_wiped {
+            app.use_profile(|profile| Ok(profile.wipe_files()?)).await?;
+            *is_wiped = true;
+            app.wipe_signal.notify_one();
+        }
+        Ok::<_, PageError>(())
     });
     wipe.await??;
     let content = html! {
