@@ -17,4 +17,5 @@ never left. Keeping the entry at Uploading would make every watch repeat an uplo
 **Cost.** Accepted appears one proof of work later. Exit code 4 can now come with the outcome `saved`.
 
 **Tests.** `mixes::backups::interrupted_send_is_accepted_only_if_a_mix_has_its_backup_too` and `send_whose_backup_finds_no_mix_is_not_accepted` in
-qcf-client, and `sending::send_does_not_exit_with_0_unless_its_backup_has_a_receipt_too`.
+qcf-client, and `sending::send_does_not_exit_with_0_unless_its_backup_has_a_receipt_too`. With `qcf ui --temporary` stopped at the first Accepted, a restore found
+nothing before the fix, and the request after it.

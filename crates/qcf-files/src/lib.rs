@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 
 pub use self::network::{DocumentError, read_document, read_network_file, verify_network_file};
 #[cfg(unix)]
-pub use self::write::{check_parent_is_writable, sync_parent, write_atomically};
+pub use self::write::{check_parent_is_writable, create_atomically, sync_parent, write_atomically};
 
 /// The limit of a configuration, key, password or certificate file, in bytes.
 pub const MAX_SETTINGS_FILE_SIZE: usize = 1024 * 1024;

@@ -12,10 +12,13 @@ use tempfile::NamedTempFile;
 /// Replaces `path` with a synced file that has the permissions `mode`, less the umask. After a
 /// crash or a concurrent call, `path` has one complete content.
 pub fn write_atomically(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    let file = create_temporary_file(path, mode)?;
-    file.as_file().write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
+    write_temporary_file(path, bytes, mode)?.persist(path)?;
+    sync_parent(path)
+}
+
+/// Like [`write_atomically`], and fails if `path` exists.
+pub fn create_atomically(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    write_temporary_file(path, bytes, mode)?.persist_noclobber(path)?;
     sync_parent(path)
 }
 
@@ -27,6 +30,13 @@ pub fn check_parent_is_writable(path: &Path) -> io::Result<()> {
 /// Makes the creation, renaming or removal of `path` durable.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(get_parent(path))?.sync_all()
+}
+
+fn write_temporary_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<NamedTempFile> {
+    let file = create_temporary_file(path, mode)?;
+    file.as_file().write_all(bytes)?;
+    file.as_file().sync_all()?;
+    Ok(file)
 }
 
 fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {

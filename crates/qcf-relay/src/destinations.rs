@@ -30,7 +30,11 @@ pub fn list_destinations(network: &Network) -> impl Iterator<Item = Destination>
         address: member.descriptor.gateway_address.clone(),
         is_mix: false,
     });
-    servers.chain(network.get_mixes().iter().map(|mix| Destination {
+    // Upstreams are found by key. A mix that hid a server could block the change that removes it.
+    let mixes = network.get_mixes().iter();
+    let mixes =
+        mixes.filter(|mix| network.get_config().roster.find_index(&mix.identity_key).is_none());
+    servers.chain(mixes.map(|mix| Destination {
         name: mix.name.clone(),
         identity_key: mix.identity_key,
         address: mix.address.clone(),
@@ -63,5 +67,22 @@ impl UpstreamMap {
     /// Returns whether a quorum of the servers have a session.
     pub fn reaches_quorum(&self) -> bool {
         self.list_server_sessions().count() >= get_quorum(self.list_servers().count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn mix_with_the_key_of_a_server_does_not_replace_that_server() {
+        let mut genesis = TestNetwork::with_mixes(4, 0, 2, 1).network.get_genesis().clone();
+        let key = genesis.config.roster.members[0].descriptor.identity_key;
+        genesis.config.parameters.mixes[0].identity_key = key;
+        let network = Network::new(genesis, Vec::new()).unwrap();
+        let destinations = list_destinations(&network).filter(|it| it.identity_key == key);
+        assert_eq!(Vec::from_iter(destinations.map(|it| it.is_mix)), [false]);
     }
 }

@@ -1,6 +1,6 @@
 //! The file that holds the relay's TLS key: a version line, and the Ed25519 seed in hexadecimal.
 
-use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
+use std::path::Path;
 
 use anyhow::Context;
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
@@ -13,12 +13,9 @@ const VERSION_LINE: &str = "qcf-relay-key-v1";
 pub fn create_key_file(path: &Path) -> anyhow::Result<PublicKey> {
     let key = SigningKey::generate(&mut rand::rng());
     let seed = Zeroizing::new(hex::encode(key.to_bytes().as_slice()));
-    let write_file = || {
-        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{VERSION_LINE}\n{}", *seed)?;
-        file.sync_all()
-    };
-    write_file().with_context(|| format!("cannot create the relay key file {}", path.display()))?;
+    let text = Zeroizing::new([VERSION_LINE, "\n", &seed, "\n"].concat());
+    qcf_files::create_atomically(path, text.as_bytes(), 0o600)
+        .with_context(|| format!("cannot create the relay key file {}", path.display()))?;
     Ok(key.get_public_key())
 }
 
@@ -39,7 +36,7 @@ pub fn load_key_file(path: &Path) -> anyhow::Result<SigningKey> {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
+    use std::{fs, os::unix::fs::PermissionsExt};
 
     use super::*;
 

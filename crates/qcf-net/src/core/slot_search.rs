@@ -215,6 +215,7 @@ impl<'a> SlotSearch<'a> {
         suspects.retain(|mix| faults.iter().all(|(slot, cause)| cause.may_be_fault_of(mix, slot)));
         let is_bypass = |slot: Slot| {
             suspects.iter().any(|mix| ![slot.entry, slot.exit].contains(mix))
+                && !failures.iter().any(|(failed, cause)| cause.applies_to(failed, &slot))
                 && slot.end_ms <= self.max_end_ms
                 && self.find_last_start(checkpoint, &slot, &estimate_work).is_some()
         };

@@ -89,3 +89,19 @@ fn proxy_variable_of_other_programs_is_not_ignored_in_silence() {
     let output = command.with_variable("HTTPS_PROXY", proxy_url).run_text();
     assert!(output.stderr.contains("ignores HTTPS_PROXY"), "{output:?}");
 }
+
+#[test]
+fn init_that_is_killed_while_it_writes_the_key_can_be_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let config_file = directory.path().join("relay.toml");
+    let config = "listen = '127.0.0.1:0'\nnetwork_file = 'network.toml'\nkey_file = 'relay.key'";
+    fs::write(&config_file, config).unwrap();
+    // The first byte that it writes to a file ends it.
+    let script = r#"ulimit -c 0; ulimit -f 0; exec "$0" relay --init --config "$1""#;
+    let mut command = std::process::Command::new("sh");
+    let output =
+        command.args(["-c", script, env!("CARGO_BIN_EXE_qcf")]).arg(&config_file).output().unwrap();
+    assert!(!output.status.success(), "{output:?}");
+    let command = QcfCommand::new(&["relay", "--init"]).with_option("--config", &config_file);
+    command.run_json().expect_json(0);
+}
