@@ -21,6 +21,7 @@ use crate::{
     greeting::read_greeting,
     monitor::{Activity, Lag, Monitor, PendingRequest},
     tls,
+    upload::SLICE_BYTES,
 };
 
 /// Holds a gateway's batch of segments.
@@ -62,6 +63,7 @@ pub struct Connection {
     handshake_time: Duration,
     max_response_bytes: usize,
     activity: Arc<Activity>,
+    paces_uploads: bool,
     /// The driver task holds the sender, and drops it when the connection closes.
     is_responsive: watch::Receiver<bool>,
     driver: AbortHandle,
@@ -87,10 +89,14 @@ impl Connection {
         pinned_key: &PublicKey,
         options: ConnectionOptions,
     ) -> Result<Self, ChannelError> {
-        Self::establish_with_meter(stream, pinned_key, options, Arc::default()).await
+        let mut connection =
+            Self::establish_with_meter(stream, pinned_key, options, Arc::default()).await?;
+        connection.paces_uploads = false;
+        Ok(connection)
     }
 
-    /// Like [`Self::establish`], and records the handshake, the pings and the reads in `meter`.
+    /// Like [`Self::establish`], and records the handshake, the pings and the reads in `meter`. Large
+    /// bodies are paced, so that their upload is measured too.
     pub async fn establish_with_meter(
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         pinned_key: &PublicKey,
@@ -150,6 +156,7 @@ impl Connection {
             handshake_time,
             max_response_bytes,
             activity,
+            paces_uploads: true,
             is_responsive,
             driver: driver.abort_handle(),
         })
@@ -189,7 +196,7 @@ impl Connection {
             let (status, stream, _request) = self.send_request(path, body).await?;
             Ok(HttpResponse {
                 status,
-                body: read_body(stream, self.max_response_bytes, reservation).await?,
+                body: read_body(stream, self.max_response_bytes, reservation, None).await?,
             })
         })
         .await?
@@ -205,7 +212,7 @@ impl Connection {
         Ok(match status.is_success() {
             true => StreamResponse::Opened(status, SegmentReceiver::new(stream, request)),
             false => {
-                let body = read_body(stream, MAX_REFUSAL_BYTES, None).await?;
+                let body = read_body(stream, MAX_REFUSAL_BYTES, None, None).await?;
                 StreamResponse::Refused(HttpResponse { status, body })
             }
         })
@@ -223,12 +230,37 @@ impl Connection {
         let request = Request::post(uri).body(())?;
         let _permit =
             self.open_streams.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let pacer = &self.activity.pacer;
+        let is_paced = self.paces_uploads && body.len() > SLICE_BYTES;
+        let turn = if is_paced { Some(pacer.join_queue(&body).await) } else { None };
         let (response, mut stream) =
             self.sender.clone().ready().await?.send_request(request, false)?;
         // If this fails, the listener has already answered or reset, and `response` reports it.
-        let _ = stream.send_data(body, true);
-        let (head, stream) = response.await?.into_parts();
+        let send_body = async {
+            match turn {
+                Some(_turn) => pacer.send_body(&mut stream, body).await,
+                None => drop(stream.send_data(body, true)),
+            }
+            std::future::pending().await
+        };
+        let response = tokio::select! {
+            biased;
+            response = send_body => response,
+            response = response => response,
+        };
+        let (head, stream) = response?.into_parts();
         Ok((head.status, stream, OpenRequest { _pending, _permit }))
+    }
+
+    /// Closes the connection, with its requests in progress, once `signal` has ended.
+    pub fn close_after(&self, signal: impl Future<Output = ()> + Send + 'static) {
+        let (driver, mut is_responsive) = (self.driver.clone(), self.is_responsive.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = signal => driver.abort(),
+                _ = is_responsive.wait_for(|_| false) => {}
+            }
+        });
     }
 
     pub fn is_closed(&self) -> bool {

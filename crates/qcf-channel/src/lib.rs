@@ -18,6 +18,7 @@ mod socket;
 mod tls;
 mod tls_provider;
 mod tls_records;
+mod upload;
 mod wait_queue;
 
 use std::{io, time::Duration};

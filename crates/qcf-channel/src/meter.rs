@@ -31,6 +31,17 @@ struct State {
     partial_response: Option<PartialResponse>,
     /// No time before this is transfer time.
     pause_end: Option<Instant>,
+    upload_time: Duration,
+    upload_round: Option<UploadRound>,
+}
+
+/// Bytes that have been sent, and that the next hop has not acknowledged.
+#[derive(Debug)]
+struct UploadRound {
+    start: Instant,
+    /// The time of responses at `start`. Time in which both directions are busy counts once.
+    initial_transfer_time: Duration,
+    max_time: Duration,
 }
 
 #[derive(Debug)]
@@ -47,10 +58,33 @@ impl LinkMeter {
         self.0.lock().round_trip.unwrap_or_default()
     }
 
-    /// Returns the total time during which a response had arrived in part. A timeout that excludes
-    /// this time follows the link's bandwidth without an estimate of it. It never decreases.
+    /// Returns the total time during which a response had arrived in part, or a paced upload was under
+    /// way. A timeout that excludes this time follows the link's bandwidth without an estimate of it. It
+    /// never decreases.
     pub fn get_transfer_time(&self) -> Duration {
-        self.0.lock().get_transfer_time()
+        let state = self.0.lock();
+        state.get_transfer_time() + state.get_upload_time()
+    }
+
+    /// Counts the time until [`Self::finish_upload`] as transfer time, up to `max_time`.
+    pub(crate) fn start_upload(&self, max_time: Duration) {
+        let mut state = self.0.lock();
+        state.upload_time = state.get_upload_time();
+        let initial_transfer_time = state.get_transfer_time();
+        state.upload_round =
+            Some(UploadRound { start: Instant::now(), initial_transfer_time, max_time });
+    }
+
+    /// Raises the limit of [`Self::start_upload`] by `duration`.
+    pub(crate) fn extend_upload(&self, duration: Duration) {
+        if let Some(round) = &mut self.0.lock().upload_round {
+            round.max_time += duration;
+        }
+    }
+
+    pub(crate) fn finish_upload(&self) {
+        let state = &mut *self.0.lock();
+        (state.upload_time, state.upload_round) = (state.get_upload_time(), None);
     }
 
     /// Returns how many listeners have said, without authentication, that a handshake has to wait.
@@ -73,7 +107,7 @@ impl LinkMeter {
             return;
         }
         let (mut state, now) = (self.0.lock(), Instant::now());
-        let mut allowance = Duration::from_secs(byte_count as u64) / MIN_BYTES_PER_S;
+        let mut allowance = get_max_transfer_time(byte_count);
         if let Some(partial) = state.partial_response.take() {
             allowance += partial.allowance;
             let gap = (now - partial.last_read_time).min(allowance);
@@ -96,7 +130,21 @@ impl LinkMeter {
     }
 }
 
+/// Returns the time that `byte_count` bytes take at the lowest bandwidth.
+pub fn get_max_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_secs(byte_count as u64) / MIN_BYTES_PER_S
+}
+
 impl State {
+    fn get_upload_time(&self) -> Duration {
+        let get_round_time = |round: &UploadRound| {
+            let response_time =
+                self.get_transfer_time().saturating_sub(round.initial_transfer_time);
+            round.start.elapsed().saturating_sub(response_time).min(round.max_time)
+        };
+        self.upload_time + self.upload_round.as_ref().map_or(Duration::ZERO, get_round_time)
+    }
+
     fn get_transfer_time(&self) -> Duration {
         let max_gap = MAX_OPEN_GAP + 2 * self.round_trip.unwrap_or_default();
         let get_gap = |partial: &PartialResponse| {

@@ -19,6 +19,7 @@ use crate::{
     LinkMeter,
     meter::MIN_DATA_READ_BYTES,
     tls_records::{RecordTracker, WAIT_NOTICE},
+    upload::UploadPacer,
 };
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
@@ -46,6 +47,7 @@ pub struct Activity {
     lag_interval_count: AtomicU32,
     lag_byte_count: AtomicU64,
     meter: Arc<LinkMeter>,
+    pub pacer: UploadPacer,
 }
 
 /// What a connection has done since its dialer last had a whole message from it. A response that a
@@ -171,7 +173,8 @@ impl Monitor {
     }
 
     fn get_silence_limit(&self) -> Duration {
-        self.silence_timeout + 2 * self.activity.meter.get_round_trip()
+        let Activity { meter, pacer, .. } = &*self.activity;
+        self.silence_timeout + 2 * meter.get_round_trip() + pacer.get_silence_allowance()
     }
 
     pub async fn send_pings(
@@ -180,9 +183,17 @@ impl Monitor {
         handshake_time: Duration,
     ) -> Result<(), h2::Error> {
         loop {
-            self.ping_request.notified().await;
+            let Activity { meter, pacer, .. } = &*self.activity;
+            let has_slices = tokio::select! {
+                biased;
+                () = pacer.wait_for_slices() => true,
+                () = self.ping_request.notified() => false,
+            };
             let _pending = PendingRequest::new(&self.activity);
-            let meter = &self.activity.meter;
+            if has_slices {
+                pacer.run_round(meter, ping_pong.ping(Ping::opaque())).await?;
+                continue;
+            }
             let (start, transfer_time_before) = (Instant::now(), meter.get_transfer_time());
             *self.activity.ping_deadline.lock() = Some(start + handshake_time + MONITOR_INTERVAL);
             ping_pong.ping(Ping::opaque()).await?;

@@ -14,8 +14,8 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use qcf_channel::{
-    ChannelError, Connection, ConnectionOptions, HttpResponse, Limits, Reservation, Responder,
-    Segment, SegmentReceiver, Service, StatusCode, StreamResponse,
+    ChannelError, Connection, ConnectionOptions, HttpResponse, Limits, LinkMeter, Reservation,
+    Responder, Segment, SegmentReceiver, Service, StatusCode, StreamResponse,
 };
 use qcf_crypto::ed25519::SigningKey;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -317,4 +317,47 @@ async fn stream_beyond_the_budget_or_the_size_limit_fails_after_its_earlier_segm
         matches!(result, (11, Some(ChannelError::Aborted { status: actual })) if actual == status),
         "{result:?}"
     );
+}
+
+/// Carries 16 kB/s toward the listener, behind a buffer that takes any amount, as a proxy does.
+async fn connect_over_slow_uplink(address: SocketAddr, meter: Arc<LinkMeter>) -> Connection {
+    let (near_end, far_end) = duplex(1 << 20);
+    let (mut from_dialer, mut to_dialer) = split(far_end);
+    let (mut from_listener, mut to_listener) =
+        TcpStream::connect(address).await.unwrap().into_split();
+    tokio::spawn(async move { copy(&mut from_listener, &mut to_dialer).await });
+    tokio::spawn(async move {
+        let mut buffer = [0; 1600];
+        while let Ok(byte_count @ 1..) = from_dialer.read(&mut buffer).await {
+            sleep(Duration::from_secs(byte_count as u64) / 16_000).await;
+            to_listener.write_all(&buffer[..byte_count]).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    let options = ConnectionOptions { silence_timeout: Duration::from_secs(2), ..OPTIONS };
+    Connection::establish_with_meter(near_end, &get_key().get_public_key(), options, meter)
+        .await
+        .unwrap()
+}
+
+/// Each case takes 10 s, which is twice the stall timeout and five times the silence timeout.
+#[tokio::test]
+async fn uploads_that_make_progress_on_a_slow_link_finish_and_count_as_transfer_time() {
+    let limits =
+        Limits { max_request_bytes: 1 << 20, stall_timeout: Duration::from_secs(5), ..LIMITS };
+    let (address, _) = start_listener(limits);
+    join_all([(1, 160_000), (40, 4000)].map(async |(count, size)| {
+        let meter = Arc::new(LinkMeter::default());
+        let connection = connect_over_slow_uplink(address, meter.clone()).await;
+        let body = Bytes::from(vec![7; size]);
+        let responses = tokio::select! {
+            responses = join_all((0..count).map(|_| connection.post("/", body.clone()))) => responses,
+            () = connection.wait_until_silent() => panic!("silent during {count} uploads"),
+        };
+        for response in responses {
+            assert!(response.unwrap() == HttpResponse::from_body(body.clone()));
+        }
+        assert!(meter.get_transfer_time() > Duration::from_secs(8), "{meter:?}");
+    }))
+    .await;
 }

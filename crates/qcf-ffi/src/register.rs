@@ -169,7 +169,9 @@ async fn open_code_source(
     proof: Proof,
     client: &qcf_client::Client,
 ) -> Result<Option<Box<dyn CodeSource>>> {
-    let proxy_address = client.get_core().get_proxy_address();
+    if matches!(proof, Proof::Imap { .. }) {
+        client.check_proxy().await?;
+    }
     let store_codes =
         async |codes: FixedCodes| client.store_codes(codes.0.clone()).await.map(|()| codes);
     Ok(Some(match proof {
@@ -179,13 +181,15 @@ async fn open_code_source(
         Proof::SharedFiles { contents } => {
             Box::new(store_codes(FixedCodes::from_files(&contents)).await?)
         }
-        Proof::Imap { account } => match ImapCodes::connect(account.into(), proxy_address).await {
-            Ok(source) => Box::new(source),
-            Err(error) if error.is_temporary() => {
-                return Err(QcfError::Registration(error.to_string()));
+        Proof::Imap { account } => {
+            match ImapCodes::connect(account.into(), client.get_core()).await {
+                Ok(source) => Box::new(source),
+                Err(error) if error.is_temporary() => {
+                    return Err(QcfError::Registration(error.to_string()));
+                }
+                Err(error) => return Err(QcfError::from_argument("account", error)),
             }
-            Err(error) => return Err(QcfError::from_argument("account", error)),
-        },
+        }
     }))
 }
 

@@ -107,8 +107,8 @@ pub struct Limits {
     pub max_request_bytes: usize,
     /// The memory of all requests in progress. Requests beyond it get status 429.
     pub memory_budget_bytes: usize,
-    /// The time allowed on a fast link for a request body, and between reads of queued responses.
-    /// A handshake gets twice as long.
+    /// The time allowed on a fast link for each 8 kB of a request body, and between reads of queued
+    /// responses. A handshake gets twice as long.
     pub stall_timeout: Duration,
 }
 
@@ -327,15 +327,18 @@ impl Listener {
         if head.method != Method::POST {
             return Err(StatusCode::METHOD_NOT_ALLOWED);
         }
-        let reading = read_body(stream, self.limits.max_request_bytes, Some(reservation));
-        let body = timeout(stall_timeout, reading)
-            .await
-            .map_err(|_| StatusCode::REQUEST_TIMEOUT)?
-            .map_err(|error| match error {
-                ChannelError::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
-                ChannelError::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-                _ => StatusCode::BAD_REQUEST,
-            })?;
+        let reading = read_body(
+            stream,
+            self.limits.max_request_bytes,
+            Some(reservation),
+            Some(stall_timeout),
+        );
+        let body = reading.await.map_err(|error| match error {
+            ChannelError::TimedOut => StatusCode::REQUEST_TIMEOUT,
+            ChannelError::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+            ChannelError::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            _ => StatusCode::BAD_REQUEST,
+        })?;
         let path = head.uri.path_and_query().ok_or(StatusCode::BAD_REQUEST)?;
         let answer = self.service.answer_request(path.as_str(), body, reservation, responder);
         timeout(REQUEST_TIMEOUT, answer).await.map_err(|_| StatusCode::BAD_GATEWAY)?

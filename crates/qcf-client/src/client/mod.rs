@@ -79,7 +79,8 @@ impl Client {
             profile.set_proxy_address(Some(address))?;
         }
         Ok(Self {
-            core,
+            // No other process can change a temporary profile, and `core` may follow a stored one.
+            core: if profile.is_temporary() { core } else { profile.guard_connections(core) },
             profile,
             reporting: Reporting::OnReturn,
             thread_count: 0,
@@ -100,7 +101,7 @@ impl Client {
     }
 
     /// Fails if another client has given the profile a proxy since this one was opened without one.
-    /// Every method that connects checks this itself; call it before using [`Self::get_core`].
+    /// No connection is made then in any case. This gives the cause at once, in place of a timeout.
     pub async fn check_proxy(&self) -> Result<(), Error> {
         let core = self.core.clone();
         let check = move |profile: &Profile| profile.read(|it| it.check_proxy(&core));

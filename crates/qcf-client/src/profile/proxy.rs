@@ -2,10 +2,16 @@
 //!
 //! One direct connection would show a relay the network address that polls a request's replies.
 
+use std::sync::Arc;
+
+use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Entry, Profile, ProfileError, ProfileErrorKind, StorageResult, Transaction};
-use crate::Core;
+use crate::{
+    Core,
+    transport::{DialPolicy, DialRefusal},
+};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredProxy {
@@ -27,7 +33,8 @@ impl Profile {
     }
 
     /// Sets or removes the proxy, for clients that are opened afterwards. A client that was opened
-    /// without a proxy then fails with [`ProfileErrorKind::ProxyRequired`] instead of connecting.
+    /// without a proxy then fails with [`ProfileErrorKind::ProxyRequired`] instead of connecting, and
+    /// closes its connections.
     pub fn set_proxy_address(&self, address: Option<&str>) -> Result<(), ProfileError> {
         if self.get_proxy_address()?.as_deref() == address {
             return Ok(());
@@ -36,6 +43,26 @@ impl Profile {
             Some(address) => transaction.put(&StoredProxy { address: address.to_owned() }),
             None => transaction.delete::<StoredProxy>(&()).map(drop),
         })
+    }
+
+    /// Returns a handle on `core` that, if it has no proxy, connects only while this profile has none.
+    pub fn guard_connections(&self, core: Core) -> Core {
+        match core.get_proxy_address() {
+            Some(_) => core,
+            None => core.with_dial_policy(Some(Arc::new(self.clone()))),
+        }
+    }
+}
+
+#[async_trait]
+impl DialPolicy for Profile {
+    async fn check_dial(&self) -> Result<(), DialRefusal> {
+        let (error, is_definite) = match self.run_blocking(Self::get_proxy_address).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(_)) => (self.describe_error(ProfileErrorKind::ProxyRequired), true),
+            Err(error) => (error, false),
+        };
+        Err(DialRefusal { cause: error.to_string(), is_definite })
     }
 }
 

@@ -1,11 +1,14 @@
 //! The part of an unfinished registration that survives the process.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{
-    Address, Network, Schedule, ServerIndex,
+    Address, Network, Roster, Schedule, ServerIndex,
     registration::{Claim, CodeMac, DeviceName, PostedNotice, to_seconds},
 };
 use zeroize::ZeroizeOnDrop;
@@ -14,7 +17,7 @@ use super::{Code, notice::PendingNotice};
 use crate::{
     Client, Profile, ProfileError,
     core::FreshCheckpoint,
-    profile::{Entry, Transaction},
+    profile::{Entry, StorageResult, Transaction},
 };
 
 /// The candidates that are kept for one server until it has refused them. The true code is lost if
@@ -43,7 +46,7 @@ pub(super) struct Attempt {
     device_seed: DeviceSeed,
     /// Whether a quorum has accepted the request for a challenge mail.
     pub is_challenged: bool,
-    /// The candidates for each server's code that it has not refused.
+    /// The candidates for the servers' codes, by the index that their mail names.
     pub codes: BTreeMap<ServerIndex, BTreeSet<CodeMac>>,
     pub notice: Option<PostedNotice>,
     pub device_name: DeviceName,
@@ -62,7 +65,7 @@ pub(super) struct Responses {
     /// The roster whose servers sent `tokens`.
     pub roster_version: u32,
     pub tokens: BTreeMap<ServerIndex, multisig::Signature>,
-    /// The collected emails that no server has refused.
+    /// The collected emails that no honest server has refused for good.
     pub emails: BTreeSet<Vec<u8>>,
 }
 
@@ -109,15 +112,11 @@ impl Attempt {
         }
     }
 
-    /// Returns whether this attempt is for `address`, and still earns the keys of a future period.
-    pub fn is_resumable(&self, address: &Address, fresh: &FreshCheckpoint) -> bool {
-        self.claim.address == *address
-            && self
-                .claim
-                .check_time(
-                    to_seconds(fresh.get_time_ms()).saturating_add(MIN_REMAINING_LIFETIME_S),
-                )
-                .is_ok()
+    /// Returns whether this attempt still earns the keys of a future period.
+    pub fn is_resumable(&self, fresh: &FreshCheckpoint) -> bool {
+        self.claim
+            .check_time(to_seconds(fresh.get_time_ms()).saturating_add(MIN_REMAINING_LIFETIME_S))
+            .is_ok()
             && fresh.get_period() < *self.claim.get_periods(fresh.get_network()).end()
     }
 
@@ -129,7 +128,8 @@ impl Attempt {
         mut on_foreign_code: impl FnMut(Code),
     ) -> bool {
         let (tag, mut has_new_code) = (self.claim.compute_attempt_tag(network), false);
-        let server_count = network.get_config().roster.members.len();
+        let server_counts = self.list_rosters(network).into_iter().map(|it| it.members.len());
+        let server_count = server_counts.max().unwrap_or_default();
         for code in codes {
             if code.tag != tag || usize::from(code.server_index) >= server_count {
                 on_foreign_code(code);
@@ -141,29 +141,56 @@ impl Attempt {
         has_new_code
     }
 
+    /// Returns the roster of each epoch since the claim's time, the latest first.
+    pub fn list_rosters<'a>(&self, network: &'a Network) -> Vec<&'a Roster> {
+        let began_after_claim = |epoch: &u64| {
+            let start_ms = network.get_transition(*epoch).map(|it| it.checkpoint.header.time_ms);
+            start_ms.is_some_and(|time_ms| to_seconds(time_ms) >= self.claim.time_s)
+        };
+        let epoch = network.get_config().epoch;
+        let earlier_epochs = (1..=epoch).rev().take_while(began_after_claim).map(|it| it - 1);
+        let configs =
+            [epoch].into_iter().chain(earlier_epochs).flat_map(|it| network.get_config_at(it));
+        configs.map(|config| &config.roster).collect()
+    }
+
     pub fn get_device_key(&self) -> ed25519::SigningKey {
         ed25519::SigningKey::from_bytes(&self.device_seed.0)
     }
 
+    /// Returns whether this attempt holds anything that its user has supplied.
+    pub fn has_proof(&self) -> bool {
+        self.codes.values().any(|codes| !codes.is_empty()) || !self.responses.tokens.is_empty()
+    }
+
     pub async fn load(profile: &Profile) -> Result<Option<Self>, ProfileError> {
-        let read_rows = |transaction: &Transaction| {
-            let responses = transaction.get(&())?.unwrap_or_default();
-            let pending_notice = transaction.get(&())?;
-            Ok(transaction.get(&())?.map(|attempt| Self { responses, pending_notice, ..attempt }))
-        };
-        profile.run_blocking(move |profile| profile.read(read_rows)).await
+        profile.run_blocking(move |profile| profile.read(Self::read_rows)).await
     }
 
     pub async fn save(self, profile: &Profile) -> Result<(), ProfileError> {
-        let write_rows = move |transaction: &Transaction| {
-            transaction.put(&self.responses)?;
-            match &self.pending_notice {
-                Some(notice) => transaction.put(notice)?,
-                None => _ = transaction.delete::<PendingNotice>(&())?,
-            }
-            transaction.put(&self)
+        profile.run_blocking(move |profile| profile.write(|it| self.write_rows(it))).await
+    }
+
+    /// Edits the stored attempt in one transaction, if there is one, and returns it.
+    pub async fn update(
+        profile: &Profile,
+        edit: impl FnOnce(&mut Self) + Send + 'static,
+    ) -> Result<Option<Self>, ProfileError> {
+        let update_rows = |transaction: &Transaction| {
+            let Some(mut attempt) = Self::read_rows(transaction)? else { return Ok(None) };
+            edit(&mut attempt);
+            attempt.write_rows(transaction).map(|()| Some(attempt))
         };
-        profile.run_blocking(move |profile| profile.write(write_rows)).await
+        profile.run_blocking(|profile| profile.write(update_rows)).await
+    }
+
+    /// Adds `codes` to the stored attempt, if there is one.
+    pub async fn store_codes(
+        profile: &Profile,
+        network: Arc<Network>,
+        codes: BTreeSet<Code>,
+    ) -> Result<(), ProfileError> {
+        Self::update(profile, move |it| _ = it.add_codes(&network, codes, drop)).await.map(drop)
     }
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {
@@ -174,21 +201,27 @@ impl Attempt {
         };
         profile.run_blocking(move |profile| profile.write(delete_rows)).await
     }
+
+    fn read_rows(transaction: &Transaction) -> StorageResult<Option<Self>> {
+        let responses = transaction.get(&())?.unwrap_or_default();
+        let pending_notice = transaction.get(&())?;
+        Ok(transaction.get(&())?.map(|attempt| Self { responses, pending_notice, ..attempt }))
+    }
+
+    fn write_rows(&self, transaction: &Transaction) -> StorageResult<()> {
+        transaction.put(&self.responses)?;
+        match &self.pending_notice {
+            Some(notice) => transaction.put(notice)?,
+            None => _ = transaction.delete::<PendingNotice>(&())?,
+        }
+        transaction.put(self)
+    }
 }
 
 impl Client {
     /// Adds `codes` to the unfinished registration, if there is one. Uses no network.
-    ///
-    /// [`Self::register`] reads its source only once a server has answered. So call this first for
-    /// codes that the user has pasted, and an outage or a restart cannot lose them.
     pub async fn store_codes(&self, codes: BTreeSet<Code>) -> Result<(), ProfileError> {
-        let network = self.core.get_network();
-        let add_codes = move |transaction: &Transaction| {
-            let Some(mut attempt) = transaction.get::<Attempt>(&())? else { return Ok(()) };
-            attempt.add_codes(&network, codes, drop);
-            transaction.put(&attempt)
-        };
-        self.profile.run_blocking(|profile| profile.write(add_codes)).await
+        Attempt::store_codes(&self.profile, self.core.get_network(), codes).await
     }
 }
 

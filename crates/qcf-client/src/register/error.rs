@@ -44,10 +44,20 @@ pub enum RegisterError {
     CodesMissing(Progress),
     #[error("the registration email has not reached an intake server")]
     EmailMissing,
-    #[error("the registration email was refused: {0}")]
+    #[error(
+        "no registration email was accepted, and one that names this registration was refused: {0}"
+    )]
     EmailRefused(ProofError),
     #[error("no intake server answers; try again later, or use the challenge proof")]
     NoIntake,
+    /// No request named the address.
+    #[error(
+        "the profile has the codes of an unfinished registration of another address; check the \
+         address, or restart the registration to discard them"
+    )]
+    OtherAttempt,
+    #[error("another call has finished, discarded or restarted this registration")]
+    Replaced,
     #[error("the notice or the network's configuration was outdated {0} times in a row")]
     Outdated(usize),
     /// The fault of the network file or of a quorum, never of a single server.

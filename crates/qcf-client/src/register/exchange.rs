@@ -1,5 +1,7 @@
 //! The calls to one server: its challenge, its token and its shares.
 
+use std::{future::pending, sync::Arc};
+
 use qcf_crypto::multisig;
 use qcf_protocol::{
     Request, Response, ServerIndex,
@@ -10,7 +12,8 @@ use tokio::{sync::mpsc::UnboundedSender, time::sleep};
 
 use super::{
     session::{Challenges, Session},
-    state::{Status, wait_until},
+    state::{Evidence, State, Status, wait_until},
+    window::Permits,
 };
 use crate::core::RoundTrips;
 
@@ -18,6 +21,8 @@ use crate::core::RoundTrips;
 const RESEND_DELAY: RoundTrips = RoundTrips(10);
 /// Dead servers are called for as long as the user waits for mail.
 pub(super) const RETRY_BACKOFF: [RoundTrips; 2] = [RoundTrips(2), RoundTrips(50)];
+/// A call gives up its permits after this long without link time, so a silent server holds up no other.
+const PERMIT_TIMEOUT: RoundTrips = RoundTrips(5);
 /// How often a server is shown an email again after its DNS lookup has failed.
 const MAX_DNS_RETRY_COUNT: usize = 4;
 
@@ -55,7 +60,12 @@ impl Session<'_> {
 
     /// Calls once. Returns `None` unless the server answers, in time, in a way that a retry would
     /// not change.
-    pub async fn call_once(&self, index: ServerIndex, step: Step) -> Option<RegistrationResponse> {
+    pub async fn call_once(
+        &self,
+        index: ServerIndex,
+        step: Step,
+        permits: Permits<'_>,
+    ) -> Option<RegistrationResponse> {
         let request = RegistrationRequest {
             epoch: self.network.get_config().epoch,
             claim: self.claim.clone(),
@@ -64,7 +74,19 @@ impl Session<'_> {
         let request = Request::Registration(Box::new(request));
         let operation = self.operation;
         let (call, get_timeout) = (operation.call(index, &request), || operation.get_timeout() / 2);
-        match operation.run_with_timeout(operation.start_stopwatch(), get_timeout, call).await? {
+        let stopwatch = operation.start_stopwatch();
+        let release_permits = async {
+            let get_delay = || operation.get_delay(PERMIT_TIMEOUT);
+            operation.run_with_timeout(stopwatch, get_delay, pending::<()>()).await;
+            drop(permits);
+            pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = operation.run_with_timeout(stopwatch, get_timeout, call) => result,
+            result = release_permits => result,
+        };
+        match result? {
             Ok(Response::Registration(RegistrationResponse::Refused(Refusal::OutdatedEpoch))) => {
                 self.later_epoch_servers.send_if_modified(|servers| servers.insert(index));
                 None
@@ -83,34 +105,31 @@ impl Session<'_> {
         let mut needs_challenge = self.challenges != Challenges::None;
         let mut dns_retry_count = 0;
         loop {
-            let step = self.wait_for_proof(index, &mut needs_challenge).await;
-            let response = self.call_until_answered(index, step.clone()).await;
-            match (response, step) {
-                (RegistrationResponse::Token(token), _) => return Some(token),
+            let evidence = self.wait_for_proof(index, &mut needs_challenge).await;
+            let Some(response) = self.redeem_proof(index, &evidence).await else { continue };
+            match (response, evidence) {
+                (RegistrationResponse::Token(token), evidence) => {
+                    if let Evidence::Email(email) = evidence {
+                        self.state.send_modify(|state| state.emails.record_acceptance(&email));
+                    }
+                    return Some(token);
+                }
                 // Anyone can mail a false code, so this is not the server's fault.
-                (RegistrationResponse::Refused(Refusal::WrongCode), Step::RedeemCode(refused)) => {
+                (RegistrationResponse::Refused(Refusal::WrongCode), Evidence::Codes(codes)) => {
+                    self.state.send_modify(|state| state.record_refused_codes(index, &codes));
+                }
+                (RegistrationResponse::Refused(Refusal::Email(reason)), Evidence::Email(_))
+                    if reason.is_temporary() && dns_retry_count < MAX_DNS_RETRY_COUNT =>
+                {
+                    dns_retry_count += 1;
+                    sleep(self.operation.get_delay(RESEND_DELAY)).await;
+                }
+                (RegistrationResponse::Refused(Refusal::Email(reason)), Evidence::Email(email)) => {
                     self.state.send_modify(|state| {
-                        let candidates = state.edit_attempt().codes.entry(index).or_default();
-                        for candidate in &refused {
-                            candidates.remove(candidate);
+                        if state.emails.record_refusal(&email, index, reason) {
+                            state.edit_attempt().responses.emails.remove(&*email);
                         }
                     });
-                }
-                (
-                    RegistrationResponse::Refused(Refusal::Email(reason)),
-                    Step::RedeemEmail(email),
-                ) => {
-                    self.state.send_modify(|state| {
-                        state.email_refusal = Some(reason);
-                        state.edit_attempt().responses.emails.remove(&email);
-                    });
-                    if reason.is_temporary() && dns_retry_count < MAX_DNS_RETRY_COUNT {
-                        dns_retry_count += 1;
-                        self.edit_server(index, |server| server.emails.rotate_left(1));
-                        sleep(self.operation.get_delay(RESEND_DELAY)).await;
-                    } else {
-                        self.edit_server(index, |server| server.emails.retain(|it| **it != *email));
-                    }
                 }
                 (response, _) => {
                     self.record_failure(index, &response);
@@ -120,14 +139,38 @@ impl Session<'_> {
         }
     }
 
-    /// Returns the step for the next proof. Asks for the challenge mail meanwhile, once, if
+    /// Returns `None` if `evidence` is an email that has stopped being the best one for this server.
+    async fn redeem_proof(
+        &self,
+        index: ServerIndex,
+        evidence: &Evidence,
+    ) -> Option<RegistrationResponse> {
+        let email = match evidence {
+            Evidence::Codes(codes) => {
+                return Some(
+                    self.call_until_answered(index, Step::RedeemCode(codes.clone())).await,
+                );
+            }
+            Evidence::Email(email) => email,
+        };
+        let is_replaced = |state: &State| {
+            state.emails.select_candidate(index).is_none_or(|it| !Arc::ptr_eq(&it.bytes, email))
+        };
+        tokio::select! {
+            biased;
+            () = wait_until(self.state, is_replaced) => None,
+            response = self.call_until_answered(index, Step::RedeemEmail(email.to_vec())) => Some(response),
+        }
+    }
+
+    /// Returns the next proof. Asks for the challenge mail meanwhile, once, if
     /// `needs_challenge`.
-    async fn wait_for_proof(&self, index: ServerIndex, needs_challenge: &mut bool) -> Step {
+    async fn wait_for_proof(&self, index: ServerIndex, needs_challenge: &mut bool) -> Evidence {
         let receive_proof = async {
             loop {
                 wait_until(self.state, |state| state.has_proof(index)).await;
-                if let Some(step) = self.state.borrow().get_next_proof(index) {
-                    return step;
+                if let Some(evidence) = self.state.borrow().get_next_proof(index) {
+                    return evidence;
                 }
             }
         };
@@ -138,13 +181,13 @@ impl Session<'_> {
             } else {
                 self.edit_server(index, |server| server.status = Status::AwaitingProof);
             }
-            std::future::pending().await
+            pending().await
         };
         // The mail may arrive before the answer, which a slow server can withhold.
         tokio::select! {
             biased;
-            step = receive_proof => step,
-            step = prompt_server => step,
+            evidence = receive_proof => evidence,
+            evidence = prompt_server => evidence,
         }
     }
 
@@ -174,16 +217,20 @@ impl Session<'_> {
 
     /// Retries without limit. The supervisor ends the registration if too many servers stay silent.
     async fn call_until_answered(&self, index: ServerIndex, step: Step) -> RegistrationResponse {
+        self.edit_server(index, |it| (it.status, it.failed_attempt_count) = (Status::Preparing, 0));
+        let mut permits = self.acquire_permits(index, &step).await;
         let stopwatch = self.operation.start_stopwatch();
         self.edit_server(index, |server| server.status = Status::Calling(stopwatch));
         let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
         loop {
-            if let Some(response) = self.call_once(index, step.clone()).await {
+            if let Some(response) = self.call_once(index, step.clone(), permits).await {
                 self.edit_server(index, |server| server.status = Status::Answered);
                 return response;
             }
+            self.edit_server(index, |server| server.failed_attempt_count += 1);
             let delay = backoff.draw_delay(&mut rand::rng());
             sleep(delay).await;
+            permits = self.acquire_permits(index, &step).await;
         }
     }
 

@@ -1,6 +1,6 @@
 //! Challenge codes from an IMAP account.
 
-use std::{collections::BTreeSet, io, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use qcf_mail::read::imap::{ImapReader, is_loopback_host};
@@ -8,8 +8,9 @@ use tokio::{net::TcpStream, time::sleep};
 
 use super::{Code, CodeSource, ImapConfig, ImapError, SourceError, TlsMode};
 use crate::{
+    Core,
     retry::Backoff,
-    transport::{Socks5Dialer, Socks5Error},
+    transport::{DialPolicy, Socks5Dialer, Socks5Error},
 };
 
 /// Providers throttle accounts that search more often.
@@ -26,27 +27,41 @@ const MAX_REFUSED_LOGIN_COUNT: usize = 3;
 /// Watches an account, and connects again after each failure until the registration times out.
 pub struct ImapCodes {
     config: ImapConfig,
-    proxy: Option<Socks5Dialer>,
+    route: Route,
     reader: ImapReader,
     is_connected: bool,
+    /// The logins in a row that the server has refused.
+    refusal_count: usize,
+}
+
+/// How a [`Core`] connects.
+#[derive(Default)]
+struct Route {
+    proxy_address: Option<String>,
+    policy: Option<Arc<dyn DialPolicy>>,
 }
 
 impl ImapCodes {
     /// Logs in, so that a wrong credential or folder is reported before any mail is requested.
-    /// `proxy_address` is that of [`Core::get_proxy_address`](crate::core::Core::get_proxy_address).
-    pub async fn connect(
-        config: ImapConfig,
-        proxy_address: Option<&str>,
-    ) -> Result<Self, ImapError> {
-        let proxy = proxy_address.map(|address| Socks5Dialer::new(address.to_owned()));
-        let reader =
-            Box::pin(ImapReader::connect(&config, dial_server(&config, proxy.as_ref()))).await?;
-        Ok(Self { config, proxy, reader, is_connected: true })
+    /// It connects as `core` does, which is that of [`Client::get_core`](crate::Client::get_core).
+    pub async fn connect(config: ImapConfig, core: &Core) -> Result<Self, ImapError> {
+        let proxy_address = core.get_proxy_address().map(str::to_owned);
+        Self::connect_through(config, Route { proxy_address, policy: core.get_dial_policy() }).await
+    }
+
+    async fn connect_through(config: ImapConfig, route: Route) -> Result<Self, ImapError> {
+        let reader = Box::pin(ImapReader::connect(&config, dial_server(&config, &route))).await?;
+        Ok(Self { config, route, reader, is_connected: true, refusal_count: 0 })
     }
 
     async fn reconnect_reader(&mut self) -> Result<(), ImapError> {
-        let dial = dial_server(&self.config, self.proxy.as_ref());
-        Box::pin(self.reader.reconnect(&self.config, dial)).await
+        let dial = dial_server(&self.config, &self.route);
+        let result = Box::pin(self.reader.reconnect(&self.config, dial)).await;
+        self.refusal_count = match &result {
+            Ok(()) => 0,
+            Err(error) => self.refusal_count + usize::from(!error.is_temporary()),
+        };
+        result
     }
 
     /// A poll that fails or is cancelled invalidates the connection, which may be within a response.
@@ -54,6 +69,7 @@ impl ImapCodes {
         if !std::mem::take(&mut self.is_connected) {
             self.reconnect_reader().await?;
         }
+        self.route.check_policy().await?;
         let codes = self.reader.read_new_codes().await?;
         self.is_connected = true;
         Ok(codes)
@@ -64,37 +80,46 @@ impl ImapCodes {
 impl CodeSource for ImapCodes {
     async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError> {
         let create_backoff = || Backoff::new(POLL_INTERVAL, MAX_RECONNECT_DELAY);
-        let (mut backoff, mut refusal_count) = (create_backoff(), 0);
+        let mut backoff = create_backoff();
         let (mut empty_poll_count, mut relogin_poll_count) = (0, MIN_RELOGIN_POLL_COUNT);
         loop {
             match self.poll_account().await {
                 Ok(codes) if !codes.is_empty() => return Ok(Some(codes)),
                 Ok(_) => {
-                    (backoff, refusal_count) = (create_backoff(), 0);
+                    backoff = create_backoff();
                     empty_poll_count += 1;
-                    if empty_poll_count == relogin_poll_count {
+                    // The session outlasts an expired token or a changed password. So a refusal is no
+                    // failure, but further ones could lock the account.
+                    if empty_poll_count >= relogin_poll_count && self.refusal_count == 0 {
                         relogin_poll_count += relogin_poll_count.min(MAX_RELOGIN_POLL_COUNT);
-                        // The session outlasts an expired token, so a refusal is no failure.
                         let _ = self.reconnect_reader().await;
                     }
                 }
-                Err(error) => {
-                    refusal_count += usize::from(!error.is_temporary());
-                    if refusal_count == MAX_REFUSED_LOGIN_COUNT {
-                        return Err(error.into());
-                    }
+                Err(error) if self.refusal_count >= MAX_REFUSED_LOGIN_COUNT => {
+                    return Err(error.into());
                 }
+                Err(_) => {}
             }
             sleep(backoff.take_ceiling()).await;
         }
     }
 }
 
-/// With a `proxy`, this machine neither connects to a remote server nor resolves its name.
+impl Route {
+    async fn check_policy(&self) -> io::Result<()> {
+        let Some(policy) = &self.policy else { return Ok(()) };
+        policy.check_dial().await.map_err(io::Error::other)
+    }
+}
+
+/// With a proxy, this machine neither connects to a remote server nor resolves its name.
 ///
 /// A loopback server is dialed directly if the proxy refuses it, as Tor does. Without TLS it always is,
 /// because even a local proxy may be a tunnel to the loopback interface of another machine.
-async fn dial_server(config: &ImapConfig, proxy: Option<&Socks5Dialer>) -> io::Result<TcpStream> {
+async fn dial_server(config: &ImapConfig, route: &Route) -> io::Result<TcpStream> {
+    route.check_policy().await?;
+    // Each connection has new credentials, and so its own circuit.
+    let proxy = route.proxy_address.clone().map(Socks5Dialer::new);
     let ImapConfig { host, port, tls, .. } = config;
     let is_loopback = is_loopback_host(host);
     if let Some(proxy) = proxy.filter(|_| !is_loopback || *tls != TlsMode::None) {
@@ -122,6 +147,10 @@ mod tests {
 
     const STALE_SESSION: &str = "stale";
     const CODE: Code = Code { server_index: 3, tag: [1; 8], mac: [2; 12] };
+
+    fn route_through(proxy_address: SocketAddr) -> Route {
+        Route { proxy_address: Some(proxy_address.to_string()), policy: None }
+    }
 
     /// Serves one session with a mail that holds [`CODE`], and closes it at `fatal_command`.
     /// The session does not see the mail if that is [`STALE_SESSION`].
@@ -166,14 +195,14 @@ mod tests {
     #[tokio::test]
     async fn codes_are_found_after_a_restart_of_the_server() {
         let config = start_server(TlsMode::None, &["FETCH", "LOGIN", "LOGOUT"]).await;
-        let mut source = ImapCodes::connect(config, None).await.unwrap();
+        let mut source = ImapCodes::connect_through(config, Route::default()).await.unwrap();
         assert_eq!(source.read_codes().await.unwrap(), Some([CODE].into()));
     }
 
     #[tokio::test]
     async fn codes_that_only_a_new_session_sees_are_found() {
         let config = start_server(TlsMode::None, &[STALE_SESSION, "LOGOUT"]).await;
-        let mut source = ImapCodes::connect(config, None).await.unwrap();
+        let mut source = ImapCodes::connect_through(config, Route::default()).await.unwrap();
         let codes = tokio::time::timeout(Duration::from_secs(120), source.read_codes()).await;
         assert_eq!(codes.unwrap().unwrap(), Some([CODE].into()));
     }
@@ -181,9 +210,9 @@ mod tests {
     #[tokio::test]
     async fn plaintext_password_does_not_enter_a_proxy() {
         let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let proxy_address = proxy.local_addr().unwrap().to_string();
+        let route = route_through(proxy.local_addr().unwrap());
         let config = start_server(TlsMode::None, &["LOGOUT"]).await;
-        ImapCodes::connect(config, Some(&proxy_address)).await.unwrap();
+        ImapCodes::connect_through(config, route).await.unwrap();
         proxy.set_nonblocking(true).unwrap();
         assert_eq!(proxy.accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
     }
@@ -191,7 +220,7 @@ mod tests {
     #[tokio::test]
     async fn loopback_server_is_reached_although_the_proxy_refuses_it() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let proxy = Socks5Dialer::new(listener.local_addr().unwrap().to_string());
+        let route = route_through(listener.local_addr().unwrap());
         let refuse_request = async {
             let mut stream = listener.accept().await.unwrap().0;
             // As Tor: it selects and accepts the login, and then reports a general failure.
@@ -201,7 +230,7 @@ mod tests {
             }
         };
         let config = start_server(TlsMode::Starttls, &["LOGOUT"]).await;
-        let (stream, ()) = tokio::join!(dial_server(&config, Some(&proxy)), refuse_request);
+        let (stream, ()) = tokio::join!(dial_server(&config, &route), refuse_request);
         assert_eq!(stream.unwrap().peer_addr().unwrap().port(), config.port);
     }
 }

@@ -1,10 +1,8 @@
 //! Collects the user's email from the intake servers, so that every server can be shown it.
 
-use std::sync::Arc;
-
 use qcf_mail::{
     attestation::{prepend_attestations, split_attestations},
-    proof::MAX_PROOF_BYTES,
+    proof::{MAX_PROOF_BYTES, ProofText},
 };
 use qcf_protocol::{
     ServerIndex,
@@ -12,7 +10,12 @@ use qcf_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{exchange::RETRY_BACKOFF, session::Session, state::IntakeStatus};
+use super::{
+    emails::Candidate,
+    exchange::RETRY_BACKOFF,
+    session::Session,
+    state::{IntakeStatus, State, wait_until},
+};
 use crate::core::RoundTrips;
 
 /// The interval between polls is a tenth of the wait so far, within these limits.
@@ -21,27 +24,28 @@ const POLL_INTERVAL_LIMITS: [RoundTrips; 2] = [RoundTrips(2), RoundTrips(20)];
 impl Session<'_> {
     /// Polls the server at `index` until it hands over one email, or says that it receives none.
     ///
-    /// Its email or refusal may be false. The other intake servers are polled regardless.
+    /// Its email may be false, so the other intake servers are polled until an honest server has accepted
+    /// one. A refusal ends nothing, because any server knows the claim and can mail a message that names it.
     pub async fn poll_intake(&self, index: ServerIndex) {
         let start = Instant::now();
         let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
         let mut status = IntakeStatus::Absent;
         loop {
+            wait_until(self.state, State::needs_email).await;
+            let permits = self.acquire_permits(index, &Step::CollectEmail).await;
+            let call_start = Instant::now();
             let [minimum, maximum] =
                 POLL_INTERVAL_LIMITS.map(|limit| self.operation.get_delay(limit));
             let mut delay = (start.elapsed() / 10).max(minimum).min(maximum);
-            match self.call_once(index, Step::CollectEmail).await {
+            match self.call_once(index, Step::CollectEmail, permits).await {
                 None => delay = backoff.draw_delay(&mut rand::rng()),
-                Some(RegistrationResponse::Email(None)) if status == IntakeStatus::Received => {}
                 Some(RegistrationResponse::Email(None)) => status = IntakeStatus::AwaitingEmail,
-                Some(RegistrationResponse::Email(Some(message)))
-                    if split_attestations(&message).1.len() <= MAX_PROOF_BYTES =>
-                {
+                Some(RegistrationResponse::Email(Some(message))) if self.names_claim(&message) => {
                     return self.add_email(index, &message);
                 }
                 Some(RegistrationResponse::Refused(Refusal::Email(reason))) => {
-                    status = IntakeStatus::Received;
-                    self.state.send_modify(|state| state.email_refusal = Some(reason));
+                    status = IntakeStatus::AwaitingEmail;
+                    self.edit_server(index, |server| server.intake_refusal = Some(reason));
                 }
                 Some(_) => {
                     return self
@@ -49,8 +53,17 @@ impl Session<'_> {
                 }
             }
             self.edit_server(index, |server| server.intake_status = status);
-            sleep(delay).await;
+            // On a slow link, polls then take half of the time at most.
+            sleep(delay.max(call_start.elapsed())).await;
         }
+    }
+
+    /// Returns whether `message` could be a proof of the claim.
+    fn names_claim(&self, message: &[u8]) -> bool {
+        let (message, digest) =
+            (split_attestations(message).1, self.claim.compute_digest(&self.network).0);
+        message.len() <= MAX_PROOF_BYTES
+            && ProofText::find_in_subject(message) == Some(ProofText { digest })
     }
 
     /// Queues `message` for every server, with the attestations of all intake servers so far. It
@@ -61,20 +74,28 @@ impl Session<'_> {
             state.servers[usize::from(index)].attestation = attestations.first().copied();
             let attestations: Vec<_> =
                 state.servers.iter().filter_map(|server| server.attestation).collect();
-            let email: Arc<[u8]> = prepend_attestations(&attestations, message).into();
+            let email = prepend_attestations(&attestations, message);
             // A copy from an earlier session may have attestations that no intake holds any more.
             let is_superseded = |queued: &[u8]| {
                 let (queued_attestations, queued_message) = split_attestations(queued);
                 queued_message == message
                     && queued_attestations.iter().all(|it| attestations.contains(it))
             };
-            state.servers[usize::from(index)].intake_status = IntakeStatus::Received;
+            let server = &mut state.servers[usize::from(index)];
+            (server.intake_status, server.intake_refusal) = (IntakeStatus::Received, None);
+            let candidates = &mut state.emails.candidates;
+            if candidates.iter().any(|it| *it.bytes == *email) {
+                return;
+            }
+            let superseded = candidates.extract_if(.., |it| is_superseded(&it.bytes));
+            let acceptance_count = superseded.map(|it| it.acceptance_count).sum();
+            candidates.push(Candidate { acceptance_count, ..Candidate::new(&email) });
+            // Lying servers can add emails in each call, and a call may end before they are refused.
+            let max_stored_count = state.servers.len();
             let stored_emails = &mut state.edit_attempt().responses.emails;
             stored_emails.retain(|stored| !is_superseded(stored));
-            stored_emails.insert(email.to_vec());
-            for server in &mut state.servers {
-                server.emails.retain(|queued| !is_superseded(queued));
-                server.emails.push_back(email.clone());
+            if stored_emails.len() < max_stored_count {
+                stored_emails.insert(email);
             }
         });
     }

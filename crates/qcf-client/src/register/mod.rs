@@ -4,6 +4,7 @@
 //! does the same without storage. `docs/registration.md` describes the exchange.
 
 mod attempt;
+mod emails;
 mod error;
 mod exchange;
 mod imap;
@@ -15,8 +16,10 @@ mod session;
 mod shares;
 mod source;
 mod state;
+mod storage;
 mod tokens;
 mod viability;
+mod window;
 mod work;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -29,6 +32,7 @@ pub use qcf_mail::{
 };
 pub use qcf_protocol::registration::{DeviceName, DeviceNameError};
 use qcf_protocol::{Address, Network, ReceiptProof, ServerIndex};
+use tokio::time::sleep;
 
 use self::attempt::Attempt;
 pub use self::{
@@ -38,7 +42,11 @@ pub use self::{
     progress::Progress,
     source::{CodeSource, FixedCodes, MaildirCodes, SourceError},
 };
-use crate::{Client, Credential, Error, InputError, core::Operation};
+use crate::{
+    Client, Credential, Error, InputError, ProfileError, ProfileErrorKind, core::Operation,
+};
+
+const PROXY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How the user proves that the address is theirs.
 pub enum Proof<'a> {
@@ -159,8 +167,11 @@ impl Client {
         }
         let register = async {
             let operation = self.get_core().start_operation();
-            run::run_registration(&operation, Some(profile), address, proof, options, on_event)
-                .await
+            tokio::select! {
+                biased;
+                result = run::run_registration(&operation, Some(profile), address, proof, options, on_event) => Ok(result?),
+                error = self.wait_for_proxy() => Err(error),
+            }
         };
         let registered = self.store_transitions_during(register).await?;
         let (network, credential) = (self.get_core().get_network(), registered.credential.clone());
@@ -172,5 +183,20 @@ impl Client {
             .await?;
         Attempt::delete(profile).await?;
         Ok(registered)
+    }
+
+    /// Returns once the profile has got a proxy that this client lacks.
+    async fn wait_for_proxy(&self) -> Error {
+        loop {
+            sleep(PROXY_CHECK_INTERVAL).await;
+            if let Err(
+                error @ Error::Profile(ProfileError {
+                    kind: ProfileErrorKind::ProxyRequired, ..
+                }),
+            ) = self.check_proxy().await
+            {
+                return error;
+            }
+        }
     }
 }

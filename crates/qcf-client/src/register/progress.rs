@@ -24,7 +24,8 @@ pub struct Progress {
     pub valid_share_count: usize,
     /// Servers that sent an invalid token or share.
     pub rejected_servers: Vec<ServerIndex>,
-    /// The latest reason that a server gave for refusing the email. The server may be lying.
+    /// The most common reason for refusing an email. The server may be lying, or the email be a
+    /// stranger's that names this registration.
     pub email_refusal: Option<ProofError>,
 }
 

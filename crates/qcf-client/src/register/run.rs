@@ -1,6 +1,7 @@
 //! One call of `register`: reads the codes, saves and reports progress, and runs sessions.
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     future::pending,
     time::{Duration, UNIX_EPOCH},
@@ -9,17 +10,19 @@ use std::{
 use qcf_mail::proof::ProofText;
 use qcf_protocol::{Address, registration::DeviceName};
 use tokio::{
-    sync::watch,
-    time::{Instant, sleep, timeout},
+    sync::{mpsc, watch},
+    time::{Instant, timeout},
 };
 
 use super::{
-    Attempt, CodeSource, Event, Proof, ProofEmail, RegisterError, RegisterOptions, Registered,
+    Attempt, Code, CodeSource, Event, Proof, ProofEmail, RegisterError, RegisterOptions,
+    Registered, SourceError,
     attempt::round_claim_time,
     is_email_proof_available,
     notice::get_notice_terms,
     session::{Challenges, HEDGE_WIDTH, Session},
-    state::{State, wait_until},
+    state::State,
+    storage::synchronize_attempt,
     work::WorkSolver,
 };
 use crate::{
@@ -32,17 +35,57 @@ const MAX_SESSION_COUNT: usize = 8;
 /// How often timeouts are checked while nothing happens.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+type CodeBatch = Result<BTreeSet<Code>, SourceError>;
+
 pub(super) async fn run_registration(
     operation: &Operation,
     profile: Option<&Profile>,
     address: &Address,
     proof: Proof<'_>,
     options: &RegisterOptions,
+    on_event: impl FnMut(Event) + Send,
+) -> Result<Registered, RegisterError> {
+    let Proof::Challenge(source) = proof else {
+        return run_attempt(operation, profile, address, None, options, on_event).await;
+    };
+    let (sender, receiver) = mpsc::unbounded_channel();
+    tokio::select! {
+        biased;
+        Err(error) = read_source(source, operation, profile, sender) => Err(error.into()),
+        result = run_attempt(operation, profile, address, Some(receiver), options, on_event) => result,
+    }
+}
+
+/// Reads `source` from the start of the call, and stores each batch, so that an outage loses no code.
+async fn read_source(
+    source: &mut dyn CodeSource,
+    operation: &Operation,
+    profile: Option<&Profile>,
+    batches: mpsc::UnboundedSender<CodeBatch>,
+) -> Result<(), ProfileError> {
+    while let Some(batch) = source.read_codes().await.transpose() {
+        let (codes, is_failure) = (batch.as_ref().ok().cloned(), batch.is_err());
+        // The receiver lives as long as this future.
+        let _ = batches.send(batch);
+        if let Some((profile, codes)) = profile.zip(codes.filter(|codes| !codes.is_empty())) {
+            Attempt::store_codes(profile, operation.get_network(), codes).await?;
+        } else if is_failure {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// `batches` is `None` for the one-email proof.
+async fn run_attempt(
+    operation: &Operation,
+    profile: Option<&Profile>,
+    address: &Address,
+    batches: Option<mpsc::UnboundedReceiver<CodeBatch>>,
+    options: &RegisterOptions,
     mut on_event: impl FnMut(Event) + Send,
 ) -> Result<Registered, RegisterError> {
-    let (start, max_duration) =
-        (Instant::now(), options.proof_timeout.saturating_add(MAX_CALL_DURATION));
-    let uses_email = matches!(proof, Proof::Email);
+    let uses_email = batches.is_none();
     let (attempt, fresh, early_work) = start_attempt(operation, address, uses_email).await?;
     get_notice_terms(&fresh)?;
     if uses_email && !is_email_proof_available(fresh.get_network(), address) {
@@ -62,11 +105,11 @@ pub(super) async fn run_registration(
         (_, false, _) => Challenges::All,
     };
 
-    let state = watch::Sender::new(State::new(attempt, fresh, uses_email));
+    let state = watch::Sender::new(State::new(attempt.clone(), fresh, uses_email));
     let read_proof = async {
-        match proof {
-            Proof::Challenge(source) => read_codes(source, &state).await,
-            Proof::Email => pending().await,
+        match batches {
+            Some(batches) => receive_codes(batches, &state).await,
+            None => pending().await,
         }
     };
     let register = async {
@@ -75,15 +118,21 @@ pub(super) async fn run_registration(
             Err(error) = read_proof => Err(error),
             result = run_sessions(operation, &state, challenges, early_work) => result,
             Err(error) = supervise(operation, &state, options, on_event) => Err(error),
-            () = sleep(max_duration.saturating_sub(start.elapsed())) => {
-                Err(TimeoutError { timeout: max_duration, ..operation.describe_timeout("key shares") }.into())
-            }
         };
         state.send_modify(|state| state.is_finished = true);
         Ok::<_, ProfileError>(result)
     };
     // The last save ends before this call does, so that none follows the deletion of the attempt.
-    tokio::try_join!(register, save_changes(profile, &state))?.0
+    let save_changes = async {
+        match profile {
+            Some(profile) => synchronize_attempt(profile, attempt, &state).await,
+            None => Ok(true),
+        }
+    };
+    match tokio::try_join!(register, save_changes)? {
+        (Err(RegisterError::CodesMissing(_)), false) => Err(RegisterError::Replaced),
+        (result, _) => result,
+    }
 }
 
 /// Gets a fresh checkpoint and creates an attempt at its time.
@@ -122,15 +171,19 @@ async fn prepare_attempt(
     mut attempt: Attempt,
     fresh: &FreshCheckpoint,
     options: &RegisterOptions,
-) -> Result<Attempt, ProfileError> {
+) -> Result<Attempt, RegisterError> {
     attempt.device_name = options.device_name.clone().unwrap_or_default();
     let Some(profile) = profile else { return Ok(attempt) };
     if !options.restart
         && let Some(mut stored) = Attempt::load(profile).await?
-        && stored.is_resumable(&attempt.claim.address, fresh)
+        && stored.is_resumable(fresh)
     {
-        stored.device_name = options.device_name.clone().unwrap_or(stored.device_name);
-        return Ok(stored);
+        if stored.claim.address == attempt.claim.address {
+            stored.device_name = options.device_name.clone().unwrap_or(stored.device_name);
+            return Ok(stored);
+        } else if stored.has_proof() {
+            return Err(RegisterError::OtherAttempt);
+        }
     }
     if options.device_name.is_none() {
         let devices = profile.run_blocking(Profile::list_devices).await?;
@@ -144,11 +197,11 @@ async fn prepare_attempt(
     Ok(attempt)
 }
 
-async fn read_codes(
-    source: &mut dyn CodeSource,
+async fn receive_codes(
+    mut batches: mpsc::UnboundedReceiver<CodeBatch>,
     state: &watch::Sender<State>,
 ) -> Result<Infallible, RegisterError> {
-    while let Some(codes) = source.read_codes().await.map_err(RegisterError::Source)? {
+    while let Some(codes) = batches.recv().await.transpose().map_err(RegisterError::Source)? {
         state.send_modify(|state| state.add_codes(codes));
     }
     state.send_modify(|state| state.is_source_exhausted = true);
@@ -185,29 +238,22 @@ async fn supervise(
 ) -> Result<Infallible, RegisterError> {
     let (stopwatch, mut changes, mut reported) =
         (operation.start_stopwatch(), state.subscribe(), None);
+    // The deadline moves with each token or share, since a large email takes long on a slow link.
+    let (mut progress_time, mut max_answer_count) = (Instant::now(), 0);
+    let max_duration = options.proof_timeout.saturating_add(MAX_CALL_DURATION);
     loop {
         let progress = changes.borrow_and_update().get_progress();
+        let answer_count = progress.token_count + progress.valid_share_count;
+        if answer_count > max_answer_count {
+            (progress_time, max_answer_count) = (Instant::now(), answer_count);
+        } else if progress_time.elapsed() > max_duration {
+            let error = operation.describe_timeout("key shares");
+            return Err(TimeoutError { timeout: max_duration, ..error }.into());
+        }
         if reported.replace(progress.clone()).as_ref() != Some(&progress) {
             on_event(Event::Progress(progress));
         }
         state.borrow().check_viability(operation, stopwatch, options.proof_timeout)?;
         let _ = timeout(CHECK_INTERVAL, changes.changed()).await;
-    }
-}
-
-/// Saves the attempt whenever it has changed, until the registration is finished.
-async fn save_changes(
-    profile: Option<&Profile>,
-    state: &watch::Sender<State>,
-) -> Result<(), ProfileError> {
-    let Some(profile) = profile else { return Ok(()) };
-    loop {
-        wait_until(state, |state| state.is_unsaved || state.is_finished).await;
-        if !state.borrow().is_unsaved {
-            return Ok(());
-        }
-        state.send_modify(|state| state.is_unsaved = false);
-        let attempt = state.borrow().attempt.clone();
-        attempt.save(profile).await?;
     }
 }

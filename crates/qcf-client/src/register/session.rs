@@ -12,15 +12,13 @@ use qcf_protocol::{
     registration::{Claim, PostedNotice, ShareRequest, to_seconds},
     roster::get_fault_limit,
 };
-use tokio::{
-    sync::{mpsc, watch},
-    time::timeout,
-};
+use tokio::sync::{mpsc, watch};
 
 use super::{
     RegisterError, Registered,
     attempt::round_claim_time,
     state::{Server, State},
+    window::CallWindow,
     work::WorkSolver,
 };
 use crate::{
@@ -52,6 +50,7 @@ pub(super) struct Session<'a> {
     pub signed_sealing_key: (SealingKey, ed25519::Signature),
     pub challenges: Challenges,
     pub work: WorkSolver,
+    pub window: CallWindow,
     /// The servers that have called this epoch outdated since the last checkpoint.
     pub later_epoch_servers: watch::Sender<BTreeSet<ServerIndex>>,
 }
@@ -74,8 +73,7 @@ impl<'a> Session<'a> {
             if std::mem::replace(&mut responses.roster_version, roster.version) != roster.version {
                 responses.tokens.clear();
             }
-            let emails = responses.emails.iter().map(|email| email[..].into()).collect();
-            state.servers = vec![Server { emails, ..Server::default() }; roster.members.len()];
+            state.reset_servers(&network);
             state.valid_share_count = 0;
             if has_expired_notice(state) {
                 state.edit_attempt().notice = None;
@@ -107,6 +105,7 @@ impl<'a> Session<'a> {
             signed_sealing_key: (sealing_key, signature),
             challenges,
             work: early_work.filter(|early| early.has_same_puzzle(&work)).unwrap_or(work),
+            window: CallWindow::default(),
             later_epoch_servers: watch::Sender::default(),
         }
     }
@@ -182,7 +181,11 @@ impl<'a> Session<'a> {
             // More than f, so that faulty servers cannot cause a reaction and time it.
             let is_proven =
                 async { servers.wait_for(|servers| servers.len() > fault_limit).await.is_ok() };
-            let _ = timeout(self.operation.get_delay(REFRESH_INTERVAL), is_proven).await;
+            // Without link time, so that checkpoints take no bandwidth from a long upload.
+            let (operation, stopwatch) = (self.operation, self.operation.start_stopwatch());
+            operation
+                .run_with_timeout(stopwatch, || operation.get_delay(REFRESH_INTERVAL), is_proven)
+                .await;
             let fresh = self.operation.get_fresh_checkpoint().await?;
             self.later_epoch_servers.send_modify(BTreeSet::clear);
             let epoch = fresh.get_network().get_config().epoch;

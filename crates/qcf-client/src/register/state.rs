@@ -1,19 +1,20 @@
 //! What the concurrent parts of a registration share.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use qcf_mail::attestation::Attestation;
 use qcf_protocol::{
-    ServerIndex,
-    registration::{MAX_CODES_PER_REQUEST, ProofError, Refusal, Step},
-    roster::get_quorum,
+    Network, ServerIndex,
+    registration::{CodeMac, MAX_CODES_PER_REQUEST, ProofError, Refusal},
+    roster::{Member, get_fault_limit, get_quorum},
 };
 use tokio::sync::watch;
 
-use super::{Attempt, Code, Progress, notice::PendingNotice};
+use super::{
+    Attempt, Code, Progress,
+    emails::{Emails, find_most_common},
+    notice::PendingNotice,
+};
 use crate::core::{FreshCheckpoint, Stopwatch};
 
 /// Codes of other registrations are kept only to count the distinct ones.
@@ -32,7 +33,13 @@ pub(super) struct State {
     pub is_source_exhausted: bool,
     foreign_codes: BTreeSet<Code>,
     pub valid_share_count: usize,
-    pub email_refusal: Option<ProofError>,
+    pub emails: Emails,
+}
+
+/// What a server is shown to earn its token.
+pub(super) enum Evidence {
+    Codes(Vec<CodeMac>),
+    Email(Arc<[u8]>),
 }
 
 #[derive(Clone, Default)]
@@ -45,8 +52,14 @@ pub(super) struct Server {
     pub is_rejected: bool,
     /// The unverified attestation that came with its email.
     pub attestation: Option<Attestation>,
-    /// The collected emails that it has not been shown.
-    pub emails: VecDeque<Arc<[u8]>>,
+    /// Why, as an intake server, it has refused a message that names the claim.
+    pub intake_refusal: Option<ProofError>,
+    /// The attempts of the current call that have failed.
+    pub failed_attempt_count: usize,
+    /// The indexes that it has had since the claim's time, one of which its mail names.
+    code_indexes: BTreeSet<ServerIndex>,
+    /// The codes that it has refused, and that another server may accept.
+    refused_codes: BTreeSet<CodeMac>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -70,7 +83,7 @@ pub(super) enum IntakeStatus {
     /// It is no intake server, or has never answered.
     Absent,
     AwaitingEmail,
-    /// It has handed over or refused an email.
+    /// It has handed over an email.
     Received,
 }
 
@@ -91,7 +104,7 @@ impl State {
             is_source_exhausted: false,
             foreign_codes: BTreeSet::new(),
             valid_share_count: 0,
-            email_refusal: None,
+            emails: Emails::default(),
         }
     }
 
@@ -109,20 +122,58 @@ impl State {
         });
     }
 
-    pub fn has_proof(&self, index: ServerIndex) -> bool {
-        self.has_code(index) || !self.servers[usize::from(index)].emails.is_empty()
+    /// Forgets what the servers have answered, and follows the latest roster of `network`.
+    pub fn reset_servers(&mut self, network: &Network) {
+        let (roster, rosters) = (&network.get_config().roster, self.attempt.list_rosters(network));
+        let create_server = |member: &Member| {
+            let key = &member.descriptor.identity_key;
+            let code_indexes = rosters.iter().filter_map(|it| it.find_index(key)).collect();
+            Server { code_indexes, ..Server::default() }
+        };
+        self.servers = roster.members.iter().map(create_server).collect();
+        self.emails = Emails::new(&self.attempt.responses.emails, roster.get_fault_limit());
     }
 
-    /// Returns the step that shows the next untried proof to the server at `index`.
-    pub fn get_next_proof(&self, index: ServerIndex) -> Option<Step> {
+    pub fn has_proof(&self, index: ServerIndex) -> bool {
+        self.has_code(index) || self.emails.select_candidate(index).is_some()
+    }
+
+    /// Returns the next untried proof for the server at `index`.
+    pub fn get_next_proof(&self, index: ServerIndex) -> Option<Evidence> {
         if self.has_code(index) {
-            let candidates = self.attempt.codes[&index].iter().take(MAX_CODES_PER_REQUEST);
-            return Some(Step::RedeemCode(candidates.copied().collect()));
+            return Some(Evidence::Codes(
+                self.list_codes(index).take(MAX_CODES_PER_REQUEST).collect(),
+            ));
         }
-        self.servers[usize::from(index)]
-            .emails
-            .front()
-            .map(|email| Step::RedeemEmail(email.to_vec()))
+        self.emails.select_candidate(index).map(|it| Evidence::Email(it.bytes.clone()))
+    }
+
+    /// Deletes the `codes` that the server at `index` has refused, unless another one has had its index.
+    pub fn record_refused_codes(&mut self, index: ServerIndex, codes: &[CodeMac]) {
+        let mut keeps_codes = false;
+        for code_index in self.servers[usize::from(index)].code_indexes.clone() {
+            if self.list_servers(|_, server| server.code_indexes.contains(&code_index)).len() > 1 {
+                keeps_codes = true;
+            } else if let Some(candidates) = self.edit_attempt().codes.get_mut(&code_index) {
+                codes.iter().for_each(|code| _ = candidates.remove(code));
+            }
+        }
+        if keeps_codes {
+            self.servers[usize::from(index)].refused_codes.extend(codes);
+        }
+    }
+
+    /// Returns false once an honest server has given a token, while there is an email for the others.
+    pub fn needs_email(&self) -> bool {
+        let token_count = self.list_servers(|_, it| it.has_token && !it.is_rejected).len();
+        token_count <= get_fault_limit(self.servers.len())
+            || self.emails.list_viable().next().is_none()
+    }
+
+    /// Returns the most common reason, so that one lying server does not hide the true one.
+    pub fn get_email_refusal(&self) -> Option<ProofError> {
+        let intake_refusals = self.servers.iter().filter_map(|server| server.intake_refusal);
+        find_most_common(intake_refusals.chain(self.emails.list_refusals()))
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -145,13 +196,21 @@ impl State {
             rejected_servers: self.list_servers(|_, server| server.is_rejected),
             // Attestations are missing until the email has reached further intake servers.
             email_refusal: self
-                .email_refusal
+                .get_email_refusal()
                 .filter(|reason| *reason != ProofError::MissingAttestation),
         }
     }
 
     fn has_code(&self, index: ServerIndex) -> bool {
-        self.attempt.codes.get(&index).is_some_and(|candidates| !candidates.is_empty())
+        self.list_codes(index).next().is_some()
+    }
+
+    /// Returns the candidates for the code of the server at `index` that it has not refused.
+    fn list_codes(&self, index: ServerIndex) -> impl Iterator<Item = CodeMac> {
+        let server = &self.servers[usize::from(index)];
+        let codes =
+            server.code_indexes.iter().filter_map(|it| self.attempt.codes.get(it)).flatten();
+        codes.filter(|code| !server.refused_codes.contains(*code)).copied()
     }
 
     pub fn list_servers(

@@ -12,6 +12,8 @@ use crate::core::{Operation, RoundTrips, Stopwatch};
 
 /// A registration that lacks codes still waits this long for a server to accept its challenge.
 const GRACE_PERIOD: RoundTrips = RoundTrips(20);
+/// Retries can keep a slow link busy, so after this many failures link time no longer excuses a server.
+const MAX_EXCUSED_ATTEMPT_COUNT: usize = 3;
 
 impl State {
     /// Fails if the registration, whose sessions started with `stopwatch`, can no longer reach a quorum of
@@ -44,8 +46,9 @@ impl State {
         {
             return Err(find_link_failure(operation).unwrap_or(RegisterError::NoIntake));
         }
+        let is_polling = self.uses_email && has_intake_status(IntakeStatus::Unknown);
         let is_proof_final = self.is_source_exhausted
-            || stopwatch.get_elapsed_time() > proof_timeout
+            || (stopwatch.get_elapsed_time() > proof_timeout && !is_polling)
             || (has_received_email && !may_receive_email);
         let blocked_servers = self.list_servers(|index, server| {
             has_failed(server) || (server.status == Status::AwaitingProof && !self.has_proof(index))
@@ -56,7 +59,7 @@ impl State {
         {
             return Ok(());
         }
-        Err(match (self.uses_email, self.email_refusal) {
+        Err(match (self.uses_email, self.get_email_refusal()) {
             (true, Some(reason)) => RegisterError::EmailRefused(reason),
             (true, None) => RegisterError::EmailMissing,
             (false, _) => RegisterError::CodesMissing(self.get_progress()),
@@ -109,6 +112,9 @@ fn find_link_failure(operation: &Operation) -> Option<RegisterError> {
 
 impl Server {
     fn is_unanswered_for(&self, operation: &Operation, duration: Duration) -> bool {
-        matches!(self.status, Status::Calling(stopwatch) if operation.has_expired(stopwatch, duration))
+        let Status::Calling(stopwatch) = self.status else { return false };
+        operation.has_expired(stopwatch, duration)
+            || (self.failed_attempt_count > MAX_EXCUSED_ATTEMPT_COUNT
+                && stopwatch.get_elapsed_time() >= duration)
     }
 }

@@ -144,8 +144,9 @@ impl Operation {
             return false;
         }
         let Some(transport) = self.core.0.transport.create_sibling(&relays) else { return false };
-        let operation =
-            Core::new(Network::clone(&network), transport, *self.get_timing()).start_operation();
+        let operation = Core::new(Network::clone(&network), transport, *self.get_timing())
+            .with_dial_policy(self.core.get_dial_policy())
+            .start_operation();
         if operation.core.0.transport.connect(operation.get_context()).await.is_ok() {
             // The transitions before a failure are valid too.
             let _ = operation.follow_relay_epoch().await;

@@ -51,11 +51,11 @@ pub use self::{
     timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
     work::{WorkSpeed, WorkState, resume_work, solve_work},
 };
-use crate::transport::{Pooling, RelayTransport, Transport};
+use crate::transport::{DialPolicy, Pooling, RelayTransport, Transport};
 
 /// A handle on one network. Clones share their state.
 #[derive(Clone)]
-pub struct Core(Arc<State>);
+pub struct Core(Arc<State>, Option<Arc<dyn DialPolicy>>);
 
 struct State {
     network: watch::Sender<Arc<Network>>,
@@ -73,14 +73,17 @@ impl Core {
     /// Does no I/O.
     pub fn new(network: Network, transport: Arc<dyn Transport>, timing: Timing) -> Self {
         let network = watch::Sender::new(Arc::new(network));
-        Self(Arc::new(State {
-            network,
-            transport,
-            timing,
-            certificates: CertificateCache::default(),
-            answer_certificates: CertificateCache::default(),
-            schedule_rng: Mutex::new(StdRng::from_rng(&mut rand::rng())),
-        }))
+        Self(
+            Arc::new(State {
+                network,
+                transport,
+                timing,
+                certificates: CertificateCache::default(),
+                answer_certificates: CertificateCache::default(),
+                schedule_rng: Mutex::new(StdRng::from_rng(&mut rand::rng())),
+            }),
+            None,
+        )
     }
 
     /// Uses the network's relays, through the SOCKS5 proxy at `proxy_address` if there is one.
@@ -97,6 +100,15 @@ impl Core {
         let timing = Timing::default();
         let round_trip = round_trip.unwrap_or(timing.round_trip);
         Self::new(network, Arc::new(transport), Timing { round_trip, ..timing })
+    }
+
+    /// Returns a handle whose operations connect only while `policy` allows it.
+    pub fn with_dial_policy(self, policy: Option<Arc<dyn DialPolicy>>) -> Self {
+        Self(self.0, policy)
+    }
+
+    pub fn get_dial_policy(&self) -> Option<Arc<dyn DialPolicy>> {
+        self.1.clone()
     }
 
     /// Starts a group of calls that share one connection, and so are linkable by the relay.

@@ -137,7 +137,8 @@ impl fmt::Display for TimeoutError {
 impl Operation {
     pub(super) fn new(core: Core) -> Self {
         let state = State {
-            context: OperationContext::new(core.subscribe_to_network()),
+            context: OperationContext::new(core.subscribe_to_network())
+                .with_dial_policy(core.get_dial_policy()),
             suspension: SuspensionMeter::default(),
             sleep_meter: SleepMeter::start(),
             has_asked_former_relays: AtomicBool::new(false),

@@ -14,6 +14,7 @@ use qcf_protocol::Network;
 use tokio::sync::{Notify, watch};
 
 use super::{
+    dial_policy::{DialGuard, DialPolicy},
     pool::Connections,
     queue::QueueTimer,
     selection::{EpochClaim, RelaySelection},
@@ -38,6 +39,7 @@ pub struct OperationContext {
     pub(super) queue_timer: QueueTimer,
     pub(super) selection: Mutex<RelaySelection>,
     pub(super) connections: Connections,
+    pub(super) dial_guard: Option<DialGuard>,
     /// Held by the one call that waits for a further relay during an outage.
     pub(super) outage_dial: tokio::sync::Mutex<()>,
     /// Notified whenever the proxy has connected to a relay, before the TLS handshake.
@@ -56,9 +58,15 @@ impl OperationContext {
             queue_timer: QueueTimer::default(),
             selection: Mutex::default(),
             connections: Connections::default(),
+            dial_guard: None,
             outage_dial: tokio::sync::Mutex::default(),
             proxy_connected: Arc::default(),
         }
+    }
+
+    /// Makes every connection of the operation subject to `policy`.
+    pub(crate) fn with_dial_policy(self, policy: Option<Arc<dyn DialPolicy>>) -> Self {
+        Self { dial_guard: policy.map(DialGuard::new), ..self }
     }
 
     pub fn get_id(&self) -> OperationId {

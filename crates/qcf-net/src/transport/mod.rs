@@ -5,6 +5,7 @@
 
 mod connector;
 mod context;
+mod dial_policy;
 mod exchange;
 mod health;
 mod lag;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 pub use context::{OperationContext, OperationId};
+pub use dial_policy::{DialPolicy, DialRefusal};
 use futures::stream::BoxStream;
 pub use health::{RelayHealth, RelayState};
 pub use pool::Pooling;

@@ -186,6 +186,9 @@ impl Pool {
         relay_index: usize,
         context: &OperationContext,
     ) -> DialResult {
+        if let Some(guard) = &context.dial_guard {
+            guard.check_dial().await?;
+        }
         if let Some(dial) = self.get_shared_dial(relay_index, context) {
             return dial.await;
         }
@@ -213,6 +216,9 @@ impl Pool {
             })
         };
         let connection = dial.await?;
+        if let Some(guard) = &context.dial_guard {
+            guard.close_on_refusal(&connection.channel);
+        }
         context
             .connections
             .states

@@ -2,26 +2,49 @@
 
 use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 
+use async_trait::async_trait;
 use qcf_client::{
     Client, Core, Error, Profile, Timing,
     register::{
-        Code, Event, FixedCodes, Proof, Register, RegisterError, RegisterOptions, Registered,
+        Code, CodeSource, Event, FixedCodes, Proof, Register, RegisterError, RegisterOptions,
+        Registered, SourceError,
     },
 };
 use qcf_crypto::work::Work;
 use qcf_protocol::{
-    EpochTransition, Nonce,
+    EpochTransition, Nonce, Roster,
     registration::{
         CLAIM_LIFETIME_S, ChallengeWork, Claim, Refusal, RegistrationResponse::*, Step,
         WORK_LIFETIME_S,
     },
 };
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::fixture::{Fixture, get_reporter, parse_address, query_mailbox};
 
+/// Codes that are pasted into a call while it runs.
+struct PastedCodes(mpsc::UnboundedReceiver<Code>);
+
+#[async_trait]
+impl CodeSource for PastedCodes {
+    async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError> {
+        Ok(self.0.recv().await.map(|code| [code].into()))
+    }
+}
+
+fn open_client(fixture: &std::sync::Arc<Fixture>) -> Client {
+    let profile = Profile::open(fixture.directory.path().join("profile"), None).unwrap();
+    Client::new(fixture.create_core(Duration::from_secs(60)), profile).unwrap()
+}
+
 fn start_next_epoch(fixture: &Fixture) {
+    start_epoch_with(fixture, |_| {});
+}
+
+fn start_epoch_with(fixture: &Fixture, edit_roster: impl FnOnce(&mut Roster)) {
     let mut ledger = fixture.ledger.lock();
     let mut config = ledger.network.get_config().clone();
+    edit_roster(&mut config.roster);
     (config.epoch, config.parameters.challenge_difficulty) = (1, 128);
     let mut header = ledger.create_heads(&Nonce([0; 32]), &query_mailbox(0)).0.checkpoint.header;
     header.config_digest = config.compute_digest();
@@ -43,8 +66,7 @@ async fn resume(
     codes: impl IntoIterator<Item = Code>,
     options: RegisterOptions,
 ) -> Result<Registered, Error> {
-    let profile = Profile::open(fixture.directory.path().join("profile"), None).unwrap();
-    let client = Client::new(fixture.create_core(Duration::from_secs(60)), profile).unwrap();
+    let client = open_client(fixture);
     let mut source = FixedCodes(codes.into_iter().collect());
     client.register(&get_reporter(), Proof::Challenge(&mut source), &options, |_| {}).await
 }
@@ -210,4 +232,64 @@ async fn registration_notices_a_new_epoch_before_its_next_scheduled_checkpoint()
         .await;
     fixture.assert_keys(&registered.unwrap());
     assert_eq!(operation.get_network().get_config().epoch, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn codes_work_after_their_servers_have_changed_indexes() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    get_code_counts(resume(&fixture, [], options.clone()).await);
+    let codes = Vec::from_iter(fixture.read_codes(3).await);
+    assert_eq!(get_code_counts(resume(&fixture, [codes[0]], options.clone()).await), (1, 0));
+    start_epoch_with(&fixture, |roster| {
+        roster.version += 1;
+        roster.members.rotate_left(1);
+    });
+    fixture.ledger.lock().servers.rotate_left(1);
+    assert_eq!(get_code_counts(resume(&fixture, [codes[1]], options.clone()).await), (2, 0));
+    fixture.assert_keys(&resume(&fixture, [codes[2]], options).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_call_keeps_and_uses_the_codes_that_another_call_stores() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    let ((sender, receiver), client) = (mpsc::unbounded_channel(), open_client(&fixture));
+    let (address, mut source) = (get_reporter(), PastedCodes(receiver));
+    let waiting = client.register(&address, Proof::Challenge(&mut source), &options, drop);
+    let supply_codes = async {
+        let codes = Vec::from_iter(fixture.read_codes(4).await);
+        assert_eq!(get_code_counts(resume(&fixture, [codes[0]], options.clone()).await), (1, 0));
+        codes[1..3].iter().for_each(|code| sender.send(*code).unwrap());
+    };
+    let (result, ()) = tokio::join!(timeout(Duration::from_secs(60), waiting), supply_codes);
+    fixture.assert_keys(&result.expect("the call lacks the stored code").unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_call_does_not_revive_a_discarded_registration() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    let ((sender, receiver), client) = (mpsc::unbounded_channel(), open_client(&fixture));
+    let (address, mut source) = (get_reporter(), PastedCodes(receiver));
+    let waiting = client.register(&address, Proof::Challenge(&mut source), &options, drop);
+    let discard = async {
+        let code = *fixture.read_codes(4).await.first().unwrap();
+        client.get_profile().discard_registration().await.unwrap();
+        sender.send(code).unwrap();
+        drop(sender);
+    };
+    let error = tokio::join!(waiting, discard).0.err().unwrap();
+    assert!(client.get_profile().get_unfinished_registration().unwrap().is_none());
+    assert!(error.to_string().contains("discarded"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mistyped_address_discards_no_code() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    get_code_counts(resume(&fixture, [], options.clone()).await);
+    let codes = Vec::from_iter(fixture.read_codes(3).await);
+    get_code_counts(resume(&fixture, [codes[0]], options.clone()).await);
+    let (client, address) = (open_client(&fixture), parse_address("aad@news.example"));
+    let mut source = FixedCodes::default();
+    let result = client.register(&address, Proof::Challenge(&mut source), &options, drop).await;
+    assert!(result.err().unwrap().to_string().contains("registration of another address"));
+    fixture.assert_keys(&resume(&fixture, [codes[1], codes[2]], options).await.unwrap());
 }

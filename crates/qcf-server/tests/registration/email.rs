@@ -1,8 +1,17 @@
 //! The one-email proof. The rules for the message itself are tested in `qcf-mail`.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::{Duration, SystemTime},
+};
 
-use qcf_client::register::{Event, Proof};
+use qcf_client::{
+    Client, Core, Profile, Timing,
+    register::{Event, Proof, Register, RegisterOptions},
+};
 use qcf_mail::{
     outbound::{SmtpClient, SmtpConfig},
     proof::{MAX_PROOF_BYTES, ProofText},
@@ -11,6 +20,7 @@ use qcf_protocol::{
     Address,
     registration::{CLAIM_LIFETIME_S, Claim, ProofError, Refusal, RegistrationResponse::*, Step},
 };
+use tokio::time::sleep;
 
 use crate::fixture::{COPY_RECIPIENT, Fixture, Lie, get_reporter, list_intakes, parse_address};
 
@@ -113,4 +123,79 @@ async fn lying_intake_only_delays() {
         fixture.assert_keys(&fixture.register(Proof::Email, on_event).await.unwrap());
         assert_eq!(fixture.count_mails(1).await, 0);
     }
+}
+
+/// Every server learns the claim from the polls, and can mail its digest to the honest intakes.
+#[tokio::test(flavor = "multi_thread")]
+async fn refusals_of_a_strangers_message_do_not_end_the_wait() {
+    let fixture = Fixture::start(4).await;
+    let on_event = |event| {
+        let Event::SendEmail(email) = event else { return };
+        let fixture = fixture.clone();
+        tokio::spawn(async move {
+            let stranger = parse_address("eve@other.example");
+            let message = email.text.build_message(&stranger, &list_intakes(), SystemTime::now());
+            for (socket, intake) in fixture.intake_sockets.iter().zip(list_intakes()) {
+                let client = SmtpClient::new(&SmtpConfig::for_plaintext(*socket), "localhost");
+                client.unwrap().send(&stranger, &intake, &message).await.unwrap_err();
+            }
+            sleep(Duration::from_secs(2)).await;
+            send_email(fixture, get_reporter(), email.text).await;
+        });
+    };
+    fixture.assert_keys(&fixture.register(Proof::Email, on_event).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn false_email_is_uploaded_only_until_an_honest_server_has_refused_it() {
+    // Of 13 servers, 5 must refuse it, and one more upload may be in flight.
+    for (names_claim, expected_counts) in [(false, 0..=0), (true, 5..=6)] {
+        let (fixture, upload_count) = (Fixture::start(13).await, Arc::new(AtomicUsize::new(0)));
+        for index in 0..13 {
+            let (network, upload_count) = (fixture.get_network(), upload_count.clone());
+            let answer_request: Lie = Arc::new(move |index, request, response| {
+                upload_count.fetch_add(matches!(request.step, Step::RedeemEmail(_)).into(), SeqCst);
+                let digest =
+                    if names_claim { request.claim.compute_digest(&network).0 } else { [0; 32] };
+                let email = format!("Subject: {}\r\n\r\n", ProofText { digest }.get_subject());
+                let is_lie = index == 12 && request.step == Step::CollectEmail;
+                Some(if is_lie { Email(Some(email.into())) } else { response })
+            });
+            fixture.lies.lock().insert(index, answer_request);
+        }
+        // With this round trip, no call keeps its permits for so long that another takes them.
+        let timing = Timing { round_trip: Duration::from_secs(10), ..Timing::default() };
+        let operation = Core::new(fixture.get_network(), fixture.clone(), timing).start_operation();
+        let options = RegisterOptions { proof_timeout: Duration::ZERO, ..Default::default() };
+        assert!(operation.register(&get_reporter(), Proof::Email, &options, drop).await.is_err());
+        assert!(expected_counts.contains(&upload_count.load(SeqCst)), "{upload_count:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_email_outlasts_a_dns_failure_and_a_lying_server() {
+    let fixture = Fixture::start(4).await;
+    let profile = Profile::open(fixture.directory.path().join("profile"), None).unwrap();
+    let client = Client::new(fixture.create_core(Duration::from_secs(60)), profile).unwrap();
+    let refuse_email: Lie = Arc::new(|index, request, response| {
+        let reason = if index == 0 { ProofError::AlteredText } else { ProofError::DnsFailure };
+        let is_email = matches!(request.step, Step::RedeemEmail(_));
+        Some(if is_email { Refused(Refusal::Email(reason)) } else { response })
+    });
+    fixture.lies.lock().extend((0..4).map(|index| (index, refuse_email.clone())));
+    let on_event = |event| {
+        if let Event::SendEmail(email) = event {
+            tokio::spawn(send_email(fixture.clone(), get_reporter(), email.text));
+        }
+    };
+    let (address, options) = (get_reporter(), RegisterOptions::default());
+    let error = client.register(&address, Proof::Email, &options, on_event).await.err().unwrap();
+    assert!(error.to_string().contains("was refused"), "{error}");
+
+    let forget_email: Lie = Arc::new(|_, request, response| {
+        Some(if request.step == Step::CollectEmail { Email(None) } else { response })
+    });
+    fixture.lies.lock().extend((0..4).map(|index| (index, forget_email.clone())));
+    let options = RegisterOptions { proof_timeout: Duration::ZERO, ..options };
+    fixture.assert_keys(&client.register(&address, Proof::Email, &options, drop).await.unwrap());
 }

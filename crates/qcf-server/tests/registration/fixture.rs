@@ -281,7 +281,10 @@ impl Fixture {
                 keys: Arc::new(keys),
             }
         };
-        self.registrars[usize::from(index)].handle(request, context).await
+        // The share index is the server's first index, which a change of the roster keeps.
+        let first_index =
+            context.network.get_config().roster.members[usize::from(index)].share_index;
+        self.registrars[usize::from(first_index)].handle(request, context).await
     }
 
     async fn answer_registration(

@@ -136,18 +136,39 @@ impl ProfileArguments {
 }
 
 impl ClientArguments {
-    /// Creates no profile, and uses the proxy of one that exists.
+    /// Uses the proxy of the named profile. Creates that profile only to keep a new proxy.
     pub fn create_core(&self) -> Result<Core, CommandError> {
+        self.create_core_with(self.proxy.socks5.is_some())
+    }
+
+    fn create_core_with(&self, creates_profile: bool) -> Result<Core, CommandError> {
         let network = self.profile.load_network()?;
-        let mut proxy_address = self.proxy.socks5.clone();
-        if proxy_address.is_none() && self.profile.profile.as_ref().is_some_and(Profile::exists) {
-            proxy_address =
-                self.profile.open_profile()?.get_proxy_address().map_err(convert_error)?;
+        let directory = self.profile.profile.as_ref();
+        let has_profile = directory.is_some_and(|path| creates_profile || Profile::exists(path));
+        let profile = has_profile.then(|| self.profile.open_profile()).transpose()?;
+        let proxy_address = self.select_proxy(profile.as_ref())?;
+        let core = Core::with_standard_transport(network, proxy_address, self.get_round_trip());
+        Ok(match profile {
+            Some(profile) => profile.guard_connections(core),
+            None => core,
+        })
+    }
+
+    /// Returns the proxy of `--socks5`, which `profile` then keeps, or else that of `profile`.
+    fn select_proxy(&self, profile: Option<&Profile>) -> Result<Option<String>, CommandError> {
+        let stored_address =
+            profile.map(Profile::get_proxy_address).transpose().map_err(convert_error)?.flatten();
+        let new_address =
+            self.proxy.socks5.as_ref().filter(|it| Some(*it) != stored_address.as_ref());
+        if let Some((profile, address)) = profile.zip(new_address) {
+            profile.set_proxy_address(Some(address)).map_err(convert_error)?;
+            print_diagnostic(&describe_proxy(address));
         }
-        if proxy_address.is_none() {
+        let address = self.proxy.socks5.clone().or(stored_address);
+        if address.is_none() {
             warn_of_ignored_proxy();
         }
-        Ok(Core::with_standard_transport(network, proxy_address, self.get_round_trip()))
+        Ok(address)
     }
 
     pub fn open_client(&self) -> Result<Client, CommandError> {
@@ -158,25 +179,13 @@ impl ClientArguments {
     pub fn open_client_in(&self, is_temporary: bool) -> Result<Client, CommandError> {
         if is_temporary {
             let profile = Profile::open_temporary().map_err(convert_error)?;
-            return Client::new(self.create_core()?, profile).map_err(convert_error);
+            return Client::new(self.create_core_with(false)?, profile).map_err(convert_error);
         }
         let (network, profile) = self.profile.open_network_and_profile()?;
-        let stored_address = profile.get_proxy_address().map_err(convert_error)?;
-        if stored_address.is_none() && self.proxy.socks5.is_none() {
-            warn_of_ignored_proxy();
-        }
-        let new_address =
-            self.proxy.socks5.clone().filter(|it| Some(it) != stored_address.as_ref());
-        let client = Client::open_with_transport(
-            network,
-            profile,
-            new_address.clone(),
-            self.get_round_trip(),
-        )
-        .map_err(convert_error)?;
-        if let Some(address) = new_address {
-            print_diagnostic(&describe_proxy(&address));
-        }
+        let proxy_address = self.select_proxy(Some(&profile))?;
+        let client =
+            Client::open_with_transport(network, profile, proxy_address, self.get_round_trip())
+                .map_err(convert_error)?;
         Ok(client.with_thread_count(self.threads.unwrap_or_default().into()))
     }
 

@@ -16,6 +16,7 @@ use crate::{
 const PROBE_ROUND_TRIPS: u32 = 40;
 
 pub async fn show_health(app: AppState) -> PageResult {
+    app.client.check_proxy().await?;
     let core = app.client.get_core();
     let timing = core.get_timing();
     let health =

@@ -106,3 +106,18 @@ fn bad_input_sends_nothing() {
     }
     assert!(list_files(&cluster.get_layout().get_maildir_root()).is_empty());
 }
+
+#[test]
+fn codes_that_are_pasted_in_an_outage_are_kept() {
+    let cluster = TestCluster::launch(4);
+    let owner = cluster.create_client("owner");
+    let paste =
+        |text: &[u8]| owner.build_command(&["register", REPORTER]).with_stdin(text).run_json();
+    paste(b"").expect_error(1, "from 0 of 4 servers");
+    let mails = wait_for_mails(&cluster, REPORTER, 4);
+    let mails: Vec<_> = mails.iter().map(|mail| fs::read(mail).unwrap()).collect();
+    cluster.kill_servers(&[0, 1]);
+    paste(&mails[..2].concat()).expect_error(1, "no quorum");
+    cluster.start_all();
+    paste(&mails[2]).expect_json(0);
+}

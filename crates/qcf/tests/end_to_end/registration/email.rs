@@ -1,6 +1,6 @@
 //! The one-email proof.
 
-use std::{fs, net::SocketAddr};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use data_encoding::BASE64;
 use mail_auth::{
@@ -10,10 +10,15 @@ use mail_auth::{
 use qcf_mail::outbound::{SendError, SmtpClient, SmtpConfig};
 use qcf_protocol::Address;
 use qcf_server::config::LogLevel;
-use tokio::{net::UdpSocket, runtime::Runtime};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy},
+    net::{TcpListener, TcpStream, UdpSocket},
+    runtime::Runtime,
+    time::sleep,
+};
 
 use super::{REPORTER, assert_address_is_not_stored, list_files};
-use crate::harness::{Output, TestClient, TestCluster};
+use crate::harness::{Output, SlowProxy, TestClient, TestCluster};
 
 const ALIAS: &str = "tips@news.example";
 
@@ -95,7 +100,7 @@ impl Fixture {
             ));
             assert!(matches!(result, Ok(()) | Err(SendError::Refused(550))), "{result:?}");
         }
-        client.run(&["register", address])
+        client.run(&["register", address, "--timeout-s", "0"])
     }
 }
 
@@ -161,4 +166,33 @@ fn alias_that_only_receives_needs_the_challenge_proof() {
         fixture.deliver_and_resume(&desk, ALIAS, &fixture.sign("news.example", false, &message));
     output.expect_error(1, "another address than the one to register");
     assert_eq!(desk.register(ALIAS)["address"], ALIAS);
+}
+
+/// Forwards each connection to `target`, with 32 kbit/s in that direction.
+async fn limit_uplink(listener: TcpListener, target: String) -> std::io::Result<()> {
+    loop {
+        let (mut from_client, mut to_client) = listener.accept().await?.0.into_split();
+        let (mut from_target, mut to_target) = TcpStream::connect(&target).await?.into_split();
+        tokio::spawn(async move { copy(&mut from_target, &mut to_client).await });
+        tokio::spawn(async move {
+            let mut buffer = [0; 1000];
+            while let Ok(size @ 1..) = from_client.read(&mut buffer).await {
+                sleep(Duration::from_secs(size as u64) / 4000).await;
+                to_target.write_all(&buffer[..size]).await?;
+            }
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+#[test]
+fn email_with_a_footer_registers_at_the_lowest_bandwidth() {
+    let (fixture, proxy) = (Fixture::launch(), SlowProxy::start(Duration::ZERO));
+    let owner = fixture.cluster.create_client("owner");
+    let message = prepare_email(&fixture.cluster, &owner, REPORTER) + &"Secret\r\n".repeat(1000);
+    let listener = fixture.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let owner = owner.with_proxy(listener.local_addr().unwrap().to_string());
+    fixture.runtime.spawn(limit_uplink(listener, proxy.get_address()));
+    let signed = fixture.sign("news.example", false, &message);
+    fixture.deliver_and_resume(&owner, REPORTER, &signed).expect_json(0);
 }

@@ -3,6 +3,7 @@
 mod challenge;
 mod delivery;
 mod email;
+mod proxy;
 
 use std::{
     fs,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::{Args, ValueEnum};
 use qcf_client::{
-    Address,
+    Address, Core,
     register::{ImapCodes, ImapConfig, ImapCredential, ImapError, TlsMode},
 };
 
@@ -56,7 +56,7 @@ impl ImapArguments {
         &self,
         host: &str,
         address: &Address,
-        proxy_address: Option<&str>,
+        core: &Core,
     ) -> Result<ImapCodes, CommandError> {
         let (tls, default_port) = match self.imap_tls {
             Tls::Implicit => (TlsMode::Implicit, 993),
@@ -73,7 +73,7 @@ impl ImapArguments {
             folders: self.imap_folder.clone(),
         };
         let context = format!("cannot use the IMAP server {host}, port {}", config.port);
-        let result = ImapCodes::connect(config, proxy_address).await;
+        let result = ImapCodes::connect(config, core).await;
         let is_temporary = result.as_ref().is_err_and(ImapError::is_temporary);
         let exit = if is_temporary { Exit::Failed } else { Exit::BadInput };
         result.context(context).map_err(|error| CommandError::new(exit, error))

@@ -60,14 +60,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         device_name: arguments.device_name.clone(),
     };
     block_on(async {
-        let mut source = arguments
-            .proof
-            .open_source(
-                &address,
-                &client.get_core().get_network(),
-                client.get_core().get_proxy_address(),
-            )
-            .await?;
+        let mut source = arguments.proof.open_source(&address, client.get_core()).await?;
         let proof =
             source.as_mut().map_or(Proof::Email, |source| Proof::Challenge(source.as_mut()));
         let progress = Progress::start("waiting for a checkpoint");
@@ -139,6 +132,9 @@ fn add_advice(error: Error) -> CommandError {
         }
         Error::Register(error @ RegisterError::CodesMissing(_)) => {
             (error, Exit::Failed, MORE_CODES_ADVICE)
+        }
+        Error::Register(error @ RegisterError::OtherAttempt) => {
+            (error, Exit::BadInput, "--restart does that.")
         }
         Error::Register(error @ RegisterError::LegacyNetwork) => {
             (error, Exit::Failed, "No server has seen the address.")

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use async_trait::async_trait;
 use clap::Args;
 use qcf_client::{
-    Address, Network,
+    Address, Core,
     register::{Code, CodeSource, FixedCodes, MaildirCodes, SourceError, is_email_proof_available},
 };
 use qcf_mail::{
@@ -81,8 +81,7 @@ impl ProofArguments {
     pub async fn open_source(
         &self,
         address: &Address,
-        network: &Network,
-        proxy_address: Option<&str>,
+        core: &Core,
     ) -> Result<Option<Box<dyn CodeSource>>, CommandError> {
         Ok(Some(if let Some(root) = &self.maildir_root {
             check_directory(root).context("invalid --maildir-root").or_bad_input()?;
@@ -93,12 +92,12 @@ impl ProofArguments {
                 .or_bad_input()?;
             Box::new(MaildirCodes::new(maildir.clone()))
         } else if let Some(host) = &self.imap {
-            Box::new(self.imap_settings.connect(host, address, proxy_address).await?)
+            Box::new(self.imap_settings.connect(host, address, core).await?)
         } else if !self.codes.is_empty() {
             Box::new(FixedCodes(read_paths(&self.codes).or_bad_input()?))
         } else if self.email
             || self.email_file.is_some()
-            || (!self.paste && is_email_proof_available(network, address))
+            || (!self.paste && is_email_proof_available(&core.get_network(), address))
         {
             return Ok(None);
         } else {

@@ -1,0 +1,151 @@
+//! Paced uploads of large request bodies on a measured link.
+//!
+//! A body that is written at once waits in the buffers of the kernel, a proxy or a modem, where the
+//! dialer cannot tell progress from silence. So it is sent in slices, and a ping after each round of
+//! slices acknowledges them and sizes the next round.
+
+use std::{future::Future, time::Duration};
+
+use bytes::Bytes;
+use h2::SendStream;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Mutex as AsyncMutex, MutexGuard, Notify, Semaphore},
+    task::yield_now,
+    time::{Instant, timeout},
+};
+
+use crate::{LinkMeter, meter::get_max_transfer_time};
+
+/// A smaller body is not paced. Only registrations and changes are larger.
+pub const SLICE_BYTES: usize = 2560;
+/// 2.6 s at the lowest bandwidth.
+const INITIAL_SLICE_COUNT: usize = 4;
+/// The listener's receive window.
+const MAX_SLICE_COUNT: usize = 400;
+const MAX_GROWTH_FACTOR: f64 = 4.0;
+/// The window is sized for a round of this long, plus two round trips.
+const TARGET_ROUND_TIME: Duration = Duration::from_secs(1);
+/// An acknowledgement may wait behind a long response. Meanwhile one slice leaves in this time, which
+/// the slowest link carries, so that the listener sees progress.
+const MAX_SLICE_INTERVAL: Duration = Duration::from_secs(1);
+/// A round is link time for this many times as long as its bytes take at the lowest bandwidth, which
+/// allows for framing and for other traffic.
+const LINK_TIME_FACTOR: u32 = 2;
+/// A round excuses this much silence at most.
+const MAX_SILENCE_ALLOWANCE: Duration = Duration::from_secs(4);
+/// Larger bodies have their own queue, so that they hold up no smaller one.
+const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
+
+pub struct UploadPacer {
+    /// For small and for large bodies. Each sends one at a time, so an interruption loses only that.
+    queues: [AsyncMutex<()>; 2],
+    free_slices: Semaphore,
+    window: Mutex<Window>,
+    slice_sent: Notify,
+}
+
+struct Window {
+    /// The free slices, and those that no ping has acknowledged.
+    slice_count: usize,
+    /// The slices that have been sent since the last ping.
+    sent_count: usize,
+    silence_allowance: Duration,
+}
+
+impl Default for UploadPacer {
+    fn default() -> Self {
+        Self {
+            queues: Default::default(),
+            free_slices: Semaphore::new(INITIAL_SLICE_COUNT),
+            window: Mutex::new(Window {
+                slice_count: INITIAL_SLICE_COUNT,
+                sent_count: 0,
+                silence_allowance: Duration::ZERO,
+            }),
+            slice_sent: Notify::new(),
+        }
+    }
+}
+
+impl UploadPacer {
+    /// Waits for the earlier bodies of the same queue. Hold the result during [`Self::send_body`].
+    pub async fn join_queue(&self, body: &Bytes) -> MutexGuard<'_, ()> {
+        self.queues[usize::from(body.len() > MAX_SMALL_BODY_BYTES)].lock().await
+    }
+
+    /// Returns early if the stream or the connection has failed.
+    pub async fn send_body(&self, stream: &mut SendStream<Bytes>, mut body: Bytes) {
+        for remaining_count in (1..=body.len().div_ceil(SLICE_BYTES)).rev() {
+            self.free_slices.acquire().await.expect("the semaphore is never closed").forget();
+            let slice = body.split_to(body.len() / remaining_count);
+            let result = stream.send_data(slice, body.is_empty());
+            self.window.lock().sent_count += 1;
+            self.slice_sent.notify_one();
+            if result.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Returns how long the listener may be silent because of the round in progress.
+    pub fn get_silence_allowance(&self) -> Duration {
+        self.window.lock().silence_allowance
+    }
+
+    /// Returns once there are slices for [`Self::run_round`].
+    pub async fn wait_for_slices(&self) {
+        while self.get_sent_count() == 0 {
+            self.slice_sent.notified().await;
+        }
+    }
+
+    /// Acknowledges the slices so far by awaiting `ping`. It must run in the task that drives the
+    /// connection.
+    pub async fn run_round<T>(&self, meter: &LinkMeter, ping: impl Future<Output = T>) -> T {
+        // h2 would put the ping before slices that it has not written. Each yield has them written, and
+        // the window limits how often further ones follow.
+        let mut sent_count = 0;
+        while std::mem::replace(&mut sent_count, self.get_sent_count()) != sent_count {
+            yield_now().await;
+        }
+        self.window.lock().sent_count -= sent_count;
+        let (start, max_time) = (Instant::now(), get_max_transfer_time(sent_count * SLICE_BYTES));
+        self.window.lock().silence_allowance = max_time.min(MAX_SILENCE_ALLOWANCE);
+        meter.start_upload(LINK_TIME_FACTOR * max_time);
+        let mut ping = std::pin::pin!(ping);
+        let output = loop {
+            match timeout(MAX_SLICE_INTERVAL, &mut ping).await {
+                Ok(output) => break output,
+                Err(_) if self.free_slices.available_permits() > 0 => {}
+                Err(_) => {
+                    self.window.lock().slice_count += 1;
+                    self.free_slices.add_permits(1);
+                    meter.extend_upload(MAX_SLICE_INTERVAL);
+                }
+            }
+        };
+        meter.finish_upload();
+        let target_time = TARGET_ROUND_TIME + 2 * meter.get_round_trip();
+        self.resize_window(sent_count, target_time.div_duration_f64(start.elapsed()));
+        output
+    }
+
+    fn get_sent_count(&self) -> usize {
+        self.window.lock().sent_count
+    }
+
+    /// `speed_ratio` is how many times faster than its target a round of `acknowledged_count` slices was.
+    fn resize_window(&self, acknowledged_count: usize, speed_ratio: f64) {
+        let mut window = self.window.lock();
+        let fitting_count =
+            (acknowledged_count as f64 * speed_ratio.min(MAX_GROWTH_FACTOR)) as usize;
+        // A fast round that did not fill the window is no reason to shrink it.
+        let min_count = if speed_ratio >= 1.0 { window.slice_count } else { 0 };
+        let remaining_count = window.slice_count - acknowledged_count;
+        window.slice_count =
+            fitting_count.max(min_count).min(MAX_SLICE_COUNT).max(remaining_count).max(1);
+        window.silence_allowance = Duration::ZERO;
+        self.free_slices.add_permits(window.slice_count - remaining_count);
+    }
+}

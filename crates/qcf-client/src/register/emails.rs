@@ -1,0 +1,87 @@
+//! The collected emails, and which of them each server is shown next.
+//!
+//! Any server can supply a false one, and only the servers can tell. Each upload takes up to a minute
+//! on a slow link, so the email that they have refused least goes first.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use qcf_protocol::{ServerIndex, registration::ProofError};
+
+#[derive(Default)]
+pub(super) struct Emails {
+    pub candidates: Vec<Candidate>,
+    fault_limit: usize,
+}
+
+pub(super) struct Candidate {
+    /// The message, after its attestations.
+    pub bytes: Arc<[u8]>,
+    /// The servers that have answered it with a token.
+    pub acceptance_count: usize,
+    pub refusals: BTreeMap<ServerIndex, ProofError>,
+}
+
+impl Emails {
+    pub fn new<'a>(emails: impl IntoIterator<Item = &'a Vec<u8>>, fault_limit: usize) -> Self {
+        Self { candidates: emails.into_iter().map(|it| Candidate::new(it)).collect(), fault_limit }
+    }
+
+    /// Returns the best email that the server at `index` has not refused.
+    pub fn select_candidate(&self, index: ServerIndex) -> Option<&Candidate> {
+        let untried = self.list_viable().filter(|it| !it.refusals.contains_key(&index));
+        untried.min_by_key(|it| {
+            (it.refusals.len().saturating_sub(it.acceptance_count), it.bytes.len())
+        })
+    }
+
+    /// Returns the emails that a quorum may still accept.
+    pub fn list_viable(&self) -> impl Iterator<Item = &Candidate> {
+        self.candidates.iter().filter(|it| it.refusals.len() <= self.fault_limit)
+    }
+
+    /// Returns the reason for each email that an honest server has refused.
+    pub fn list_refusals(&self) -> impl Iterator<Item = ProofError> {
+        let refused = self.candidates.iter().filter(|it| it.refusals.len() > self.fault_limit);
+        refused.filter_map(|it| find_most_common(it.refusals.values().copied()))
+    }
+
+    pub fn record_acceptance(&mut self, email: &Arc<[u8]>) {
+        if let Some(candidate) = self.find_candidate(email) {
+            candidate.acceptance_count += 1;
+        }
+    }
+
+    /// Returns whether an honest server has now refused `email` for a reason that will last.
+    pub fn record_refusal(
+        &mut self,
+        email: &Arc<[u8]>,
+        index: ServerIndex,
+        reason: ProofError,
+    ) -> bool {
+        let fault_limit = self.fault_limit;
+        self.find_candidate(email).is_some_and(|candidate| {
+            candidate.refusals.insert(index, reason);
+            candidate.refusals.values().filter(|it| !it.is_temporary()).count() > fault_limit
+        })
+    }
+
+    fn find_candidate(&mut self, email: &Arc<[u8]>) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|it| Arc::ptr_eq(&it.bytes, email))
+    }
+}
+
+impl Candidate {
+    pub fn new(bytes: &[u8]) -> Self {
+        Self { bytes: bytes.into(), acceptance_count: 0, refusals: BTreeMap::new() }
+    }
+
+    pub fn is_mostly_accepted(&self) -> bool {
+        self.acceptance_count > self.refusals.len()
+    }
+}
+
+/// Of equally common `reasons`, returns the last.
+pub(super) fn find_most_common(reasons: impl Iterator<Item = ProofError>) -> Option<ProofError> {
+    let reasons: Vec<_> = reasons.collect();
+    reasons.iter().copied().max_by_key(|reason| reasons.iter().filter(|it| *it == reason).count())
+}
