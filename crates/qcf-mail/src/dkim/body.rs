@@ -2,9 +2,11 @@
 
 use mail_parser::decoders::html::html_to_text;
 use mailparse::{MailHeader, MailHeaderMap, parse_content_type, parse_headers, parse_mail};
-use yasna::{ASN1Result, BERReader, Tag, parse_ber};
 
-use super::wording::{has_ticket_number, is_classification_label, is_invisible};
+use super::{
+    signed_data::extract_signed_content,
+    wording::{has_ticket_number, is_classification_label, is_invisible},
+};
 use crate::proof::{MAX_DECODED_HEADER_BYTES, ProofText};
 
 /// How the MIME preambles of mail programs begin, as lower-case letters.
@@ -41,7 +43,7 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
         "text/plain" => Some(skip_cleartext_header(&part.get_body().ok()?).to_owned()),
         "text/html" => Some(remove_markup(&part.get_body().ok()?)),
         "application/pkcs7-mime" | "application/x-pkcs7-mime" if opens_signed_data => {
-            find_first_text(&extract_signed_content(&part.get_body_raw().ok()?).ok()?, false)
+            find_first_text(&extract_signed_content(&part.get_body_raw().ok()?)?, false)
         }
         _ => None,
     }
@@ -71,31 +73,6 @@ fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
         };
     }
     None
-}
-
-/// Returns the MIME entity in an opaque S/MIME signature (RFC 5652, 5.1), which is not verified.
-fn extract_signed_content(content_info: &[u8]) -> ASN1Result<Vec<u8>> {
-    let read_signed_data = |reader: BERReader| {
-        reader.read_sequence(|fields| {
-            let (_version, _digest_algorithms) =
-                (fields.next().read_der()?, fields.next().read_der()?);
-            let content = read_typed_content(fields.next(), |reader| reader.read_bytes())?;
-            while fields.read_optional(|field| field.read_der())?.is_some() {}
-            Ok(content)
-        })
-    };
-    parse_ber(content_info, |reader| read_typed_content(reader, read_signed_data))
-}
-
-/// Reads a sequence of a content type and of the content, which `read_content` decodes.
-fn read_typed_content(
-    reader: BERReader,
-    read_content: impl FnOnce(BERReader) -> ASN1Result<Vec<u8>>,
-) -> ASN1Result<Vec<u8>> {
-    reader.read_sequence(|fields| {
-        fields.next().read_oid()?;
-        fields.next().read_tagged(Tag::context(0), read_content)
-    })
 }
 
 fn remove_invisible(text: &str) -> String {

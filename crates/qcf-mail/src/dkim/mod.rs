@@ -9,6 +9,7 @@ mod content;
 mod delivery;
 mod headers;
 mod mailbox_list;
+mod signed_data;
 mod wording;
 
 use std::{borrow::Borrow, hash::Hash, time::Instant};

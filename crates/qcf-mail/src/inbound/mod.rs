@@ -6,12 +6,13 @@
 mod command;
 mod connection;
 mod session;
+mod sessions;
 
 use std::{io, net::IpAddr, path::Path, sync::Arc, time::Duration};
 
 use qcf_protocol::address::Address;
 use socket2::SockRef;
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::net::TcpListener;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
@@ -22,6 +23,7 @@ use tokio_rustls::{
 };
 
 pub use self::session::run_session;
+use self::sessions::Sessions;
 use crate::proof::{MAX_INTAKE_BYTES, ProofError};
 
 /// The pause after `accept` fails, which it does while the process is out of file descriptors.
@@ -32,6 +34,13 @@ const CLOSING_CODE: u16 = 421;
 
 /// Decides what the server accepts, and takes the messages.
 pub trait Receiver: Send + Sync + 'static {
+    /// Runs one session, which parses a stranger's input. A process that exits at a panic catches it here.
+    fn isolate_session(
+        session: impl Future<Output = ()> + Send + 'static,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        session
+    }
+
     fn check_recipient(&self, recipient: &Address) -> Result<(), Refusal>;
 
     fn receive(&self, mail: Mail) -> impl Future<Output = Result<(), Refusal>> + Send;
@@ -130,7 +139,7 @@ pub async fn serve<R: Receiver>(listener: TcpListener, options: ServerOptions, r
         tracing::warn!(%error, "raising the SMTP listener's backlog failed");
     }
     let options = Arc::new(options);
-    let mut sessions = JoinSet::new();
+    let mut sessions = Sessions::default();
     loop {
         let (stream, peer) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -140,11 +149,12 @@ pub async fn serve<R: Receiver>(listener: TcpListener, options: ServerOptions, r
                 continue;
             }
         };
-        while sessions.try_join_next().is_some() {}
-        if sessions.len() < options.max_connections {
+        if sessions.make_room(peer.ip(), options.max_connections) {
             // A failure only delays replies.
             let _ = stream.set_nodelay(true);
-            sessions.spawn(run_session(stream, peer.ip(), options.clone(), receiver.clone()));
+            let session = run_session(stream, peer.ip(), options.clone(), receiver.clone());
+            // A failed session concerns only its client.
+            sessions.spawn(peer.ip(), R::isolate_session(async { drop(session.await) }));
         } else if let Ok(mut stream) = stream.into_std() {
             // The socket is non-blocking and its buffer is empty. If the write fails all the
             // same, the closed connection also makes the sender retry.

@@ -135,3 +135,16 @@ async fn burst_of_connections_fits_the_backlog() {
         std::net::TcpStream::connect_timeout(&address, Duration::from_secs(30)).unwrap();
     }
 }
+
+#[tokio::test]
+async fn idle_connections_of_one_host_do_not_keep_out_another() {
+    let options = ServerOptions { max_connections: 4, ..ServerOptions::default() };
+    let (address, _) = start_recorder(options, 0).await;
+    let mut idle_streams = Vec::new();
+    for _ in 0..4 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        idle_streams.push(socket.connect(address).await.unwrap());
+    }
+    RawClient::connect(address, 220).await.exchange("EHLO c\r\n", &[250]).await;
+}

@@ -14,7 +14,7 @@ use qcf_protocol::{
 };
 use tokio::net::TcpListener;
 
-use super::{IntakeConfig, Registrar, expiring_map::ExpiringMap};
+use super::{IntakeConfig, Registrar, expiring_map::ExpiringMap, isolation::catch_future_panic};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The proofs of one sender that are kept, since several of her devices may register at once.
@@ -138,6 +138,10 @@ impl<F: Fn() -> Option<Arc<Network>>> IntakeReceiver<F> {
 }
 
 impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for IntakeReceiver<F> {
+    async fn isolate_session(session: impl Future<Output = ()> + Send + 'static) {
+        catch_future_panic(session).await;
+    }
+
     fn check_recipient(&self, recipient: &Address) -> Result<(), inbound::Refusal> {
         let is_intake =
             self.get_network()?.get_config().parameters.intake_addresses.contains(recipient);

@@ -7,6 +7,7 @@ mod config;
 mod email;
 mod expiring_map;
 mod intake;
+mod isolation;
 mod shares;
 mod step_pool;
 
@@ -26,7 +27,10 @@ use qcf_protocol::{
 
 pub use self::config::{IntakeConfig, MailConfig};
 pub(crate) use self::shares::issue_probe_share;
-use self::{challenge::Challenger, email::EmailVerifier, intake::ProofStore, step_pool::StepPool};
+use self::{
+    challenge::Challenger, email::EmailVerifier, intake::ProofStore, isolation::catch_future_panic,
+    step_pool::StepPool,
+};
 
 /// The concurrent operations that hold sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,7 +113,8 @@ impl Registrar {
     }
 
     pub async fn handle(&self, request: RegistrationRequest, context: Context) -> Response {
-        match self.run_step(request, context).await {
+        let result = catch_future_panic(self.run_step(request, context)).await;
+        match result.unwrap_or(Err(Rejection::Unavailable.into())) {
             Ok(response) => Response::Registration(response),
             Err(Failure::Refused(refusal)) => {
                 Response::Registration(RegistrationResponse::Refused(refusal))

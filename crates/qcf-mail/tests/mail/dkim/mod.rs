@@ -1,5 +1,6 @@
 mod address_headers;
 mod costs;
+mod mutations;
 
 use data_encoding::{BASE64, BASE64_MIME};
 use mail_auth::{
