@@ -8,4 +8,4 @@
 
 **Cost.** With a `stale`, `recovering` or `invalid` server, each of the two phases takes 0.6 s longer.
 
-**Test.** `status_accuses_no_server_while_changes_apply`.
+**Test.** `servers_of_an_epoch_that_the_relay_learns_late_are_never_invalid`. The first test, `status_accuses_no_server_while_changes_apply`, needs a race, and passed without the fix.

@@ -18,7 +18,9 @@ use crate::{
     descriptor::validate_members,
     driver::run_ceremony,
     plan::Plan,
-    usability::{check_config_size, check_envelope_room, check_mix_keys},
+    usability::{
+        check_config_size, check_envelope_room, check_layouts_and_domains, check_mix_keys,
+    },
 };
 
 /// Leaves 27 operators in different organizations time to approve and to join the reshare.
@@ -106,6 +108,8 @@ impl ChangeFile {
         self.proposal.parameters.validate(network.get_genesis().max_mailbox_bits)?;
         network.get_schedule().check_slot_length(self.proposal.parameters.slot_s)?;
         let (parameters, roster) = (&self.proposal.parameters, &network.get_config().roster);
+        let expiry_ms = self.proposal.expiry_ms.unwrap_or(u64::MAX);
+        check_layouts_and_domains(parameters, network.get_schedule().get_period(expiry_ms))?;
         check_envelope_room(parameters)?;
         check_config_size(parameters, roster)?;
         check_mix_keys(&parameters.mixes, roster.members.iter().map(|member| &member.descriptor))?;

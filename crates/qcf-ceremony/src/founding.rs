@@ -18,7 +18,7 @@ use crate::{
     driver::run_ceremony,
     plan::Plan,
     save_network,
-    usability::{check_envelope_room, check_mix_keys},
+    usability::{check_envelope_room, check_layouts_and_domains, check_mix_keys},
 };
 
 /// Everything in a network file except the keys that the ceremony generates. Whoever assembles it
@@ -140,6 +140,7 @@ impl Document for Founding {
         self.parameters.validate(self.max_mailbox_bits)?;
         self.schedule.check_slot_length(self.parameters.slot_s)?;
         validate_members(&self.list_descriptors())?;
+        check_layouts_and_domains(&self.parameters, 0)?;
         check_envelope_room(&self.parameters)?;
         check_mix_keys(&self.parameters.mixes, &self.list_descriptors())?;
         self.servers.iter().try_for_each(Document::validate)

@@ -2,14 +2,16 @@
 //! to new foundings and proposals only, so every stored configuration stays valid.
 
 use qcf_protocol::{
-    Descriptor, Layout, MixDescriptor, Parameters, Roster, codec, constants::MAX_CHANGE_SIZE,
-    parameters::compute_cover_limit,
+    Descriptor, Layout, MixDescriptor, Parameters, Roster, archive::ARCHIVE_FLAG, codec,
+    constants::MAX_CHANGE_SIZE, parameters::compute_cover_limit,
 };
 
 use crate::Error;
 
 /// The envelopes of clients that each slot must have room for.
 const MIN_ENVELOPE_COUNT: u64 = 16;
+/// How many periods ahead a layout may start: 10 years by default.
+const MAX_LAYOUT_LEAD: u32 = 120;
 
 /// Relays find a server or a mix by its identity key.
 pub(crate) fn check_mix_keys<'a>(
@@ -46,6 +48,30 @@ pub(crate) fn check_envelope_room(parameters: &Parameters) -> Result<(), Error> 
         )));
     }
     Ok(())
+}
+
+/// Checks what an edited file can hold and no option writes. `latest_period` is the last in which the
+/// parameters can start to apply.
+pub(crate) fn check_layouts_and_domains(
+    parameters: &Parameters,
+    latest_period: u32,
+) -> Result<(), Error> {
+    for (index, Layout { first_period, .. }) in parameters.layouts.iter().enumerate() {
+        // The first layout also applies before its period. A later one cannot be withdrawn.
+        let limit = match index {
+            0 => ARCHIVE_FLAG - 1,
+            _ => latest_period.saturating_add(MAX_LAYOUT_LEAD).min(ARCHIVE_FLAG - 1),
+        };
+        if *first_period > limit {
+            return Err(Error::Invalid(format!(
+                "a layout starts in period {first_period}, and the limit is {limit}"
+            )));
+        }
+    }
+    match parameters.dkim_domains.iter().find(|it| !it.chars().all(|c| c.is_ascii_graphic())) {
+        Some(domain) => Err(Error::Invalid(format!("invalid DKIM domain {domain:?}"))),
+        None => Ok(()),
+    }
 }
 
 /// A change of the parameters alone does not hold the roster, but its transition does, and must fit

@@ -70,3 +70,22 @@ fn founding_that_starts_in_the_future_is_refused() {
     let options = JoinOptions { timeout: Some(Default::default()), ..servers[0].get_options() };
     assert_error(founding.join(&servers[0].keys, options), "ahead of this machine's clock");
 }
+
+#[test]
+fn edited_layout_period_or_domain_is_refused() {
+    let network = run_founding(&create_servers(4));
+    let propose_edit = |edit: fn(&mut Parameters)| {
+        let mut parameters = network.get_config().parameters.clone();
+        edit(&mut parameters);
+        propose_parameters(&network, parameters)
+    };
+    assert_error(propose_edit(|it| it.layouts[0].first_period = 1 << 31), "period 2147483648");
+    let add_layout = |parameters: &mut Parameters| {
+        let layout =
+            qcf_protocol::Layout { first_period: 20_270_109, ..parameters.layouts[0].clone() };
+        parameters.layouts.push(layout);
+    };
+    assert_error(propose_edit(add_layout), "period 20270109");
+    let add_domain = |it: &mut Parameters| it.dkim_domains.extend(["a.example\nmix 0".into()]);
+    assert_error(propose_edit(add_domain), "invalid DKIM domain");
+}

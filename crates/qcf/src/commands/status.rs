@@ -99,8 +99,11 @@ fn describe_mixes(mixes: &[MixHealth]) -> String {
     let summary = match listed.count() {
         0 => "The network lists no mix.".to_owned(),
         count if active_count == count => format!("{count} of {count} mixes are active."),
-        count if active_count >= 2 => {
+        count if active_count >= 2 && active_count + 1 == count => {
             format!("{active_count} of {count} mixes are active, so some requests wait longer.")
+        }
+        count if active_count >= 2 => {
+            format!("{active_count} of {count} mixes are active, so some requests are refused.")
         }
         count => {
             format!("{active_count} of {count} mixes are active: requests and replies are refused.")
