@@ -8,7 +8,7 @@ use std::{collections::HashMap, convert::Infallible, ops::Range};
 
 use qcf_protocol::{
     Digest, Head,
-    merkle::{compute_subtree_root, list_proof_subtrees},
+    merkle::{compute_root, compute_subtree_root, get_split, hash_node, list_proof_subtrees},
 };
 
 use super::Period;
@@ -28,7 +28,8 @@ type Frame = (Span, Range<usize>);
 
 impl Period {
     /// Returns the copy of `extent` in a log of `length` records. `extent` starts before `length`.
-    /// Frames that this log lacks are zeros.
+    /// Frames that this log lacks are zeros. A damaged node is computed from what lies below it, if
+    /// that is intact.
     pub fn read_copy(&self, extent: ExtentId, length: u64) -> Result<Vec<u8>> {
         let (mailbox, spans) = (extent.log.mailbox, list_path(extent, length));
         let stored_length = self.get_length(mailbox);
@@ -39,10 +40,48 @@ impl Period {
         let mut copy = Vec::new();
         for (span, stored_span) in spans.iter().zip(&stored_spans) {
             let end = copy.len() + span.get_size();
-            copy.extend(stored_span.as_ref().and_then(|_| buffers.next()).unwrap_or_default());
+            let mut bytes = stored_span.as_ref().and_then(|_| buffers.next()).unwrap_or_default();
+            if let Some(Span::Node(subtree)) = stored_span
+                && verify_frame(span.get_seed(compute_log_seed(extent.log)), &bytes).is_none()
+                && let Some(root) = self.compute_from_children(mailbox, subtree)?
+            {
+                bytes = self.encode_node(mailbox, span, Some(root));
+            }
+            copy.extend(bytes);
             copy.resize(end, 0);
         }
         Ok(copy)
+    }
+
+    /// Returns the root of the complete, stored `subtree` without reading its own node. Returns `None`
+    /// at the first record that it needs and that is damaged beyond one bit.
+    fn compute_from_children(&self, mailbox: u32, subtree: &Range<u64>) -> Result<Option<Digest>> {
+        if subtree.end - subtree.start == EXTENT_RECORD_COUNT {
+            return self.read_corrected_root(mailbox, Span::Records(subtree.clone()));
+        }
+        let get_root = |child: Range<u64>| match self
+            .read_corrected_root(mailbox, Span::Node(child.clone()))?
+        {
+            None => self.compute_from_children(mailbox, &child),
+            root => Ok(root),
+        };
+        let split = get_split(subtree);
+        let Some(left) = get_root(subtree.start..split)? else { return Ok(None) };
+        Ok(get_root(split..subtree.end)?.map(|right| hash_node(&left, &right)))
+    }
+
+    /// Returns `None` if a frame of `span` has more than one flipped bit.
+    fn read_corrected_root(&self, mailbox: u32, span: Span) -> Result<Option<Digest>> {
+        let spans = [span];
+        let bytes = self.read_unverified(mailbox, &spans)?.concat();
+        let log_seed = compute_log_seed(self.get_log(mailbox));
+        let hash_frame = |(span, offsets): Frame| {
+            let (seed, frame) = (span.get_seed(log_seed), &bytes[offsets]);
+            let corrected = correct_frame(seed, frame);
+            verify_frame(seed, corrected.as_deref().unwrap_or(frame)).map(|it| span.hash_frame(it))
+        };
+        let digests: Option<Vec<_>> = locate_frames(&spans).into_iter().map(hash_frame).collect();
+        Ok(digests.map(|digests| compute_root(&digests)))
     }
 
     /// Returns whether `extent` is intact afterwards. `extent` starts before the length of `head`.

@@ -353,3 +353,35 @@ fn damage_beyond_repair_is_corrupt_and_never_an_empty_store() {
         assert!(Store::open(&directory).is_err_and(|error| error.is_corrupt()), "{names:?}");
     }
 }
+
+/// Erases the first `node_count` of the two node frames of each of `extents`.
+fn erase_nodes(server: &Server, extents: Range<u64>, node_count: usize) {
+    for extent in extents {
+        let offset = get_record_offset(32 * extent) + 32 * RECORD_FRAME_SIZE;
+        overwrite(&server.get_period_path(), offset, &vec![0; 36 * node_count]);
+    }
+}
+
+#[test]
+fn erased_nodes_are_computed_from_the_records_without_a_peer() {
+    let records = create_log(300);
+    for (extents, node_count) in [(0..2, 1), (2..6, 2), (0..9, 2)] {
+        let server = Server::create(&records);
+        let expected = server.read_period_file();
+        erase_nodes(&server, extents.clone(), node_count);
+        scrub(&server);
+        assert!(repair_from(&server, &records, &[]), "{extents:?}");
+        assert!(server.read_period_file() == expected, "{extents:?}");
+    }
+}
+
+#[test]
+fn a_peer_whose_nodes_are_erased_too_supplies_them_from_its_records() {
+    let records = create_log(140);
+    let (server, peer) = (Server::create(&records), Server::create(&records));
+    [&server, &peer].into_iter().for_each(|server| erase_nodes(server, 0..4, 2));
+    [3, 40, 70].into_iter().for_each(|position| server.invert_byte(get_record_offset(position)));
+    scrub(&server);
+    assert!(repair_from(&server, &records, &[&peer]));
+    server.read_log(&records).unwrap();
+}
