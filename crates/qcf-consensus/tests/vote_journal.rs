@@ -4,7 +4,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
@@ -178,6 +178,20 @@ fn storage_has_the_results_and_the_files_of_the_library() {
         fs::read(own.path().join("a/01")).unwrap()
             == fs::read(library.path().join("a/01")).unwrap()
     );
+}
+
+/// A failed fsync leaves a vote readable and unwritten, and a later fsync alone would skip it.
+#[test]
+fn start_writes_each_file_again() {
+    let directory = tempfile::tempdir().unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    let path = get_journal_file(directory.path());
+    let (file, original) = (fs::File::open(&path).unwrap(), fs::read(&path).unwrap());
+    file.set_modified(UNIX_EPOCH).unwrap();
+    let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
+    ProcessContext::run(&lock, async |_| ()).unwrap();
+    assert!(file.metadata().unwrap().modified().unwrap() > UNIX_EPOCH);
+    assert!(fs::read(&path).unwrap() == original);
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub(super) struct OpenedFile {
 }
 
 impl JournalFiles {
-    /// Syncs what a killed process left in the page cache. The engine sends the votes that it
+    /// Syncs what an earlier process left in the page cache. The engine sends the votes that it
     /// replays, so they must be durable.
     pub fn open(directory: &Path) -> io::Result<Self> {
         sync_tree(directory)?;
@@ -134,6 +134,9 @@ impl JournalFile {
 fn sync_tree(path: &Path) -> io::Result<()> {
     if path.is_dir() {
         fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    } else {
+        // After a failed fsync, pages count as clean although they are not on the disk.
+        File::options().write(true).open(path)?.write_all_at(&fs::read(path)?, 0)?;
     }
     sync_path(path)
 }

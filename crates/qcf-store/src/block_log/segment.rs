@@ -70,8 +70,12 @@ impl Segment {
         }
         let size = offset as u64;
         if bytes.len() > synced_size {
-            // After a process crash the tail may exist only in the page cache.
+            // After a process crash the tail may exist only in the page cache. After a failed fsync
+            // its pages also count as clean there, so that only a new write reaches the disk.
             file.set_size(size)?;
+            if offset > synced_size {
+                file.write(synced_size as u64, &bytes[synced_size..offset])?;
+            }
             sync_segment(&file, size)?;
         }
         let mut highest_height = heights.iter().copied().max().unwrap_or(0);

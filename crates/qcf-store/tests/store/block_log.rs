@@ -221,3 +221,19 @@ fn open_segment(bytes: &[u8]) -> (Vec<Vec<u8>>, u64) {
     let (log, entries) = BlockLog::open(&directory).unwrap();
     (entries, log.get_damage_count())
 }
+
+/// A failed fsync leaves the tail readable and unwritten, and a later fsync alone would skip it.
+#[test]
+fn writes_an_unsynced_tail_again_before_it_counts_as_synced() {
+    let directory = tempdir().unwrap();
+    let disk = FaultyDisk::attach(&directory);
+    let (log, _) = BlockLog::open(&directory).unwrap();
+    log.append(1, &[1; 50_000]).unwrap();
+    log.sync().unwrap();
+    log.append(2, &[2; 10_000]).unwrap();
+    drop(log);
+    let earlier_size = disk.get_counters().written_size;
+    assert_eq!(BlockLog::open(&directory).unwrap().1.len(), 2);
+    let written_size = disk.get_counters().written_size - earlier_size;
+    assert!((10_000..11_000).contains(&written_size), "{written_size} bytes were written");
+}
