@@ -30,7 +30,7 @@ use crate::{
     cover, daemon,
     hooks::{Hooks, NoHooks},
     registration::Registrar,
-    replica::{Replica, ReplicaConfig},
+    replica::{KeySource, Replica, ReplicaConfig},
     resources::{ConnectionLimits, check_key_disk},
     transition_fetcher,
 };
@@ -61,7 +61,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     }
     let (key_directory, vote_directory) = (config.key_directory.clone(), keys.get_vote_directory());
     let mut known_network = network.clone();
-    for transition in keys.load_transitions()? {
+    for transition in KeySource::load_transitions(&keys)? {
         known_network
             .add_transition(transition)
             .context("key_directory belongs to another network")?;

@@ -59,7 +59,14 @@ impl KeySource for KeyDirectory {
     }
 
     fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>> {
-        Ok(Self::load_transitions(self)?)
+        match Self::load_transitions(self) {
+            // The snapshot and the peers have them too, and the first snapshot saves them again.
+            Err(error @ qcf_ceremony::Error::InvalidFile { .. }) => {
+                tracing::error!(%error, "ignoring the damaged list of changes; check the disk");
+                Ok(Vec::new())
+            }
+            result => Ok(result?),
+        }
     }
 
     fn save_transitions(&self, network: &Network) -> anyhow::Result<()> {
@@ -72,5 +79,33 @@ impl KeySource for KeyDirectory {
 
     fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()> {
         Ok(Self::save_restore_mark(self, mark)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    #[test]
+    fn a_flipped_bit_in_the_saved_transitions_fails_no_start_and_the_next_save_heals_it() {
+        let (directory, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let keys = KeyDirectory::create(&directory.path().join("keys")).unwrap();
+        let epoch = fixture.create_next_epoch(&fixture.build_last_block(fixture.get_parameters()));
+        let (path, expected) =
+            (directory.path().join("keys/network.toml"), epoch.network.list_transitions());
+        keys.save_transitions(&epoch.network).unwrap();
+        let original = fs::read(&path).unwrap();
+        for offset in (0..original.len()).step_by((original.len() / 64) | 1) {
+            let mut content = original.clone();
+            content[offset] ^= 1 << (offset % 8);
+            fs::write(&path, content).unwrap();
+            let transitions = KeySource::load_transitions(&keys).unwrap();
+            assert!(transitions.is_empty() || transitions == expected, "offset {offset}");
+            keys.save_transitions(&epoch.network).unwrap();
+            assert!(keys.load_transitions().unwrap() == expected, "offset {offset}");
+        }
     }
 }
