@@ -55,6 +55,12 @@ pub trait PeerSender: Send + Sync + 'static {
     /// asked for them, and has verified them.
     fn refund_received_bytes(&self, _peer: &PeerKey, _size: usize) {}
 
+    /// Returns whether `peer` is sending much data: a message that takes over a second is on its way,
+    /// or that or a large response has just arrived. A response of `peer` may be queued behind it.
+    fn is_transferring(&self, _peer: &PeerKey) -> bool {
+        false
+    }
+
     /// Disconnects, for [`BLOCK_DURATION`], a peer that provably broke the protocol.
     fn block_peer(&self, peer: &PeerKey);
 

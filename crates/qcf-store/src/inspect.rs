@@ -2,10 +2,12 @@
 
 use std::{fs, io, path::Path};
 
+use qcf_protocol::archive::is_deleted;
+
 use crate::{
     error::{Error, Result, WithPath},
     snapshot::Snapshot,
-    store::format_name,
+    store::{DELETION_PREFIX, format_name},
 };
 
 /// Returns the number of period files that the last snapshot in `directory` covers. Fails if one is
@@ -21,7 +23,14 @@ fn compare_with_snapshot(directory: &Path) -> Result<usize> {
         Ok(None) => return Ok(0),
         result => result.with_path(directory)?,
     };
-    let periods = Snapshot::read_unlocked(directory)?.periods;
+    let mut periods = Snapshot::read_unlocked(directory)?.periods;
+    for entry in fs::read_dir(directory).with_path(directory)? {
+        let name = entry.with_path(directory)?.file_name();
+        let suffix = name.to_str().and_then(|name| name.strip_prefix(DELETION_PREFIX));
+        if let Some(first_period) = suffix.and_then(|suffix| suffix.parse().ok()) {
+            periods.retain(|&number, _| !is_deleted(number, first_period));
+        }
+    }
     for (&number, period) in &periods {
         let path = directory.join(format_name(number));
         let size = match fs::metadata(&path) {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     checksum::Format,
     damage::DamageList,
-    error::{Result, WithPath},
+    error::{Error, Result, WithPath},
     file::Directory,
     period::PeriodSnapshot,
 };
@@ -46,10 +46,12 @@ impl Snapshot {
         };
         if contents[0] != contents[1] {
             let target = 1 - source;
-            directory.replace_files(
-                &[SNAPSHOT_NAMES[target]],
-                contents[source].as_deref().unwrap_or_default(),
-            )?;
+            let content = contents[source].as_deref().unwrap_or_default();
+            match directory.replace_files(&[SNAPSHOT_NAMES[target]], content) {
+                // The store must open to delete expired periods. The next snapshot writes both files.
+                Err(Error::DiskFull { .. }) => return Ok(snapshot),
+                result => result?,
+            }
             // Release 0.1 wrote no copy.
             if let Some(error) = decode(target).err().filter(|_| contents[1].is_some()) {
                 tracing::error!(%error, "restored the snapshot file from its other copy");

@@ -10,7 +10,7 @@ use qcf_protocol::{
 use crate::{
     damage::{DamageCounts, DamageList, ExtentId},
     error::Result,
-    file::Directory,
+    file::{DataFile, Directory},
     layout::{EXTENT_RECORD_COUNT, Span},
     period::Period,
     scrubber::SCRUB_NAME,
@@ -20,7 +20,9 @@ use crate::{
 const PERIOD_PREFIX: &str = "period-";
 /// Names the unfinished copy of a period file.
 const COPY_PREFIX: &str = ".period-";
-/// What such a copy leaves free. A full disk would end the process, which holds the only descriptor.
+/// Names an empty file whose number is the first retained period, if that is later than the snapshot's.
+pub(crate) const DELETION_PREFIX: &str = "deleted-before-";
+/// What the copy of a period file leaves free. A full disk would end the process, which holds the only descriptor.
 const COPY_RESERVE_SIZE: u64 = 256 << 20;
 /// No log is longer, since extent indexes have 32 bits.
 const MAX_LENGTH: u64 = 1 << 37;
@@ -59,14 +61,17 @@ impl Store {
         let damage = Arc::<DamageList>::default();
         let has_periods = !directory.list_numbers(PERIOD_PREFIX)?.is_empty();
         let snapshot = Snapshot::load(&directory, has_periods, &damage)?;
-        let mut files = BTreeMap::new();
-        for (&number, period) in &snapshot.periods {
+        let first = directory.list_numbers(DELETION_PREFIX)?.pop().unwrap_or(0);
+        let (first, mut files) = (first.max(snapshot.first_period), BTreeMap::new());
+        let retained = snapshot.periods.iter().filter(|(number, _)| !is_deleted(**number, first));
+        for (&number, period) in retained {
             let path = directory.get_path(&format_name(number));
             files.insert(number, Arc::new(Period::open(path, number, period, damage.clone())?));
         }
         remove_period_files(&directory, |number| !files.contains_key(&number))?;
+        truncate_deletion_marks(&directory)?;
         let metadata = snapshot.metadata.clone();
-        let periods = Periods { first: snapshot.first_period, files }.into();
+        let periods = Periods { first, files }.into();
         let (creation_lock, published) = (().into(), snapshot.into());
         Ok((Self { directory, damage, periods, creation_lock, published }, metadata))
     }
@@ -173,16 +178,33 @@ impl Store {
     /// call.
     pub fn snapshot(&self, first_period: u32, metadata: &[u8]) -> Result<()> {
         let mut published = self.published.lock();
-        {
-            let _guard = self.creation_lock.lock();
-            let mut periods = self.periods.write();
-            periods.first = periods.first.max(first_period);
-            periods.files.retain(|&number, _| !is_deleted(number, first_period));
-        }
-        self.damage.remove_deleted_periods(first_period);
+        self.close_periods(first_period);
         published.metadata = Some(metadata.to_vec());
         self.publish(&mut published)?;
-        remove_period_files(&self.directory, |number| is_deleted(number, first_period))
+        remove_period_files(&self.directory, |number| is_deleted(number, first_period))?;
+        let marks = self.directory.list_numbers(DELETION_PREFIX)?;
+        marks
+            .iter()
+            .try_for_each(|it| self.directory.remove_file(&format!("{DELETION_PREFIX}{it}")))
+    }
+
+    /// Durably deletes the periods before `first_period`, with their archives, and needs no free space
+    /// for that. The snapshot's metadata may then describe periods that the store lacks. Returns
+    /// whether it deleted a file.
+    pub fn delete_periods(&self, first_period: u32) -> Result<bool> {
+        let _guard = self.published.lock();
+        let is_obsolete = |number| is_deleted(number, first_period);
+        let numbers = self.directory.list_numbers(PERIOD_PREFIX)?;
+        let Some(number) = numbers.into_iter().find(|&number| is_obsolete(number)) else {
+            return Ok(false);
+        };
+        self.close_periods(first_period);
+        // Without this mark, the next start would take the missing files for damage.
+        let mark_name = format!("{DELETION_PREFIX}{first_period}");
+        self.directory.rename_file(&format_name(number), &mark_name)?;
+        self.directory.sync()?;
+        truncate_deletion_marks(&self.directory)?;
+        remove_period_files(&self.directory, is_obsolete).map(|()| true)
     }
 
     /// Repeats the last [`Self::snapshot`], if any, with the current lengths. A state transfer
@@ -272,6 +294,16 @@ impl Store {
         self.periods.read().files.clone()
     }
 
+    fn close_periods(&self, first_period: u32) {
+        {
+            let _guard = self.creation_lock.lock();
+            let mut periods = self.periods.write();
+            periods.first = periods.first.max(first_period);
+            periods.files.retain(|&number, _| !is_deleted(number, first_period));
+        }
+        self.damage.remove_deleted_periods(first_period);
+    }
+
     fn publish(&self, snapshot: &mut Snapshot) -> Result<()> {
         let Periods { first, files } = self.periods.read().clone();
         let periods = files.iter().map(|(&number, period)| Ok((number, period.sync()?)));
@@ -326,6 +358,12 @@ fn remove_period_files(directory: &Directory, is_obsolete: impl Fn(u32) -> bool)
         }
     }
     Ok(())
+}
+
+fn truncate_deletion_marks(directory: &Directory) -> Result<()> {
+    directory.list_numbers(DELETION_PREFIX)?.into_iter().try_for_each(|number| {
+        DataFile::open(directory.get_path(&format!("{DELETION_PREFIX}{number}")))?.set_size(0)
+    })
 }
 
 pub(crate) fn format_name(period: u32) -> String {

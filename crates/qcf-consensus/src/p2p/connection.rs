@@ -123,7 +123,7 @@ impl FrameReceiver {
         self.check_version(peer, network).await?;
         loop {
             let frame = self.receive_frame(peer).await?;
-            peer.record_frame(index);
+            peer.record_frame(index, &frame);
             let Some(&tag) = frame.first() else { continue };
             let channel = Channel::ALL.get(usize::from(tag));
             let channel = *channel.ok_or(ConnectionError::UnknownChannel(tag))?;

@@ -29,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::{
     flow_control::{BURST_BYTES, MIN_FRAME_COST_BYTES, MessageRateLimiter, get_peer_byte_rate},
+    peer::{MIN_LARGE_RESPONSE_SIZE, SLOW_FRAME_DURATION},
     socket::SILENCE_TIMEOUT,
 };
 use self::{peer::Peer, upgrader::Upgrader, versions::PeerVersions};
@@ -159,6 +160,10 @@ impl PeerSender for NetworkSender {
         if let Some(peer) = self.network.get_peer(key) {
             peer.budget.refund_receive(size);
         }
+    }
+
+    fn is_transferring(&self, key: &PeerKey) -> bool {
+        self.network.get_peer(key).is_some_and(|peer| peer.is_transferring())
     }
 
     fn block_peer(&self, key: &PeerKey) {

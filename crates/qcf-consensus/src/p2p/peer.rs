@@ -34,6 +34,11 @@ const MAX_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_ACCEPT_INTERVAL: Duration = Duration::from_millis(250);
 /// The index of the connection that the server with the lower key has dialed.
 const PREFERRED_INDEX: usize = 0;
+/// Longer than the interval of keepalives. A connection without a byte is soon closed, so an open one
+/// without a frame for this long is in the middle of one.
+pub const SLOW_FRAME_DURATION: Duration = Duration::from_millis(1500);
+/// No response to a status query of a current server is this large.
+pub const MIN_LARGE_RESPONSE_SIZE: usize = 16 << 10;
 
 pub(super) struct Peer {
     pub(super) key: PeerKey,
@@ -46,6 +51,10 @@ pub(super) struct Peer {
     accepted_connections: mpsc::Sender<Connection>,
     block_end_time: Mutex<Instant>,
     block_start: Notify,
+    /// When the last frame arrived, or the last connection began.
+    frame_time: Mutex<Instant>,
+    /// When the last slow frame or large response arrived.
+    transfer_time: Mutex<Option<Instant>>,
 }
 
 impl Peer {
@@ -66,6 +75,8 @@ impl Peer {
             accepted_connections,
             block_end_time: Mutex::new(Instant::now()),
             block_start: Notify::new(),
+            frame_time: Mutex::new(Instant::now()),
+            transfer_time: Mutex::default(),
         });
         (peer.clone(), async move { peer.run_connections(&network, connections).await })
     }
@@ -92,12 +103,27 @@ impl Peer {
         let _ = self.accepted_connections.try_send(connection);
     }
 
-    /// A frame has arrived on the connection `index`. If that is the preferred one, it works, so both
+    /// `frame` has arrived on the connection `index`. If that is the preferred one, it works, so both
     /// servers end up sending on it.
-    pub(super) fn record_frame(&self, index: usize) {
+    pub(super) fn record_frame(&self, index: usize, frame: &[u8]) {
         if index == PREFERRED_INDEX {
             self.active_index.store(index, Relaxed);
         }
+        let now = Instant::now();
+        let duration = now - std::mem::replace(&mut *self.frame_time.lock(), now);
+        let is_large_response =
+            frame.len() >= MIN_LARGE_RESPONSE_SIZE && frame[0] == Channel::Recovery as u8;
+        if duration > SLOW_FRAME_DURATION || is_large_response {
+            *self.transfer_time.lock() = Some(now);
+        }
+    }
+
+    pub(super) fn is_transferring(&self) -> bool {
+        let is_open = (0..2).any(|index| self.get_open_outbox(index).is_some());
+        let is_recent = |time: Instant| time.elapsed() <= SLOW_FRAME_DURATION;
+        is_open
+            && (!is_recent(*self.frame_time.lock())
+                || self.transfer_time.lock().is_some_and(is_recent))
     }
 
     /// Returns whether the preferred connection has replaced the connection `index`, which then gets
@@ -178,6 +204,7 @@ impl Peer {
     /// lost power.
     async fn run_connection(&self, network: &PeerNetwork, connection: Connection, index: usize) {
         let (outbox, messages) = create_outbox();
+        *self.frame_time.lock() = Instant::now();
         self.outboxes.lock()[index] = Some(outbox);
         self.active_index.store(index, Relaxed);
         let Err(error) = connection.exchange_messages(self, network, messages, index).await;

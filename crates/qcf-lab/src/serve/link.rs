@@ -74,6 +74,10 @@ impl PeerSender for SimulatedLinks {
         self.inner.track_pending_members(descriptors);
     }
 
+    fn is_transferring(&self, peer: &PeerKey) -> bool {
+        self.inner.is_transferring(peer)
+    }
+
     fn refund_received_bytes(&self, peer: &PeerKey, size: usize) {
         self.inner.refund_received_bytes(peer, size);
     }

@@ -354,8 +354,11 @@ impl<E: Runtime> Replica<E> {
                 let last_view =
                     self.finalizer.get_finalized_view(&self.epoch).max(self.supervisor.get_view());
                 let first_view = self.finalizer.get_committed_view(&self.epoch) + 1;
-                let views = first_view..last_view + LOOKAHEAD_VIEW_COUNT;
-                if !self.chain.insert_ancestry(digest, blocks, self.epoch.number, views) {
+                let (epoch, views) = match self.unfinished_epoch.as_ref().map(|it| &it.checkpoint) {
+                    Some(end) => (end.header.epoch, 0..end.header.view + 1),
+                    None => (self.epoch.number, first_view..last_view + LOOKAHEAD_VIEW_COUNT),
+                };
+                if !self.chain.insert_ancestry(digest, blocks, epoch, views) {
                     self.block_peer(peer, Violation::ForgedBlock);
                 }
             }

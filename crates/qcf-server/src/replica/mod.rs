@@ -21,6 +21,7 @@ mod costs;
 mod disk;
 mod engine_supervisor;
 mod epoch;
+mod epoch_end;
 mod fence;
 mod finalizer;
 mod freshness;
@@ -87,9 +88,10 @@ use self::{
     chain::Chain,
     clock_monitor::ClockMonitor,
     committer::{Commit, Committer},
-    disk::{BlockWriter, Disk, LogEntry, Recovered},
+    disk::{BlockWriter, Disk, LogEntry, Recovered, is_disk_full, spawn_blocking_task},
     engine_supervisor::{EngineSupervisor, Floor},
     epoch::Epoch,
+    epoch_end::UnfinishedEpoch,
     fence::SigningFence,
     finalizer::Finalizer,
     gossip::Gossip,
@@ -120,6 +122,10 @@ const COMMIT_QUEUE_CAPACITY: usize = 64;
 const INPUT_BATCH_SIZE: usize = 64;
 /// The interval of [`Replica::run_tick`].
 const TICK_INTERVAL: RoundTrips = RoundTrips(0.5);
+
+/// A server with a full disk runs until this long after its start, to learn from its peers'
+/// checkpoints which periods have expired.
+const FULL_DISK_STATUS_WAIT: RoundTrips = RoundTrips(20.0);
 
 /// Reads the time of day, which may step. The runtime's own clock is monotonic.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
@@ -152,6 +158,7 @@ pub struct Replica<E: Runtime> {
     commands: Option<mpsc::Receiver<Command>>,
     commits: mpsc::Sender<Commit>,
     tasks: FuturesUnordered<BoxFuture<'static, anyhow::Result<Completion>>>,
+    full_disk_error: Option<anyhow::Error>,
     status: Status,
     status_sender: watch::Sender<Status>,
     tip_sender: watch::Sender<Option<Arc<Tip>>>,
@@ -159,6 +166,7 @@ pub struct Replica<E: Runtime> {
     // The state that several components read.
     time: Time,
     epoch: Epoch,
+    unfinished_epoch: Option<UnfinishedEpoch>,
     chain: Chain,
     pending: PendingPool,
 
@@ -283,6 +291,8 @@ impl<E: Runtime> Replica<E> {
             },
             commands: Some(commands),
             tasks: FuturesUnordered::new(),
+            full_disk_error: None,
+            unfinished_epoch: None,
             status: Status::default(),
             chain: Chain::new(Arc::new(ledger), index),
             pending: PendingPool::new(&epoch),
@@ -319,6 +329,7 @@ impl<E: Runtime> Replica<E> {
             epoch,
         };
         replica.update_peers();
+        replica.update_unfinished_epoch()?;
         replica.erase_keys_if_removed();
         let committer =
             Committer { disk: replica.disk.clone(), keys: replica.keys.clone(), tip: tip_sender };
@@ -356,6 +367,23 @@ impl<E: Runtime> Replica<E> {
 
     /// Runs until an error of the disk or the engine. Dropping the future is as safe as a crash.
     pub async fn run(mut self, inbound: BoxStream<'static, Inbound>) -> anyhow::Result<()> {
+        let result = self.run_events(inbound).await;
+        let Some(error) = self.full_disk_error.take() else { return result };
+        // Otherwise the next start would fail before the snapshot that deletes them.
+        if let Some(checkpoint) = self.finalizer.get_latest_checkpoint().cloned() {
+            let (disk, network) = (self.disk.clone(), self.epoch.network.clone());
+            let delete = move || disk.delete_expired_periods(&network, &checkpoint);
+            if let Err(error) = spawn_blocking_task(&self.context, delete).await {
+                tracing::error!("cannot delete the expired periods: {error:#}");
+            }
+        }
+        Err(error)
+    }
+
+    /// Returns `Ok` only with a `full_disk_error`.
+    async fn run_events(&mut self, inbound: BoxStream<'static, Inbound>) -> anyhow::Result<()> {
+        let full_disk_exit_ms = read_time(&self.context, &self.wall_clock, self.time.timeouts)
+            .add(FULL_DISK_STATUS_WAIT);
         let mut commands = self.commands.take().context("the replica has run before")?;
         let commands = stream::poll_fn(move |task_context| commands.poll_recv(task_context));
         let mut inputs = stream::select(inbound.map(Input::Peer), commands.map(Input::Client))
@@ -370,7 +398,13 @@ impl<E: Runtime> Replica<E> {
                 Some(event) = self.supervisor.receive_event() => {
                     Event::Engine(event.context("the consensus engine has stopped")?)
                 }
-                Some(completion) = self.tasks.next() => Event::Completion(completion?),
+                Some(completion) = self.tasks.next() => match completion {
+                    Err(error) if is_disk_full(&error) => {
+                        self.full_disk_error.get_or_insert(error);
+                        Event::Wakeup
+                    }
+                    completion => Event::Completion(completion?),
+                },
                 inputs = inputs.next() => {
                     Event::Inputs(inputs.context("the peer network has stopped")?)
                 }
@@ -381,6 +415,9 @@ impl<E: Runtime> Replica<E> {
                 () = std::future::ready(()), if has_backlog => Event::Wakeup,
             };
             self.time = read_time(&self.context, &self.wall_clock, self.time.timeouts);
+            if self.full_disk_error.is_some() && self.time.now_ms >= full_disk_exit_ms {
+                return Ok(());
+            }
             self.handle_event(event)?;
             has_backlog = self.serve_lanes()?;
             if self.time.now_ms >= next_tick_ms {
@@ -411,9 +448,15 @@ impl<E: Runtime> Replica<E> {
         })
     }
 
-    /// Returns whether votes wait for a disk that does not respond.
+    /// Returns whether a disk does not respond or is full.
     fn is_disk_stalled(&self) -> bool {
-        self.block_writer.is_stalled() || self.journal_probe.is_stalled(&self.time)
+        self.block_writer.is_stalled()
+            || self.journal_probe.is_stalled(&self.time)
+            || self.full_disk_error.is_some()
+    }
+
+    fn can_publish_commit(&self) -> bool {
+        self.commits.capacity() > 0 && !self.commits.is_closed() && self.full_disk_error.is_none()
     }
 
     fn handle_event(&mut self, event: Event) -> anyhow::Result<()> {
@@ -483,6 +526,7 @@ impl<E: Runtime> Replica<E> {
     fn poll_components(&mut self) -> anyhow::Result<Option<u64>> {
         self.poll_voter();
         self.poll_finalizer()?;
+        self.poll_unfinished_epoch()?;
         self.poll_repairer();
         self.reconcile_engine();
         let deadlines_ms = [
@@ -552,7 +596,7 @@ impl<E: Runtime> Replica<E> {
         self.epoch = epoch;
         self.update_peers();
         self.erase_keys_if_removed();
-        Ok(())
+        self.update_unfinished_epoch()
     }
 
     fn replay_entry(&mut self, entry: LogEntry) {

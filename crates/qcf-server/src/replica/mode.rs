@@ -3,8 +3,8 @@
 /// In the order in which a server that starts far behind passes through them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// The committed state is of an earlier epoch than the latest known one. No engine runs, and
-    /// only a state transfer ends this mode.
+    /// The committed state is of an earlier epoch than the latest known one. No engine runs. A
+    /// state transfer ends this mode, or else the last blocks of the previous epoch.
     Outdated,
     /// A state transfer writes to the logs, so no block is fetched or committed.
     Transferring,

@@ -19,11 +19,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use super::{
     Status, costs,
     messages::{Query, QueryKind, QueryResponse, RecoveryMessage, encode_message},
-    time::{RoundTrips, Time},
+    time::{RoundTrips, Time, to_ms},
 };
 
 /// After this long, the response to a query of the event loop counts as unsolicited.
 const QUERY_TIMEOUT: RoundTrips = RoundTrips(20.0);
+/// A response with blocks that takes longer is too late for any view.
+const BLOCKS_RESPONSE_TIME: RoundTrips = RoundTrips(5.0);
+/// Bounds how long a peer that is transferring extends a timeout, since it may be faulty. One batch of
+/// pages of each of 39 peers arrives in this time on a link of 200 kbit/s.
+pub const MAX_TRANSFERRING_WAIT: Duration = Duration::from_secs(600);
 /// Bounds the responses that wait in memory for a peer that reads slowly. It admits the largest one.
 const MAX_UNSENT_SIZE: usize = MAX_PEER_MESSAGE_SIZE;
 
@@ -115,10 +120,29 @@ impl Peers {
 
     pub fn remove_expired_queries(&self, time: &Time) {
         let oldest_ms = time.subtract(QUERY_TIMEOUT);
-        self.queries.lock().retain(|_, pending| match &pending.requester {
-            Requester::EventLoop { sent_ms } => *sent_ms >= oldest_ms,
+        let oldest_transfer_ms = time.now_ms.saturating_sub(to_ms(MAX_TRANSFERRING_WAIT));
+        self.queries.lock().retain(|(peer, _), pending| match &pending.requester {
+            Requester::EventLoop { sent_ms } => {
+                // A server that is catching up on a slow link needs these two, however late.
+                let is_needed =
+                    matches!(pending.query.get_kind(), QueryKind::Blocks | QueryKind::Status);
+                *sent_ms >= oldest_ms
+                    || (is_needed && *sent_ms >= oldest_transfer_ms && self.is_transferring(peer))
+            }
             Requester::Task(reply) => !reply.is_closed(),
         });
+    }
+
+    /// Returns the peers whose response with blocks is late. On a slow link, another query would only
+    /// queue the same blocks behind it.
+    pub fn list_late_block_senders(&self, time: &Time) -> Vec<PeerKey> {
+        let is_late = |pending: &PendingQuery| {
+            let late_ms = time.subtract(BLOCKS_RESPONSE_TIME);
+            pending.query.get_kind() == QueryKind::Blocks
+                && matches!(pending.requester, Requester::EventLoop { sent_ms } if sent_ms < late_ms)
+        };
+        let queries = self.queries.lock();
+        queries.iter().filter(|(_, it)| is_late(it)).map(|((peer, _), _)| *peer).collect()
     }
 
     /// Returns the encoded size of `response`. Drops it if too many bytes of earlier ones still wait
@@ -174,6 +198,10 @@ impl PeerSender for Peers {
 
     fn track_pending_members(&self, descriptors: &[Descriptor]) {
         self.peer_sender.track_pending_members(descriptors);
+    }
+
+    fn is_transferring(&self, peer: &PeerKey) -> bool {
+        self.peer_sender.is_transferring(peer)
     }
 
     fn refund_received_bytes(&self, peer: &PeerKey, size: usize) {

@@ -127,7 +127,7 @@ impl<E: Runtime> Replica<E> {
         let conditions = TransferConditions {
             committed_height: base.height,
             is_in_latest_epoch: self.get_mode() != Mode::Outdated,
-            can_start: !connected_peers.is_empty() && self.commits.capacity() > 0,
+            can_start: !connected_peers.is_empty() && self.can_publish_commit(),
         };
         let Some(StartTransfer { min_height }) =
             self.transfer.poll_transfer(conditions, &self.time)
@@ -173,6 +173,7 @@ impl<E: Runtime> Replica<E> {
         }
         self.chain.commit_transfer(Arc::new(ledger), index);
         self.finalizer.set_checkpoint(checkpoint.clone(), &self.chain, &self.time);
+        self.update_unfinished_epoch()?;
         self.publish_commit(checkpoint, Vec::new())
     }
 

@@ -9,7 +9,10 @@ use std::{
 use bytes::Bytes;
 use qcf_consensus::{
     Channel,
-    p2p::{BURST_BYTES, MIN_FRAME_COST_BYTES, MessageRateLimiter, get_peer_byte_rate},
+    p2p::{
+        BURST_BYTES, MIN_FRAME_COST_BYTES, MIN_LARGE_RESPONSE_SIZE, MessageRateLimiter,
+        SLOW_FRAME_DURATION, get_peer_byte_rate,
+    },
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -24,7 +27,7 @@ const MIN_HELD_SIZE: usize = 512;
 /// The bytes that TCP takes from the sender before the receiver has read them.
 const WINDOW_SIZE: usize = 4 << 20;
 /// 1 Gbit/s.
-const BYTE_TRANSMISSION_TIME: Duration = Duration::from_nanos(8);
+pub const BYTE_TRANSMISSION_TIME: Duration = Duration::from_nanos(8);
 /// The system calls and the encryption at each end.
 const MESSAGE_COST: Duration = Duration::from_micros(10);
 const BYTE_COST: Duration = Duration::from_nanos(1);
@@ -32,6 +35,9 @@ const BYTE_COST: Duration = Duration::from_nanos(1);
 pub const STEP: Duration = Duration::from_millis(2);
 
 pub struct Connection {
+    pub byte_transmission_time: Duration,
+    /// When the last large response was read.
+    transfer_time: SystemTime,
     /// The messages with priority and those without, each with its propagation delay.
     send_queues: [VecDeque<(Duration, Message)>; 2],
     /// Each with its arrival time.
@@ -55,6 +61,8 @@ struct HeldBytes {
 impl Default for Connection {
     fn default() -> Self {
         Self {
+            byte_transmission_time: BYTE_TRANSMISSION_TIME,
+            transfer_time: SystemTime::UNIX_EPOCH,
             send_queues: Default::default(),
             in_flight: VecDeque::new(),
             in_flight_size: 0,
@@ -110,12 +118,24 @@ impl Connection {
         let (_, message) = self.in_flight.pop_front_if(|_| is_read)?;
         self.in_flight_size -= size;
         self.paid_time = paid_time;
+        if is_large_response(&message) {
+            self.transfer_time = now;
+        }
         self.reader_idle_time = reader.reserve_core(get_transport_cost(&message.bytes));
         let bytes = reader.heap.track(|| message.bytes.to_vec());
         Some(Message {
             bytes: Bytes::from_owner(HeldBytes { bytes, _permits: permits }),
             ..message
         })
+    }
+
+    /// See `PeerSender::is_transferring`.
+    pub fn is_transferring(&self, now: SystemTime) -> bool {
+        let is_slow = |(_, message): &(_, Message)| {
+            self.byte_transmission_time * message.bytes.len() as u32 > SLOW_FRAME_DURATION
+        };
+        self.in_flight.front().is_some_and(is_slow)
+            || now <= self.transfer_time + SLOW_FRAME_DURATION
     }
 
     pub fn refund_bytes(&mut self, size: usize, server_count: usize) {
@@ -131,7 +151,7 @@ impl Connection {
         {
             let size = message.bytes.len();
             self.wire_idle_time =
-                self.wire_idle_time.max(now) + BYTE_TRANSMISSION_TIME * size as u32;
+                self.wire_idle_time.max(now) + self.byte_transmission_time * size as u32;
             self.in_flight_size += size;
             // The sender's buffer is released here.
             let message = Message { bytes: Bytes::copy_from_slice(&message.bytes), ..message };
@@ -144,6 +164,10 @@ impl AsRef<[u8]> for HeldBytes {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
+}
+
+fn is_large_response(message: &Message) -> bool {
+    message.channel == Channel::Recovery && message.bytes.len() >= MIN_LARGE_RESPONSE_SIZE
 }
 
 fn take_token(limiter: &mut MessageRateLimiter, channel: Channel, now: SystemTime) -> bool {

@@ -2,18 +2,24 @@
 
 use std::collections::BTreeSet;
 
+use borsh::BorshDeserialize;
+use futures::FutureExt;
 use qcf_ceremony::{PendingHandover, Terms};
+use qcf_consensus::{Channel, votes::decode_vote};
 use qcf_protocol::{
-    Change, Roster,
+    Change, Header, Roster, VoteSubject,
     change::readiness::{MemberState, ReadinessMap, ReadinessSubject, check_coverage},
 };
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
+use qcf_store::BlockLog;
 
 use crate::{
     cluster::{Cluster, Setup},
     exhaustion::get_server_count,
     limits::MAX_STALL_MS,
-    transfer::preload_records,
+    network::Message,
+    private_checkpoint::is_finalization,
+    transfer::{alter_answers, preload_records},
 };
 
 impl Cluster {
@@ -149,6 +155,86 @@ fn removed_server_that_no_peer_accepts_erases_its_keys_on_transitions_from_elsew
         replica.adopt_network(cluster.network.clone()).await;
         wait_for_erasure(cluster, 2).await;
     });
+}
+
+/// Only servers 0 and 1 see the handover finalized, and then stop. That is more than f of the old
+/// roster, although the others are a quorum of the new one.
+#[test]
+fn a_handover_that_only_stopped_servers_have_seen_resumes_when_one_returns() {
+    // Server 0 is the removed one, and has erased its keys.
+    for returning_server in [0, 1] {
+        Setup::new(4).run(async |cluster| {
+            cluster.check_convergence().await;
+            cluster.start_server(4).await;
+            let mut change = cluster.create_change(Some(vec![4, 1, 2, 3]));
+            cluster.give_consents(&change);
+            cluster.run_for(3000).await;
+            let replica = cluster.get_replica(1).unwrap().clone();
+            let statements = replica.list_readiness(change.proposal.compute_digest()).await;
+            let roster = &cluster.network.get_config().roster;
+            assert!(set_readiness(&mut change, roster, statements.unwrap()));
+
+            cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+                (message.recipient < 2 || !shows_finalization(&message)).then_some(message)
+            }));
+            let height = cluster.get_height();
+            cluster.wait_until("six blocks", 10_000, |it| it.get_height() > height + 6).await;
+            assert!(replica.submit_change(Box::new(change)).now_or_never().is_none());
+            let have_ended = |it: &Cluster| [0, 1].iter().all(|&old| it.get_status(old).epoch == 1);
+            cluster.wait_until("the handover", 10_000, have_ended).await;
+            cluster.run_for(100).await;
+            for server in 0..5 {
+                cluster.crash_server(server).await;
+            }
+            // As if each had fetched one block after the others had notarized it.
+            remove_saved_block(cluster, 2, height + 5);
+            remove_saved_block(cluster, 3, height + 6);
+            // They get each other's blocks only after they have learned of the handover.
+            alter_answers(cluster, |_, it| (!matches!(it, QueryResponse::Blocks(_))).then_some(it));
+            let height = cluster.get_height();
+            for server in 2..5 {
+                cluster.start_server(server).await;
+            }
+            cluster.run_for(3000).await;
+            assert!((2..5).all(|server| cluster.get_status(server).epoch == 0));
+
+            cluster.start_server(returning_server).await;
+            cluster.run_for(4000).await;
+            cluster.peers.lock().conditions.filter = None;
+            cluster.wait_until("new blocks", 15_000, |it| it.get_height() > height + 3).await;
+            cluster.start_server(1).await;
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+fn remove_saved_block(cluster: &Cluster, server: usize, height: u64) {
+    let (log, entries) =
+        BlockLog::open(cluster.servers[server].disk.data.path().join("blocks")).unwrap();
+    log.prune(u64::MAX).unwrap();
+    for entry in entries {
+        // The format version and the kind precede a header.
+        let header = Header::deserialize(&mut &entry[2..]).unwrap();
+        if header.height != height {
+            log.append(header.height, &entry).unwrap();
+        }
+    }
+    log.sync().unwrap();
+}
+
+fn shows_finalization(message: &Message) -> bool {
+    match message.channel {
+        Channel::Votes => decode_vote(&message.bytes)
+            .is_some_and(|vote| matches!(vote.subject, VoteSubject::Finalize { .. })),
+        Channel::Recovery => matches!(
+            decode_message(&message.bytes),
+            Some(
+                RecoveryMessage::EpochEnd(_)
+                    | RecoveryMessage::Response(_, Some(QueryResponse::Status(_)))
+            )
+        ),
+        _ => is_finalization(message),
+    }
 }
 
 async fn wait_for_erasure(cluster: &mut Cluster, version: u32) {

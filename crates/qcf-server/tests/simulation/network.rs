@@ -25,7 +25,7 @@ use rand::{RngExt, rngs::StdRng};
 use tokio::sync::mpsc;
 
 use crate::{
-    connection::{Connection, get_transport_cost},
+    connection::{BYTE_TRANSMISSION_TIME, Connection, get_transport_cost},
     machine::Machine,
     task::{defer_effect, get_poll_cost},
 };
@@ -54,6 +54,8 @@ pub struct Conditions {
     /// Pairs of sender and recipient.
     pub cut_links: BTreeSet<(usize, usize)>,
     pub filter: Option<Filter>,
+    /// The bytes a second of each connection to these servers.
+    pub slow_recipients: BTreeMap<usize, u32>,
 }
 
 pub struct PeerNetwork {
@@ -98,7 +100,13 @@ struct Endpoint {
 
 impl Default for Conditions {
     fn default() -> Self {
-        Self { delay_ms: 10..=50, loss_probability: 0.0, cut_links: BTreeSet::new(), filter: None }
+        Self {
+            delay_ms: 10..=50,
+            loss_probability: 0.0,
+            cut_links: BTreeSet::new(),
+            filter: None,
+            slow_recipients: BTreeMap::new(),
+        }
     }
 }
 
@@ -199,14 +207,18 @@ impl PeerNetwork {
     pub fn send_message(&mut self, message: Message) {
         let link = (message.sender, message.recipient);
         let is_connected = self.accepts_peer(link.0, link.1) && self.accepts_peer(link.1, link.0);
-        let Conditions { delay_ms, loss_probability, cut_links, filter } = &mut self.conditions;
+        let Conditions { delay_ms, loss_probability, cut_links, filter, slow_recipients } =
+            &mut self.conditions;
         if !is_connected || cut_links.contains(&link) || self.rng.random_bool(*loss_probability) {
             return;
         }
         let message = if let Some(filter) = filter { filter(message) } else { Some(message) };
         let delay = Duration::from_millis(self.rng.random_range(delay_ms.clone()));
         if let Some(message) = message {
-            self.connections.entry(link).or_default().send_message(message, delay, self.now);
+            let connection = self.connections.entry(link).or_default();
+            connection.byte_transmission_time = (slow_recipients.get(&link.1))
+                .map_or(BYTE_TRANSMISSION_TIME, |&rate| Duration::from_secs(1) / rate);
+            connection.send_message(message, delay, self.now);
         }
     }
 
@@ -350,6 +362,12 @@ impl PeerSender for Endpoint {
                 connection.refund_bytes(size, server_count);
             }
         });
+    }
+
+    fn is_transferring(&self, peer: &PeerKey) -> bool {
+        let network = self.network.lock();
+        let connection = network.connections.get(&(network.find_server(peer), self.server));
+        connection.is_some_and(|connection| connection.is_transferring(network.now))
     }
 
     fn block_peer(&self, &peer: &PeerKey) {

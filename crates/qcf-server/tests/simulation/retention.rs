@@ -2,10 +2,12 @@
 
 use qcf_consensus::Channel;
 use qcf_protocol::archive::{self, is_archive};
+use qcf_server::replica::messages::QueryResponse;
 
 use crate::{
     cluster::{Cluster, Setup},
     disk::list_tree,
+    transfer::alter_answers,
 };
 
 const FOLLOWER: usize = 3;
@@ -86,4 +88,54 @@ async fn erase_keys(cluster: &mut Cluster, server: usize) {
     cluster.crash_server(server).await;
     cluster.servers[server].disk.keys.lock().first_version = u32::MAX;
     cluster.start_server(server).await;
+}
+
+#[test]
+fn a_lagging_server_deletes_its_expired_periods_before_it_copies_new_ones() {
+    for is_index_lost in [false, true] {
+        Setup { period_ms: 6000, ..Setup::new(4) }.run(async |cluster| {
+            stop_until_first_period_expires(cluster).await;
+            alter_answers(cluster, |_, it| (!matches!(it, QueryResponse::Pages(_))).then_some(it));
+            cluster.start_server(FOLLOWER).await;
+            cluster.wait_until("period 0 is deleted", 2000, |it| !has_first_period(it)).await;
+
+            // Its snapshot still describes period 0.
+            cluster.crash_server(FOLLOWER).await;
+            let directory = cluster.servers[FOLLOWER].disk.data.path().to_owned();
+            if is_index_lost {
+                std::fs::remove_dir_all(directory.join("index")).unwrap();
+            }
+            cluster.peers.lock().conditions.filter = None;
+            cluster.start_server(FOLLOWER).await;
+            assert!(!directory.join("damaged").exists());
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
+fn a_server_that_starts_on_a_full_disk_deletes_its_expired_periods_before_it_exits() {
+    Setup { period_ms: 6000, ..Setup::new(4) }.run(async |cluster| {
+        stop_until_first_period_expires(cluster).await;
+        cluster.servers[FOLLOWER].disk.data.device.set_full(true);
+        cluster.start_server(FOLLOWER).await;
+        let has_exited = |cluster: &Cluster| !cluster.servers[FOLLOWER].errors.is_empty();
+        cluster.wait_until("the server exits", 3000, has_exited).await;
+        let message = cluster.servers[FOLLOWER].errors[0].to_string();
+        assert!(message.starts_with("the disk is full"), "{message}");
+        assert!(!has_first_period(cluster));
+        cluster.check_convergence().await;
+    });
+}
+
+async fn stop_until_first_period_expires(cluster: &mut Cluster) {
+    cluster.check_convergence().await;
+    cluster.run_for(11_000).await;
+    cluster.crash_server(FOLLOWER).await;
+    cluster.run_for(25_000).await;
+    assert!(has_first_period(cluster));
+}
+
+fn has_first_period(cluster: &Cluster) -> bool {
+    cluster.servers[FOLLOWER].disk.data.path().join("mailboxes/period-0").exists()
 }

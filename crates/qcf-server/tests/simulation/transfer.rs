@@ -82,6 +82,25 @@ fn resumes_a_transfer_that_every_peer_abandoned() {
 }
 
 #[test]
+fn a_transfer_on_a_slow_link_takes_about_the_time_of_its_bytes() {
+    // A batch takes 1.3 s and 6.7 s. The three links carry the logs in 11 s and in 27 s, beside 23 kB/s
+    // of other messages each.
+    for (record_count, bytes_per_s, timeout_ms) in
+        [(24_000, 250_000, 25_000), (12_000, 50_000, 60_000)]
+    {
+        Setup::new(4).run(async |cluster| {
+            preload_records(cluster, record_count).await;
+            cluster.peers.lock().conditions.slow_recipients.insert(0, bytes_per_s);
+            wipe_server(cluster, 0).await;
+            let has_copied = |cluster: &Cluster| cluster.get_status(0).state_transfers_total > 0;
+            cluster.wait_until("the transfer", timeout_ms, has_copied).await;
+            cluster.wait_until("server 0 votes", timeout_ms, |it| it.is_active(0)).await;
+            assert!(cluster.audit_server(0));
+        });
+    }
+}
+
+#[test]
 fn transfers_the_largest_summary() {
     Setup { mailbox_bits: MAX_MAILBOX_BITS, period_ms: 6000, ..Setup::new(4) }.run(
         async |cluster| {

@@ -1,6 +1,6 @@
 //! Power loss and process crashes at every system call of the mailbox store and the block log.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 use qcf_protocol::{Record, merkle::compute_root};
 use qcf_store::{
@@ -192,5 +192,41 @@ fn a_sync_never_succeeds_after_one_has_failed() {
     for call_count in [0, u64::MAX] {
         disk.fail_after(call_count);
         assert!(log.sync().is_err() && store.sync().is_err());
+    }
+}
+
+#[test]
+fn a_full_disk_deletes_periods_and_opens_after_a_power_loss_at_any_step() {
+    let records = create_log(0, 0, 40);
+    for call_count in 0.. {
+        let directory = tempdir().unwrap();
+        let disk = FaultyDisk::attach(&directory);
+        let (store, _) = Store::open(&directory).unwrap();
+        (0..3).for_each(|period| store.append(period, 0, 0, &records).unwrap());
+        store.snapshot(0, b"metadata").unwrap();
+        disk.set_full(true);
+        disk.fail_after(call_count);
+        let is_finished = store.delete_periods(2).is_ok();
+        // A tear would split the first call, a rename, which a file system keeps atomic.
+        let tears = (0..8).map(|seed| PowerLoss::Tear { seed }).filter(|_| call_count != 1);
+        for power_loss in tears.chain([PowerLoss::DropAll, PowerLoss::KeepAll]) {
+            let image = tempdir().unwrap();
+            disk.write_image(image.path(), power_loss);
+            let file_count = qcf_store::check_period_files(image.path()).unwrap();
+            let (store, metadata) = Store::open(&image).unwrap();
+            assert_eq!(metadata.unwrap(), b"metadata");
+            let reads = [0, 1, 2].map(|period| store.read_records(period, 0, 0..40).unwrap());
+            let expected = (file_count == 3).then(|| records.clone());
+            assert!(reads == [expected.clone(), expected, Some(records.clone())]);
+            assert!(!is_finished || file_count == 1);
+        }
+        if is_finished {
+            let get_size = |name| fs::metadata(directory.path().join(name)).ok().map(|it| it.len());
+            assert_eq!(
+                ["period-0", "period-1", "deleted-before-2"].map(get_size),
+                [None, None, Some(0)]
+            );
+            return;
+        }
     }
 }

@@ -153,6 +153,20 @@ impl Disk {
         self.block_log.append(height, &encode(&(ENTRY_VERSION, entry)))
     }
 
+    /// Deletes the periods that have expired at the verified `checkpoint`, which may be ahead of the
+    /// committed state. It needs no free space.
+    pub fn delete_expired_periods(
+        &self,
+        network: &Network,
+        checkpoint: &Checkpoint,
+    ) -> anyhow::Result<()> {
+        let periods = network.get_schedule().get_retained_periods(checkpoint.header.time_ms);
+        if self.store.delete_periods(*periods.start())? {
+            tracing::info!(first_period = periods.start(), "deleted the expired periods");
+        }
+        Ok(())
+    }
+
     /// Makes the logs durable up to `tip`, then deletes the periods and blocks that it no longer
     /// needs.
     pub fn save_snapshot(&self, tip: &Tip, index_checksum: IndexChecksum) -> anyhow::Result<()> {
@@ -191,6 +205,11 @@ pub fn omit_damaged<T>(read: qcf_store::Result<Option<T>>) -> qcf_store::Result<
     read.or_else(|error| if error.is_corrupt() { Ok(None) } else { Err(error) })
 }
 
+/// Returns whether `store` has deleted a period of `summary`, whose state it then cannot hold.
+pub fn has_deleted_period(network: &Network, store: &Store, summary: &Summary) -> bool {
+    summary.list_heads(network).next().is_some_and(|(log, _)| store.is_deleted(log.period))
+}
+
 /// Returns the ledger of the verified `summary`, and the unexpired records that `base` lacks.
 pub fn read_state(
     network: &Network,
@@ -211,6 +230,10 @@ pub fn check_period_files(directory: &Path) -> qcf_store::Result<usize> {
 
 pub fn is_corrupt(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(qcf_store::Error::is_corrupt)
+}
+
+pub fn is_disk_full(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(qcf_store::Error::DiskFull { .. }))
 }
 
 /// Starts `operation` on a thread that may block.

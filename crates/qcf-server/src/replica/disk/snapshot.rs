@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, EpochTransition, Network, codec::encode};
 use qcf_store::Store;
 
-use super::{IndexLog, Recovered, is_corrupt, read_state, split_version};
+use super::{IndexLog, Recovered, has_deleted_period, is_corrupt, read_state, split_version};
 use crate::{
     ledger::{IndexChecksum, Ledger, RecordIndex, Summary},
     replica::Tip,
@@ -74,6 +74,10 @@ pub fn recover_snapshot(
     } else {
         tracing::info!("building the replay index from the mailbox logs");
         index_log.clear()?;
+        if has_deleted_period(network, store, &summary) {
+            recovered.unrestored_summary = Some(Arc::new(summary));
+            return Ok(recovered);
+        }
         read_state(network, store, &recovered.ledger, &summary)
     };
     match state {

@@ -8,7 +8,7 @@ use qcf_protocol::Network;
 use crate::{
     ledger::{Ledger, Summary},
     replica::{
-        disk::{Disk, is_corrupt, read_state, spawn_blocking_task},
+        disk::{Disk, has_deleted_period, is_corrupt, read_state, spawn_blocking_task},
         time::RoundTrips,
         transfer::Transferred,
     },
@@ -19,7 +19,7 @@ use crate::{
 const REPAIR_TIMEOUT: RoundTrips = RoundTrips(30.0);
 
 /// `summary` is verified, and `base` is the committed state. Returns `None` if damage prevents the
-/// restoration and no peer repairs it.
+/// restoration and no peer repairs it, or if a period of `summary` is deleted.
 pub async fn restore_state(
     context: &impl Runtime,
     disk: &Disk,
@@ -28,6 +28,11 @@ pub async fn restore_state(
     summary: Arc<Summary>,
     timeouts: Timeouts,
 ) -> anyhow::Result<Option<Transferred>> {
+    if has_deleted_period(network, &disk.store, &summary) {
+        // Such a summary is tried again at once, so this paces the attempts.
+        context.sleep(timeouts.round_trip).await;
+        return Ok(None);
+    }
     *disk.unrestored_summary.lock() = Some(summary.clone());
     let result = loop {
         let repaired_count = disk.store.get_damage_counts().repaired;

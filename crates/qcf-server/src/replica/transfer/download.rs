@@ -5,7 +5,7 @@
 //! checkpoint.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::{
         Arc,
@@ -14,10 +14,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{
-    FutureExt, StreamExt,
-    stream::{self, FuturesUnordered},
-};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use qcf_consensus::{PeerKey, PeerSender, Runtime, Timeouts};
 use qcf_protocol::{Checkpoint, LogId, Network};
@@ -26,9 +23,9 @@ use rand::seq::SliceRandom;
 use super::window::{Batch, Outcome, VerifiedPage, Window};
 use crate::ledger::{Ledger, RecordIndex, Summary};
 use crate::replica::{
-    disk::{Disk, spawn_blocking_task},
+    disk::{Disk, has_deleted_period, spawn_blocking_task},
     messages::{Query, QueryResponse},
-    peers::Peers,
+    peers::{MAX_TRANSFERRING_WAIT, Peers},
     repair::restore_state,
     time::RoundTrips,
 };
@@ -36,10 +33,14 @@ use crate::replica::{
 /// The peers asked for a summary at once. If a third of all are silent, so are these four 1% of the
 /// time.
 const SUMMARY_SOURCE_COUNT: usize = 4;
-/// Lets the batches in flight arrive on a link of 25 Mbit/s. Other peers are asked long before.
+/// The wait for the pages of one query. Other peers are asked long before. Like the next timeout, it
+/// counts only while the peer is not transferring.
 const PAGES_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait for a summary, and for any page before the transfer starts over.
 const PROGRESS_TIMEOUT: RoundTrips = RoundTrips(30.0);
+/// The peer network takes 1.5 s to notice a slow message, whatever the round trip.
+const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+const TRANSFERRING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The records between two syncs, and so about what a crash makes the server download again: 43 MB.
 const SYNC_RECORD_COUNT: usize = 1 << 17;
 
@@ -88,7 +89,17 @@ impl Download {
         let sources: Vec<_> = self.sources.iter().map(|&(key, _)| key).collect();
         let Some(summary) = self.find_summary(&context, &sources).await? else { return Ok(None) };
         *self.progress.checkpoint.lock() = Some(summary.checkpoint.clone());
+        // The disk may have no room for the new periods beside the expired ones.
+        let (disk, network, checkpoint) =
+            (self.disk.clone(), self.network.clone(), summary.checkpoint.clone());
+        let delete = move || disk.delete_expired_periods(&network, &checkpoint);
+        spawn_blocking_task(&context, delete).await?;
         if !self.copy_logs(&context, &sources, &summary).await? {
+            let height = summary.checkpoint.header.height;
+            tracing::warn!(
+                height,
+                "no peer supplies the missing pages; starting the transfer again"
+            );
             return Ok(None);
         }
         self.restore_state(&context, Arc::new(summary)).await
@@ -107,22 +118,80 @@ impl Download {
         context: &impl Runtime,
         sources: &[PeerKey],
     ) -> anyhow::Result<Option<Summary>> {
-        let timeout = self.timeouts.scale(PROGRESS_TIMEOUT.0);
-        let send_query = |source| self.peers.send_query(context, source, Query::Summary, timeout);
-        let mut responses =
-            stream::iter(sources.to_vec()).map(send_query).buffer_unordered(SUMMARY_SOURCE_COUNT);
-        while let Some(response) = responses.next().await {
+        let (timeout, start_time) = (self.get_progress_timeout(), context.current());
+        let (mut unasked, mut answered) = (VecDeque::from(sources.to_vec()), Vec::new());
+        let (mut queries, mut round_end_time) = (FuturesUnordered::new(), start_time + timeout);
+        let mut query_limit = SUMMARY_SOURCE_COUNT;
+        let max_limit = query_limit.max(self.network.get_config().roster.get_fault_limit() + 1);
+        loop {
+            while queries.len() < query_limit
+                && let Some(source) = unasked.pop_front()
+            {
+                let query = self.send_query(context, source, Query::Summary, timeout);
+                queries.push(query.map(move |response| (source, response)));
+            }
+            let next = tokio::select! {
+                biased;
+                next = queries.next() => next,
+                () = context.sleep_until(round_end_time) => {
+                    // Faulty peers may be slow on purpose, and an honest one may have caught up.
+                    if round_end_time < start_time + MAX_TRANSFERRING_WAIT
+                        && self.is_any_transferring(sources)
+                    {
+                        query_limit = max_limit.min(query_limit + 1);
+                        unasked.extend(answered.drain(..));
+                    }
+                    round_end_time += timeout;
+                    continue;
+                }
+            };
+            let Some((source, response)) = next else { return Ok(None) };
+            answered.push(source);
             if let Some(QueryResponse::Summary(summary)) = response
                 && summary.checkpoint.header.height >= self.min_height
             {
                 let network = self.network.clone();
                 let verify = move || Ok(summary.verify(&network).is_ok().then_some(*summary));
-                if let Some(summary) = spawn_blocking_task(context, verify).await? {
+                if let Some(summary) = spawn_blocking_task(context, verify).await?
+                    && !has_deleted_period(&self.network, &self.disk.store, &summary)
+                {
                     return Ok(Some(summary));
                 }
             }
         }
-        Ok(None)
+    }
+
+    fn get_progress_timeout(&self) -> Duration {
+        self.timeouts.scale(PROGRESS_TIMEOUT.0).max(MIN_PROGRESS_TIMEOUT)
+    }
+
+    fn is_any_transferring(&self, sources: &[PeerKey]) -> bool {
+        sources.iter().any(|source| self.peers.is_transferring(source))
+    }
+
+    /// Returns `None` if `peer` refuses, or for `timeout` neither responds nor is transferring.
+    async fn send_query(
+        &self,
+        context: &impl Runtime,
+        peer: PeerKey,
+        query: Query,
+        timeout: Duration,
+    ) -> Option<QueryResponse> {
+        let response = self.peers.send_query(context, peer, query, MAX_TRANSFERRING_WAIT);
+        let wait_for_silence = async {
+            let mut deadline = context.current() + timeout;
+            while context.current() < deadline {
+                context.sleep(TRANSFERRING_POLL_INTERVAL).await;
+                if self.peers.is_transferring(&peer) {
+                    deadline = context.current() + timeout;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            response = response => response,
+            () = wait_for_silence => None,
+        }
     }
 
     /// Returns whether the store now holds every log up to its head in `summary`.
@@ -145,6 +214,7 @@ impl Download {
         let mut window = Window::new(logs, sources, self.timeouts.get_retry_interval());
         let (mut queries, mut syncs) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut progress_time, mut unsynced_count) = (context.current(), 0);
+        let mut transferring_time = progress_time;
         // One append and one sync run at a time, beside the queries.
         let (mut appends, mut expired_ranges) =
             (FuturesUnordered::new(), BTreeMap::<_, Range<u64>>::new());
@@ -191,8 +261,12 @@ impl Download {
                 }
                 window.record_outcome(&peer, &batch, outcome, context.current());
             }
+            let now = context.current();
+            if now < progress_time + MAX_TRANSFERRING_WAIT && self.is_any_transferring(sources) {
+                transferring_time = now;
+            }
             if appends.is_empty()
-                && context.current() > progress_time + self.timeouts.scale(PROGRESS_TIMEOUT.0)
+                && now > progress_time.max(transferring_time) + self.get_progress_timeout()
             {
                 return Ok(false);
             }
@@ -216,7 +290,6 @@ impl Download {
         batch: Arc<Batch>,
     ) -> anyhow::Result<(PeerKey, Arc<Batch>, Outcome)> {
         match self
-            .peers
             .send_query(context, peer, Query::Pages(batch.requests.clone()), PAGES_TIMEOUT)
             .await
         {

@@ -137,7 +137,7 @@ impl Window {
 
     /// Returns the queries to send now. Each must end in one call of [`Self::record_outcome`].
     ///
-    /// A late batch goes to a second peer once a much later query was answered, or no other batch is
+    /// A late batch goes to a second peer that is not late itself, once a much later query was answered, or no other batch is
     /// left in the window. A slow peer therefore holds up nothing but its own share, and a slow link
     /// carries few duplicates.
     pub fn assign_batches(&mut self, now: SystemTime) -> Vec<(PeerKey, Arc<Batch>)> {
@@ -158,8 +158,12 @@ impl Window {
                     && source.paused_until <= Some(now)
             };
             for source in self.sources.iter_mut().filter(is_ready) {
-                let is_new =
-                    |slot: &&mut Slot| !source.outstanding.contains_key(&slot.batch.number);
+                let is_late =
+                    source.outstanding.values().any(|&time| time + self.retry_interval <= now);
+                let is_new = |slot: &&mut Slot| {
+                    let is_permitted = !is_late || slot.requested_at.is_none();
+                    is_permitted && !source.outstanding.contains_key(&slot.batch.number)
+                };
                 if let Some(index) = candidates.iter().position(is_new) {
                     let slot = candidates.remove(index);
                     slot.requested_at = Some(now);
