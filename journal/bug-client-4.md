@@ -10,6 +10,6 @@
 
 **Set aside, and wrong guesses.** Accepting any file that starts with zeros would cover disk images. Refusing every hard link would refuse a profile that a backup tool has linked.
 
-**Cost.** One more sync for each file. A profile whose first two pages are both destroyed is refused, and must be removed by hand.
+**Cost.** One more sync for each file. A profile that has lost every signature is refused, and must be removed by hand; see also [inbox-6](bug-inbox-6.md).
 
 **Test.** `profile::wipe::tests`. An older test wiped a file that held only the word "damaged"; it now damages a real profile.

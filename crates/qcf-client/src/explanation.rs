@@ -2,9 +2,12 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use qcf_protocol::version::WIRE_VERSION;
+
 use crate::{
     BackupStatus, Outcome, SearchResult, SendReport, SendStatus,
-    core::{OfferError, Refusal, TimeoutError},
+    core::{LastFault, OfferError, Refusal, TimeoutError},
+    transport::ErrorKind,
 };
 
 const SAVED_TEXT: &str =
@@ -121,11 +124,42 @@ fn describe_saved(backup_status: Option<BackupStatus>) -> String {
 }
 
 pub fn describe_outage(error: &TimeoutError) -> &'static str {
-    if error.is_link_failure() { LINK_FAILURE_TEXT } else { NO_QUORUM_TEXT }
+    match &error.last_fault {
+        Some(LastFault::Link(ErrorKind::RelayVersion { mismatch, .. })) => {
+            match mismatch.remote_version > WIRE_VERSION {
+                true => "The network uses a later protocol version than this qcf: upgrade qcf.",
+                false => {
+                    "The network uses an earlier protocol version than this qcf: its operators must upgrade it."
+                }
+            }
+        }
+        Some(LastFault::Link(_)) => LINK_FAILURE_TEXT,
+        _ => NO_QUORUM_TEXT,
+    }
 }
 
 /// Formats agreed time, in Unix milliseconds, as UTC.
 pub fn format_time(time_ms: u64) -> String {
     let time = UNIX_EPOCH + Duration::from_secs((time_ms / 1000).min(u32::MAX.into()));
     humantime::format_rfc3339_seconds(time).to_string().replace('T', " ").replace('Z', " UTC")
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::version::VersionMismatch;
+
+    use super::*;
+
+    #[test]
+    fn version_mismatch_names_the_side_that_must_upgrade() {
+        for (remote_version, expected) in
+            [(WIRE_VERSION + 1, "upgrade qcf"), (WIRE_VERSION - 1, "operators must upgrade")]
+        {
+            let mismatch = VersionMismatch { remote_version };
+            let kind = ErrorKind::RelayVersion { address: String::new(), mismatch };
+            let last_fault = Some(LastFault::Link(kind));
+            let error = TimeoutError { subject: "", timeout: Duration::ZERO, last_fault };
+            assert!(describe_outage(&error).contains(expected));
+        }
+    }
 }

@@ -144,6 +144,13 @@ pub fn describe_health(health: &NetworkHealth) -> String {
         None if *active_count > 0 => {
             "Blocks are finalized, but no address can register while fewer are active.".to_owned()
         }
+        None if servers.iter().all(|server| server.is_link_failure) => {
+            let cause = servers.first().and_then(|server| server.cause.as_deref());
+            return format!(
+                "This device cannot reach the network, so the state of the servers is unknown: {}.",
+                cause.unwrap_or_default()
+            );
+        }
         None => {
             let answering_count = servers.iter().filter(|server| server.height.is_some()).count();
             return format!(

@@ -85,7 +85,7 @@ impl Profile {
     }
 
     /// Returns the ids of the messages that `filter` selects, newest first, for an action on all of
-    /// them. It omits each [`Message::is_foreign_registration`], so that no such action ends a warning.
+    /// them. It omits each [`Message::is_foreign_registration`], so that no such action removes one unseen.
     pub fn select_message_ids(&self, filter: &InboxFilter) -> Result<Vec<Digest>, ProfileError> {
         self.read(|transaction| {
             let notices = transaction.list_foreign_registrations()?;

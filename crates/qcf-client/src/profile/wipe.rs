@@ -52,7 +52,9 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     let mut paths = BTreeSet::from_iter(list_auxiliary_files(&link)?);
     if let Some(database) = &database {
         if !is_profile_database(database)? {
-            let text = format!("{FILE_NAME} is not a qcf profile, so nothing was wiped");
+            let text = format!(
+                "{FILE_NAME} is not a qcf profile, or is damaged beyond recognition, so nothing was wiped"
+            );
             return Err(io::Error::other(text));
         }
         // SQLite writes the journal beside the target of a link.
@@ -101,11 +103,35 @@ fn is_profile_database(path: &Path) -> io::Result<bool> {
     let has_pointer_map = ROOT_PAGE_COUNTS.contains(&root_count);
     let is_damaged = match start.starts_with(SQLITE_MAGIC) {
         true => has_schema,
-        false => has_pointer_map,
+        false => has_pointer_map || has_profile_row(path)?,
     };
     Ok(has_application_id(&start)
         || is_damaged
         || (path.ends_with(FILE_NAME) && has_only_zeros(path)?))
+}
+
+/// Searches each page for the start of a row of a table that most profiles have: the types of a null
+/// id, of the table's name, of a key of 32 bytes and of the value, and then the name.
+fn has_profile_row(path: &Path) -> io::Result<bool> {
+    const TABLES: [&str; 7] =
+        ["block", "draft", "identity", "inbox", "network", "outbox", "subscription"];
+    const KEY_TYPE: u8 = 12 + 2 * 32;
+    let is_row = |bytes: &[u8]| {
+        let [0, name_type, KEY_TYPE, rest @ ..] = bytes else { return false };
+        let value_type_size = rest.iter().take_while(|byte| **byte >= 0x80).count() + 1;
+        let values = rest.get(value_type_size..).unwrap_or_default();
+        TABLES.iter().any(|table| {
+            usize::from(*name_type) == 13 + 2 * table.len() && values.starts_with(table.as_bytes())
+        })
+    };
+    let (mut file, mut page) = (File::open(path)?, Vec::new());
+    while file.by_ref().take(PAGE_SIZE as u64).read_to_end(&mut page)? > 0 {
+        if (0..page.len()).any(|offset| is_row(&page[offset..])) {
+            return Ok(true);
+        }
+        page.clear();
+    }
+    Ok(false)
 }
 
 /// Lists the journal of `database`, and the temporary files that a killed creation, or send of an
@@ -207,7 +233,7 @@ mod tests {
     fn damaged_or_partly_wiped_profile_is_wiped() {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("profile");
-        let ranges = [0..1, 70..71, 0..512, 0..PAGE_SIZE, PAGE_SIZE..usize::MAX];
+        let ranges = [0..1, 70..71, 0..512, 0..PAGE_SIZE, 0..3 * PAGE_SIZE, PAGE_SIZE..usize::MAX];
         let damages = ranges.into_iter().flat_map(|range| [(range.clone(), 0), (range, 0xa5)]);
         for (range, byte) in damages.chain([(0..usize::MAX, 0)]) {
             let (path, mut content) = create_profile(&directory);

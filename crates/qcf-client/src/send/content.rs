@@ -39,6 +39,18 @@ pub(super) struct SealedDraft {
     pub session_key: Option<SessionKey>,
 }
 
+impl crate::Profile {
+    /// Returns the most bytes that the note of a named request holds, or `None` without an address.
+    pub fn get_max_named_note_size(&self) -> Result<Option<usize>, crate::ProfileError> {
+        use qcf_protocol::registration::NoteTooLong;
+        let identity = self.read(|transaction| transaction.get::<Identity>(&()))?;
+        Ok(identity.map(|it| match call_with_sender(&it, |it| it.check_note_size(usize::MAX)) {
+            Err(NoteTooLong::Note { limit, .. }) => limit,
+            _ => 0,
+        }))
+    }
+}
+
 impl Transaction<'_> {
     pub(super) fn check_draft(
         &self,

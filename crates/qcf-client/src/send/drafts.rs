@@ -62,6 +62,10 @@ struct ExpiredDraft(SentDraft);
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Tombstone(Digest);
 
+/// The id of a draft whose send has started, until it has a record or is deleted.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StartedSend(Digest);
+
 /// The latest outbox entry of a draft. Every earlier one was refused.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct LatestRecord {
@@ -127,6 +131,15 @@ impl Entry for Tombstone {
     }
 }
 
+impl Entry for StartedSend {
+    const TABLE: &'static str = "started_send";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.0
+    }
+}
+
 impl Entry for LatestRecord {
     const TABLE: &'static str = "latest_record";
     type Key = Digest;
@@ -180,6 +193,20 @@ impl Profile {
         })
     }
 
+    /// Returns the drafts whose last send was refused or interrupted before it had a record, oldest
+    /// first. Nothing of them has left the device.
+    pub fn list_failed_drafts(&self) -> Result<Vec<Draft>, ProfileError> {
+        self.read(|transaction| {
+            let mut drafts = Vec::new();
+            for StartedSend(id) in transaction.list()? {
+                if !transaction.has_running_attempt(&id)? {
+                    drafts.extend(transaction.get::<Draft>(&id)?);
+                }
+            }
+            Ok(drafts)
+        })
+    }
+
     /// Returns the draft of the outbox entry `record_id`. An entry has none if release 0.1 stored
     /// it, or if a fetch has erased its note, a month after its receipt.
     pub fn get_sent_draft(&self, record_id: &Digest) -> Result<Option<Draft>, ProfileError> {
@@ -223,6 +250,7 @@ impl Transaction<'_> {
             }
         }
         self.put(draft)?;
+        self.put(&StartedSend(draft.id))?;
         self.start_attempt(profile, draft.id).map(Ok)
     }
 
@@ -238,6 +266,7 @@ impl Transaction<'_> {
             return Ok(Err(status.into_send_error()));
         }
         self.delete::<Draft>(&draft.id)?;
+        self.delete::<StartedSend>(&draft.id)?;
         if let Recipient::SenderOf { request_id } = &draft.recipient {
             self.mark_message(request_id, true)?;
         }
@@ -288,6 +317,7 @@ impl Transaction<'_> {
 
     pub(super) fn replace_draft_with_tombstone(&self, draft_id: Digest) -> StorageResult<()> {
         self.delete::<Draft>(&draft_id)?;
+        self.delete::<StartedSend>(&draft_id)?;
         self.delete::<LatestRecord>(&draft_id)?;
         self.put(&Tombstone(draft_id))
     }

@@ -47,6 +47,9 @@ pub struct ServerHealth {
     pub latency_ms: Option<u64>,
     /// Why the server is not active.
     pub cause: Option<String>,
+    /// Whether the cause lies with the device's link, the proxy or the relays.
+    #[serde(skip)]
+    pub is_link_failure: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -184,7 +187,15 @@ impl Operation {
             Some(Ok((height, latency))) => {
                 let (height, latency_ms) = (Some(height), Some(latency.as_millis() as u64));
                 let state = HealthState::Active;
-                return ServerHealth { index, name, state, height, latency_ms, cause: None };
+                return ServerHealth {
+                    index,
+                    name,
+                    state,
+                    height,
+                    latency_ms,
+                    cause: None,
+                    is_link_failure: false,
+                };
             }
             Some(Err(fault)) => Some(fault),
             None => None,
@@ -196,12 +207,28 @@ impl Operation {
             _ if head_height.is_some() => HealthState::Stale,
             _ => HealthState::Unreachable,
         };
-        let describe_timeout = || match self.describe_timeout("a fresh checkpoint").last_fault {
-            Some(LastFault::Link(error)) => error.to_string(),
-            _ => format!("no fresh checkpoint and key share within {:.0?}", get_timeout()),
-        };
-        let cause = Some(fault.map_or_else(describe_timeout, |fault| fault.to_string()));
-        ServerHealth { index, name, state, height: head_height, latency_ms: None, cause }
+        let (cause, is_link_failure) =
+            match (fault, self.describe_timeout("a fresh checkpoint").last_fault) {
+                (Some(Fault::Transport(error)), _) if error.kind.is_link_failure() => {
+                    (error.to_string(), true)
+                }
+                (Some(fault), _) => (fault.to_string(), false),
+                (None, Some(LastFault::Link(error))) => (error.to_string(), true),
+                (None, _) => (
+                    format!("no fresh checkpoint and key share within {:.0?}", get_timeout()),
+                    false,
+                ),
+            };
+        let cause = Some(cause);
+        ServerHealth {
+            index,
+            name,
+            state,
+            height: head_height,
+            latency_ms: None,
+            cause,
+            is_link_failure,
+        }
     }
 
     async fn probe_share(&self, server: ServerIndex) -> Result<(), Fault> {

@@ -57,7 +57,8 @@ function showProblem(id, isShown) {
 function showRemainingSize() {
   const label = document.getElementById("size");
   const size = new TextEncoder().encode(form.elements.note.value).length;
-  const remainingSize = label.dataset.maxSize - size;
+  const { maxSize } = (form.elements.is_named?.checked ? form.elements.is_named : label).dataset;
+  const remainingSize = maxSize - size;
   label.textContent = remainingSize < 0 ? `${-remainingSize} too many.` : `${remainingSize} left.`;
   label.classList.toggle("danger", remainingSize < 0);
 }

@@ -334,6 +334,86 @@ fn send_during_an_outage_is_shown_everywhere_and_cancelled_by_its_deletion() {
 }
 
 #[test]
+fn refused_send_is_listed_under_sent_also_after_a_restart() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let ui = TestUi::launch(&source);
+    cluster.kill_servers(&[0, 1]);
+    let id = "1".repeat(64);
+    let form = format!("draft_id={id}&address={REPORTER}&note=refused+note");
+    ui.post("write", &form);
+    wait_until("Sent stops refreshing", || {
+        let text = ui.get("sent").text;
+        assert_eq!(text.contains("Being sent"), text.contains("\r\nrefresh: "), "{text}");
+        !text.contains("Being sent")
+    });
+    drop(ui);
+
+    let ui = TestUi::launch(&source);
+    ui.get("sent").expect(200, "Not sent: open one");
+    ui.get(&format!("write?draft={id}")).expect(200, "safe to send again");
+    cluster.start_all();
+    ui.submit_draft(&form).expect(200, ">Saved<");
+    assert!(!ui.get("sent").text.contains("Not sent"));
+}
+
+#[test]
+fn page_says_what_a_codename_restores_and_when_a_stale_restore_adopts_it() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let codename = source.run(&["codename"]).expect_json(0)["codename"].take();
+    let id = source.send(REPORTER, "tip")["id"].take();
+    let page = TestUi::launch(&source).get(&format!("record?id={}", id.as_str().unwrap()));
+    page.expect(200, "whoever has your codename can still restore the note and its replies");
+
+    let ui = TestUi::launch(&cluster.create_client("shared"));
+    cluster.kill_servers(&[0, 1]);
+    let words = codename.as_str().unwrap().replace(' ', "+");
+    let page = ui.post("restore", &format!("address={REPORTER}&codename={words}"));
+    page.expect(422, "too few servers are working");
+    page.expect(422, "These words are now this profile's codename");
+    ui.follow_redirects(ui.get("write")).1.expect(200, "This profile has a codename");
+}
+
+#[test]
+fn repeated_and_outdated_forms_and_a_changed_profile_get_true_labels() {
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let ui = TestUi::launch(&reporter);
+    reporter.fetch_notes();
+    let notice_id = reporter.run(&["inbox"]).expect_json(0)["messages"][0]["id"].take();
+    let notice = ui.get(&format!("message?id={}", notice_id.as_str().unwrap()));
+    notice.expect(200, "stays until you trust it");
+    let resend = ui.post("register", &format!("address={REPORTER}&uses_codes=true&resend=true"));
+    resend.expect(422, "That registration has ended");
+    ui.post("register", &format!("address={REPORTER}"));
+    ui.get("register").expect(200, "Devices that can read your requests");
+    ui.post("cancel-registration", "");
+
+    let id = "1".repeat(64);
+    let form = format!("draft_id={id}&address={REPORTER}&is_named=true&note=");
+    let page = ui.submit_draft(&format!("{form}{}", "x".repeat(200)));
+    let max_size = page.find_between("checked data-max-size=\"", "\"");
+    page.expect(200, &format!(" {max_size} at most"));
+    ui.post("autosave", &format!("{form}short")).expect(204, "");
+    assert!(!ui.get(&format!("write?draft={id}")).text.contains("200 bytes"));
+
+    qcf::cluster::kill_processes(&cluster.list_relays()).unwrap();
+    ui.get("servers").expect(200, "This device cannot reach the network");
+
+    let wiping_ui = TestUi::launch(&cluster.create_client("source"));
+    for _ in 0..2 {
+        wiping_ui.post("wipe", "").expect(200, "The profile is wiped");
+    }
+    let passphrase = reporter.build_command(&["passphrase"]);
+    passphrase.with_variable("QCF_NEW_PASSPHRASE", "open sesame").run_json().expect_json(0);
+    ui.get("").expect(500, "Another command has changed the profile's passphrase");
+    reporter.run(&["wipe", "--yes"]).expect_json(0);
+    ui.get("").expect(500, "The profile has been wiped");
+}
+
+#[test]
 fn accepted_request_shows_when_its_receipt_is_due_also_after_a_restart() {
     let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
     let source = cluster.create_client("source");

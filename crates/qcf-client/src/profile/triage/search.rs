@@ -54,26 +54,49 @@ impl FoldedText {
         &self.unaccented
     }
 
-    /// In Vietnamese the accents are tones and vowels, so those that `word` has must be the same.
+    /// In Vietnamese the accents are tones and vowels, so a syllable that has any must have the same.
     pub fn contains_word(&self, word: &Self) -> bool {
-        let has_accents = word.get_accented() != word.unaccented;
-        if has_accents && (self.is_vietnamese() || word.is_vietnamese()) {
-            let contains = |part| contains_letters(self.get_accented(), part);
-            return contains(word.get_accented())
-                || (!self.is_vietnamese() && contains(&word.unaccented));
+        if !contains_letters(&self.unaccented, &word.unaccented) {
+            return false;
         }
-        contains_letters(&self.unaccented, &word.unaccented)
+        let is_vietnamese = (self.has_vietnamese_letter() || word.has_vietnamese_letter())
+            && word.get_accented() != word.unaccented
+            && word.is_one_syllable();
+        if !is_vietnamese {
+            return true;
+        }
+        let (letters, tones) = split_tones(word.get_accented());
+        let is_same_syllable = |syllable: &str| {
+            let (other_letters, other_tones) = split_tones(syllable);
+            other_tones == tones && contains_letters(&other_letters, &letters)
+        };
+        let is_separator = |it: char| !it.is_alphabetic() && !is_combining_mark(it);
+        self.get_accented().split(is_separator).any(is_same_syllable)
+            || (!self.has_vietnamese_letter()
+                && contains_letters(self.get_accented(), &word.unaccented))
     }
 
     fn get_accented(&self) -> &str {
         self.accented.as_ref().unwrap_or(&self.unaccented)
     }
 
-    fn is_vietnamese(&self) -> bool {
-        self.accented
-            .as_ref()
-            .is_some_and(|it| it.contains(|it| matches!(it, 'ơ' | 'ư' | 'ạ'..='ỹ')))
+    fn has_vietnamese_letter(&self) -> bool {
+        let is_vietnamese = |letter| matches!(letter, 'ơ' | 'ư' | 'ạ'..='ỹ');
+        self.accented.as_ref().is_some_and(|text| text.contains(is_vietnamese))
     }
+
+    fn is_one_syllable(&self) -> bool {
+        let is_consonant = |letter: char| !"aeiouy".contains(letter);
+        let vowels = self.unaccented.trim_matches(is_consonant);
+        !vowels.contains(is_consonant) && self.unaccented.bytes().all(|it| it.is_ascii_alphabetic())
+    }
+}
+
+/// Returns the letters of `syllable` and its tone marks, which writers put on either of two vowels.
+fn split_tones(syllable: &str) -> (String, String) {
+    syllable
+        .nfd()
+        .partition(|it| !matches!(it, '\u{300}' | '\u{301}' | '\u{303}' | '\u{309}' | '\u{323}'))
 }
 
 /// Returns whether `part` occurs in `text` with all marks of its last letter.
@@ -181,6 +204,18 @@ mod tests {
             ("bribe", "bri\u{ad}be"),
         ] {
             assert!(is_found(first, second) && is_found(second, first), "{first} {second}");
+        }
+    }
+
+    #[test]
+    fn vietnamese_letter_does_not_make_the_accents_of_other_words_count() {
+        for (word, note) in [
+            ("García", "Jose Garcia paid Mr Nguyễn"),
+            ("Hòa", "Khánh Hoà có hối lộ"),
+            ("thuỷ", "thủy điện"),
+            ("ọmọ", "ọmọ́ gómìnà"),
+        ] {
+            assert!(is_found(word, note), "{word}");
         }
     }
 

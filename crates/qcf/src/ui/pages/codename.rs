@@ -95,7 +95,7 @@ pub async fn show_restore_form(app: AppState, Query(query): Query<RestoreQuery>)
         @if query.request_count == 0 { (render_restore_form("", "")) } @else {
             .heading { h1 { "Restored" } }
             p.status role="status" { "Found " (query.request_count) " of your requests. " a href="./" { "See the replies" } }
-            (render_banner(Tone::Caution, if query.is_codename_adopted { ADOPTED_CODENAME_TEXT } else { UNADOPTED_CODENAME_TEXT }))
+            (render_banner(Tone::Caution, describe_adoption(query.is_codename_adopted)))
         }
     };
     app.render_page(Section::Profile, content).await
@@ -127,21 +127,32 @@ async fn find_requests(
         Address::parse(address).map_err(|error| format!("The address is not valid: {error}."))?;
     let codename =
         Codename::parse(words).map_err(|error| format!("Nothing was restored: {error}."))?;
-    let restore = async {
-        let report = app.client.restore_requests(&address, &codename).await?;
-        app.polling.fetch_now(&app.client).await.map(|()| report)
+    let describe_error = |error| match error {
+        Error::Timeout(error) => describe_outage(&error).to_owned(),
+        error => format!("The restore failed: {error}."),
     };
-    match restore.await {
-        Ok(report) if report.freshness != Freshness::Fresh => {
-            Err("The search did not finish, so requests may be missing. Try again: it continues where it stopped.".to_owned())
+    let report = app.client.restore_requests(&address, &codename).await.map_err(describe_error)?;
+    let cause = match app.polling.fetch_now(&app.client).await {
+        Err(error) => describe_error(error),
+        Ok(()) if report.freshness != Freshness::Fresh => {
+            "The search did not finish, so requests may be missing: too few servers are working, or the download was cut short. Try again: it continues where it stopped.".to_owned()
         }
-        Ok(report) if report.request_ids.is_empty() => Err(
-            format!("This codename has no request to that address. {NO_BACKUP_FOUND_ADVICE}"),
+        Ok(()) if report.request_ids.is_empty() => {
+            format!("This codename has no request to that address. {NO_BACKUP_FOUND_ADVICE}")
+        }
+        Ok(()) => return Ok(report),
+    };
+    Err(match report.request_ids.len() {
+        0 => cause,
+        count => format!(
+            "{cause} Found {count} of your requests so far. {}",
+            describe_adoption(report.is_codename_adopted)
         ),
-        Ok(report) => Ok(report),
-        Err(Error::Timeout(error)) => Err(describe_outage(&error).to_owned()),
-        Err(error) => Err(format!("Nothing was restored: {error}.")),
-    }
+    })
+}
+
+fn describe_adoption(is_adopted: bool) -> &'static str {
+    if is_adopted { ADOPTED_CODENAME_TEXT } else { UNADOPTED_CODENAME_TEXT }
 }
 
 fn render_restore_form(address: &str, words: &str) -> Markup {

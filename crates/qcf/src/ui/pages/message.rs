@@ -8,7 +8,7 @@ use super::{
     bulk::{DELETED_REPLIES_TEXT, KEPT_FOLLOW_UPS_TEXT},
     inbox_view::InboxView,
     sent::{render_session_key, render_status_badge},
-    write::{render_draft_list, render_form},
+    write::{render_draft_list, render_feedback, render_form},
 };
 use crate::{
     describe::{describe_answer_state, describe_notice},
@@ -44,7 +44,9 @@ pub async fn show_message(
     let reply_form = match drafts.into_iter().rfind(|(draft, _)| draft.recipient == recipient) {
         _ if matches!(message.kind, MessageKind::Notice { .. }) => html! {},
         Some((draft, true)) => render_draft_list("Being sent", &[draft]),
-        Some((draft, false)) => render_form(&app, &draft, None, Some(&message)),
+        Some((draft, false)) => {
+            html! { (render_feedback(&app, draft.id).await?) (render_form(&app, &draft, None, Some(&message))) }
+        }
         None => render_form(&app, &Draft::new(recipient, ""), None, Some(&message)),
     };
     let content = html! {

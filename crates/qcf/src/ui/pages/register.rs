@@ -42,6 +42,11 @@ pub async fn show_status(app: AppState) -> PageResult {
 }
 
 pub async fn start_registration(app: AppState, form: PostedForm) -> PageResult {
+    if form.has_field("resend") && load_unfinished_registration(&app).await?.is_none() {
+        let cause = "That registration has ended, so no code was mailed.";
+        let content = render_status(&app, app.registration.get_status().as_ref()).await?;
+        return app.render_rejected_form(Section::Address, cause, content).await;
+    }
     let typed_address = form.get_text("address");
     let address = Address::parse(&typed_address)
         .map_err(|error| format!("The address is not valid: {error}."));
@@ -118,8 +123,11 @@ fn is_awaiting_codes(status: &Status) -> bool {
 }
 
 async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup, PageError> {
+    let devices = app.use_profile(|profile| Ok(profile.list_devices()?)).await?;
     let cause = match status.map(|status| (status, &status.result)) {
-        Some((status, None)) => return Ok(render_running(status)),
+        Some((status, None)) => {
+            return Ok(html! { (render_running(status)) (render_devices(&devices)) });
+        }
         Some((_, Some(Err(cause)))) => Some(cause),
         Some((_, Some(Ok(())))) | None => None,
     };
@@ -129,7 +137,6 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
         Some(unfinished) => render_unfinished(&unfinished),
         None => render_start(app, typed_address, typed_name).await?,
     };
-    let devices = app.use_profile(|profile| Ok(profile.list_devices()?)).await?;
     Ok(html! {
         @if let Some(cause) = cause { (render_banner(Tone::Caution, &format!("The registration has stopped. {cause}"))) }
         (content)

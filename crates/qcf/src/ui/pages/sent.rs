@@ -75,6 +75,7 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
         Ok((filter_drafts(&drafts, true), entries, sent_drafts, pagination))
     });
     let (sending_drafts, entries, sent_drafts, pagination) = read_page.await?;
+    let failed_drafts = app.use_profile(|profile| Ok(profile.list_failed_drafts()?)).await?;
     let restored = match pagination.get_offset() {
         0 => app.use_profile(|profile| Ok(profile.list_restored_requests()?)).await?,
         _ => Vec::new(),
@@ -87,7 +88,9 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             p.status { "This device keeps each entry until you delete it. The note of a saved one is erased after a month." }
         }
         (render_draft_list("Being sent", &sending_drafts))
-        @if entries.is_empty() && sending_drafts.is_empty() && restored.is_empty() {
+        (render_draft_list("Not sent: open one to send it again", &failed_drafts))
+        @if !failed_drafts.is_empty() && !entries.is_empty() { h2 { "Other notes" } }
+        @if entries.is_empty() && sending_drafts.is_empty() && failed_drafts.is_empty() && restored.is_empty() {
             .card.empty { p.muted { "Nothing has been sent." } }
         } @else if !entries.is_empty() {
             ol.list {
@@ -113,7 +116,11 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             }
         }
     };
-    Ok(refresh_while_pending(&app, app.render_page(Section::Sent, content).await?, &entries))
+    let response = app.render_page(Section::Sent, content).await?;
+    Ok(match sending_drafts.is_empty() {
+        true => refresh_while_pending(&app, response, &entries),
+        false => add_refresh_header(response, 1),
+    })
 }
 
 /// Searches for the one record whose page has the button.
@@ -144,12 +151,20 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         _ => None,
     };
     let consequence = match entry.session_key {
-        _ if entry.status == SendStatus::Refused => "The note is overwritten on this device.",
+        _ if entry.status == SendStatus::Refused => match draft_status {
+            Some(DraftStatus::Unsent(_) | DraftStatus::Sending(_)) => {
+                "The note is overwritten on this device, with any edits of it. If it is being sent again, that is cancelled."
+            }
+            _ => "The note is overwritten on this device.",
+        },
         Some(_) => {
             "The note, the receipt and the session key are overwritten on this device. The reply is not withdrawn."
         }
+        None if backup_status.is_some() => {
+            "The note and the receipt are overwritten on this device, which then reads no more replies. Neither the request nor its backup is withdrawn: whoever has your codename can still restore the note and its replies."
+        }
         None => {
-            "The note and the receipt are overwritten on this device, and no reply can be read. The request is not withdrawn."
+            "The note and the receipt are overwritten on this device, which then reads no more replies. Those in the inbox stay. The request is not withdrawn."
         }
     };
     let is_overdue = is_receipt_overdue(&app, &entry.status).await?;
@@ -166,7 +181,11 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
             @if matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable) { (search_button) }
         }
         p.status role="status" {
-            (render_status_badge(&entry.status, backup_status)) " " (describe_status(&entry.status, backup_status).1)
+            (render_status_badge(&entry.status, backup_status)) " "
+            @match entry.status.get_pending_receipt().filter(|_| is_overdue) {
+                Some(pending) => { "Its receipt is late: it was due at " (format_time(pending.due_ms)) ". The note is not known to be saved, and may still arrive. Do not send it again yet." }
+                None => (describe_status(&entry.status, backup_status).1),
+            }
         }
         article.card {
             @if let Some(draft) = &draft { (render_note(&draft.note)) }

@@ -58,7 +58,7 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
     let (same_drafts, other_drafts): (Vec<_>, Vec<_>) =
         saved_drafts.into_iter().partition(|(saved, _)| saved.id == id);
     let content = html! {
-        (render_feedback(app.drafts.get_feedback(&id).as_ref()))
+        (render_feedback(&app, id).await?)
         (render_editor(&app, &draft).await?)
         @if !same_drafts.is_empty() {
             (render_delete_box("The draft is overwritten on this device.", html! {
@@ -116,11 +116,12 @@ pub fn format_draft_link(draft_id: &Digest) -> String {
     format!("write?draft={draft_id}")
 }
 
-/// Renders the form of `draft`. A request can prove `own_address`, and a reply is to `answered`.
+/// Renders the form of `draft`. A request can prove the address of `sender`, if its note has at most
+/// that many bytes. A reply is to `answered`.
 pub fn render_form(
     app: &AppState,
     draft: &Draft,
-    own_address: Option<&Address>,
+    sender: Option<&(Address, usize)>,
     answered: Option<&Message>,
 ) -> Markup {
     let feedback = app.drafts.get_feedback(&draft.id);
@@ -138,7 +139,7 @@ pub fn render_form(
                     input #address type="text" inputmode="email" name="address" value=(address) required
                         spellcheck="false" autocapitalize="none" placeholder="name@example.org";
                     (render_note_field("Note", &draft.note, MAX_NOTE_SIZE))
-                    @if let Some(own_address) = own_address { (render_name_choice(own_address, *is_named)) }
+                    @if let Some((own_address, max_size)) = sender { (render_name_choice(own_address, *max_size, *is_named)) }
                     button { "Send" }
                 }
                 Recipient::SenderOf { request_id } => {
@@ -197,11 +198,16 @@ fn parse_draft(form: &PostedForm) -> Draft {
 
 async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageError> {
     let Recipient::SenderOf { request_id } = draft.recipient else {
-        let own_address = app.use_profile(|profile| Ok(profile.get_address()?)).await?;
+        let read_state = app.use_profile(|profile| {
+            let sender = profile.get_address()?.zip(profile.get_max_named_note_size()?);
+            Ok((sender, profile.has_codename()?))
+        });
+        let (sender, has_codename) = read_state.await?;
         return Ok(html! {
             .heading { h1 { "Write" } }
             p.status { "The servers cannot read the note, and see only a mailbox that the recipient shares with others. You learn that the recipient uses qcf only if they reply." }
-            (render_form(app, draft, own_address.as_ref(), None))
+            (render_form(app, draft, sender.as_ref(), None))
+            @if has_codename { p.hint { "This profile has a codename, which you created or restored. Whoever knows its words can read every anonymous request that you send from here, and its replies." } }
         });
     };
     let request = app.use_profile(move |profile| Ok(profile.get_message(&request_id)?)).await?;
@@ -216,8 +222,14 @@ async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageErro
     })
 }
 
-fn render_feedback(feedback: Option<&Feedback>) -> Markup {
-    match feedback {
+/// Says why the latest post or send of the draft has sent nothing.
+pub async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, PageError> {
+    let failed_drafts = app.use_profile(|profile| Ok(profile.list_failed_drafts()?)).await?;
+    Ok(match &app.drafts.get_feedback(&draft_id) {
+        None if failed_drafts.iter().any(|draft| draft.id == draft_id) => render_banner(
+            Tone::Caution,
+            "Not sent. The last send was refused or interrupted before the note left this device, so it is safe to send again.",
+        ),
         None => html! {},
         Some(Feedback::DraftSaved) => {
             render_banner(Tone::Neutral, "The draft is kept on this device. Nothing was sent.")
@@ -230,7 +242,7 @@ fn render_feedback(feedback: Option<&Feedback>) -> Markup {
             html! { #invalid { (render_banner(Tone::Caution, text)) } }
         }
         Some(Feedback::Problem(text)) => render_banner(Tone::Caution, text),
-    }
+    })
 }
 
 fn render_note_field(label: &str, note: &str, max_size: usize) -> Markup {
@@ -242,13 +254,13 @@ fn render_note_field(label: &str, note: &str, max_size: usize) -> Markup {
     }
 }
 
-fn render_name_choice(own_address: &Address, is_named: bool) -> Markup {
+fn render_name_choice(own_address: &Address, max_size: usize, is_named: bool) -> Markup {
     html! {
         label.choice {
-            input type="checkbox" name="is_named" value="true" checked[is_named];
+            input type="checkbox" name="is_named" value="true" checked[is_named] data-max-size=(max_size);
             span {
                 "Prove that this is from " (render_address(own_address))
-                small { (NAMED_REQUEST_WARNING) " Your address and the note then share about 95 bytes. Without this, the request is anonymous." }
+                small { (NAMED_REQUEST_WARNING) " The note then holds " (max_size) " bytes. Without this, the request is anonymous." }
             }
         }
     }
