@@ -1,10 +1,7 @@
 //! Runs calls on a tokio runtime, so that the app's thread never verifies, decrypts or waits for a
 //! disk.
 
-use std::{
-    convert::Infallible,
-    sync::{LazyLock, mpsc},
-};
+use std::{convert::Infallible, panic::catch_unwind, sync::mpsc};
 
 use parking_lot::Mutex;
 use tokio::{
@@ -19,13 +16,8 @@ use crate::error::{QcfError, Result};
 /// Trial decryption has its own threads. A second worker serves while the first is in a listener.
 const WORKER_THREAD_COUNT: usize = 2;
 
-static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
-    Builder::new_multi_thread()
-        .worker_threads(WORKER_THREAD_COUNT)
-        .thread_name("qcf")
-        .enable_all()
-        .build()
-});
+/// Empty until a call has started it. A failure leaves that to the next call.
+static RUNTIME: Mutex<Option<Runtime>> = Mutex::new(None);
 
 /// The pending calls of one client.
 #[derive(Default)]
@@ -75,9 +67,7 @@ pub async fn run_undoable<T: Send + 'static>(
 pub async fn run_task<T: Send + 'static>(
     call: impl Future<Output = T> + Send + 'static,
 ) -> Result<T> {
-    let runtime = RUNTIME
-        .as_ref()
-        .map_err(|error| QcfError::Internal(format!("cannot start the runtime: {error}")))?;
+    let runtime = start_runtime()?;
     let task = runtime.spawn(call);
     let (result_sender, result_receiver) = oneshot::channel();
     let (end_sender, end_receiver) = mpsc::channel();
@@ -89,6 +79,24 @@ pub async fn run_task<T: Send + 'static>(
     });
     let result = result_receiver.await.map_err(|_| QcfError::Cancelled)?;
     result.map_err(describe_panic)
+}
+
+fn start_runtime() -> Result<Handle> {
+    let mut runtime = RUNTIME.lock();
+    if let Some(runtime) = &*runtime {
+        return Ok(runtime.handle().clone());
+    }
+    let describe_error = |cause| QcfError::Internal(format!("cannot start the runtime: {cause}"));
+    // Tokio panics if it cannot start a thread.
+    let started = catch_unwind(|| {
+        Builder::new_multi_thread()
+            .worker_threads(WORKER_THREAD_COUNT)
+            .thread_name("qcf")
+            .enable_all()
+            .build()
+    });
+    let started = started.map_err(|_| describe_error("no thread can be started".to_owned()))?;
+    Ok(runtime.insert(started.map_err(|error| describe_error(error.to_string()))?).handle().clone())
 }
 
 impl Drop for CallGuard {

@@ -15,6 +15,7 @@ use qcf_protocol::{
     testing::TestNetwork,
 };
 
+const EXPIRY_S: u32 = 1_800_000_000;
 const LOG: LogId = LogId { period: 5, mailbox: 1 };
 
 struct Fixture {
@@ -73,13 +74,20 @@ impl Fixture {
         note: &[u8],
     ) -> Result<Vec<u8>, NoteTooLong> {
         Ok(sender
-            .create_plaintext(&self.test.network, &self.recipient, log, &self.point, note)?
+            .create_plaintext(
+                &self.test.network,
+                &self.recipient,
+                log,
+                EXPIRY_S,
+                &self.point,
+                note,
+            )?
             .get_body()
             .to_vec())
     }
 
     fn verify<'a>(&self, log: LogId, body: &'a [u8]) -> Result<NamedRequest<'a>, VerifyError> {
-        NamedRequest::verify(&self.test.network, &self.recipient, log, &self.point, body)
+        NamedRequest::verify(&self.test.network, &self.recipient, log, EXPIRY_S, &self.point, body)
     }
 }
 
@@ -136,13 +144,50 @@ fn token_message_and_certificate_follow_the_documented_formats() {
 }
 
 #[test]
+fn named_request_cannot_be_posted_again_under_another_expiry() {
+    let fixture = Fixture::new();
+    let Fixture { test, recipient, point, .. } = &fixture;
+    let body = fixture.create_body(fixture.get_sender(), LOG, b"note").unwrap();
+    assert!(fixture.verify(LOG, &body).is_ok());
+    assert!(
+        NamedRequest::verify(&test.network, recipient, LOG, EXPIRY_S + 1, point, &body).is_err()
+    );
+}
+
+#[test]
+fn named_request_of_an_earlier_release_verifies() {
+    const LABEL: &str = "qcf-v1-named-request";
+    let fixture = Fixture::new();
+    let (sender, note) = (fixture.get_sender(), &b"note"[..]);
+    let fields = (
+        fixture.test.network.get_id(),
+        sender.address,
+        &fixture.recipient,
+        LOG,
+        fixture.point,
+        note,
+    );
+    let signature = sender.device_key.sign(LABEL, &qcf_crypto::hash::hash_labeled(LABEL, &fields));
+    let mut body = fixture.create_body(sender, LOG, note).unwrap();
+    let end = body.len() - note.len() - sender.address.as_str().len() - 1;
+    body[end - signature.0.len()..end].copy_from_slice(&signature.0);
+    assert_eq!(fixture.verify(LOG, &body).unwrap().get_note(), note);
+}
+
+#[test]
 fn named_request_is_bound_to_its_sender_recipient_record_and_periods() {
     let fixture = Fixture::new();
     let (network, other_address) = (&fixture.test.network, parse_address("eve@news.example"));
     let body = fixture.create_body(fixture.get_sender(), LOG, b"note").unwrap();
-    assert!(NamedRequest::verify(network, &other_address, LOG, &fixture.point, &body).is_err());
+    assert!(
+        NamedRequest::verify(network, &other_address, LOG, EXPIRY_S, &fixture.point, &body)
+            .is_err()
+    );
     let other_point = Ephemeral::from_seed(&[3; 32]).get_point();
-    assert!(NamedRequest::verify(network, &fixture.recipient, LOG, &other_point, &body).is_err());
+    assert!(
+        NamedRequest::verify(network, &fixture.recipient, LOG, EXPIRY_S, &other_point, &body)
+            .is_err()
+    );
 
     let other_key = ed25519::SigningKey::from_bytes(&[4; 32]);
     let other_certificate = OwnershipCertificate {

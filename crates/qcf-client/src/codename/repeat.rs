@@ -31,9 +31,9 @@ impl RepeatLimit {
         Self { max_idle_count, remaining_count: 0 }
     }
 
-    /// `logs` are what the last download has read.
-    pub fn allows_repeat(&mut self, logs: &[LogRange]) -> bool {
-        self.remaining_count = match logs.iter().any(|range| !range.positions.is_empty()) {
+    /// `has_advanced` says whether the last download has moved a cursor.
+    pub fn allows_repeat(&mut self, has_advanced: bool) -> bool {
+        self.remaining_count = match has_advanced {
             true => self.max_idle_count,
             false => self.remaining_count.saturating_sub(1),
         };
@@ -58,14 +58,14 @@ impl Client {
             FetchOptions::default().with_time_budget(REPLY_TIME_BUDGET).with_progress(record_step);
         let mut repeat_limit = RepeatLimit::new(&self.profile);
         let mut report = self.fetch(&options).await?;
-        let mut new_logs = report.logs.clone();
+        let mut has_advanced = has_new_records(&report.logs);
         loop {
             let (mut repeat_time, progress) = *last_step.lock();
             let is_interrupted = progress.downloaded_count < progress.total_count
                 || report.reads.iter().any(|read| read.failure.is_some());
             if report.freshness == Freshness::Fresh
                 || !is_interrupted
-                || !repeat_limit.allows_repeat(&std::mem::take(&mut new_logs))
+                || !repeat_limit.allows_repeat(std::mem::take(&mut has_advanced))
             {
                 return Ok(report);
             }
@@ -77,11 +77,15 @@ impl Client {
                 Ok(next) => {
                     let messages = [report.messages, next.messages].concat();
                     report = FetchReport { messages, ..next };
-                    new_logs.clone_from(&report.logs);
+                    has_advanced = has_new_records(&report.logs);
                 }
                 Err(Error::Timeout(_)) => {}
                 Err(error) => return Err(error),
             }
         }
     }
+}
+
+fn has_new_records(logs: &[LogRange]) -> bool {
+    logs.iter().any(|range| !range.positions.is_empty())
 }

@@ -20,8 +20,8 @@ use crate::{
 
 /// A scan keeps the newest this many requests. Only a holder of the codename can add one.
 const MAX_REQUEST_COUNT: usize = 1024;
-/// The servers retain this many periods.
-const MAX_CURSOR_COUNT: usize = 2;
+/// The servers retain this many periods at most.
+const MAX_CURSOR_COUNT: usize = 3;
 /// A kill repeats this much of a scan. The commits do not depend on what it finds.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -150,11 +150,13 @@ impl Client {
             traffic += operation.get_traffic();
             let fetched = match fetched {
                 Ok(fetched) => fetched,
-                Err(_) if repeat_limit.allows_repeat(&[]) => continue,
+                Err(_) if repeat_limit.allows_repeat(false) => continue,
                 Err(error) => return last_result.ok_or(error.into()),
             };
             let mut scan = scan.lock();
             fetched.logs.iter().for_each(|it| scan.advance_cursor(it.log.period, it.positions.end));
+            let is_advanced = |(period, cursor)| plan.cursors.get(period).unwrap_or(&0) < cursor;
+            let has_advanced = scan.cursors.iter().any(is_advanced);
             let result = ScanResult {
                 scan: scan.clone(),
                 freshness: fetched.freshness,
@@ -162,7 +164,7 @@ impl Client {
                 time_ms: fetched.mailbox_heads.get_time_ms(),
                 traffic: traffic.clone(),
             };
-            if result.is_finished || !repeat_limit.allows_repeat(&fetched.logs) {
+            if result.is_finished || !repeat_limit.allows_repeat(has_advanced) {
                 return Ok(result);
             }
             last_result = Some(result);

@@ -77,7 +77,9 @@ impl Transaction<'_> {
         };
         match rows.len() {
             ..MIN_PARALLEL_BLOCK_COUNT => rows.into_iter().enumerate().map(convert_row).collect(),
-            _ => rows.into_par_iter().enumerate().map(convert_row).collect(),
+            // A failure to start the global pool would last for the life of the process.
+            _ => (rayon::ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?)
+                .install(|| rows.into_par_iter().enumerate().map(convert_row).collect()),
         }
     }
 

@@ -49,6 +49,7 @@ pub(super) struct Header {
     checksum: [u8; 32],
 }
 
+#[derive(Clone)]
 pub(super) struct Cipher {
     pub header: Header,
     key: Zeroizing<[u8; 32]>,

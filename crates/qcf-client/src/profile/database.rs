@@ -10,12 +10,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rusqlite::{Connection, OpenFlags, TransactionBehavior};
+use rusqlite::{Connection, OpenFlags, TransactionBehavior, ffi::SQLITE_IOERR_DIR_FSYNC};
 use zeroize::Zeroizing;
 
 use super::{
     ProfileErrorKind,
     cipher::{Cipher, Header, ProfileSecret},
+    error::NotDurable,
     manifest::{Manifest, RowIndex},
     message_store::InboxIndex,
     migration::{FORMAT_VERSION, upgrade_rows},
@@ -107,9 +108,7 @@ impl Database {
         let mut database = Self::new(std::path::absolute(directory)?, connection, cipher);
         database.file_id = file_id;
         if version < FORMAT_VERSION {
-            let result =
-                database.run_transaction(TransactionBehavior::Immediate, |it| it.upgrade_format());
-            result.map_err(|kind| match kind {
+            database.upgrade_format().map_err(|kind| match kind {
                 ProfileErrorKind::Io(error) => add_context(error, format_args!(
                     "its upgrade from format version {version} needs a writable disk with free space"
                 )).into(),
@@ -118,6 +117,18 @@ impl Database {
             database.normalize_layout();
         }
         Ok(database)
+    }
+
+    fn upgrade_format(&mut self) -> StorageResult<()> {
+        use TransactionBehavior::{Deferred, Immediate};
+        if let Err(ProfileErrorKind::Damaged(_)) =
+            self.run_transaction(Deferred, |it| it.check_structure())
+        {
+            self.run_transaction(Deferred, |it| it.check_row_count())?;
+            self.connection.execute_batch("VACUUM")?;
+            self.run_transaction(Immediate, |it| it.rebuild_indexes())?;
+        }
+        self.run_transaction(Immediate, |it| it.upgrade_format())
     }
 
     pub fn open_in_memory() -> StorageResult<Self> {
@@ -158,12 +169,34 @@ impl Database {
         }
     }
 
-    /// Commits if `body` succeeds.
+    /// Commits if `body` succeeds. After any error but [`NotDurable`], nothing has
+    /// changed.
     pub fn run_transaction<T>(
         &mut self,
         behavior: TransactionBehavior,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> StorageResult<T> {
+        let (result, is_durable) = self.commit_transaction(behavior, body)?;
+        if !is_durable {
+            self.repeat_sync()?;
+        }
+        Ok(result)
+    }
+
+    /// Makes the last commit durable by another. A sync alone could succeed without a write.
+    fn repeat_sync(&mut self) -> StorageResult<()> {
+        match self.commit_transaction(TransactionBehavior::Immediate, |it| it.touch_manifest()) {
+            Ok(((), true)) => Ok(()),
+            _ => Err(io::Error::other(NotDurable).into()),
+        }
+    }
+
+    /// Also returns whether the last sync has succeeded, which follows the point of the commit.
+    fn commit_transaction<T>(
+        &mut self,
+        behavior: TransactionBehavior,
+        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+    ) -> StorageResult<(T, bool)> {
         #[cfg(test)]
         if let Some(count) = &mut self.remaining_write_count {
             let is_write = matches!(behavior, TransactionBehavior::Immediate);
@@ -186,9 +219,18 @@ impl Database {
         transaction.write_inbox()?;
         transaction.write_manifest()?;
         let cache = transaction.cache;
-        inner.commit()?;
+        match inner.commit() {
+            Err(error)
+                if error
+                    .sqlite_error()
+                    .is_some_and(|it| it.extended_code.get() == SQLITE_IOERR_DIR_FSYNC) =>
+            {
+                return Ok((result, false));
+            }
+            committed => committed?,
+        }
         self.cache = cache;
-        Ok(result)
+        Ok((result, true))
     }
 
     /// Like a write of [`Self::run_transaction`], without the last of its five syncs, which makes
@@ -206,13 +248,23 @@ impl Database {
 
     /// Encrypts every row under `cipher` in one transaction, and returns the previous one.
     pub fn replace_cipher(&mut self, cipher: Cipher) -> StorageResult<Cipher> {
-        self.run_transaction(TransactionBehavior::Immediate, |transaction| {
-            transaction.reencrypt(&cipher)
-        })?;
-        let previous = std::mem::replace(&mut self.cipher, cipher);
-        self.cache = Cache::default();
+        let (previous, is_durable) = self.commit_cipher(cipher)?;
+        // A caller keeps the old secret after an error, so only a restored one makes this fail.
+        if !is_durable
+            && self.repeat_sync().is_err()
+            && self.commit_cipher(previous.clone()).is_ok()
+        {
+            return Err(io::Error::other("the disk fails to sync, so nothing was changed").into());
+        }
         self.normalize_layout();
         Ok(previous)
+    }
+
+    fn commit_cipher(&mut self, cipher: Cipher) -> StorageResult<(Cipher, bool)> {
+        let ((), is_durable) =
+            self.commit_transaction(TransactionBehavior::Immediate, |it| it.reencrypt(&cipher))?;
+        self.cache = Cache::default();
+        Ok((std::mem::replace(&mut self.cipher, cipher), is_durable))
     }
 
     /// Rewrites an encrypted file, so that its row ids and its allocation of pages depend on the
@@ -363,14 +415,15 @@ impl Transaction<'_> {
         self.directory
     }
 
-    /// Returns the bytes that new rows can take: the free pages, and what the file can grow by.
-    pub fn get_available_size(&self) -> StorageResult<u64> {
+    /// Returns the size to which the file can grow. What the profile stores does not change it.
+    pub fn get_max_file_size(&self) -> StorageResult<u64> {
         let read = |name| read_pragma(self.inner, name);
         let page_size = read("page_size")?;
-        let growth_limit = read("max_page_count")?.saturating_sub(read("page_count")?) * page_size;
         // Some file systems report nothing. A write that does not fit then fails by itself.
-        let disk_size = self.inner.path().and_then(|path| fs4::available_space(path).ok());
-        Ok(read("freelist_count")? * page_size + growth_limit.min(disk_size.unwrap_or(u64::MAX)))
+        let free_size = self.inner.path().and_then(|path| fs4::available_space(path).ok());
+        let disk_size =
+            free_size.unwrap_or(u64::MAX).saturating_add(read("page_count")? * page_size);
+        Ok(disk_size.min(read("max_page_count")? * page_size))
     }
 
     pub fn has_many_free_pages(&self) -> StorageResult<bool> {

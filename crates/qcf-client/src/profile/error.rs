@@ -44,7 +44,17 @@ pub enum ProfileErrorKind {
     Io(#[from] io::Error),
 }
 
+/// The cause of the only [`ProfileErrorKind::Io`] after which a transaction stands.
+#[derive(Debug, thiserror::Error)]
+#[error("the disk fails to sync; the last change has taken effect, and a power loss may undo it")]
+pub(super) struct NotDurable;
+
 impl ProfileError {
+    pub(crate) fn has_taken_effect(&self) -> bool {
+        let ProfileErrorKind::Io(error) = &self.kind else { return false };
+        error.get_ref().is_some_and(|cause| cause.is::<NotDurable>())
+    }
+
     pub(crate) fn is_io_error(&self) -> bool {
         matches!(self.kind, ProfileErrorKind::Io(_))
     }

@@ -131,6 +131,12 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Makes this transaction write the manifest.
+    pub(super) fn touch_manifest(&self) -> StorageResult<()> {
+        self.load_manifest()?.is_changed = true;
+        Ok(())
+    }
+
     /// Keeps this transaction from overwriting a manifest that is sealed under another key.
     pub(super) fn discard_manifest_changes(&self) -> StorageResult<()> {
         self.load_manifest()?.is_changed = false;

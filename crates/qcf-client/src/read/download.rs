@@ -2,7 +2,7 @@
 //!
 //! It never waits for the profile, whose lock is held for longer when records match.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tokio::time::Instant;
 
@@ -10,8 +10,8 @@ use super::{
     QueuedPage, commit::Update, page_queue::QueueAllowance, plan::Target, subscription::DownloadEnd,
 };
 use crate::{
-    Core, Mailbox,
-    core::{FetchEvent, Freshness, TimeoutError, Traffic},
+    Mailbox,
+    core::{FetchEvent, Freshness, Operation, TimeoutError, Traffic},
 };
 
 /// The result of [`download_mailbox`].
@@ -19,6 +19,10 @@ pub(super) struct Downloaded {
     pub mailbox: Mailbox,
     pub end: Result<DownloadEnd, TimeoutError>,
     pub traffic: Traffic,
+    pub transfer_time: Duration,
+    pub has_fresh_checkpoint: bool,
+    /// The records that were announced and did not arrive.
+    pub missing_count: u64,
 }
 
 /// What one event adds to the counts of [`FetchProgress`](crate::FetchProgress).
@@ -37,22 +41,49 @@ impl Downloaded {
         let ranges = self.end.iter().flat_map(|end| &end.logs);
         ranges.map(|range| range.positions.end - range.positions.start).sum()
     }
+
+    /// Returns whether a timeout has ended it, and not its limit on records.
+    pub fn is_interrupted(&self) -> bool {
+        self.get_freshness() == Freshness::Stale
+            && (!self.has_fresh_checkpoint || self.missing_count > 0)
+    }
+
+    /// Returns this download and its `repeat` as one.
+    pub fn add_repeat(mut self, mut repeat: Self) -> Self {
+        repeat.traffic += self.traffic;
+        match (&mut repeat.end, &mut self.end) {
+            (Ok(end), Ok(first_end)) => {
+                for range in &mut end.logs {
+                    let first = first_end.logs.iter().find(|first| first.log == range.log);
+                    range.positions.start = first.unwrap_or(range).positions.start;
+                }
+            }
+            (Err(_), Ok(_)) => repeat.end = self.end,
+            (_, Err(_)) => {}
+        }
+        repeat
+    }
 }
 
-/// Downloads `target` until `deadline`, on a connection of its own that is closed when this returns.
+/// Downloads `target` until `deadline`, on the connection of `operation`, which is closed when this returns.
+/// Leaves `target` where a repeat would start. `announced_count` is what an earlier download has missed.
 pub(super) async fn download_mailbox(
-    core: &Core,
-    Target { scope, mut fetch_plan, is_interactive, .. }: Target,
+    operation: Arc<Operation>,
+    Target { scope, fetch_plan, is_interactive, .. }: &mut Target,
+    announced_count: u64,
     allowance: QueueAllowance,
     deadline: Instant,
     on_update: impl Fn(Update),
     on_step: impl Fn(DownloadStep),
 ) -> Downloaded {
     fetch_plan.time_budget = Some(deadline.saturating_duration_since(Instant::now()));
-    let (mailbox, mut cursors, mut total_count) = (scope.mailbox, fetch_plan.cursors.clone(), 0);
+    let (mailbox, mut cursors) = (scope.mailbox, fetch_plan.cursors.clone());
+    let (mut total_count, mut downloaded_count) = (0, 0);
     let on_event = |event| match event {
         FetchEvent::Total(count) => {
-            on_step(DownloadStep::Announced(count.saturating_sub(total_count)));
+            on_step(DownloadStep::Announced(
+                count.saturating_sub(announced_count.max(total_count)),
+            ));
             total_count = count;
         }
         FetchEvent::Start { log, position } => {
@@ -62,6 +93,7 @@ pub(super) async fn download_mailbox(
         FetchEvent::Page(page) => {
             let (log, positions) = (page.get_head().get_log(), page.get_positions());
             on_step(DownloadStep::Downloaded(positions.end - positions.start));
+            downloaded_count += positions.end - positions.start;
             let start = cursors.get(&log.period).map_or(0, |cursor| *cursor).max(positions.start);
             if start < positions.end {
                 let records = page.get_records()[(start - positions.start) as usize..].to_vec();
@@ -70,18 +102,21 @@ pub(super) async fn download_mailbox(
             }
         }
     };
-    let operation = core.start_operation();
-    if is_interactive {
+    if std::mem::take(is_interactive) {
         operation.set_interactive();
     }
-    let fetched = operation.fetch(&fetch_plan, on_event).await;
-    let traffic = operation.get_traffic();
+    let fetched = operation.fetch(fetch_plan, on_event).await;
+    let (traffic, transfer_time) = (operation.get_traffic(), operation.get_transfer_time());
     drop(operation);
+    let has_fresh_checkpoint = fetched.as_ref().is_ok_and(|it| it.mailbox_heads.nonce.is_some());
+    let ranges = fetched.iter().flat_map(|fetched| &fetched.logs);
+    fetch_plan.cursors.extend(ranges.map(|range| (range.log.period, range.positions.end)));
     let end = fetched.map(|fetched| DownloadEnd {
         freshness: fetched.freshness,
         time_ms: fetched.mailbox_heads.get_time_ms(),
         logs: fetched.logs,
     });
-    on_update(Update::End(scope, end.clone().ok()));
-    Downloaded { mailbox, end, traffic }
+    on_update(Update::End(*scope, end.clone().ok()));
+    let missing_count = total_count.saturating_sub(downloaded_count);
+    Downloaded { mailbox, end, traffic, transfer_time, has_fresh_checkpoint, missing_count }
 }

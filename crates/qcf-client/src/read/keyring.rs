@@ -100,8 +100,15 @@ impl Keyring {
             kind if is_archive(log.period) && kind != RecordKind::Notice => return None,
             RecordKind::Request => (body, None),
             RecordKind::NamedRequest => {
-                let request =
-                    NamedRequest::verify(network, address, log, &record.get_point(), body).ok()?;
+                let request = NamedRequest::verify(
+                    network,
+                    address,
+                    log,
+                    record.get_expiry_s(),
+                    &record.get_point(),
+                    body,
+                )
+                .ok()?;
                 (request.get_note(), Some(request.get_sender().clone()))
             }
             RecordKind::FollowUp => {

@@ -6,6 +6,7 @@
 //! in the `page_queue`. `coverage` labels the result. No step waits for a later one, so nothing on the
 //! wire depends on what decrypts.
 
+mod admission;
 mod commit;
 mod commit_planner;
 mod coverage;

@@ -127,10 +127,10 @@ impl Transaction<'_> {
     pub(crate) fn get_queue_allowance(&self, credit_count: u64) -> StorageResult<QueueAllowance> {
         let mut counts = self.get_queue_counts()?;
         counts.backlog_count = counts.backlog_count.saturating_sub(credit_count);
-        let queue_size = counts.untried_count * RECORD_SIZE as u64;
-        let disk_size = self.get_available_size()?.saturating_add(queue_size);
+        // The free disk alone would shrink with the messages that a sender makes this profile store.
+        let disk_size = self.get_max_file_size()?;
         let window_size = (disk_size / DISK_SIZE_PER_WINDOW_SIZE).clamp(1, MAX_WINDOW_SIZE);
-        // A power of two hides small changes of the free disk, such as new messages.
+        // A power of two hides small changes of the free disk.
         let window = ((1 << window_size.ilog2()) / RECORD_SIZE as u64).max(MIN_WINDOW);
         Ok(QueueAllowance { record_count: counts.count_free_records(window), window, credit_count })
     }

@@ -55,7 +55,7 @@ impl FetchReport {
         let ends = session.downloads.iter().flat_map(|downloaded| &downloaded.end);
         let time_ms = ends.map(|end| end.time_ms).min().or(completeness.latest_time_ms);
         let (mut reads, mut total) = (Vec::new(), session.checkpoint_traffic);
-        for Downloaded { mailbox, end, traffic } in session.downloads {
+        for Downloaded { mailbox, end, traffic, .. } in session.downloads {
             let (logs, failure) = match end {
                 Ok(end) => (end.logs, None),
                 Err(timeout_error) => (Vec::new(), Some(timeout_error)),

@@ -5,12 +5,13 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, mpsc, oneshot, watch},
+    sync::{SemaphorePermit, mpsc, oneshot, watch},
     time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
     AgreedTime,
+    admission::{Admission, MAX_CONNECTION_COUNT},
     commit::Update,
     download::{DownloadStep, Downloaded, download_mailbox},
     page_queue::{AllowanceShares, QueueAllowance},
@@ -22,15 +23,13 @@ use crate::{
     core::{TimeoutError, Traffic},
 };
 
-/// Further downloads of a call wait for one of these to end.
-const MAX_CONNECTION_COUNT: usize = 16;
-
 /// What the network half of a call has done.
 pub(super) struct SessionResult {
     pub selection: Selection,
     pub first_mailbox: Mailbox,
     pub downloads: Vec<Downloaded>,
-    /// The downloads that did not start, because the time budget had ended or no server answered.
+    /// The downloads that did not start, because the time budget had ended or the others found no
+    /// quorum. A request for the agreed time that got no fresh checkpoint counts too.
     pub skipped_count: usize,
     /// That of a sync which had to ask for the agreed time.
     pub checkpoint_traffic: Traffic,
@@ -43,7 +42,9 @@ struct Session<'a, F> {
     deadline: Instant,
     allowance: QueueAllowance,
     shares: Mutex<AllowanceShares>,
-    connections: Semaphore,
+    admission: Admission,
+    /// Whether the call has more than one mailbox, whose downloads can then share the link.
+    has_several_targets: bool,
     /// The agreed time of the first download to end.
     time_ms: watch::Sender<Option<u64>>,
     updates: &'a mpsc::UnboundedSender<Update>,
@@ -104,7 +105,8 @@ impl Client {
             deadline,
             allowance,
             shares: Mutex::new(shares),
-            connections: Semaphore::new(MAX_CONNECTION_COUNT),
+            admission: Admission::new(),
+            has_several_targets: targets.len() > 1,
             time_ms: watch::Sender::new(None),
             updates,
             on_step,
@@ -148,12 +150,13 @@ impl Client {
 impl<F: Fn(DownloadStep)> Session<'_, F> {
     /// Gets the agreed time without naming a mailbox, since no result depends on the device's clock.
     async fn fetch_time(&self, result: &mut SessionResult) {
-        let operation = self.client.core.start_operation();
-        match timeout_at(self.deadline, operation.get_fresh_checkpoint()).await {
-            Ok(Ok(checkpoint)) => {
-                let (schedule, time_ms) =
-                    (*operation.get_network().get_schedule(), checkpoint.get_time_ms());
+        let (operation, start) = (self.client.core.start_operation(), Instant::now());
+        match timeout_at(self.deadline, operation.fetch_time_ms()).await {
+            Ok(Ok((time_ms, freshness))) => {
+                self.admission.record_checkpoint(freshness == Freshness::Fresh, start);
+                result.skipped_count += usize::from(freshness == Freshness::Stale);
                 self.publish_time(time_ms);
+                let schedule = *operation.get_network().get_schedule();
                 self.send_update(Update::Time(AgreedTime { schedule, time_ms }));
             }
             Ok(Err(failure)) => result.checkpoint_failure = Some(failure),
@@ -194,20 +197,51 @@ impl<F: Fn(DownloadStep)> Session<'_, F> {
 
     /// Returns `None` if the download is skipped.
     async fn run_download(&self, mut target: Target) -> Option<Downloaded> {
-        let is_queued = self.connections.available_permits() == 0;
-        let _connection = self.connections.acquire().await;
-        // A queued download has seen another one end. If that got no checkpoint, this one would
-        // only wait for the same timeout.
-        let is_unreachable = is_queued && self.time_ms.borrow().is_none();
-        if is_unreachable || Instant::now() >= self.deadline {
-            return None;
+        let permit = self.admission.admit_download(target.due_time_ms.is_some()).await;
+        let mut result = self.run_attempt(&mut target, permit, None).await;
+        while self.has_several_targets && result.as_ref().is_none_or(Downloaded::is_interrupted) {
+            let permit = self.admission.admit_repeat().await;
+            let missing_count = result.as_ref().map_or(0, |last| last.missing_count);
+            let Some(repeat) = self.run_attempt(&mut target, permit, Some(missing_count)).await
+            else {
+                break;
+            };
+            result = Some(match result {
+                Some(last) => last.add_repeat(repeat),
+                None => repeat,
+            });
         }
+        result
+    }
+
+    /// `missing_count` is present for a repeat: the records that the last attempt did not get.
+    async fn run_attempt(
+        &self,
+        target: &mut Target,
+        permit: Option<SemaphorePermit<'_>>,
+        missing_count: Option<u64>,
+    ) -> Option<Downloaded> {
+        let _permit = permit?;
+        let start_operation =
+            self.admission.start_operation(&self.client.core, missing_count.is_some());
+        let operation = timeout_at(self.deadline, start_operation).await.ok()??;
+        let start = Some(Instant::now()).filter(|start| *start < self.deadline)?;
         let reserved_count = self.shares.lock().reserve_records(target.scope.mailbox);
         target.fetch_plan.max_record_count = reserved_count;
-        let Self { client, allowance, deadline, on_step, .. } = self;
+        let Self { allowance, deadline, on_step, .. } = self;
         let on_update = |update| self.send_update(update);
-        let downloaded =
-            download_mailbox(&client.core, target, *allowance, *deadline, on_update, on_step).await;
+        let announced_count = missing_count.unwrap_or_default();
+        let downloaded = download_mailbox(
+            operation,
+            target,
+            announced_count,
+            *allowance,
+            *deadline,
+            on_update,
+            on_step,
+        )
+        .await;
+        self.admission.record_download(&downloaded, start, missing_count.is_some());
         if let Ok(end) = &downloaded.end {
             self.publish_time(end.time_ms);
         }

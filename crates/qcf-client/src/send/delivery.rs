@@ -302,7 +302,12 @@ impl<'a> Delivery<'a> {
                 transaction.find_missing_backup(&id, &network).map(Ok)
             })
         });
-        let backup = stored.await??;
+        let stored = stored.await;
+        if stored.as_ref().is_err_and(|error| error.has_taken_effect()) {
+            // The entry exists, and a later call would upload it. The error stands either way.
+            let _ = self.client.record_event(id, SendEvent::NeverLeft).await;
+        }
+        let backup = stored??;
         let report = &mut self.report;
         report.outcome = Outcome::Unknown(UnknownCause::NotAwaited);
         (report.id, report.log, report.receipt_due_ms) =

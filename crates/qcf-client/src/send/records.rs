@@ -96,6 +96,7 @@ impl<'a> RecordBuilder<'a> {
             network,
             recipient,
             log,
+            self.slot.expiry_s,
             &ephemeral.get_point(),
             note.0.as_bytes(),
         )?;

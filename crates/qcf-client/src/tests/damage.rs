@@ -170,3 +170,44 @@ async fn layout_after_a_change_of_key_is_the_same_for_every_use() {
         assert!(layouts.iter().all(|layout| *layout == layouts[0]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_repairs_a_damaged_structure_and_hides_no_reply() {
+    let pair = Pair::new();
+    let id = pair.send_requests(1).await[0];
+    pair.send_reply(&id, "expected").await;
+    let connection = connect(pair.ada.directory.path());
+    connection.execute_batch("DROP TABLE manifest; PRAGMA user_version = 4; VACUUM").unwrap();
+    let statement = "SELECT key FROM entry WHERE kind = 'request'";
+    let key: Vec<u8> = connection.query_row(statement, [], |row| row.get(0)).unwrap();
+    let intact = read_file(pair.ada.directory.path());
+    // The pointer map, and the row's table and index, in the table and in SQLite's indexes.
+    let mut offsets = vec![PAGE_SIZE + 5 * 6 + 4];
+    for pattern in [&key, &b"request"[..]] {
+        let windows = intact.windows(pattern.len()).enumerate();
+        offsets.extend(
+            windows.filter(|(_, it)| *it == pattern).map(|(offset, _)| offset + pattern.len() - 1),
+        );
+    }
+    for offset in offsets {
+        let mut content = intact.clone();
+        content[offset] ^= 1;
+        assert_eq!(
+            has_note_after_fetch(&pair.simulation, &content, "expected").await,
+            Some(true),
+            "{offset}"
+        );
+    }
+    // Each page's count of cells, which hides rows.
+    for offset in (2 * PAGE_SIZE + 4..intact.len()).step_by(PAGE_SIZE) {
+        for bit in [1, 2, 4] {
+            let mut content = intact.clone();
+            content[offset] ^= bit;
+            assert_ne!(
+                has_note_after_fetch(&pair.simulation, &content, "expected").await,
+                Some(false),
+                "{offset}"
+            );
+        }
+    }
+}

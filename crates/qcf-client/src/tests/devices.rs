@@ -182,7 +182,7 @@ async fn copy_of_a_certificate_or_of_a_notice_is_not_listed() {
     for credential in [old_credential, credential] {
         let Credential { address, certificate, device_key, .. } = &credential;
         let (sender, point) = (NamedSender { address, certificate, device_key }, G1Bytes([0; 48]));
-        let named = sender.create_plaintext(network, address, log, &point, b"").unwrap();
+        let named = sender.create_plaintext(network, address, log, 0, &point, b"").unwrap();
         // The signature and the sender's address follow the certificate.
         let size = named.get_body().len() - 64 - 1 - address.as_str().len();
         let plaintext = Plaintext::new(RecordKind::Notice, &named.get_body()[..size]);

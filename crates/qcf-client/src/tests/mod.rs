@@ -23,6 +23,7 @@ mod privacy;
 mod replies;
 mod restore;
 mod schedule;
+mod shared_link;
 mod simulated_mixes;
 mod simulated_stream;
 mod simulation;

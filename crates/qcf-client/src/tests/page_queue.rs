@@ -9,7 +9,9 @@ use super::{
     simulation::{Call, Simulation},
     user::{DAY_MS, User, block_decryption, create_note, get_ada, list_notes},
 };
-use crate::{Client, FetchOptions, FetchReport, Freshness, MailboxState};
+use crate::{
+    Client, FetchOptions, FetchReport, Freshness, Mailbox, MailboxState, read::Subscription,
+};
 
 const DISK_SIZE: u64 = 3 << 20;
 /// 5.2 MB.
@@ -114,6 +116,46 @@ async fn next_download_is_the_same_however_far_decryption_came() {
             assert_eq!(fetch_positions(&open_on_small_disk(&user), &options).await, expected);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn window_is_the_same_however_many_messages_are_stored() {
+    let simulation = Simulation::new(4);
+    let [holder, neighbor] = [(); 2].map(|()| User::register(&simulation, &get_ada()));
+    let note = create_note(&"x".repeat(256));
+    for _ in 0..400 {
+        simulation
+            .save_record(&simulation.create_record(|it| it.create_request(&get_ada(), &note).0));
+    }
+    holder.fetch_fresh().await;
+    let ids = Vec::from_iter(neighbor.fetch_fresh().await.messages.iter().map(|it| it.id));
+    neighbor.get_profile().delete_all(&ids).unwrap();
+    simulation.add_invalid_records(simulation.get_log(&get_ada()), 4000);
+    let mut ranges = Vec::new();
+    for user in [holder, neighbor] {
+        user.get_profile().limit_file_size((2 << 20) + 150_000);
+        ranges.push(fetch_positions(&user, &FetchOptions::default()).await);
+    }
+    assert_eq!(ranges[0], ranges[1]);
+}
+
+/// A known issue: a full page queue takes no more pages, so after two killed fetches the third shows
+/// whether decryption had kept up. Runs in real time.
+#[tokio::test]
+#[should_panic(expected = "the download depends on decryption")]
+async fn download_after_repeated_kills_is_the_same_however_far_decryption_came() {
+    let (simulation, options) = (create_large_mailbox().await, FetchOptions::default());
+    let [fast, slow] = [(); 2].map(|()| User::register(&simulation, &get_ada()));
+    for _ in 0..2 {
+        fetch_positions(&open_on_small_disk(&fast), &options).await;
+        let subscription = slow.get_profile().read(|it| it.get::<Subscription>(&Mailbox::Own));
+        let subscription = Subscription { is_unfinished: false, ..subscription.unwrap().unwrap() };
+        slow.get_profile().write(|transaction| transaction.put(&subscription)).unwrap();
+        download_without_decryption(&open_on_small_disk(&slow), &options).await;
+    }
+    let expected = fetch_positions(&open_on_small_disk(&fast), &options).await;
+    let positions = fetch_positions(&open_on_small_disk(&slow), &options).await;
+    assert_eq!(positions, expected, "the download depends on decryption");
 }
 
 #[tokio::test]

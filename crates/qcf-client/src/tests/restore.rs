@@ -128,3 +128,16 @@ async fn only_a_new_profile_adopts_a_codename() {
         assert_eq!(report.is_codename_adopted, is_new);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_without_a_quorum_ends_while_three_periods_are_retained() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let id = pair.send_requests(1).await[0];
+    pair.advance_to(2, 60_000);
+    pair.simulation.set_all(Behavior::NoQuorum);
+    let (device, address) = (User::new(&pair.simulation), get_bob());
+    let report = timeout(Duration::from_secs(13), device.restore_requests(&address, &codename));
+    let report = report.await.unwrap().unwrap();
+    assert_eq!((report.freshness, report.request_ids), (Freshness::Stale, vec![id]));
+}

@@ -318,6 +318,17 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
                 )
                 self.assertEqual((result.returncode, result.stderr), (0, b""))
 
+    @unittest.skipUnless("QCF_PATH" in os.environ, "an emulator ignores the limit")
+    def test_call_succeeds_after_one_that_could_start_no_thread(self) -> None:
+        script = Path(__file__).with_name("call_without_threads.py")
+        output = subprocess.check_output(
+            [sys.executable, str(script)],
+            env=os.environ | {"RUST_MIN_STACK": str(256 << 20), "RUST_BACKTRACE": "0"},
+            stderr=subprocess.DEVNULL,
+            timeout=TIMEOUT_S,
+        )
+        self.assertIn(b"cannot start the runtime", output)
+
     async def test_profile_keeps_its_proxy_until_it_is_removed(self) -> None:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         proxy = f"127.0.0.1:{listener.getsockname()[1]}"
@@ -342,13 +353,14 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await client.list_drafts()
         await self.open_client("encrypted", passphrase=expected)
 
-    async def test_receipt_of_a_later_epoch_is_returned(self) -> None:
+    async def test_with_a_later_epoch_a_receipt_is_returned(self) -> None:
+        """Changes the cluster, so its name sorts last."""
         client = await self.open_client("source")
         # The emulated tests have no path of the command, and keep their epoch.
         if path := os.environ.get("QCF_PATH"):
             command = [path, "cluster", "replace", "3", "--dir", str(CLUSTER_DIRECTORY)]
-            subprocess.run(command, capture_output=True, check=True, timeout=TIMEOUT_S)
-        sent = await (await self.open_client("source")).send("ada@news.example", NOTE)
+            await asyncio.to_thread(subprocess.check_output, command, timeout=TIMEOUT_S)
+        sent = await (await self.open_client("source")).send("gus@news.example", NOTE)
         assert sent.id is not None
         self.assertEqual(await client.get_receipt(sent.id), sent.receipt)
 

@@ -11,6 +11,9 @@ use crate::{
 };
 
 const SIGNATURE_LABEL: &str = "qcf-v1-named-request";
+/// The signature covers the expiry, or a holder of the recipient's key could post the request again
+/// under a later date.
+const DATED_SIGNATURE_LABEL: &str = "qcf-v2-named-request";
 const MALFORMED: VerifyError = VerifyError::Malformed(Encoding::NamedRequest);
 
 /// A registered address with the means to prove it.
@@ -46,18 +49,20 @@ impl NamedSender<'_> {
         if size > limit { Err(NoteTooLong::Note { size, limit }) } else { Ok(()) }
     }
 
-    /// Returns the plaintext of the record to `recipient` in `log` whose U is `point`.
+    /// Returns the plaintext of the record to `recipient` in `log` with `expiry_s`, whose U is `point`.
     pub fn create_plaintext(
         &self,
         network: &Network,
         recipient: &Address,
         log: LogId,
+        expiry_s: u32,
         point: &G1Bytes,
         note: &[u8],
     ) -> Result<Plaintext, NoteTooLong> {
         self.check_note_size(note.len())?;
         let statement = hash_statement(network, self.address, recipient, log, point, note);
-        let proof = self.encode_proof(&self.device_key.sign(SIGNATURE_LABEL, &statement));
+        let proof =
+            self.encode_proof(&self.device_key.sign(DATED_SIGNATURE_LABEL, &(statement, expiry_s)));
         let body = zeroize::Zeroizing::new([&proof, note].concat());
         Ok(Plaintext::new(RecordKind::NamedRequest, &body).expect("the note size was checked"))
     }
@@ -70,12 +75,13 @@ impl NamedSender<'_> {
 }
 
 impl<'a> NamedRequest<'a> {
-    /// Verifies the `body` of a [`RecordKind::NamedRequest`] record in `log` whose U is `point`,
-    /// and that was decrypted with a key of `recipient`.
+    /// Verifies the `body` of a [`RecordKind::NamedRequest`] record in `log` with `expiry_s`, whose U is
+    /// `point`, and that was decrypted with a key of `recipient`.
     pub fn verify(
         network: &Network,
         recipient: &Address,
         log: LogId,
+        expiry_s: u32,
         point: &G1Bytes,
         mut body: &'a [u8],
     ) -> Result<Self, VerifyError> {
@@ -87,7 +93,10 @@ impl<'a> NamedRequest<'a> {
             str::from_utf8(address).ok().and_then(|text| Address::from_canonical(text).ok());
         let sender = sender.ok_or(MALFORMED)?;
         let statement = hash_statement(network, &sender, recipient, log, point, note);
-        certificate.device_key.verify(SIGNATURE_LABEL, &statement, &signature)?;
+        let key = &certificate.device_key;
+        // The logs and page queues may hold records of earlier releases, which signed no expiry.
+        key.verify(DATED_SIGNATURE_LABEL, &(statement, expiry_s), &signature)
+            .or_else(|_| key.verify(SIGNATURE_LABEL, &statement, &signature))?;
         let periods = certificate.verify(network, &sender)?.get_periods();
         require_range(Field::RegisteredPeriod, log.period, periods)?;
         Ok(Self { sender, note })

@@ -13,6 +13,8 @@ mod cluster;
 mod codenames;
 mod command_line;
 mod completeness;
+#[cfg(all(feature = "interop-tests", target_os = "linux"))]
+mod failing_sync;
 mod fixtures;
 mod founding;
 mod links;

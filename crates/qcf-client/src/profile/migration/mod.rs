@@ -4,6 +4,7 @@
 //! when a new row must be derived from existing ones. It declares the layouts that it reads, so
 //! that later changes to the current types leave it intact.
 
+mod repair;
 mod version_3;
 mod version_4;
 

@@ -14,7 +14,7 @@ use crate::profile::{
     vault::VaultRow,
 };
 
-const VAULT_TABLE: &str = "vault";
+pub(super) const VAULT_TABLE: &str = "vault";
 
 /// Its `thread_id` is the digest of the thread's token, or else the id of the answered request.
 #[derive(BorshSerialize)]

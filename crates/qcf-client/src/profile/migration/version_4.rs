@@ -10,12 +10,14 @@ use crate::{
 };
 
 pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
-    recount_page_queue(transaction)?;
-    // A damaged segment fails only the calls that read it, as it did before.
-    match correct_follow_ups(transaction).and_then(|()| add_own_devices(transaction)) {
-        Err(ProfileErrorKind::Damaged(_)) => Ok(()),
-        result => result,
+    for step in [recount_page_queue, correct_follow_ups, add_own_devices] {
+        match step(transaction) {
+            // A damaged row fails only the calls that read it, as it did before.
+            Err(ProfileErrorKind::Damaged(_)) => {}
+            result => result?,
+        }
     }
+    Ok(())
 }
 
 /// Earlier versions took the first request of a thread to arrive for its start.

@@ -16,12 +16,13 @@ mod start;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod time;
 mod verifier;
 
 use std::{ops::ControlFlow, time::Duration};
 
 use futures::StreamExt;
-use qcf_protocol::{Digest, MailboxSelector, ServerIndex, read::Origin};
+use qcf_protocol::{ServerIndex, read::Origin};
 use tokio::time::{Instant, timeout_at};
 use tokio_stream::StreamMap;
 
@@ -55,14 +56,18 @@ impl Operation {
         run_session(self, plan, on_event).await
     }
 
+    /// Returns the time during which this operation's responses were crossing the link.
+    pub fn get_transfer_time(&self) -> Duration {
+        self.get_context().get_meter().get_transfer_time()
+    }
+
     /// Verifies the last chunk of a random mailbox at `server`, in the period of `time_ms`.
     pub(super) async fn read_random_chunk(
         &self,
         server: ServerIndex,
         time_ms: u64,
     ) -> Result<(), Fault> {
-        let selector =
-            MailboxSelector { hash: Digest(rand::random()), address: None, is_for_archives: false };
+        let selector = time::create_random_selector();
         let first_period = self.get_network().get_schedule().get_period(time_ms);
         let origin = Origin { first_period, time_ms: Some(u64::MAX), ..Origin::default() };
         let mut items = start_call(self, server, &selector, Call::Mailbox(origin.clone()));
