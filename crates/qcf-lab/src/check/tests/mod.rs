@@ -377,3 +377,15 @@ fn crash_or_invalid_answer_of_an_honest_server_is_a_violation() {
         history.fetches[0].call.invalid_answers.push(answer);
     });
 }
+
+#[test]
+#[should_panic(expected = "test-2")]
+fn failed_fetch_in_an_outage_with_running_servers_violates_p5() {
+    let mut history = History::create_valid();
+    history.add_fault(20_000, Action::Kill, &[2, 3], false);
+    history.advance_time(20_000);
+    history.add_fetch();
+    history.fetches[3].outcome = FetchOutcome::Failed;
+    let status = get_status(&history.check(), Promise::P5);
+    assert_eq!(status, Status::Violated, "test-2: the checker does not require a stale result");
+}
