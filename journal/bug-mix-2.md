@@ -8,6 +8,6 @@
 
 Timeouts alone are a poor signal: bodies are interleaved, so each overshoot wastes a whole window. A target relative to the least recent latency drifts upwards on a full link. A silent server must not shrink the window, so a transfer that a later one overtakes is ignored, and the end of an outage resets it.
 
-**Cost.** The window of parts starts at 16 and not 96, so an entry's first large transfer to an exit takes about three more round trips. An exit's first release on a slow uplink still wastes one attempt's timeout. If every group takes over 3 s for another reason, the exit keeps only 4 to 8 in flight.
+**Cost.** The window of parts starts at 16 and not 96, so an entry's first large transfer to an exit takes about three more round trips. An exit's first release on a slow uplink still wastes one attempt's timeout. If every group takes over 3 s for another reason, the exit keeps only 2 to 4 in flight.
 
 **Test.** The tests of `link_window`, and `mixes::slow_links` on a cluster.

@@ -10,6 +10,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 /// A timeout divides the window by this, since it shows only a lower bound of the excess.
 const TIMEOUT_DIVISOR: usize = 8;
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct WindowLimits {
@@ -37,8 +38,10 @@ struct State {
     /// A slow transfer that began before this says nothing about the link: the window has shrunk
     /// since, or a transfer that began later was fast.
     slow_cutoff: Instant,
-    /// The same for a timeout, which any success of a later transfer explains.
+    /// The same for a timeout, which any response to a later transfer explains.
     timeout_cutoff: Instant,
+    /// It doubles with each timeout that shrinks the window, until a transfer is fast.
+    timeout_factor: u32,
 }
 
 /// One running transfer. Dropping it without a result leaves the window's size as it is.
@@ -56,6 +59,7 @@ impl LinkWindow {
             moderate_count: 0,
             slow_cutoff: Instant::now(),
             timeout_cutoff: Instant::now(),
+            timeout_factor: 1,
         };
         Self { limits, semaphore: Semaphore::new(state.size), state: state.into() }
     }
@@ -71,7 +75,7 @@ impl LinkWindow {
     pub fn reset_size(&self) {
         let state = &mut *self.state.lock();
         self.add_permits(state, self.limits.initial_size.saturating_sub(state.size));
-        state.size = state.size.max(self.limits.initial_size);
+        (state.size, state.timeout_factor) = (state.size.max(self.limits.initial_size), 1);
         (state.slow_cutoff, state.timeout_cutoff) = (Instant::now(), Instant::now());
     }
 
@@ -91,6 +95,17 @@ impl LinkWindow {
 }
 
 impl Permit<'_> {
+    /// Returns `timeout`, or a multiple of it on a link that even the least window may fill.
+    pub fn scale_timeout(&self, timeout: Duration) -> Duration {
+        timeout * self.window.state.lock().timeout_factor
+    }
+
+    /// For a refusal, which shows only that the link carries requests.
+    pub fn record_rejection(self) {
+        let state = &mut *self.window.state.lock();
+        state.timeout_cutoff = state.timeout_cutoff.max(self.start);
+    }
+
     pub fn record_success(self) {
         let (window, duration) = (self.window, self.start.elapsed());
         let WindowLimits { min_size, max_size, target_duration, .. } = window.limits;
@@ -105,7 +120,7 @@ impl Permit<'_> {
         }
         let is_fast = duration < target_duration / 2;
         if is_fast {
-            state.slow_cutoff = state.slow_cutoff.max(self.start);
+            (state.slow_cutoff, state.timeout_factor) = (state.slow_cutoff.max(self.start), 1);
         }
         state.moderate_count += 1;
         let is_filled = 2 * state.running_count >= state.size && state.excess_count == 0;
@@ -122,6 +137,7 @@ impl Permit<'_> {
             && self.start >= state.timeout_cutoff
         {
             self.window.divide_size(state, TIMEOUT_DIVISOR);
+            state.timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * state.timeout_factor);
         }
     }
 }
@@ -152,7 +168,7 @@ mod tests {
     const TICK: Duration = Duration::from_millis(10);
 
     /// Moves `count` items over a link that takes `item_duration` for one and shares it evenly. Each
-    /// attempt has 6 s. Returns the time that all take.
+    /// attempt has 6 s at first. Returns the time that all take.
     async fn move_items(window: &LinkWindow, count: usize, item_duration: Duration) -> Duration {
         let (start, running_count) = (Instant::now(), Cell::new(0));
         let move_item = async |_| loop {
@@ -165,7 +181,7 @@ mod tests {
                     remaining = remaining.saturating_sub(TICK / running_count.get());
                 }
             };
-            let result = timeout(Duration::from_secs(6), transfer).await;
+            let result = timeout(permit.scale_timeout(Duration::from_secs(6)), transfer).await;
             running_count.update(|count| count - 1);
             match result {
                 Ok(()) => return permit.record_success(),
@@ -187,6 +203,13 @@ mod tests {
             assert_eq!(window.state.lock().size, LIMITS.max_size);
             assert_eq!(window.semaphore.available_permits(), LIMITS.max_size);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfers_end_although_the_least_window_outlasts_the_first_timeout() {
+        let window = LinkWindow::new(WindowLimits { min_size: 2, ..LIMITS });
+        let transfers = move_items(&window, 20, Duration::from_secs(10));
+        assert!(timeout(Duration::from_secs(230), transfers).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! Gets groups of records into the logs: each through one server, and through more while it has no
 //! verified receipts. Cover and clients' records share groups, so they are retried alike.
 
-use std::{collections::BTreeSet, sync::OnceLock};
+use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
 
 use anyhow::bail;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -23,8 +23,8 @@ use super::{
 const ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT: u32 = 60;
 /// It leaves room for hedging in the windows of a bare quorum.
 const MIN_GROUP_WINDOW: usize = 96;
-/// On a slow uplink, this many attempts run at once at least. They need 230 kbit/s to end in time.
-const MIN_ATTEMPT_COUNT: usize = 4;
+/// On a slow link, this many attempts run at once at least. Each moves 43 kB out and 107 kB back.
+const MIN_ATTEMPT_COUNT: usize = 2;
 /// More than the servers' windows hold together.
 const MAX_ATTEMPT_COUNT: usize = 1024;
 /// While servers are idle, each hedge multiplies a group's attempts by this.
@@ -130,10 +130,11 @@ impl Submitter {
                     let reservation =
                         Reservation { picker, index, server, start, is_saved: false, cutoff };
                     attempts.push(async move {
-                        let result = self.request_receipts(reservation, group).await;
+                        let attempt_timeout = permit.scale_timeout(ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT * round_trip);
+                        let result = self.request_receipts(reservation, group, attempt_timeout).await;
                         match &result {
                             Ok(_) => permit.record_success(),
-                            Err(error) if error.is::<Rejection>() => drop(permit),
+                            Err(error) if error.is::<Rejection>() => permit.record_rejection(),
                             Err(_) => permit.record_failure(),
                         }
                         (key, result)
@@ -147,6 +148,7 @@ impl Submitter {
         &self,
         mut reservation: Reservation<'_>,
         group: &RecordGroup,
+        attempt_timeout: Duration,
     ) -> anyhow::Result<Vec<Receipt>> {
         let (network, server) = (self.core.get_network(), &reservation.server);
         let submission =
@@ -154,7 +156,6 @@ impl Submitter {
         let request = Request::SubmitGroup(Box::new(submission));
         let call = self.gateways.call(&server.identity_key, &server.gateway_address, 0, &request);
         let round_trip = self.core.get_timing().round_trip;
-        let attempt_timeout = ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT * round_trip;
         let receipts = match timeout(attempt_timeout, call).await?? {
             Response::GroupReceipts(receipts) => receipts,
             Response::Rejected(rejection) => return Err(rejection.into()),
