@@ -23,7 +23,8 @@ use crate::{
 /// The candidates that are kept for one server until it has refused them. The true code is lost if
 /// it arrives behind this many false ones, which takes 45 MB of mail.
 const MAX_CANDIDATE_COUNT: usize = 1 << 20;
-/// A claim is resumed only if it stays valid for this long.
+/// A claim without a code or a token is resumed only if it stays valid for this long, since its mail
+/// may be delayed.
 const MIN_REMAINING_LIFETIME_S: u32 = 1800;
 /// A device with a roughly correct clock can predict a claim's time at this resolution.
 const TIME_STEP_S: u32 = 60;
@@ -114,9 +115,8 @@ impl Attempt {
 
     /// Returns whether this attempt still earns the keys of a future period.
     pub fn is_resumable(&self, fresh: &FreshCheckpoint) -> bool {
-        self.claim
-            .check_time(to_seconds(fresh.get_time_ms()).saturating_add(MIN_REMAINING_LIFETIME_S))
-            .is_ok()
+        let margin_s = if self.has_proof() { 0 } else { MIN_REMAINING_LIFETIME_S };
+        self.claim.check_time(to_seconds(fresh.get_time_ms()).saturating_add(margin_s)).is_ok()
             && fresh.get_period() < *self.claim.get_periods(fresh.get_network()).end()
     }
 

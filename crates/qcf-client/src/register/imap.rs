@@ -207,6 +207,36 @@ mod tests {
         assert_eq!(codes.unwrap().unwrap(), Some([CODE].into()));
     }
 
+    /// The first login works, and no mail arrives.
+    #[tokio::test]
+    async fn periodic_login_stops_after_a_refusal() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let config = ImapConfig { port, ..start_server(TlsMode::None, &[]).await };
+        let mut refusal_count = 0;
+        let serve_sessions = async {
+            tokio::spawn(serve_session(listener.accept().await.unwrap().0, STALE_SESSION));
+            loop {
+                let (reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+                writer.write_all(b"* OK ready\r\n").await.unwrap();
+                let line = BufReader::new(reader).lines().next_line().await.unwrap().unwrap();
+                let tag = line.split(' ').next().unwrap();
+                writer.write_all(format!("{tag} NO wrong password\r\n").as_bytes()).await.unwrap();
+                refusal_count += 1;
+            }
+        };
+        let watch_account = async {
+            let mut source = ImapCodes::connect_through(config, Route::default()).await.unwrap();
+            // The second periodic login would follow 8 polls.
+            tokio::time::timeout(12 * POLL_INTERVAL, source.read_codes()).await.unwrap_err();
+        };
+        tokio::select! {
+            () = serve_sessions => {}
+            () = watch_account => {}
+        }
+        assert!(refusal_count <= 1, "{refusal_count} logins were refused");
+    }
+
     #[tokio::test]
     async fn plaintext_password_does_not_enter_a_proxy() {
         let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -26,11 +26,19 @@ pub enum AddressHint {
     #[error("The domain may have a typo: did you mean {suggested_domain}?")]
     DomainTypo { suggested_domain: String },
     #[error(
-        "The address contains \"{character}\" (U+{:04X}), which is not the Latin letter that it \
+        "The address contains \"{character}\" (U+{:04X}), which is not the Latin letter or the sign that it \
          resembles.",
         u32::from(*character)
     )]
     LookAlikeLetter { character: char },
+}
+
+impl AddressHint {
+    /// Returns a hint if `address` imitates another. Show it with a verified sender too: the proof is of
+    /// the imitation.
+    pub fn find_look_alike(address: &Address) -> Option<Self> {
+        find_look_alike_letter(address).map(|character| Self::LookAlikeLetter { character })
+    }
 }
 
 impl Client {
@@ -49,9 +57,7 @@ fn find_hint(address: &Address, parameters: &Parameters) -> Option<AddressHint> 
         .map(String::as_str)
         .chain(desks.map(Address::get_domain))
         .collect();
-    let look_alike =
-        find_look_alike_letter(address).map(|character| AddressHint::LookAlikeLetter { character });
-    look_alike.or_else(|| {
+    AddressHint::find_look_alike(address).or_else(|| {
         let suggested_domain = suggest_domain(address.get_domain(), &listed_domains)?;
         Some(AddressHint::DomainTypo { suggested_domain })
     })
@@ -68,7 +74,20 @@ fn find_look_alike_letter(address: &Address) -> Option<char> {
             || (imitates_ascii(part) && !format!("a{part}").as_str().is_single_script())
     };
     let suspect_parts = domain.split('.').chain([local_part]).filter(is_suspect);
-    suspect_parts.flat_map(str::chars).find(|it| !it.is_ascii() && imitates_ascii(&it.to_string()))
+    let letter = suspect_parts
+        .flat_map(str::chars)
+        .find(|it| !it.is_ascii() && imitates_ascii(&it.to_string()));
+    letter.or_else(|| find_look_alike_sign(local_part))
+}
+
+/// Finds an imitation of ASCII punctuation among ASCII letters, such as an accent for the apostrophe.
+fn find_look_alike_sign(local_part: &str) -> Option<char> {
+    let imitates_sign = |character: &char| {
+        !character.is_ascii()
+            && skeleton(&character.to_string()).all(|it| it.is_ascii_punctuation())
+    };
+    let has_ascii_letter = local_part.contains(|it: char| it.is_ascii_alphabetic());
+    local_part.chars().find(imitates_sign).filter(|_| has_ascii_letter)
 }
 
 fn suggest_domain(domain: &str, listed_domains: &[&str]) -> Option<String> {
@@ -129,9 +148,17 @@ mod tests {
     }
 
     #[test]
+    fn imitations_of_punctuation_get_a_hint() {
+        for character in ['\u{b4}', '\u{2bc}', '\u{2b9}', '\u{2032}', '\u{2d7}', '\u{2043}'] {
+            let hint = find_hint_for(&format!("o{character}brien@news.example"));
+            assert_eq!(hint, Some(AddressHint::LookAlikeLetter { character }));
+        }
+    }
+
+    #[test]
     fn real_addresses_get_no_hint() {
         let addresses = "ada@news.example ada@ymail.com ada@mail.com ada@hotmail.be ada@love.com ada@firm.co \
-            ada@clinic.vet josé@news.example mıra@news.example ada@bücher.example иван@почта.рф 田中@例え.jp";
+            ada@clinic.vet josé@news.example mıra@news.example ada@bücher.example иван@почта.рф 田中@例え.jp o'brien@news.example ノリコ@例え.jp";
         for address in addresses.split_whitespace() {
             assert_eq!(find_hint_for(address), None, "{address}");
         }

@@ -12,6 +12,8 @@ const LABEL_PUNCTUATION: &str = "[]()*:=/|-–—,.";
 const IMAGE_PREFIXES: [&str; 2] = ["[cid:", "[image:"];
 const MAX_LABEL_SIZE: usize = 200;
 const TICKET_NOUNS: [&str; 4] = ["ticket", "case", "request", "incident"];
+/// The letters before the digits of a ticket number, as in "HELP-7".
+const MAX_NUMBER_PREFIX_SIZE: usize = 12;
 const NUMBER_MARKERS: [&str; 6] = ["number", "nummer", "no", "nr", "id", "#"];
 
 /// Returns true for white space, and for the zero-width and directional characters that editors insert.
@@ -48,18 +50,27 @@ pub(super) fn is_classification_label(text: &str, domain: &str) -> bool {
     is_token_end[text.len()] && !text.contains("--")
 }
 
-/// Returns whether a word of `text` begins a phrase such as "ticket is number 7" or "Case ID: 7".
+/// Returns whether a word of `text` begins a phrase such as "Ticket 7", "ticket is number 7" or
+/// "Case ID: AB-7".
 pub(super) fn has_ticket_number(text: &str) -> bool {
     let text = text.to_lowercase();
     let is_numbered = |(offset, noun): (usize, &str)| {
-        let rest = skip_verb(&text[offset + noun.len()..]);
-        let mut numbers = NUMBER_MARKERS.iter().filter_map(|marker| rest.strip_prefix(marker));
         let is_separator = |character| is_invisible(character) || ":.#".contains(character);
+        let rest = skip_verb(skip_verb(&text[offset + noun.len()..]).trim_start_matches(':'));
+        let starts_with_digit = |text: &str| text.starts_with(|it: char| it.is_ascii_digit());
+        let is_identifier = |text: &str| {
+            let number = skip_verb(text).trim_start_matches(is_separator);
+            let prefix_size = number
+                .bytes()
+                .take(MAX_NUMBER_PREFIX_SIZE)
+                .take_while(|it| it.is_ascii_alphabetic() || *it == b'-')
+                .count();
+            starts_with_digit(number)
+                || (text.starts_with(is_separator) && starts_with_digit(&number[prefix_size..]))
+        };
         !text[..offset].ends_with(char::is_alphabetic)
-            && numbers.any(|number| {
-                let number = skip_verb(number).trim_start_matches(is_separator);
-                number.starts_with(|character: char| character.is_ascii_digit())
-            })
+            && ((noun == "ticket" && starts_with_digit(rest))
+                || NUMBER_MARKERS.iter().filter_map(|it| rest.strip_prefix(it)).any(is_identifier))
     };
     TICKET_NOUNS.iter().any(|noun| text.match_indices(noun).any(is_numbered))
 }

@@ -11,6 +11,7 @@ use std::{
 use async_imap::{
     Authenticator, Client, Session,
     error::Error,
+    imap_proto::{Response, ResponseCode, Status},
     types::{Name, NameAttribute},
 };
 use data_encoding::BASE64_NOPAD;
@@ -187,10 +188,8 @@ impl ImapReader {
         let mut folders = Vec::new();
         for folder in &config.folders {
             let name = encode_folder_name(folder);
-            session.examine(&name).await.map_err(|error| match error {
-                Error::No(_) | Error::Validate(_) => ImapError::UnknownFolder(folder.clone()),
-                other => other.into(),
-            })?;
+            let opened = examine_folder(&mut session, &name).await?;
+            opened.ok_or_else(|| ImapError::UnknownFolder(folder.clone()))?;
             folders.push(name);
         }
         Ok(Self { session, folders, history: FetchHistory::default(), pending_error: None })
@@ -210,7 +209,11 @@ impl ImapReader {
             folders.push("INBOX".to_owned());
             let mut names = self.session.list(None, Some("*")).await?.take(MAX_LISTED_FOLDERS);
             while let Some(name) = names.try_next().await? {
-                folders.extend(is_junk_folder(&name).then(|| name.name().to_owned()));
+                if is_junk_folder(&name) {
+                    // The library leaves the escapes of a quoted name, and does not say if it was a literal.
+                    let unescaped = name.name().replace("\\\"", "\"").replace("\\\\", "\\");
+                    folders.extend(BTreeSet::from([name.name().to_owned(), unescaped]));
+                }
             }
         }
         Ok(folders)
@@ -219,11 +222,10 @@ impl ImapReader {
     /// A folder or a message that the server refuses is left for a later poll.
     async fn read_folder(&mut self, folder: String) -> Result<(), ImapError> {
         let Self { session, history: FetchHistory { poll_index, new_codes, messages }, .. } = self;
-        let mailbox = match session.examine(&folder).await {
-            Err(Error::No(_) | Error::Bad(_)) => return Ok(()),
-            result => result?,
+        let Some(OpenFolder { uid_validity }) = examine_folder(session, &folder).await? else {
+            return Ok(());
         };
-        let schedules = messages.entry((folder, mailbox.uid_validity)).or_default();
+        let schedules = messages.entry((folder, uid_validity)).or_default();
         let matches = session.uid_search(format!("SUBJECT \"{SUBJECT_PREFIX}\"")).await?;
         let is_due =
             |uid: &u32| schedules.get(uid).is_none_or(|entry| entry.next_poll_index <= *poll_index);
@@ -251,6 +253,38 @@ impl ImapReader {
             }
         }
         Ok(())
+    }
+}
+
+struct OpenFolder {
+    uid_validity: Option<u32>,
+}
+
+/// Opens the folder `name` read-only, or returns `None` if the server refuses it. The library's function
+/// takes an untagged `NO` for a refusal, although it is a warning (RFC 3501, 7.1.2).
+async fn examine_folder(
+    session: &mut ImapSession,
+    name: &str,
+) -> Result<Option<OpenFolder>, ImapError> {
+    if name.contains(['\r', '\n']) {
+        return Ok(None);
+    }
+    let escaped = name.replace('\\', "\\\\").replace('"', "\\\"");
+    let command_tag = session.run_command(format!("EXAMINE \"{escaped}\"")).await?;
+    let mut uid_validity = None;
+    loop {
+        let response = session.read_response().await.map_err(Error::Io)?;
+        match response.ok_or(Error::ConnectionLost)?.parsed() {
+            Response::Done { tag, status, .. } if *tag == command_tag => {
+                return Ok((*status == Status::Ok).then_some(OpenFolder { uid_validity }));
+            }
+            Response::Data { outcome, .. } => {
+                if let Some(ResponseCode::UidValidity(value)) = outcome.code {
+                    uid_validity = Some(value);
+                }
+            }
+            _ => {}
+        }
     }
 }
 

@@ -33,8 +33,11 @@ impl MaildirReader {
 
     /// Returns the codes of the messages that arrived since the last call. A Maildir that does
     /// not exist yet is empty. This call blocks on the file system.
+    ///
+    /// A message that cannot be read is tried again at the next call. It is an error only while no other
+    /// could be read.
     pub fn read_new_codes(&mut self) -> io::Result<BTreeSet<Code>> {
-        let mut codes = BTreeSet::new();
+        let (mut codes, mut last_error) = (BTreeSet::new(), None);
         // A mail program may move a message from `new` to `cur` meanwhile, never the other way.
         for subdirectory in ["new", "cur"] {
             let entries = ignore_not_found(fs::read_dir(self.directory.join(subdirectory)))?;
@@ -43,13 +46,17 @@ impl MaildirReader {
                 if self.seen_names.contains(&entry.file_name()) || !entry.path().is_file() {
                     continue;
                 }
-                if let Some(found) = ignore_not_found(read_codes_from_file(&entry.path()))? {
-                    codes.extend(found);
-                    self.seen_names.insert(entry.file_name());
+                match ignore_not_found(read_codes_from_file(&entry.path())) {
+                    Ok(Some(found)) => {
+                        codes.extend(found);
+                        self.seen_names.insert(entry.file_name());
+                    }
+                    Ok(None) => {}
+                    Err(error) => last_error = Some(error),
                 }
             }
         }
-        Ok(codes)
+        last_error.filter(|_| self.seen_names.is_empty()).map_or(Ok(codes), Err)
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
     path::Path,
 };
 
+use data_encoding::BASE64;
 pub use maildir::{MaildirReader, get_maildir_path};
 
 use crate::code::{Code, extract_codes};
@@ -34,7 +35,7 @@ pub fn read_codes(mut reader: impl BufRead) -> io::Result<BTreeSet<Code>> {
     let mut is_mbox = None;
     while (&mut reader).take(MAX_MESSAGE_BYTES as u64).read_until(b'\n', &mut line)? > 0 {
         let is_separator = remove_byte_order_mark(&line).starts_with(b"From ");
-        if *is_mbox.get_or_insert(is_separator) && is_separator {
+        if !line.trim_ascii().is_empty() && *is_mbox.get_or_insert(is_separator) && is_separator {
             codes.extend(extract_codes_from_message(&message));
             message.clear();
         } else {
@@ -56,16 +57,35 @@ pub fn extract_codes_from_message(bytes: &[u8]) -> BTreeSet<Code> {
 /// Uses `mailparse`, which limits the depth of multiparts and leaves attached messages closed.
 /// `mail-parser` opens all of them, so a stranger's deeply nested message overflows the stack.
 fn collect_codes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
-    // Extraction ignores the zero bytes of ASCII in UTF-16, which some editors save.
-    codes.extend(extract_codes(&String::from_utf8_lossy(bytes)));
+    scan_bytes(bytes, depth + 1, codes);
     let Ok(message) = mailparse::parse_mail(bytes) else { return };
     for part in message.parts().filter(|part| part.subparts.is_empty()) {
         let Ok(body) = part.get_body_raw() else { continue };
         match part.ctype.mimetype.split('/').next() {
             Some("message") if depth > 0 => collect_codes(&body, depth - 1, codes),
-            Some("text") => codes.extend(extract_codes(&part.get_body().unwrap_or_default())),
+            Some("text") => {
+                scan_bytes(part.get_body().unwrap_or_default().as_bytes(), depth, codes)
+            }
             // Some mail programs attach `.eml` files as application/octet-stream.
-            _ => codes.extend(extract_codes(&String::from_utf8_lossy(&body))),
+            _ => scan_bytes(&body, depth, codes),
+        }
+    }
+}
+
+/// Scans `bytes` as text, and each run of base64 lines in it down to `depth` levels. That needs no MIME
+/// structure, which concatenated messages, an attached mbox or an appended footer break.
+fn scan_bytes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
+    // Extraction ignores the zero bytes of ASCII in UTF-16, which some editors save.
+    let text = String::from_utf8_lossy(bytes);
+    codes.extend(extract_codes(&text));
+    let Some(depth) = depth.checked_sub(1) else { return };
+    let mut decoded = Vec::new();
+    for line in text.lines().chain([""]) {
+        let line = line.trim_start_matches(['>', ' ', '\t']).trim_end();
+        match BASE64.decode(line.as_bytes()) {
+            Ok(bytes) if !bytes.is_empty() => decoded.extend(bytes),
+            _ if decoded.is_empty() => {}
+            _ => scan_bytes(&std::mem::take(&mut decoded), depth, codes),
         }
     }
 }

@@ -22,7 +22,8 @@ use tokio::{
 
 use crate::support::{build_challenge, build_code};
 
-/// Serves an inbox of three challenge mails, with UIDs 1 to 3, but only after `ID`. A `FETCH` stops
+/// Serves an inbox of three challenge mails, with UIDs 1 to 3, but only after `ID` and with a
+/// warning. A `FETCH` stops
 /// with an error at `unreadable_uid`. The only SASL mechanism is `mechanism`, with `response`.
 async fn serve_session(
     stream: TcpStream,
@@ -50,7 +51,10 @@ async fn serve_session(
                 has_id = true;
                 true
             }
-            ["EXAMINE", _] => has_id,
+            ["EXAMINE", _] => {
+                output += "* NO [ALERT] Mailbox is at 95% of quota\r\n";
+                has_id
+            }
             ["UID", "SEARCH", ..] => {
                 output += "* SEARCH 1 2 3\r\n";
                 true

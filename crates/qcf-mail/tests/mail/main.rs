@@ -1,3 +1,4 @@
+mod base64_codes;
 mod codes;
 mod dkim;
 mod imap;

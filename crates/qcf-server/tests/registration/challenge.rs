@@ -293,3 +293,13 @@ async fn mistyped_address_discards_no_code() {
     assert!(result.err().unwrap().to_string().contains("registration of another address"));
     fixture.assert_keys(&resume(&fixture, [codes[1], codes[2]], options).await.unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_codes_work_in_the_last_minutes_of_their_day() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    get_code_counts(resume(&fixture, [], options.clone()).await);
+    let codes = Vec::from_iter(fixture.read_codes(3).await);
+    get_code_counts(resume(&fixture, [codes[0]], options.clone()).await);
+    fixture.advance_time(CLAIM_LIFETIME_S - 120);
+    fixture.assert_keys(&resume(&fixture, [codes[1], codes[2]], options).await.unwrap());
+}

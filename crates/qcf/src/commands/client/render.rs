@@ -1,6 +1,6 @@
 //! Messages, as JSON and as text.
 
-use qcf_client::{Address, Digest, Message, MessageKind};
+use qcf_client::{Address, AddressHint, Digest, Message, MessageKind};
 use serde::Serialize;
 
 use crate::{
@@ -96,9 +96,7 @@ pub fn format_message(message: &Message) -> String {
             note(),
         ),
         MessageKind::Request { sender: None } => ("Anonymous request".to_owned(), note()),
-        MessageKind::Request { sender: Some(sender) } => {
-            (format!("Request from {} (verified)", sender.as_str()), note())
-        }
+        MessageKind::Request { sender: Some(sender) } => (format_sender_title(sender), note()),
         MessageKind::Reply { request_id, session_key } => (
             format!("Reply to your request {request_id}"),
             format!("  session key {}\n{}", encode_session_key(session_key), note()),
@@ -122,6 +120,28 @@ pub fn format_message(message: &Message) -> String {
     )
 }
 
+fn format_sender_title(sender: &Address) -> String {
+    let warning = AddressHint::find_look_alike(sender).map(|hint| format!("\n  WARNING: {hint}"));
+    format!("Request from {} (verified){}", sender.as_str(), warning.unwrap_or_default())
+}
+
 pub fn format_message_count(count: usize, adjective: &str) -> String {
     format!("{count} {adjective}message{}", if count == 1 { "" } else { "s" })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn verified_sender_who_imitates_another_gets_a_warning() {
+        let format_title = |address| format_sender_title(&Address::parse(address).unwrap());
+        assert_eq!(
+            format_title("editor@news.example"),
+            "Request from editor@news.example (verified)"
+        );
+        assert!(
+            format_title("\u{435}ditor@news.example").contains("WARNING: The address contains")
+        );
+    }
 }

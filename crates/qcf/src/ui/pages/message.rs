@@ -1,7 +1,7 @@
 //! One message in its thread: reading, answering and deleting it.
 
 use maud::{Markup, html};
-use qcf_client::{Draft, Message, MessageKind, Recipient, ThreadEntry};
+use qcf_client::{AddressHint, Draft, Message, MessageKind, Recipient, ThreadEntry};
 
 use super::{
     AppState, IdQuery, Query,
@@ -70,6 +70,9 @@ pub fn render_title(message: &Message) -> Markup {
             MessageKind::Request { sender: None } => strong { "Anonymous source" },
             MessageKind::Request { sender: Some(sender) } => {
                 strong { (render_address(sender)) } " " (render_badge(Tone::Good, "Verified sender"))
+                @if AddressHint::find_look_alike(sender).is_some() {
+                    " " (render_badge(Tone::Danger, "Look-alike address"))
+                }
             }
             MessageKind::Reply { .. } => strong { "Reply to your request" },
             MessageKind::Notice { is_own_device: true, .. } => strong { "Registration notice" },

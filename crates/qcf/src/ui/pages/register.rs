@@ -229,6 +229,11 @@ fn render_running(status: &Status) -> Markup {
         }
         @if let Some(cause) = progress.email_refusal {
             (render_banner(Tone::Caution, &format!("A server refused the email: {cause}.")))
+            form method="post" action="register" {
+                input type="hidden" name="address" value=(status.address.as_str());
+                input type="hidden" name="uses_codes" value="true";
+                button.secondary { "Mail me codes instead" }
+            }
         }
         @if progress.foreign_code_count > 0 {
             (render_banner(Tone::Caution, "Some of the codes belong to an earlier registration. Paste the newest mails."))

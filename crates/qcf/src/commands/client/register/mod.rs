@@ -74,8 +74,11 @@ pub fn run(arguments: Arguments) -> CommandResult {
                     .email_refusal
                     .filter(|reason| warned_refusal.replace(*reason) != Some(*reason))
                 {
-                    progress
-                        .suspend(|| print_warning(format!("a server refused the email: {reason}")));
+                    progress.suspend(|| {
+                        print_warning(format!(
+                            "a server refused the email: {reason}. {REFUSAL_ADVICE}"
+                        ))
+                    });
                 }
                 progress.set_message(&counts.to_string());
             }
@@ -145,6 +148,8 @@ fn add_advice(error: Error) -> CommandError {
     CommandError::new(exit, anyhow!("{error}. {advice}"))
 }
 
+const REFUSAL_ADVICE: &str = "This command still waits for one. For the challenge proof, stop it and \
+    run it with --paste.";
 const CHALLENGE_ADVICE: &str =
     "The challenge proof is selected by --paste, --codes, --maildir or --imap.";
 const MORE_CODES_ADVICE: &str = "The codes so far are saved. Look in the junk folder too, and run the command again \

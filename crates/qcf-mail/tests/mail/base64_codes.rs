@@ -1,0 +1,56 @@
+//! Challenge mails whose provider stores their bodies in base64, and files that cannot be read.
+
+use std::{collections::BTreeSet, fs};
+
+use data_encoding::BASE64_MIME;
+use qcf_mail::read::{MaildirReader, read_codes};
+
+use crate::support::{build_challenge, build_code};
+
+fn build_encoded_mail(server_index: u16) -> String {
+    let mail = String::from_utf8(build_challenge(server_index)).unwrap();
+    let body = BASE64_MIME.encode(mail.split_once("\r\n\r\n").unwrap().1.as_bytes());
+    format!("Subject: code\r\nContent-Transfer-Encoding: base64\r\n\r\n{body}")
+}
+
+fn attach_file(media_type: &str, content: &str) -> String {
+    let content = BASE64_MIME.encode(content.as_bytes());
+    format!(
+        "Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\nContent-Type: {media_type}\r\n\
+         Content-Transfer-Encoding: base64\r\n\r\n{content}--b--\r\n"
+    )
+}
+
+#[test]
+fn codes_in_base64_are_found_without_a_valid_mime_structure() {
+    let mails = [0, 1].map(build_encoded_mail);
+    let join_mails = |format: fn(&String) -> String| String::from_iter(mails.iter().map(format));
+    let mbox = join_mails(|mail| format!("From qcf\n{}\n", mail.replace("\r\n", "\n")));
+    let attach_eml = |content: String| attach_file("application/octet-stream", &content);
+    let inputs = [
+        mails.concat(),
+        attach_eml(mails.concat()),
+        (0..4).fold(mails.concat(), |content, _| attach_eml(content)),
+        attach_file("application/mbox", &mbox),
+        format!("\n{mbox}"),
+        join_mails(|mail| format!("{}\n{mail}<?xml version=\"1.0\"?>\n", mail.len())),
+        join_mails(|mail| format!("From qcf\n{mail}Scanned by the mail gateway!\r\n")),
+        mails.concat().replace('\n', "\n> "),
+    ];
+    let expected = BTreeSet::from([0, 1].map(build_code));
+    let is_missed = |index: &usize| read_codes(inputs[*index].as_bytes()).unwrap() != expected;
+    assert_eq!(Vec::from_iter((0..inputs.len()).filter(is_missed)), [0; 0]);
+}
+
+/// Reading this file at offset 0 fails for every user.
+#[cfg(target_os = "linux")]
+#[test]
+fn unreadable_message_hides_no_other() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("new")).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", directory.path().join("new/1")).unwrap();
+    let mut reader = MaildirReader::new(directory.path().into());
+    assert!(reader.read_new_codes().is_err());
+    fs::write(directory.path().join("new/2"), build_challenge(2)).unwrap();
+    assert_eq!(reader.read_new_codes().unwrap(), [build_code(2)].into());
+}
