@@ -4,6 +4,7 @@
 
 use std::{io, sync::Arc};
 
+use qcf_tasks::panics::catch_future_panic;
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Semaphore,
@@ -29,7 +30,7 @@ impl SlowLane {
         Ok(Self { runtime: Some(runtime), slots: Arc::new(Semaphore::new(MAX_QUEUED_COUNT)) })
     }
 
-    /// Returns `None` if [`MAX_QUEUED_COUNT`] requests wait for the thread. A request that waits
+    /// Returns `None` if [`MAX_QUEUED_COUNT`] requests wait for the thread, or `request` panics. A request that waits
     /// for DNS or a block does not count. Dropping the future cancels `request`.
     pub(super) async fn run<T: Send + 'static>(
         &self,
@@ -39,10 +40,10 @@ impl SlowLane {
         let mut task = JoinSet::new();
         let request = async move {
             drop(slot);
-            request.await
+            catch_future_panic(request).await
         };
         task.spawn_on(request, self.runtime.as_ref()?.handle());
-        task.join_next().await?.ok()
+        task.join_next().await?.ok()?
     }
 }
 

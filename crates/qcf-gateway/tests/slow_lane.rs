@@ -75,6 +75,38 @@ async fn flood_of_changes_is_shed_and_delays_no_other_request() {
     }
 }
 
+/// Panics on every request but one for a head.
+struct PanickingHandler;
+
+#[async_trait]
+impl Handler for PanickingHandler {
+    async fn handle(&self, request: Request) -> Response {
+        assert!(matches!(request, Request::Head(_)), "a deliberate panic");
+        HANDLER_RESPONSE
+    }
+}
+
+/// The hook would end this test's process, and so fail it.
+#[tokio::test]
+async fn panic_in_a_request_of_either_lane_fails_only_that_request() {
+    qcf_tasks::panics::exit_on_panic();
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, key) = (listener.local_addr().unwrap(), SigningKey::from_bytes(&[1; 32]));
+    let (public_key, round_trip) = (key.get_public_key(), Duration::from_millis(100));
+    let handler = Arc::new(PanickingHandler);
+    tokio::spawn(qcf_gateway::serve(listener, key, handler, round_trip, qcf_gateway::KEY_LIFETIME));
+    let stream = TcpStream::connect(address).await.unwrap();
+    let connection = Connection::establish(stream, &public_key, OPTIONS).await.unwrap();
+    let gateway_key = VerifiedGatewayKey::decode(connection.get_greeting(), &public_key).unwrap();
+    let requests = [create_group(), create_change(0), Request::Head(MailboxQuery(Vec::new()))];
+    for (request, is_answered) in requests.into_iter().zip([false, false, true]) {
+        let (sealed, opener) = gateway_key.seal_request(&request).unwrap();
+        let response = connection.post(REQUEST_PATH, sealed.into()).await.ok();
+        let response = response.and_then(|it| opener.open_response(&it.body).ok());
+        assert_eq!(response == Some(HANDLER_RESPONSE), is_answered);
+    }
+}
+
 fn create_group() -> Request {
     let (network, key) = (TestNetwork::new(4, 0, 1).network, SigningKey::from_bytes(&[2; 32]));
     let records = vec![(LogId { period: 0, mailbox: 0 }, Record([0; _])); MAX_GROUP_RECORD_COUNT];

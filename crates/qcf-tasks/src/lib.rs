@@ -1,4 +1,5 @@
-//! Retry schedules, random intervals and blocking tasks for every qcf process.
+//! Retry schedules, random intervals, blocking tasks and the handling of panics for every qcf process.
 
 pub mod blocking;
+pub mod panics;
 pub mod retry;

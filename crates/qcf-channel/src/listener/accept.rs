@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use qcf_tasks::panics::catch_future_panic;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::{AbortHandle, Id, JoinError, JoinSet},
@@ -56,7 +57,7 @@ impl Listener {
 
 #[derive(Default)]
 struct Connections {
-    tasks: JoinSet<Result<(), ChannelError>>,
+    tasks: JoinSet<Option<Result<(), ChannelError>>>,
     handles: HashMap<Id, AbortHandle>,
 }
 
@@ -69,9 +70,8 @@ impl Connections {
             );
         }
         let listener = listener.clone();
-        let task = self
-            .tasks
-            .spawn(async move { repoll_on_wake(pin!(listener.serve_connection(stream))).await });
+        let serve = async move { repoll_on_wake(pin!(listener.serve_connection(stream))).await };
+        let task = self.tasks.spawn(catch_future_panic(serve));
         self.handles.insert(task.id(), task);
     }
 

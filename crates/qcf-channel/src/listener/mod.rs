@@ -24,6 +24,7 @@ use bytes::Bytes;
 use h2::RecvStream;
 use http::{Method, Request, StatusCode};
 use qcf_crypto::ed25519::SigningKey;
+use qcf_tasks::panics::catch_future_panic;
 use serde::Serialize;
 use tokio::{
     io::Interest,
@@ -214,12 +215,9 @@ impl Listener {
             let responder = Responder::new(head_sender, queue.clone());
             let mut reservation = account.create_reservation();
             if !is_outdated && reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
-                tokio::spawn(self.clone().serve_request(
-                    request,
-                    responder,
-                    reservation,
-                    stall_timeout,
-                ));
+                let serve =
+                    self.clone().serve_request(request, responder, reservation, stall_timeout);
+                tokio::spawn(catch_future_panic(serve));
             } else {
                 let status = match is_outdated {
                     true => StatusCode::UPGRADE_REQUIRED,

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use qcf_protocol::envelope::MixRejection;
+use qcf_tasks::panics::catch_panic;
 use tokio::sync::oneshot;
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -34,11 +35,11 @@ impl Lane {
         let (sender, receiver) = oneshot::channel();
         self.enqueue_job(Box::new(move || {
             if !sender.is_closed() {
-                let _ = sender.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job)));
+                let _ = sender.send(catch_panic(job));
             }
         }))?;
         let result = receiver.await.expect("a job is dropped only with its receiver");
-        Ok(result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        Ok(result.expect("the job of a request panicked"))
     }
 
     fn enqueue_job(&self, job: Job) -> Result<(), MixRejection> {

@@ -12,9 +12,10 @@ use qcf_protocol::{
     Address, Network,
     registration::{Claim, ProofError, Refusal, RegistrationResponse},
 };
+use qcf_tasks::panics::catch_future_panic;
 use tokio::net::TcpListener;
 
-use super::{IntakeConfig, Registrar, expiring_map::ExpiringMap, isolation::catch_future_panic};
+use super::{IntakeConfig, Registrar, expiring_map::ExpiringMap};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The proofs of one sender that are kept, since several of her devices may register at once.

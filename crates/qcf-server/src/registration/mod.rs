@@ -7,7 +7,6 @@ mod config;
 mod email;
 mod expiring_map;
 mod intake;
-mod isolation;
 mod shares;
 mod step_pool;
 
@@ -24,13 +23,11 @@ use qcf_protocol::{
     Network, Rejection, Response, ServerIndex,
     registration::{Claim, Refusal, RegistrationRequest, RegistrationResponse, Step, to_seconds},
 };
+use qcf_tasks::panics::catch_future_panic;
 
 pub use self::config::{IntakeConfig, MailConfig};
 pub(crate) use self::shares::issue_probe_share;
-use self::{
-    challenge::Challenger, email::EmailVerifier, intake::ProofStore, isolation::catch_future_panic,
-    step_pool::StepPool,
-};
+use self::{challenge::Challenger, email::EmailVerifier, intake::ProofStore, step_pool::StepPool};
 
 /// The concurrent operations that hold sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use qcf_protocol::Rejection;
+use qcf_tasks::panics::catch_panic;
 use tokio::sync::{Semaphore, oneshot};
-
-use crate::daemon::catch_panic;
 
 /// About a second of share requests on two cores. Further requests are shed.
 const MAX_QUEUED_STEP_COUNT: usize = 256;

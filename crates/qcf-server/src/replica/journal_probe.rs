@@ -11,10 +11,12 @@ use std::{
 
 use qcf_consensus::Runtime;
 
-use super::time::{Time, to_unix_ms};
+use super::{
+    disk::STALL_TIMEOUT_MS,
+    time::{Time, to_unix_ms},
+};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const STALL_TIMEOUT_MS: u64 = 5000;
 
 /// Holds the time at which the last probe ended.
 pub struct JournalProbe(Arc<AtomicU64>);

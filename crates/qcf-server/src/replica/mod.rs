@@ -280,6 +280,7 @@ impl<E: Runtime> Replica<E> {
         let epoch = load_epoch(network, &identity_key, &*keys)?;
         let peers = Arc::new(Peers::new(hooks.wrap_peer_sender(peer_sender), context.next_u64()));
         peers.track_roster(&epoch.network.get_config().roster);
+        let (block_writer, writer_task) = BlockWriter::start(&context, disk.clone());
         let mut replica = Self {
             handle: ReplicaHandle {
                 commands: command_sender,
@@ -313,7 +314,7 @@ impl<E: Runtime> Replica<E> {
             clock_monitor: ClockMonitor::default(),
             handover: HandoverTracker::new(Nonce(context.random())),
             tip_sender: tip_sender.clone(),
-            block_writer: BlockWriter::start(&context, disk.clone()),
+            block_writer,
             journal_probe: JournalProbe::start(&context),
             context,
             identity_key,
@@ -328,6 +329,7 @@ impl<E: Runtime> Replica<E> {
             time,
             epoch,
         };
+        replica.tasks.push(writer_task.map(|result| result.map(|()| Completion::Nothing)).boxed());
         replica.update_peers();
         replica.update_unfinished_epoch()?;
         replica.erase_keys_if_removed();
@@ -450,7 +452,7 @@ impl<E: Runtime> Replica<E> {
 
     /// Returns whether a disk does not respond or is full.
     fn is_disk_stalled(&self) -> bool {
-        self.block_writer.is_stalled()
+        self.block_writer.is_stalled(&self.time)
             || self.journal_probe.is_stalled(&self.time)
             || self.full_disk_error.is_some()
     }

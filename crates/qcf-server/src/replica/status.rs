@@ -123,8 +123,8 @@ fn log_clock_report(&ClockReport { offset_ms, is_wrong, .. }: &ClockReport) {
         }
         (true, true) => tracing::error!(
             offset_ms,
-            "the system clock is ahead of the peers' clocks, so they refuse this server's blocks; \
-             correct it, for example with NTP"
+            "the system clock is ahead of the peers' clocks, so they refuse this server's blocks, and \
+             beyond about 6.5 s it no longer votes for theirs; correct it, for example with NTP"
         ),
         (true, false) => tracing::error!(
             offset_ms,

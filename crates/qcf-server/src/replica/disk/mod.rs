@@ -28,6 +28,8 @@ use crate::ledger::{IndexChecksum, Ledger, RecordIndex, Summary};
 /// The first byte of each entry of the block log.
 const ENTRY_VERSION: u8 = 1;
 const STORE_NAME: &str = "mailboxes";
+/// A disk that takes longer for one operation counts as stalled.
+pub const STALL_TIMEOUT_MS: u64 = 5000;
 
 #[derive(Clone)]
 pub struct Disk {
