@@ -180,7 +180,7 @@ impl Transaction<'_> {
     }
 
     /// Applies `edit`, which changes neither the size nor the summary, to the message `id`.
-    pub(super) fn edit_message(
+    pub(crate) fn edit_message(
         &self,
         id: &Digest,
         edit: impl Fn(&mut Message),

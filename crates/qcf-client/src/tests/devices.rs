@@ -11,7 +11,7 @@ use super::{
     simulation::Simulation,
     user::{DAY_MS, PERIOD_MS, User, get_ada},
 };
-use crate::{Credential, Error, InputError, Mailbox};
+use crate::{Credential, Device, Error, InputError, Mailbox};
 
 /// Returns the credential of a new device of Ada's address, whose two notices are saved.
 fn register_device(simulation: &Simulation, name: &str) -> Credential {
@@ -167,6 +167,12 @@ async fn renewed_device_shows_each_id_that_another_device_lists() {
     }
     assert_eq!((list_ids(&phone, true).len(), count_alarms(&phone)), (2, 1));
     assert_eq!(list_ids(&laptop, false), list_ids(&phone, true));
+
+    // Format version 4 had no row for the earlier registration.
+    let expected = list_ids(&phone, true);
+    phone.get_profile().write(|transaction| transaction.delete::<Device>(&expected[1])).unwrap();
+    super::thread_order::downgrade_profile(&phone);
+    assert_eq!(list_ids(&User::open(&pair.simulation, phone.directory), true), expected);
 }
 
 #[tokio::test(start_paused = true)]

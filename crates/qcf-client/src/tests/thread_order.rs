@@ -20,6 +20,12 @@ fn list_labels(messages: &[Message]) -> Vec<(&str, bool)> {
     messages.iter().map(|message| (message.note.as_str(), message.is_follow_up)).collect()
 }
 
+/// Makes the next process upgrade the profile of `user` from format version 4.
+pub fn downgrade_profile(user: &User) {
+    let connection = rusqlite::Connection::open(user.directory.path().join("profile.db"));
+    connection.unwrap().execute_batch("DROP TABLE manifest; PRAGMA user_version = 4").unwrap();
+}
+
 /// Sends Bob a tip at the end of a log of period 0, and its follow-up in period 1.
 async fn send_thread_across_periods(pair: &Pair, record_count: usize) {
     pair.simulation.add_invalid_records(pair.simulation.get_log(&get_bob()), record_count);
@@ -102,4 +108,17 @@ async fn request_of_the_slot_that_ends_a_period_is_dated_at_that_slot() {
     simulation.advance_time(10 * MINUTE_MS);
     simulation.save_record(&submission);
     assert_eq!(reporter.fetch_fresh().await.messages[0].time_ms, Some(start_ms));
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_corrects_labels_that_an_earlier_release_has_swapped() {
+    let pair = Pair::new();
+    send_thread_across_periods(&pair, 0).await;
+    let profile = pair.bob.get_profile();
+    for Message { id, .. } in profile.list_messages().unwrap() {
+        profile.write(|it| it.edit_message(&id, |message| message.is_follow_up ^= true)).unwrap();
+    }
+    downgrade_profile(&pair.bob);
+    let messages = pair.bob.reopen().get_profile().list_messages().unwrap();
+    assert_eq!(list_labels(&messages), EXPECTED_LABELS);
 }
