@@ -12,6 +12,9 @@ anything.
 **Other options and wrong guesses.** Ending early for a message with a valid signature of the address would let a liar use her automatic
 reply.
 
+The first version still ended when a liar's false email was refused while no honest intake had answered a poll. A silent server now
+counts as one that may have the email.
+
 **Cost.** After a true refusal the command keeps waiting, so she can send the message again. A script that wants the verdict at once passes
 `--timeout-s 0`.
 

@@ -29,7 +29,7 @@ impl Session<'_> {
     pub async fn poll_intake(&self, index: ServerIndex) {
         let start = Instant::now();
         let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
-        let mut status = IntakeStatus::Absent;
+        let mut status = IntakeStatus::Silent;
         loop {
             wait_until(self.state, State::needs_email).await;
             let permits = self.acquire_permits(index, &Step::CollectEmail).await;

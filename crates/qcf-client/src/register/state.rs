@@ -80,7 +80,9 @@ pub(super) enum IntakeStatus {
     /// The first poll is in flight.
     #[default]
     Unknown,
-    /// It is no intake server, or has never answered.
+    /// It has answered no poll, and is still polled.
+    Silent,
+    /// It is no intake server.
     Absent,
     AwaitingEmail,
     /// It has handed over an email.

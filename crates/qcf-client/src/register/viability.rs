@@ -49,7 +49,8 @@ impl State {
         let is_polling = self.uses_email && has_intake_status(IntakeStatus::Unknown);
         let is_proof_final = self.is_source_exhausted
             || (stopwatch.get_elapsed_time() > proof_timeout && !is_polling)
-            || (has_received_email && !may_receive_email);
+            // A liar's email says nothing about that of an honest intake which is briefly unreachable.
+            || (has_received_email && !may_receive_email && !has_intake_status(IntakeStatus::Silent));
         let blocked_servers = self.list_servers(|index, server| {
             has_failed(server) || (server.status == Status::AwaitingProof && !self.has_proof(index))
         });

@@ -20,7 +20,7 @@ use qcf_protocol::{
     Address,
     registration::{CLAIM_LIFETIME_S, Claim, ProofError, Refusal, RegistrationResponse::*, Step},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{COPY_RECIPIENT, Fixture, Lie, get_reporter, list_intakes, parse_address};
 
@@ -198,4 +198,30 @@ async fn stored_email_outlasts_a_dns_failure_and_a_lying_server() {
     fixture.lies.lock().extend((0..4).map(|index| (index, forget_email.clone())));
     let options = RegisterOptions { proof_timeout: Duration::ZERO, ..options };
     fixture.assert_keys(&client.register(&address, Proof::Email, &options, drop).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn false_email_does_not_end_the_wait_while_the_intakes_are_unreachable() {
+    let (fixture, start) = (Fixture::start(7).await, Instant::now());
+    for index in [0, 1, 2, 3, 6] {
+        let network = fixture.get_network();
+        let answer_request: Lie = Arc::new(move |index, request, response| {
+            let text = ProofText { digest: request.claim.compute_digest(&network).0 };
+            Some(match request.step {
+                Step::CollectEmail if index == 6 => {
+                    Email(Some(format!("Subject: {}\r\n\r\n", text.get_subject()).into()))
+                }
+                // The client treats this refusal as no answer.
+                Step::CollectEmail if start.elapsed().as_secs() < 2 => Refused(Refusal::FutureTime),
+                _ => response,
+            })
+        });
+        fixture.lies.lock().insert(index, answer_request);
+    }
+    let on_event = |event| {
+        if let Event::SendEmail(email) = event {
+            tokio::spawn(send_email(fixture.clone(), get_reporter(), email.text));
+        }
+    };
+    fixture.assert_keys(&fixture.register(Proof::Email, on_event).await.unwrap());
 }
