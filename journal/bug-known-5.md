@@ -19,4 +19,6 @@ once a connection has received more than a few messages' bytes without completin
 **Cost.** When every relay is overloaded, a waiting client holds a connection at each relay that the usual schedule reaches, and no longer at two. That was not measured. Registration's
 requests and a stream after its first chunk are not covered, and keep the limits of their own timeouts.
 
-**Tests.** `stalling::two_relays_that_send_a_wait_notice_and_stall_delay_no_dial_of_the_third` and `relay_that_trickles_holds_neither_a_send_nor_a_read` in qcf-relay.
+**Tests.** Three tests in qcf-relay's `stalling`: for the notice, for trickling, and for junk at the rate of a slow link. On real processes with 16 servers and two of three relays
+behind a proxy that passed 10 to 1,300 bytes a second, the slowest of 30 fetches took 7 s, against 15 s before, and the slowest of 30 sends 13 s, against 18 s. That
+was one run on an overloaded host, and such a proxy cannot reach the 8 minutes of a relay that lies.

@@ -2,12 +2,19 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::join_all;
+use qcf_channel::{HttpResponse, Limits, Reservation, Responder, Service, StatusCode};
+use qcf_crypto::ed25519::SigningKey;
 use qcf_net::{
     core::{Core, Timing},
     transport::{Pooling, RelayTransport, Transport},
 };
-use qcf_protocol::{MailboxQuery, Nonce, RelayEntry, Request};
+use qcf_protocol::{
+    MailboxQuery, Nonce, RelayEntry, Request, codec,
+    oblivious::{MAX_SEALED_SIZE, RelayGreeting},
+};
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -26,6 +33,26 @@ const WAIT_NOTICE: [u8; 7] = [0x15, 3, 3, 0, 2, 1, 0x5a];
 /// Holds a relay's handshake and greeting, and no response.
 const HANDSHAKE_BYTES: u64 = 1500;
 
+/// Greets like a real relay, and answers every request with 240 kB of zeros.
+struct JunkRelay(RelayGreeting);
+
+#[async_trait]
+impl Service for JunkRelay {
+    fn get_greeting(&self) -> Bytes {
+        codec::encode(&self.0).into()
+    }
+
+    async fn answer_request(
+        &self,
+        _: &str,
+        _: Bytes,
+        _: &mut Reservation,
+        _: &Responder,
+    ) -> Result<HttpResponse, StatusCode> {
+        Ok(HttpResponse::from_body(vec![0; 240_000]))
+    }
+}
+
 async fn send_wait_notices(listener: TcpListener) -> io::Result<()> {
     let mut sockets = Vec::new();
     loop {
@@ -35,11 +62,13 @@ async fn send_wait_notices(listener: TcpListener) -> io::Result<()> {
     }
 }
 
-/// Forwards connections to `relay`. After the handshake, each byte from the relay takes `byte_interval`.
+/// Forwards connections to `relay`. After the handshake, `byte_count` bytes from the relay pass in each
+/// `interval`.
 async fn throttle_relay(
     listener: TcpListener,
     relay: SocketAddr,
-    byte_interval: Duration,
+    byte_count: u64,
+    interval: Duration,
 ) -> io::Result<()> {
     loop {
         let (mut from_client, mut to_client) = listener.accept().await?.0.into_split();
@@ -47,9 +76,9 @@ async fn throttle_relay(
         tokio::spawn(async move { io::copy(&mut from_client, &mut to_relay).await });
         tokio::spawn(async move {
             io::copy(&mut (&mut from_relay).take(HANDSHAKE_BYTES), &mut to_client).await?;
-            while let Ok(byte) = from_relay.read_u8().await {
-                sleep(byte_interval).await;
-                to_client.write_u8(byte).await?;
+            sleep(interval).await;
+            while io::copy(&mut (&mut from_relay).take(byte_count), &mut to_client).await? > 0 {
+                sleep(interval).await;
             }
             io::Result::Ok(())
         });
@@ -87,7 +116,7 @@ async fn two_relays_that_send_a_wait_notice_and_stall_delay_no_dial_of_the_third
 async fn relay_that_trickles_holds_neither_a_send_nor_a_read() {
     let (cluster, mut nodes) = (Cluster::start(1), [Node::reserve_port()]);
     let (relay, interval) = (cluster.relays[0].get_address(), Duration::from_millis(100));
-    nodes[0].start(|listener| throttle_relay(listener, relay, interval));
+    nodes[0].start(|listener| throttle_relay(listener, relay, 1, interval));
     cluster.wait_for_complete_greeting().await;
     let (server, request) =
         (cluster.get_server(0), Request::Fresh(Nonce([1; 32]), MailboxQuery(Vec::new())));
@@ -102,12 +131,38 @@ async fn relay_that_trickles_holds_neither_a_send_nor_a_read() {
     tokio::join!(send, read);
 }
 
+/// At 80 kbit/s, all of the response's 24 s would count as the time of a slow link.
+#[tokio::test]
+async fn relay_that_sends_junk_at_the_rate_of_a_slow_link_does_not_hold_a_send() {
+    let (cluster, [mut junk, mut throttle]) =
+        (Cluster::start(1), [(); 2].map(|()| Node::reserve_port()));
+    let service = Arc::new(JunkRelay(cluster.wait_for_complete_greeting().await));
+    let (key, junk_address) = (SigningKey::from_bytes(&[9; 32]), junk.get_address());
+    let entry =
+        RelayEntry { address: throttle.get_address().to_string(), key: key.get_public_key() };
+    let limits = Limits {
+        max_connections: OPERATION_COUNT,
+        max_request_bytes: MAX_SEALED_SIZE,
+        memory_budget_bytes: 1 << 26,
+        stall_timeout: Duration::from_secs(60),
+    };
+    junk.start(|listener| async move { qcf_channel::serve(listener, &key, limits, service).await });
+    throttle.start(|it| throttle_relay(it, junk_address, 1000, Duration::from_millis(100)));
+    let (relays, server) = ([entry, cluster.relay_entries[0].clone()], cluster.get_server(0));
+    let request = Request::Fresh(Nonce([1; 32]), MailboxQuery(Vec::new()));
+    expect_each_within(Duration::from_secs(20), async || {
+        let transport = RelayTransport::new(&relays, Pooling::PerOperation);
+        transport.call(&server, &request, &cluster.create_context()).await.unwrap();
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn circuit_to_the_only_relay_that_goes_silent_is_replaced() {
     let (cluster, [mut circuit, mut proxy]) =
         (Cluster::start(1), [(); 2].map(|()| Node::reserve_port()));
     let relay = cluster.relays[0].get_address();
-    circuit.start(|listener| throttle_relay(listener, relay, Duration::from_secs(3600)));
+    circuit.start(|listener| throttle_relay(listener, relay, 1, Duration::from_secs(3600)));
     let (sender, _reports) = tokio::sync::mpsc::unbounded_channel();
     proxy.start(|listener| serve_socks5(listener, vec![circuit.get_address(), relay], sender));
     cluster.wait_for_complete_greeting().await;

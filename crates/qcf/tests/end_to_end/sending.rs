@@ -1,7 +1,8 @@
 //! What `qcf send`, `qcf outbox` and the page say of a send whose output, receipt or backup fails.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
+    os::unix::fs::PermissionsExt,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -199,4 +200,20 @@ fn send_that_awaits_its_slot_is_called_neither_unknown_nor_misaddressed() {
     let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
     let restore = restore.with_option("--codename-file", &file).run_text();
     assert!(restore.stdout.contains("may still be on its way"), "{restore:?}");
+}
+
+#[test]
+fn profile_directory_that_others_can_list_gets_a_warning() {
+    let cluster = TestCluster::create(4, |_| {});
+    for (name, has_other_file) in [("empty", false), ("shared", true)] {
+        let source = cluster.create_client(name);
+        fs::create_dir_all(&source.profile).unwrap();
+        fs::set_permissions(&source.profile, Permissions::from_mode(0o755)).unwrap();
+        if has_other_file {
+            fs::write(source.profile.join("notes"), "").unwrap();
+        }
+        let output = source.run(&["inbox"]);
+        output.expect_json(0);
+        assert_eq!(output.stderr.contains("give it mode 0700"), has_other_file, "{output:?}");
+    }
 }

@@ -1,6 +1,7 @@
 //! The options that the client commands share, and the network, profile and client that they name.
 
 use std::{
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -107,6 +108,14 @@ impl ProfileArguments {
         let profile = profile.map_err(convert_error)?;
         if passphrase.is_some() && !profile.has_passphrase() {
             print_warning("the profile is not encrypted; `qcf passphrase` encrypts it");
+        }
+        // A directory that held other files keeps its mode, since it may be one that others need.
+        if directory.metadata().is_ok_and(|metadata| metadata.mode() & 0o077 != 0) {
+            print_warning(format!(
+                "other users can see the profile's size and times in the directory {}; give it mode \
+                 0700, or use an empty directory",
+                directory.display()
+            ));
         }
         Ok(profile)
     }
