@@ -14,8 +14,11 @@
 
 use qcf_protocol::Address;
 
+use super::encoded_words::{DecodedText, decode_words};
+
 const MAX_NAME_BYTES: usize = 512;
-const ADDRESS_DELIMITERS: [char; 3] = ['@', '<', '>'];
+/// With their full-width and small forms, which normalization and best-fit conversion turn into them.
+const ADDRESS_DELIMITERS: [char; 9] = ['@', '<', '>', '＠', '＜', '＞', '﹫', '﹤', '﹥'];
 
 pub(super) struct Mailbox {
     pub address: Address,
@@ -57,7 +60,8 @@ fn parse_mailbox(input: &[u8]) -> Option<(Mailbox, &[u8])> {
     let (comment, rest) =
         rest.split_at(if rest.starts_with(b"(") { measure_enclosed(rest)? } else { 0 });
     let address = Address::from_header(str::from_utf8(address).ok()?).ok()?;
-    let name = [decode_name(name, &address)?, decode_name(comment, &address)?].join(" ");
+    let name =
+        [decode_name(name, &address)?.text, decode_comment(comment, &address)?.text].join(" ");
     Some((Mailbox { address, name }, rest))
 }
 
@@ -86,19 +90,43 @@ fn measure_enclosed(input: &[u8]) -> Option<usize> {
     }
 }
 
-/// Returns `None` if the display name or comment `raw_name` could pass for another address.
-fn decode_name(raw_name: &[u8], address: &Address) -> Option<String> {
+/// Returns `None` if the display name `raw_name` could pass for another address, or hide `address`.
+fn decode_name(raw_name: &[u8], address: &Address) -> Option<DecodedText> {
     if raw_name.len() > MAX_NAME_BYTES {
         return None;
     }
-    let header = [b"Name: ", raw_name].concat();
-    let name = mailparse::parse_header(&header).ok()?.0.get_value();
-    let is_unambiguous = |text: &str| {
+    let name = decode_words(raw_name)?;
+    let repeats_address = |text: &str| {
         let text = text.trim_matches(|it: char| it.is_ascii_whitespace() || "\"'()".contains(it));
-        !text.contains(ADDRESS_DELIMITERS) || Address::from_header(text).as_ref() == Ok(address)
+        Address::from_header(text).as_ref() == Ok(address)
     };
-    // A malformed encoded word stays as it is, and another parser may take it to end after the address.
-    let is_decoded = !name.contains("=?");
-    (is_decoded && is_unambiguous(&name) && is_unambiguous(&String::from_utf8_lossy(raw_name)))
-        .then_some(name)
+    let is_unambiguous = |text: &str| !text.contains(ADDRESS_DELIMITERS) || repeats_address(text);
+    let byte_text = String::from_utf8_lossy(&name.bytes);
+    let is_valid = is_unambiguous(&name.text)
+        && is_unambiguous(&String::from_utf8_lossy(raw_name))
+        && (!has_address_pattern(&byte_text) || repeats_address(&byte_text))
+        && is_balanced(name.text.as_bytes());
+    is_valid.then_some(name)
+}
+
+/// As [`decode_name`]. Decoding must leave one comment, since text outside it could extend the domain.
+fn decode_comment(raw_comment: &[u8], address: &Address) -> Option<DecodedText> {
+    let is_comment = |text: &[u8]| text.is_empty() || measure_enclosed(text) == Some(text.len());
+    decode_name(raw_comment, address)
+        .filter(|comment| is_comment(comment.text.as_bytes()) && is_comment(&comment.bytes))
+}
+
+/// A single delimiter is a byte of many Chinese and Japanese characters, so it does not count.
+fn has_address_pattern(text: &str) -> bool {
+    let has_pair = |(first, second)| text.split_once(first).is_some_and(|it| it.1.contains(second));
+    [('@', '.'), ('<', '>')].into_iter().any(has_pair)
+}
+
+/// Returns whether each quoted string and comment that begins in `text` ends in it.
+fn is_balanced(mut text: &[u8]) -> bool {
+    while let Some(offset) = text.iter().position(|byte| b"\"(".contains(byte)) {
+        let Some(size) = measure_enclosed(&text[offset..]) else { return false };
+        text = &text[offset + size..];
+    }
+    true
 }

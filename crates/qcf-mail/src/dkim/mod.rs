@@ -7,6 +7,7 @@
 mod body;
 mod content;
 mod delivery;
+mod encoded_words;
 mod headers;
 mod mailbox_list;
 mod signed_data;

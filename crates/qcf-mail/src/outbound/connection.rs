@@ -163,11 +163,13 @@ impl Connection {
     /// refusal after which the server closes the connection.
     async fn expect_reply(&mut self, expected_class: u16) -> Result<(), SendError> {
         let (stream, mut parser) = (&mut self.session.stream, ResponseReceiver::default());
+        let mut code_digits: Vec<u8> = Vec::new();
         loop {
             let buffer = stream.fill_buf().await?;
             if buffer.is_empty() {
                 return Err(SendError::Connection(io::ErrorKind::UnexpectedEof));
             }
+            code_digits.extend(buffer.iter().take(3 - code_digits.len()));
             let mut unread = buffer.iter();
             let result = parser.parse(&mut unread);
             let read_size = buffer.len() - unread.len();
@@ -176,7 +178,13 @@ impl Connection {
                 Ok(reply) if reply.code / 100 == expected_class => return Ok(()),
                 Ok(reply) => return Err(SendError::from_reply_code(reply.code)),
                 Err(smtp_proto::Error::NeedsMoreData { .. }) => {}
-                Err(_) => return Err(SendError::Connection(io::ErrorKind::InvalidData)),
+                // The parser fails at a text of over 4 kB, which does not make a refusal temporary.
+                Err(_) => {
+                    return Err(match String::from_utf8_lossy(&code_digits).parse() {
+                        Ok(code @ 400..600) => SendError::from_reply_code(code),
+                        _ => SendError::Connection(io::ErrorKind::InvalidData),
+                    });
+                }
             }
         }
     }

@@ -79,14 +79,24 @@ fn scan_bytes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
     let text = String::from_utf8_lossy(bytes);
     codes.extend(extract_codes(&text));
     let Some(depth) = depth.checked_sub(1) else { return };
-    let mut decoded = Vec::new();
+    // A body may begin at any line of a run, and its lines need not end with a group of four digits.
+    let (mut digits, mut offsets) = (Vec::new(), BTreeSet::new());
     for line in text.lines().chain([""]) {
-        let line = line.trim_start_matches(['>', ' ', '\t']).trim_end();
-        match BASE64.decode(line.as_bytes()) {
-            Ok(bytes) if !bytes.is_empty() => decoded.extend(bytes),
-            _ if decoded.is_empty() => {}
-            _ => scan_bytes(&std::mem::take(&mut decoded), depth, codes),
+        let line = line.trim_start_matches(['>', ' ', '\t']).trim_end().trim_end_matches('=');
+        let is_digit = |byte: u8| byte.is_ascii_alphanumeric() || b"+/".contains(&byte);
+        if !line.is_empty() && line.bytes().all(is_digit) {
+            offsets.insert(digits.len() % 4);
+            digits.extend(line.bytes());
+            continue;
         }
+        for offset in std::mem::take(&mut offsets) {
+            let mut groups = digits[offset..].to_vec();
+            groups.resize(groups.len().next_multiple_of(4), b'A');
+            let mut decoded = BASE64.decode(&groups).unwrap_or_default();
+            decoded.truncate((digits.len() - offset) * 3 / 4);
+            scan_bytes(&decoded, depth, codes);
+        }
+        digits.clear();
     }
 }
 

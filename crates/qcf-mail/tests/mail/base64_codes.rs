@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use data_encoding::BASE64_MIME;
+use data_encoding::{BASE64, BASE64_MIME};
 use qcf_mail::read::{MaildirReader, read_codes};
 
 use crate::support::{build_challenge, build_code};
@@ -40,6 +40,17 @@ fn codes_in_base64_are_found_without_a_valid_mime_structure() {
     let expected = BTreeSet::from([0, 1].map(build_code));
     let is_missed = |index: &usize| read_codes(inputs[*index].as_bytes()).unwrap() != expected;
     assert_eq!(Vec::from_iter((0..inputs.len()).filter(is_missed)), [0; 0]);
+}
+
+#[test]
+fn codes_in_base64_are_found_at_every_line_width() {
+    let encoded = BASE64.encode(&build_challenge(0));
+    let is_missed = |width: &usize| {
+        let lines = Vec::from_iter(encoded.as_bytes().chunks(*width)).join(&b"\n> "[..]);
+        let input = [b"> Forwarded\n> ", &lines[..], b"\n> Regards\n"].concat();
+        read_codes(&input[..]).unwrap() != [build_code(0)].into()
+    };
+    assert_eq!(Vec::from_iter((60..=80).filter(is_missed)), [0; 0]);
 }
 
 /// Reading this file at offset 0 fails for every user.

@@ -74,6 +74,13 @@ async fn transaction_takes_the_fewest_round_trips_that_the_relay_allows() {
     }
 }
 
+#[tokio::test]
+async fn refusal_with_a_long_text_is_permanent() {
+    let reply = format!("550-{}\r\n", "text ".repeat(90)).repeat(12) + "550 Refused\r\n";
+    let dialogue = [("MAIL FROM:<qcf@s.example>\r\n", reply.as_str())];
+    assert_eq!(send_to_script("", &dialogue).await, Err(SendError::Refused(550)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn mail_greylisted_for_ten_minutes_arrives_with_its_code() {
     let (address, recorder) = start_recorder(ServerOptions::default(), 600).await;
