@@ -45,14 +45,19 @@ impl AgreedTime {
         let horizon_ms = self.network.get_offer_horizon_ms(self.checkpoint_ms);
         require(slot.end_ms <= horizon_ms, MixRejection::UnknownSlot)
     }
-}
 
-/// Returns the last time at which the exit takes the batch of `slot`.
-pub(crate) fn get_batch_deadline_ms(slot: &Slot) -> u64 {
-    slot.get_expiry_ms() - MIN_RELEASE_DURATION_MS.min(slot.get_lifetime_ms() / 3)
-}
+    pub(crate) fn get_release_deadline_ms(&self, slot: &Slot) -> u64 {
+        slot.get_release_deadline_ms(self.network.get_schedule())
+    }
 
-/// Returns when both mixes erase everything of `slot` but the answers at the entry.
-pub(crate) fn get_erasure_time_ms(slot: &Slot) -> u64 {
-    slot.get_expiry_ms() + ANSWER_TRANSFER_DURATION_MS
+    /// Returns the last time at which the exit takes the batch of `slot`.
+    pub(crate) fn get_batch_deadline_ms(&self, slot: &Slot) -> u64 {
+        let deadline_ms = self.get_release_deadline_ms(slot);
+        deadline_ms - MIN_RELEASE_DURATION_MS.min(deadline_ms.saturating_sub(slot.end_ms) / 3)
+    }
+
+    /// Returns when both mixes erase everything of `slot` but the answers at the entry.
+    pub(crate) fn get_erasure_time_ms(&self, slot: &Slot) -> u64 {
+        self.get_release_deadline_ms(slot) + ANSWER_TRANSFER_DURATION_MS
+    }
 }

@@ -25,12 +25,13 @@ pub const DEFAULT_PERIOD_MS: u64 = 30 * 24 * 3600 * 1000;
 pub const MIN_PERIOD_MS: u64 = 1000;
 /// Under parameters of version 1, expiries were multiples of this step. Short periods shrink it.
 pub const MAX_EXPIRY_STEP_S: u64 = 30;
-/// The logs of a period close this many steps after its end: 180 s.
+/// The last expiry of a period lies this many steps after its end: 180 s.
 pub const MAX_EXPIRY_STEPS: u64 = 6;
 /// A server votes for a block only once its own clock is within this much of the block's time.
 pub const MAX_CLOCK_LEAD_MS: u64 = 3000;
 
-/// A slot's records expire this long after its end, unless their period closes earlier.
+/// Blocks take a slot's records for this long after its end. Only a period under two hours closes
+/// earlier.
 pub const SLOT_LIFETIME_MS: u64 = 3600 * 1000;
 /// The longest slot. With the lifetime, it bounds how long a server must recognize a replay.
 pub const MAX_SLOT_S: u32 = 3600;

@@ -152,13 +152,14 @@ impl Record {
         bytemuck::cast(Fields { expiry_s: expiry_s.to_le_bytes(), point: point.0, ciphertext, tag })
     }
 
-    /// Returns the last agreed time, in Unix seconds, at which a block may hold this record.
+    /// Returns the last agreed time, in Unix seconds, at which a block may hold this record with work.
+    /// For a group, see [`Slot::get_release_deadline_ms`](crate::Slot::get_release_deadline_ms).
     pub fn get_expiry_s(&self) -> u32 {
         u32::from_le_bytes(bytemuck::cast_ref::<_, Fields>(self).expiry_s)
     }
 
-    /// Returns whether a block at `time_ms`, and so every later one, can no longer hold this
-    /// record.
+    /// Returns whether the expiry is before `time_ms`. To learn whether a group can still hold the
+    /// record, pass a [cutoff](crate::Schedule::get_expiry_cutoff_ms).
     pub fn is_expired(&self, time_ms: u64) -> bool {
         time_ms > u64::from(self.get_expiry_s()) * 1000
     }

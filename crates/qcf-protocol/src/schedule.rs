@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     VerifyError,
-    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS},
+    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS, SLOT_LIFETIME_MS},
     error::require,
 };
 
@@ -36,20 +36,44 @@ impl Schedule {
         self.get_period_start_ms(period.saturating_add(1))
     }
 
-    /// Returns the time after which the logs of `period` no longer grow.
-    pub fn get_closing_time_ms(&self, period: u32) -> u64 {
+    /// Returns the time that no expiry of a record of `period` exceeds.
+    pub fn get_last_expiry_ms(&self, period: u32) -> u64 {
         self.get_period_end_ms(period).saturating_add(self.get_max_lifetime_ms())
     }
 
-    /// Returns the period that closes at `expiry_s`. All slots of its last hour have that expiry.
+    /// Returns the time after which the logs of `period` no longer grow. They take the groups of its
+    /// last slots beyond the last expiry, for half a period at most.
+    pub fn get_closing_time_ms(&self, period: u32) -> u64 {
+        let delay_ms = SLOT_LIFETIME_MS.min(self.period_ms / 2).max(self.get_max_lifetime_ms());
+        self.get_period_end_ms(period).saturating_add(delay_ms)
+    }
+
+    /// Returns a time after which no block holds a record with `expiry_s`: that expiry, or the closing
+    /// of the period whose last expiry it is.
+    pub fn get_record_deadline_ms(&self, expiry_s: u32) -> u64 {
+        let get_closing_s = |period| self.get_closing_time_ms(period) / 1000;
+        self.find_closing_period(expiry_s).map_or(expiry_s.into(), get_closing_s) * 1000
+    }
+
+    /// Returns the earliest expiry of a record that a block at `time_ms` or later can hold. That is
+    /// `time_ms`, except between a period's last expiry and its closing.
+    pub fn get_expiry_cutoff_ms(&self, time_ms: u64) -> u64 {
+        let period = self.get_period(time_ms).saturating_sub(1);
+        match time_ms <= self.get_closing_time_ms(period) / 1000 * 1000 {
+            true => time_ms.min(self.get_last_expiry_ms(period) / 1000 * 1000),
+            false => time_ms,
+        }
+    }
+
+    /// Returns the period whose last expiry is `expiry_s`. All slots of its last hour have that expiry.
     pub fn find_closing_period(&self, expiry_s: u32) -> Option<u32> {
         let expiry_ms = u64::from(expiry_s) * 1000;
         let period = self.get_period(expiry_ms.saturating_sub(self.get_max_lifetime_ms() + 1));
-        (self.get_closing_time_ms(period) / 1000 == u64::from(expiry_s)).then_some(period)
+        (self.get_last_expiry_ms(period) / 1000 == u64::from(expiry_s)).then_some(period)
     }
 
-    /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after it
-    /// closes.
+    /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after its
+    /// last expiry.
     pub fn get_retained_periods(&self, time_ms: u64) -> RangeInclusive<u32> {
         let first_open_period =
             self.get_period(time_ms.saturating_sub(self.get_max_lifetime_ms() + 1));
@@ -77,7 +101,7 @@ impl Schedule {
             .unwrap_or(u32::MAX)
     }
 
-    /// Returns the time from the end of a period to its closing. Under parameters of version 1, no
+    /// Returns the time from the end of a period to its last expiry. Under parameters of version 1, no
     /// expiry lay further ahead of its block.
     pub fn get_max_lifetime_ms(&self) -> u64 {
         MAX_EXPIRY_STEPS * self.get_expiry_step_s() * 1000
@@ -89,7 +113,7 @@ impl Schedule {
         let expiry_ms = u64::from(expiry_s) * 1000;
         u64::from(expiry_s).is_multiple_of(self.get_expiry_step_s())
             && (time_ms..=time_ms.saturating_add(self.get_max_lifetime_ms())).contains(&expiry_ms)
-            && expiry_ms <= self.get_closing_time_ms(period)
+            && expiry_ms <= self.get_last_expiry_ms(period)
             && self.get_retained_periods(time_ms).contains(&period)
     }
 

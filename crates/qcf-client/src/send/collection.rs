@@ -4,7 +4,7 @@
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
-use qcf_protocol::{Digest, constants::ANSWER_TRANSFER_DURATION_MS, envelope::Envelope};
+use qcf_protocol::{Digest, envelope::Envelope};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, sleep_until, timeout_at},
@@ -235,8 +235,7 @@ impl Client {
     ) -> Result<(), Error> {
         let is_overdue = |entry: &&PendingSend| {
             let pending = entry.status.get_pending_receipt();
-            pending
-                .is_some_and(|it| time_ms > it.slot.get_expiry_ms() + ANSWER_TRANSFER_DURATION_MS)
+            pending.is_some_and(|it| it.is_overdue(self.core.get_network().get_schedule(), time_ms))
         };
         let ids = Vec::from_iter(entries.iter().filter(is_overdue).map(|entry| entry.id));
         if ids.is_empty() {

@@ -94,7 +94,8 @@ impl Client {
         time_ms: u64,
         deadline: Instant,
     ) -> Result<SearchResult, Error> {
-        let periods = self.core.get_network().get_schedule().get_retained_periods(time_ms);
+        let schedule = *self.core.get_network().get_schedule();
+        let periods = schedule.get_retained_periods(time_ms);
         let outcome = if entry.get_log().period < *periods.start() {
             Some(Outcome::Unresolvable)
         } else if entry.status.get_pending_receipt().is_some_and(|it| time_ms < it.due_ms) {
@@ -115,7 +116,7 @@ impl Client {
             Some(_) if is_deleted => SearchResult::PeriodDeleted,
             Some(_) => SearchResult::Resolved,
             None if Instant::now() >= deadline => SearchResult::Unfinished,
-            None => SearchResult::NotExpired { expiry_ms: entry.get_expiry_ms() },
+            None => SearchResult::NotExpired { expiry_ms: entry.get_expiry_ms(&schedule) },
         })
     }
 

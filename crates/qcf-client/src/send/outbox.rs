@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Digest, LogId, Network, Receipt, ReceiptProof, Submission, VerifyError,
+    Address, Digest, LogId, Network, Receipt, ReceiptProof, Schedule, Submission, VerifyError,
     envelope::Envelope, reply::SessionKey,
 };
 
@@ -163,8 +163,8 @@ impl OutboxEntry {
     }
 
     /// Returns the last agreed time at which the record can be saved, in Unix milliseconds.
-    pub fn get_expiry_ms(&self) -> u64 {
-        u64::from(self.submission.record.get_expiry_s()) * 1000
+    pub fn get_expiry_ms(&self, schedule: &Schedule) -> u64 {
+        schedule.get_record_deadline_ms(self.submission.record.get_expiry_s())
     }
 
     /// Returns whether the record is known to be a reply. A refusal erases the session key, which

@@ -110,7 +110,9 @@ impl<'a> RecordBuilder<'a> {
         sender: Option<&Address>,
         note: &Note,
     ) -> Result<(Submission, SessionKey), InputError> {
-        if self.slot.get_expiry_ms() > capability.get_polling_window().end {
+        if self.slot.get_release_deadline_ms(self.network.get_schedule())
+            > capability.get_polling_window().end
+        {
             return Err(InputError::ReplyTooLate);
         }
         let selector = sender.map_or_else(

@@ -2,6 +2,7 @@
 
 mod backups;
 mod later_slots;
+mod period_end;
 
 use std::{
     future::pending,

@@ -202,7 +202,7 @@ impl State {
         let slot = offer.get_slot();
         let opened = inner.open(&self.ledger.network, slot, &secret.derive_key()).unwrap();
         slot.check_record(opened.log, &opened.record).unwrap();
-        if self.ledger.time_ms > slot.get_expiry_ms() {
+        if self.ledger.time_ms > slot.get_release_deadline_ms(self.ledger.network.get_schedule()) {
             return opened.answer_secret.seal(None, &mut rand::rng());
         }
         self.ledger.time_ms = self.ledger.time_ms.max(slot.end_ms);

@@ -33,7 +33,7 @@ use crate::{
     error::{Result, require},
     files::{ANSWERS, SlotFiles},
     space::compute_room,
-    time::{AgreedTime, get_erasure_time_ms},
+    time::AgreedTime,
 };
 
 const OFFER: &str = "offer-";
@@ -218,7 +218,7 @@ impl Entry {
 
     /// Returns whether the exit has erased `slot`, so that its answers can no longer come.
     pub fn is_expired(time: &AgreedTime, slot: &Slot) -> bool {
-        time.now_ms >= get_erasure_time_ms(slot)
+        time.now_ms >= time.get_erasure_time_ms(slot)
     }
 
     pub fn erase_expired_answers(&self, time: &AgreedTime) -> Result<()> {

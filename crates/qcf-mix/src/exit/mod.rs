@@ -33,7 +33,7 @@ use crate::{
     error::{Result, require},
     files::{ANSWERS, SlotFiles},
     space::{compute_room, require_space},
-    time::{AgreedTime, get_batch_deadline_ms, get_erasure_time_ms},
+    time::AgreedTime,
 };
 
 const KEY: &str = "key-";
@@ -135,7 +135,7 @@ impl Exit {
         })?;
         // An early release would wait in the window of groups, ahead of the slots of other entries.
         require(time.now_ms >= slot.end_ms, MixRejection::Pending)?;
-        require(time.now_ms <= get_batch_deadline_ms(&slot), MixRejection::Closed)?;
+        require(time.now_ms <= time.get_batch_deadline_ms(&slot), MixRejection::Closed)?;
         let is_same_batch = keyed.parts.values().next().is_none_or(|first| first.count == count);
         require(is_same_batch, MixRejection::Invalid)?;
         keyed.parts.entry(part.index).or_insert(part);
@@ -250,7 +250,7 @@ impl Exit {
 
     /// Fails unless the answers of `slot` are durable.
     fn require_answered(&self, time: &AgreedTime, slot: &Slot) -> Result<()> {
-        let is_batch_awaited = time.now_ms <= get_batch_deadline_ms(slot);
+        let is_batch_awaited = time.now_ms <= time.get_batch_deadline_ms(slot);
         let rejection = match self.slots.lock().get(&slot.number).map(|(_, stage)| stage) {
             Some(Stage::Answered) => return Ok(()),
             Some(Stage::Opening { .. } | Stage::Releasing(_)) => MixRejection::Pending,
@@ -304,8 +304,8 @@ impl Exit {
     /// Erases the keys whose batch can no longer come, and the answers that no entry copied.
     pub fn erase_expired(&self, time: &AgreedTime) -> Result<()> {
         let is_expired = |_: &u64, (slot, stage): &mut (Slot, Stage)| match stage {
-            Stage::Keyed(_) => time.now_ms > get_batch_deadline_ms(slot),
-            Stage::Answered => time.now_ms >= get_erasure_time_ms(slot),
+            Stage::Keyed(_) => time.now_ms > time.get_batch_deadline_ms(slot),
+            Stage::Answered => time.now_ms >= time.get_erasure_time_ms(slot),
             Stage::Opening { .. } | Stage::Releasing(_) => false,
         };
         let expired = Vec::from_iter(self.slots.lock().extract_if(.., is_expired));

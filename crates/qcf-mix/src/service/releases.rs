@@ -59,7 +59,7 @@ impl Service {
         let group = RecordGroup::sign(&time.network, slot.number, records, &self.identity_key);
         let receipts = tokio::select! {
             biased;
-            _ = self.clock.sleep_until(slot.get_expiry_ms() + 1) => None,
+            _ = self.clock.sleep_until(time.get_release_deadline_ms(&slot) + 1) => None,
             receipts = self.submitter.submit_group(&group) => receipts,
         };
         match receipts {

@@ -216,3 +216,18 @@ fn start_writes_the_envelopes_of_an_open_slot_again() {
     assert_eq!(disk.get_counters().written_size, content.len() as u64);
     assert_eq!(fs::read(path).unwrap(), content);
 }
+
+#[test]
+fn last_slot_of_a_period_outlasts_55_minutes_without_its_mixes() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    // The last slot that ends within period 0 and has the route of slot 0.
+    fixture.slot = fixture.test.network.get_slot(DEFAULT_PERIOD_MS / 600_000 - 2).unwrap();
+    fixture.test.time_ms = fixture.slot.start_ms;
+    let senders = fixture.upload_envelopes(&fixture.open_route(directory.path()).unwrap(), 1);
+    fixture.test.time_ms = fixture.slot.end_ms + 55 * 60_000;
+    let route = fixture.open_route(directory.path()).unwrap();
+    route.exit.erase_expired(&fixture.get_time()).unwrap();
+    assert!(!Entry::is_expired(&fixture.get_time(), &fixture.slot));
+    fixture.complete_slot(&route).unwrap();
+    assert!(fixture.collect_receipt(&route, &senders[0]).unwrap());
+}

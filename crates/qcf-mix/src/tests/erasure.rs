@@ -7,11 +7,7 @@ use qcf_protocol::{
 use tempfile::tempdir;
 
 use super::*;
-use crate::{
-    counts::CountLog,
-    read_counts,
-    time::{get_batch_deadline_ms, get_erasure_time_ms},
-};
+use crate::{counts::CountLog, read_counts};
 
 impl Fixture {
     fn erase_at(&mut self, route: &Route, time_ms: u64) {
@@ -70,12 +66,12 @@ fn exit_erases_a_slot_whose_entry_never_returns() {
         let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
         let route = fixture.open_route(directory.path()).unwrap();
         fixture.upload_envelopes(&route, 1);
-        let mut erasure_ms = get_batch_deadline_ms(&fixture.slot) + 1;
+        let mut erasure_ms = fixture.get_time().get_batch_deadline_ms(&fixture.slot) + 1;
         if has_batch {
             let batch = fixture.fix_batch(&route).unwrap();
             fixture.send_batch(&route, &batch).unwrap();
             route.exit.finish_release(&route.exit.list_releases()[0]).unwrap();
-            erasure_ms = get_erasure_time_ms(&fixture.slot);
+            erasure_ms = fixture.get_time().get_erasure_time_ms(&fixture.slot);
         }
         route.entry.erase_slot(0).unwrap();
         for (time_ms, file_count) in [(erasure_ms - 1, 1), (erasure_ms, 0)] {

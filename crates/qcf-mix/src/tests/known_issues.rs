@@ -7,20 +7,6 @@ use tempfile::tempdir;
 use super::*;
 
 #[test]
-#[should_panic(expected = "mix-7")]
-fn last_slot_of_a_period_outlasts_half_an_hour_without_its_exit() {
-    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
-    // The last slot that ends within period 0 and has the route of slot 0.
-    fixture.slot = fixture.test.network.get_slot(DEFAULT_PERIOD_MS / 600_000 - 2).unwrap();
-    fixture.test.time_ms = fixture.slot.start_ms;
-    let route = fixture.open_route(directory.path()).unwrap();
-    fixture.upload_envelopes(&route, 1);
-    let batch = fixture.fix_batch(&route).unwrap();
-    fixture.test.time_ms += 30 * 60_000;
-    assert!(fixture.send_batch(&route, &batch).is_ok(), "mix-7: the exit refuses the batch");
-}
-
-#[test]
 #[should_panic(expected = "known-8")]
 fn restored_exit_does_not_release_a_slot_again() {
     let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));

@@ -6,7 +6,7 @@ use tempfile::tempdir;
 use super::*;
 use crate::{
     cover::{get_batch_limit, get_envelope_limit},
-    time::{MAX_CHECKPOINT_AGE_MS, get_batch_deadline_ms},
+    time::MAX_CHECKPOINT_AGE_MS,
 };
 
 #[test]
@@ -200,7 +200,7 @@ fn exit_takes_one_batch_from_the_entry_within_the_limit_and_before_the_deadline(
     fixture.get_offer(&route).unwrap();
     assert_rejected(add_part(&time, 1, 1), MixRejection::Invalid);
     assert_rejected(add_part(&time, get_batch_limit(&slot) + 1, 0), MixRejection::Invalid);
-    let late_ms = get_batch_deadline_ms(&slot) + 1;
+    let late_ms = time.get_batch_deadline_ms(&slot) + 1;
     let late = AgreedTime { checkpoint_ms: late_ms, now_ms: late_ms, ..time.clone() };
     assert_rejected(add_part(&late, 1, 0), MixRejection::Closed);
 

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Slot,
+    Schedule, Slot,
     constants::{ANSWER_LIFETIME_MS, ANSWER_TRANSFER_DURATION_MS},
     envelope::{AnswerKey, Ticket},
 };
@@ -37,6 +37,11 @@ pub struct PendingReceipt {
 impl PendingReceipt {
     pub fn new(slot: Slot, ticket: Ticket, answer_key: AnswerKey, rng: &mut impl Rng) -> Self {
         Self { slot, due_ms: draw_first_collection_ms(&slot, rng), ticket, answer_key }
+    }
+
+    /// Returns whether an honest entry has the slot's answers by agreed time `time_ms`, or never will.
+    pub fn is_overdue(&self, schedule: &Schedule, time_ms: u64) -> bool {
+        time_ms > self.slot.get_release_deadline_ms(schedule) + ANSWER_TRANSFER_DURATION_MS
     }
 }
 
@@ -78,7 +83,7 @@ impl Core {
                 receipt.await.map_or(Outcome::Unresolvable, |it| Outcome::Saved(Box::new(it)))
             }
             Ok(Collection::Pending)
-                if time_ms <= slot.get_expiry_ms() + ANSWER_TRANSFER_DURATION_MS =>
+                if !pending.is_overdue(self.get_network().get_schedule(), time_ms) =>
             {
                 Outcome::Unknown(UnknownCause::SlotUnanswered)
             }

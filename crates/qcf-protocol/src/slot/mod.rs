@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 pub use self::history::{DrainingMix, SlotHistory};
 pub(crate) use self::table::SlotTable;
 use crate::{
-    LogId, Record, Submission, VerifyError,
-    constants::UPLOAD_GRACE_MS,
+    LogId, Record, Schedule, Submission, VerifyError,
+    constants::{SLOT_LIFETIME_MS, UPLOAD_GRACE_MS},
     endpoint::require_endpoint,
     error::{Field, require, require_equal},
     roster::require_name,
@@ -121,14 +121,16 @@ impl WorkTerms {
 }
 
 impl Slot {
-    /// Returns the latest time of a block that holds a record of this slot.
     pub fn get_expiry_ms(&self) -> u64 {
         u64::from(self.expiry_s) * 1000
     }
 
-    /// Returns the time from the slot's end to its expiry: an hour, or less at the end of a period.
-    pub fn get_lifetime_ms(&self) -> u64 {
-        self.get_expiry_ms().saturating_sub(self.end_ms)
+    /// Returns the latest time of a block that holds a group of this slot. In a period's last hour that
+    /// lies beyond `expiry_s`.
+    pub fn get_release_deadline_ms(&self, schedule: &Schedule) -> u64 {
+        schedule
+            .get_record_deadline_ms(self.expiry_s)
+            .min(self.end_ms.saturating_add(SLOT_LIFETIME_MS) / 1000 * 1000)
     }
 
     /// Returns the first time at which the entry takes no reservation.
@@ -139,7 +141,7 @@ impl Slot {
     /// Returns when the entry closes the slot although a reservation has no envelope.
     pub fn get_upload_deadline_ms(&self) -> u64 {
         (self.get_reservation_deadline_ms() + UPLOAD_GRACE_MS)
-            .min(self.end_ms + self.get_lifetime_ms() / 4)
+            .min(self.end_ms + self.get_expiry_ms().saturating_sub(self.end_ms) / 4)
     }
 
     /// Checks that a pass of this slot may cover `record` in `log`.

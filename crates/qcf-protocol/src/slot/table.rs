@@ -154,6 +154,6 @@ fn select_route(number: u64, mix_count: u64) -> Option<(usize, usize)> {
 
 fn compute_expiry_s(schedule: &Schedule, period: u32, end_ms: u64) -> u32 {
     let expiry_ms =
-        end_ms.saturating_add(SLOT_LIFETIME_MS).min(schedule.get_closing_time_ms(period));
+        end_ms.saturating_add(SLOT_LIFETIME_MS).min(schedule.get_last_expiry_ms(period));
     (expiry_ms / 1000).try_into().unwrap_or(u32::MAX)
 }

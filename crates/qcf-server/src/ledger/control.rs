@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_consensus::leaders::Penalties;
 use qcf_crypto::hash::hash_labeled;
-use qcf_protocol::{Digest, Network, beacon::BeaconProof, codec::read_value};
+use qcf_protocol::{Digest, Network, Slot, beacon::BeaconProof, codec::read_value};
 
 use super::beacons::Beacons;
 
@@ -49,14 +49,18 @@ impl Control {
         }
     }
 
-    /// A later slot never expires earlier.
-    pub fn remove_expired_slots(&mut self, network: &Network, time_ms: u64) {
-        let is_unexpired = |&(slot, _): &(u64, u64)| {
-            network.get_slot(slot).is_ok_and(|slot| slot.get_expiry_ms() >= time_ms)
-        };
+    /// Returns whether it removed a count. A later slot never expires earlier.
+    pub fn remove_expired_slots(
+        &mut self,
+        network: &Network,
+        is_expired: impl Fn(&Slot) -> bool,
+    ) -> bool {
+        let is_unexpired =
+            |&(slot, _): &(u64, u64)| network.get_slot(slot).is_ok_and(|slot| !is_expired(&slot));
         let expired_count =
             self.pass_counts.iter().take_while(|count| !is_unexpired(count)).count();
         self.pass_counts.drain(..expired_count);
+        expired_count > 0
     }
 
     fn hash_state(&self) -> Digest {

@@ -41,6 +41,8 @@ pub struct Ledger {
     pub view: u64,
     pub height: u64,
     pub time_ms: u64,
+    /// The [cutoff](qcf_protocol::Schedule::get_expiry_cutoff_ms) at `time_ms`.
+    pub expiry_cutoff_ms: u64,
     pub config_digest: Digest,
     control: Control,
     /// That of `control`, which takes too long to hash for each client.
@@ -71,6 +73,7 @@ impl Ledger {
             view: 0,
             height: 0,
             time_ms: network.get_schedule().start_ms,
+            expiry_cutoff_ms: network.get_schedule().start_ms,
             config_digest: network.get_genesis().config.compute_digest(),
             control: Control::default(),
             beacon_proof: None,

@@ -48,6 +48,26 @@ fn a_group_counts_from_the_end_of_its_slot_to_its_expiry() {
 }
 
 #[test]
+fn a_rebuilt_index_holds_the_records_with_a_last_expiry_until_their_period_closes() {
+    let (mut chain, directory) = (TestChain::new(), tempfile::tempdir().unwrap());
+    let (store, _) = qcf_store::Store::open(directory.path()).unwrap();
+    let (group, network) = (chain.create_group(3000, 1), chain.test.network.clone());
+    let (record, closing_ms) = (group.records[0].1, network.get_schedule().get_closing_time_ms(0));
+    store.append(LOG.period, LOG.mailbox, 0, &[record]).unwrap();
+    chain.append_groups(START_MS + 80 * 60_000, &[group]).unwrap();
+    for (time_ms, expected) in [(closing_ms, true), (closing_ms + 1, false)] {
+        chain.append_block(time_ms, &[]).unwrap();
+        let index = RecordIndex::collect(
+            &network,
+            &store,
+            &Ledger::create_genesis(&network),
+            &chain.ledger,
+        );
+        assert_eq!(index.unwrap().has_expiry(record.get_expiry_s()), expected);
+    }
+}
+
+#[test]
 fn a_group_holds_only_records_of_its_slot() {
     let mut chain = TestChain::new();
     let [mut mailbox, mut period, mut expiry] = [(); 3].map(|()| chain.create_group(0, 2));

@@ -1,4 +1,5 @@
-//! The committed records that have not expired, so that a replay is recognized.
+//! The committed records that a later block could hold, so that a replay is recognized. Each
+//! `time_ms` here is a [cutoff](qcf_protocol::Schedule::get_expiry_cutoff_ms).
 
 use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
@@ -79,8 +80,9 @@ impl RecordIndex {
         ledger: &Ledger,
     ) -> qcf_store::Result<Self> {
         let (mut index, mut result) = (Self::default(), Ok(()));
+        let cutoff_ms = ledger.expiry_cutoff_ms;
         // A record that expired this long ago entered its log before every unexpired one.
-        let horizon_ms = ledger.time_ms.saturating_sub(network.get_max_record_lifetime_ms());
+        let horizon_ms = cutoff_ms.saturating_sub(network.get_max_record_lifetime_ms());
         for state in &ledger.periods {
             for (mailbox, contents) in (0..).zip(&state.mailboxes) {
                 let log = LogId { period: state.period, mailbox };
@@ -95,9 +97,8 @@ impl RecordIndex {
                             break;
                         }
                     };
-                    for (position, record) in (start..)
-                        .zip(&records)
-                        .filter(|(_, record)| !record.is_expired(ledger.time_ms))
+                    for (position, record) in
+                        (start..).zip(&records).filter(|(_, record)| !record.is_expired(cutoff_ms))
                     {
                         index.insert(
                             to_record_key(&compute_record_id(log, &record.hash_leaf())),
@@ -114,6 +115,10 @@ impl RecordIndex {
             }
         }
         result.map(|()| index)
+    }
+
+    pub fn has_expiry(&self, expiry_s: u32) -> bool {
+        self.buckets.contains_key(&expiry_s)
     }
 
     pub fn get_position(&self, key: &RecordKey, expiry_s: u32) -> Option<u64> {

@@ -132,6 +132,7 @@ impl Summary {
             view: header.view,
             height: header.height,
             time_ms: header.time_ms,
+            expiry_cutoff_ms: network.get_schedule().get_expiry_cutoff_ms(header.time_ms),
             config_digest: header.config_digest,
             control: self.control.clone(),
             beacon_proof: self.control.prove_beacon(),

@@ -368,7 +368,7 @@ fn a_log_takes_records_in_flight_and_stays_a_whole_period_after_it_closes() {
         Invalid::NoSlotForRecord { .. }
     );
 
-    let closing_ms = chain.test.network.get_schedule().get_closing_time_ms(0);
+    let closing_ms = chain.test.network.get_schedule().get_last_expiry_ms(0);
     chain.append_block(closing_ms + PERIOD_MS, &[]).unwrap();
     assert_eq!(chain.ledger.get_length(LOG), 1);
     chain.append_block(closing_ms + PERIOD_MS + 1, &[]).unwrap();
@@ -384,7 +384,7 @@ fn an_archive_takes_the_records_of_8_periods_and_stays_as_long_as_their_keys() {
         assert_eq!(chain.append_block(time_ms, &[submission]).is_ok(), is_accepted, "{period}");
     }
     // A registration of period 7 gets the keys up to period 12.
-    let deletion_ms = chain.test.network.get_schedule().get_closing_time_ms(12) + PERIOD_MS;
+    let deletion_ms = chain.test.network.get_schedule().get_last_expiry_ms(12) + PERIOD_MS;
     chain.append_block(deletion_ms, &[]).unwrap();
     assert_eq!(chain.ledger.get_length(log), 2);
     chain.append_block(deletion_ms + 1, &[]).unwrap();
@@ -478,4 +478,32 @@ fn only_the_first_beacon_may_be_omitted() {
     chain.ledger = build_first_beacon_block(&chain, false).ledger;
     let built = chain.build_block(chain.ledger.time_ms + PERIOD_MS, &[]).unwrap();
     assert!(chain.verify_block(&omit_beacon(&chain.ledger, &built).0).is_err());
+}
+
+#[test]
+fn a_stored_block_may_drop_pass_counts_early_with_or_without_a_first_beacon_or_a_change() {
+    let mut chain = TestChain::new();
+    let time_ms = chain.test.network.get_schedule().get_last_expiry_ms(0) + 1;
+    Arc::make_mut(&mut chain.ledger).control.add_passes(3000, 1);
+    for body in [Body::default(), chain.create_change_body(3, time_ms)] {
+        // The skipped views add penalties, which a change resets.
+        let built = chain.build_from_body(3, time_ms, body).unwrap();
+        for (drops_counts, omits_beacon) in [(false, false), (true, false), (true, true)] {
+            let (mut block, mut control) =
+                (Block::clone(&built.block), built.ledger.control.clone());
+            assert_eq!(
+                control.remove_expired_slots(&chain.test.network, |_| drops_counts),
+                drops_counts
+            );
+            if omits_beacon {
+                control.beacons = Default::default();
+            }
+            block.header.control_digest = control.compute_digest();
+            let executed = chain.verify_block(&block).unwrap();
+            assert_eq!(
+                (&executed.ledger.control, executed.has_legacy_pass_expiry),
+                (&control, drops_counts)
+            );
+        }
+    }
 }

@@ -71,7 +71,12 @@ impl Payload {
     }
 
     /// The records of a valid group have one expiry.
-    pub fn is_expired(&self, time_ms: u64) -> bool {
+    pub fn is_expired(&self, network: &Network, time_ms: u64) -> bool {
+        if let Self::Group(group) = self
+            && let Ok(slot) = network.get_slot(group.slot)
+        {
+            return time_ms > slot.get_release_deadline_ms(network.get_schedule());
+        }
         self.list_records().next().is_some_and(|(_, record)| record.is_expired(time_ms))
     }
 

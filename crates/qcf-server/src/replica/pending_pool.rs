@@ -209,7 +209,7 @@ impl ChainView<'_> {
     /// Checks, except for its proof, that a block could hold `payload` within `lead_ms` from now.
     fn check_payload(&self, payload: &Payload, lead_ms: u64) -> Result<QueueKind, Rejection> {
         let (ledger, network) = (self.chain.get_committed(), &self.epoch.network);
-        if payload.is_expired(ledger.time_ms) {
+        if payload.is_expired(network, ledger.time_ms) {
             return Err(Rejection::Expired);
         }
         let (kind, start_ms) = match payload {
@@ -281,6 +281,32 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_group_is_taken_once_between_the_last_expiry_of_its_period_and_its_release_deadline() {
+        let (mut fixture, mut pool) = create_pool(4);
+        // The period ends after 60 minutes, its last expiry after 63, and this slot after 20.
+        let [saved, pending, late] = [(); 3].map(|()| fixture.create_groups(1199, 1).remove(0));
+        fixture.time.wall_ms = START_MS + 80 * 60_000;
+        commit_body(
+            &mut pool,
+            &mut fixture,
+            Body { groups: vec![saved.clone()], ..Body::default() },
+        );
+        assert_eq!(submit_payload(&mut pool, &fixture, saved).try_recv(), Ok(Ok((1, vec![0]))));
+        assert_eq!(
+            submit_payload(&mut pool, &fixture, pending).try_recv(),
+            Err(TryRecvError::Empty)
+        );
+
+        let (mut fixture, mut pool) = create_pool(4);
+        fixture.time.wall_ms = START_MS + 80 * 60_000 + 1;
+        commit_body(&mut pool, &mut fixture, Body::default());
+        assert_eq!(
+            submit_payload(&mut pool, &fixture, late).try_recv(),
+            Ok(Err(Rejection::Expired))
+        );
     }
 
     #[test]

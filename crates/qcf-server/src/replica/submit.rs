@@ -58,7 +58,7 @@ impl ReplicaHandle {
 
     fn verify_payload(&self, payload: Payload) -> Result<Box<Candidate>, Rejection> {
         let (tip, mut candidate) = (self.get_serving_tip()?, Box::new(Candidate::new(payload)));
-        if candidate.payload.is_expired(tip.ledger.time_ms) {
+        if candidate.payload.is_expired(&tip.network, tip.ledger.time_ms) {
             return Err(Rejection::Expired);
         }
         if !candidate.attach_beacon(&tip.network, &tip.ledger) {

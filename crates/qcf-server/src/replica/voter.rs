@@ -63,6 +63,8 @@ pub enum Refusal {
     WrongParent { expected: Digest, actual: Digest },
     #[error("the change has the format of release 0.1, whose approvals never expire")]
     LegacyChange,
+    #[error("the block drops a slot's pass count before its release deadline")]
+    LegacyPassExpiry,
     #[error("a record's work or a group's pass is invalid")]
     InvalidProof,
     #[error(transparent)]
@@ -123,6 +125,9 @@ impl Voter {
             return None;
         }
         match chain.execute_branch(&epoch.network, digest).map(|mut branch| branch.blocks.pop()) {
+            Ok(Some(executed)) if executed.has_legacy_pass_expiry => {
+                Some(VoterAction::Refuse(Refusal::LegacyPassExpiry))
+            }
             Ok(Some(executed)) => self.check_proofs(executed, epoch, mempool),
             // The block is committed already.
             Ok(None) => Some(VoterAction::Accept(block)),
@@ -260,7 +265,7 @@ fn check_header(block: &Block, slot: &Slot, digest: Digest) -> Option<Refusal> {
 #[cfg(test)]
 mod tests {
     use qcf_crypto::{meter::Meter, work::Work};
-    use qcf_protocol::{Body, Submission};
+    use qcf_protocol::{Body, Submission, testing::START_MS};
 
     use super::*;
     use crate::replica::testing::{Fixture, INVALID_WORK};
@@ -368,6 +373,29 @@ mod tests {
             (0, Err(Refusal::InvalidBlock(_)))
         ));
         assert!(meter.get_cost() < 100 * Work::VERIFICATION_COST);
+    }
+
+    #[test]
+    fn a_block_that_drops_a_pass_count_like_release_0_2_is_executed_and_gets_no_vote() {
+        let mut scenario = Scenario::new();
+        let fixture = &mut scenario.fixture;
+        fixture.time.wall_ms = START_MS + 61 * 60_000;
+        let parents = [fixture.create_groups(3000, 1), Vec::new()].map(|groups| {
+            let body = Body { groups, ..Body::default() };
+            fixture.build_block_with_body(fixture.chain.get_committed(), 1, body)
+        });
+        fixture.advance_time(5 * 60_000);
+        let [child, child_without_count] =
+            parents.each_ref().map(|parent| fixture.build_block(&parent.ledger, 2, Vec::new()));
+        let mut legacy_block = Block::clone(&child.block);
+        legacy_block.header.control_digest = child_without_count.block.header.control_digest;
+        let legacy_digest = fixture.chain.insert_block(Arc::new(legacy_block)).unwrap();
+        scenario.store_block(&parents[0]);
+        let (slot, digest) = scenario.store_block(&child);
+        assert_eq!(scenario.decide_vote((slot, digest)).1, Ok(()));
+        assert_eq!(scenario.decide_vote((slot, legacy_digest)).1, Err(Refusal::LegacyPassExpiry));
+        let Fixture { chain, epoch, .. } = &mut scenario.fixture;
+        assert!(chain.execute_branch(&epoch.network, legacy_digest).is_ok());
     }
 
     #[test]

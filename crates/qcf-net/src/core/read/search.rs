@@ -1,7 +1,8 @@
 //! Finding a record in a mailbox log.
 //!
 //! A block holds a record no later than its expiry, and no earlier than one maximum lifetime before
-//! it. The expiries in verified pages therefore bound the time of each position.
+//! it. The expiries in verified pages therefore bound the time of each position. Only a record with
+//! its period's last expiry can come later, and no record of its log has a later expiry.
 
 use std::ops::ControlFlow;
 
@@ -26,8 +27,10 @@ impl Operation {
         let (log, record) = (submission.log, &submission.record);
         let selector = select_log(&self.get_network(), log);
         let (_, (mailbox_heads, _)) = self.get_fresh_heads(Some(&selector)).await?;
-        // Only a log that is read after the expiry can show that the record will never appear.
-        let is_expired = record.is_expired(mailbox_heads.get_time_ms());
+        // Only a log that is read after the deadline can show that the record will never appear.
+        let deadline_ms =
+            self.get_network().get_schedule().get_record_deadline_ms(record.get_expiry_s());
+        let is_expired = mailbox_heads.get_time_ms() > deadline_ms;
         if mailbox_heads.heads.iter().all(|head| head.get_log() != log) {
             return Ok(is_expired.then_some(Outcome::Unresolvable));
         }

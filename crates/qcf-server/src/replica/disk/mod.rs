@@ -175,7 +175,7 @@ impl Disk {
         self.index_log.sync()?;
         let first_period = tip.ledger.list_periods().next().unwrap_or(0);
         self.store.snapshot(first_period, &encode_snapshot(tip, index_checksum))?;
-        self.index_log.remove_expired(tip.ledger.time_ms)?;
+        self.index_log.remove_expired(tip.ledger.expiry_cutoff_ms)?;
         self.block_log.prune(tip.ledger.height)?;
         self.quarantine.remove_if_replaced(tip.ledger.height)
     }

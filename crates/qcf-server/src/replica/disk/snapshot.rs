@@ -65,8 +65,11 @@ pub fn recover_snapshot(
     transitions.into_iter().try_for_each(|transition| network.add_transition(transition))?;
     summary.verify(network)?;
     let header = &summary.checkpoint.header;
+    let cutoff_ms = network.get_schedule().get_expiry_cutoff_ms(header.time_ms);
     let state = if let Some(DerivedState { peaks, index_checksum }) = derived
-        && let Some(index) = index_log.take_index(header.height, header.time_ms, index_checksum)
+        && let Some(index) = index_log.take_index(header.height, cutoff_ms, index_checksum)
+        // Release 0.2 dropped the records with a period's last expiry before its closing.
+        && (cutoff_ms == header.time_ms || index.has_expiry((cutoff_ms / 1000) as u32))
     {
         recovered.unchecked_heads =
             summary.list_heads(network).map(|(log, head)| (log, *head)).collect();

@@ -168,12 +168,13 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
     };
     let is_overdue = is_receipt_overdue(&app, &entry.status).await?;
+    let expiry_ms = entry.get_expiry_ms(app.client.get_core().get_network().get_schedule());
     let search_button = render_action(&format!("search-logs?id={id}"), "Search the mailbox");
     let content = html! {
         @if query.is_too_late {
             (render_banner(Tone::Caution, "It is too late to cancel: the note has left this device. Nothing was deleted."))
         }
-        @if let Some(text) = search_failure.and_then(|it| describe_search_result(it.to_result(entry))) {
+        @if let Some(text) = search_failure.and_then(|it| describe_search_result(it.to_result(expiry_ms))) {
             (render_banner(Tone::Caution, &text))
         }
         .heading {
@@ -255,10 +256,10 @@ pub fn render_session_key(key: &SessionKey) -> Markup {
 }
 
 impl SearchFailure {
-    fn to_result(self, entry: &OutboxEntry) -> SearchResult {
+    fn to_result(self, expiry_ms: u64) -> SearchResult {
         match self {
             Self::NotDue => SearchResult::NotDue,
-            Self::NotExpired => SearchResult::NotExpired { expiry_ms: entry.get_expiry_ms() },
+            Self::NotExpired => SearchResult::NotExpired { expiry_ms },
             Self::PeriodDeleted => SearchResult::PeriodDeleted,
             Self::Unfinished => SearchResult::Unfinished,
         }
