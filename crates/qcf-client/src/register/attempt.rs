@@ -70,6 +70,11 @@ pub(super) struct Responses {
     pub emails: BTreeSet<Vec<u8>>,
 }
 
+/// An attempt that a call for another address has replaced before it had a code. Either address may be
+/// the mistyped one, so the mails of both must work.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SuspendedAttempt(Attempt, Responses);
+
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 struct DeviceSeed([u8; 32]);
 
@@ -78,6 +83,15 @@ impl Entry for Attempt {
     type Key = ();
 
     fn get_key(&self) {}
+}
+
+impl Entry for SuspendedAttempt {
+    const TABLE: &'static str = "suspended_registration";
+    type Key = ed25519::PublicKey;
+
+    fn get_key(&self) -> Self::Key {
+        self.0.claim.device_key
+    }
 }
 
 impl Entry for Responses {
@@ -167,6 +181,39 @@ impl Attempt {
         profile.run_blocking(move |profile| profile.read(Self::read_rows)).await
     }
 
+    /// Returns the resumable attempt for `address`, or one for another address that holds a proof.
+    /// Suspends one that holds none.
+    pub async fn select(
+        profile: &Profile,
+        address: &Address,
+        fresh: &FreshCheckpoint,
+    ) -> Result<Option<Self>, ProfileError> {
+        let (address, fresh) = (address.clone(), fresh.clone());
+        let swap_rows = move |transaction: &Transaction| {
+            if let Some(current) =
+                Self::read_rows(transaction)?.filter(|it| it.is_resumable(&fresh))
+            {
+                if current.claim.address == address || current.has_proof() {
+                    return Ok(Some(current));
+                }
+                transaction.put(&SuspendedAttempt(current.clone(), current.responses))?;
+            }
+            let mut selected = None;
+            for SuspendedAttempt(attempt, responses) in transaction.list()? {
+                let (is_selected, is_resumable) =
+                    (attempt.claim.address == address, attempt.is_resumable(&fresh));
+                if is_selected || !is_resumable {
+                    transaction.delete::<SuspendedAttempt>(&attempt.claim.device_key)?;
+                }
+                if is_selected && is_resumable {
+                    selected.insert(Self { responses, ..attempt }).write_rows(transaction)?;
+                }
+            }
+            Ok(selected)
+        };
+        profile.run_blocking(|profile| profile.write(swap_rows)).await
+    }
+
     pub async fn save(self, profile: &Profile) -> Result<(), ProfileError> {
         profile.run_blocking(move |profile| profile.write(|it| self.write_rows(it))).await
     }
@@ -195,6 +242,7 @@ impl Attempt {
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {
         let delete_rows = |transaction: &Transaction| {
+            transaction.clear_table::<SuspendedAttempt>()?;
             transaction.delete::<Responses>(&())?;
             transaction.delete::<PendingNotice>(&())?;
             transaction.delete::<Self>(&()).map(drop)

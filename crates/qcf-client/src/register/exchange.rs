@@ -5,7 +5,10 @@ use std::{future::pending, sync::Arc};
 use qcf_crypto::multisig;
 use qcf_protocol::{
     Request, Response, ServerIndex,
-    registration::{Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step},
+    registration::{
+        Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step, WORK_LIFETIME_S,
+        to_seconds,
+    },
     roster::get_quorum,
 };
 use tokio::{sync::mpsc::UnboundedSender, time::sleep};
@@ -14,6 +17,7 @@ use super::{
     session::{Challenges, Session},
     state::{Evidence, State, Status, wait_until},
     window::Permits,
+    work::WorkSolver,
 };
 use crate::core::RoundTrips;
 
@@ -196,10 +200,8 @@ impl Session<'_> {
         if self.challenges == Challenges::IfMissing {
             sleep(self.operation.get_delay(RESEND_DELAY)).await;
         }
-        let Some(work) = self.work.wait_for_solution().await else {
-            return;
-        };
-        match self.call_until_answered(index, Step::Challenge(work)).await {
+        let Some(response) = self.submit_work(index).await else { return };
+        match response {
             RegistrationResponse::Accepted => self.state.send_modify(|state| {
                 let server = &mut state.servers[usize::from(index)];
                 (server.status, server.is_challenged) = (Status::AwaitingProof, true);
@@ -212,6 +214,31 @@ impl Session<'_> {
                 }
             }),
             response => self.record_failure(index, &response),
+        }
+    }
+
+    /// Repeats the work if it has expired when the server at `index` sees it, as after that server's
+    /// outage or the device's sleep. Returns `None` only while the runtime shuts down.
+    async fn submit_work(&self, index: ServerIndex) -> Option<RegistrationResponse> {
+        let get_time_s = |state: &State| to_seconds(state.fresh.get_time_ms());
+        loop {
+            let solver = self.work.lock().clone();
+            let work = solver.wait_for_solution().await?;
+            let response = self.call_until_answered(index, Step::Challenge(work)).await;
+            if response != RegistrationResponse::Refused(Refusal::InvalidWork) {
+                return Some(response);
+            }
+            // Until a checkpoint confirms the expiry the server counts as silent, so a liar causes no work.
+            let stopwatch = self.operation.start_stopwatch();
+            self.edit_server(index, |server| server.status = Status::Calling(stopwatch));
+            let expiry_s = work.time_s.saturating_add(WORK_LIFETIME_S);
+            wait_until(self.state, |state| get_time_s(state) > expiry_s).await;
+            self.edit_server(index, |server| server.status = Status::Preparing);
+            let time_s = get_time_s(&self.state.borrow());
+            let mut current_solver = self.work.lock();
+            if Arc::ptr_eq(&current_solver, &solver) {
+                *current_solver = Arc::new(WorkSolver::new(&self.network, &self.claim, time_s));
+            }
         }
     }
 

@@ -32,6 +32,7 @@ pub struct ImapCodes {
     is_connected: bool,
     /// The logins in a row that the server has refused.
     refusal_count: usize,
+    poll_failure: Option<String>,
 }
 
 /// How a [`Core`] connects.
@@ -51,7 +52,7 @@ impl ImapCodes {
 
     async fn connect_through(config: ImapConfig, route: Route) -> Result<Self, ImapError> {
         let reader = Box::pin(ImapReader::connect(&config, dial_server(&config, &route))).await?;
-        Ok(Self { config, route, reader, is_connected: true, refusal_count: 0 })
+        Ok(Self { config, route, reader, is_connected: true, refusal_count: 0, poll_failure: None })
     }
 
     async fn reconnect_reader(&mut self) -> Result<(), ImapError> {
@@ -83,7 +84,9 @@ impl CodeSource for ImapCodes {
         let mut backoff = create_backoff();
         let (mut empty_poll_count, mut relogin_poll_count) = (0, MIN_RELOGIN_POLL_COUNT);
         loop {
-            match self.poll_account().await {
+            let result = self.poll_account().await;
+            self.poll_failure = result.as_ref().err().map(ImapError::to_string);
+            match result {
                 Ok(codes) if !codes.is_empty() => return Ok(Some(codes)),
                 Ok(_) => {
                     backoff = create_backoff();
@@ -102,6 +105,10 @@ impl CodeSource for ImapCodes {
             }
             sleep(backoff.take_ceiling()).await;
         }
+    }
+
+    fn get_poll_failure(&self) -> Option<String> {
+        self.poll_failure.clone()
     }
 }
 

@@ -27,6 +27,9 @@ pub struct Progress {
     /// The most common reason for refusing an email. The server may be lying, or the email be a
     /// stranger's that names this registration.
     pub email_refusal: Option<ProofError>,
+    /// In [`RegisterError::CodesMissing`](super::RegisterError::CodesMissing), why the source could not
+    /// read every message.
+    pub source_failure: Option<String>,
 }
 
 impl Progress {
@@ -44,6 +47,9 @@ impl Progress {
         }
         if *challenged_count > 0 {
             text += &format!("; {challenged_count} servers have just been asked to mail a code");
+        }
+        if let Some(cause) = &self.source_failure {
+            text += &format!("; some mail could not be read: {cause}");
         }
         text
     }

@@ -49,11 +49,15 @@ pub(super) async fn run_registration(
         return run_attempt(operation, profile, address, None, options, on_event).await;
     };
     let (sender, receiver) = mpsc::unbounded_channel();
-    tokio::select! {
+    let mut result = tokio::select! {
         biased;
         Err(error) = read_source(source, operation, profile, sender) => Err(error.into()),
         result = run_attempt(operation, profile, address, Some(receiver), options, on_event) => result,
+    };
+    if let Err(RegisterError::CodesMissing(progress)) = &mut result {
+        progress.source_failure = source.get_poll_failure();
     }
+    result
 }
 
 /// Reads `source` from the start of the call, and stores each batch, so that an outage loses no code.
@@ -174,16 +178,15 @@ async fn prepare_attempt(
 ) -> Result<Attempt, RegisterError> {
     attempt.device_name = options.device_name.clone().unwrap_or_default();
     let Some(profile) = profile else { return Ok(attempt) };
-    if !options.restart
-        && let Some(mut stored) = Attempt::load(profile).await?
-        && stored.is_resumable(fresh)
+    if options.restart {
+        Attempt::delete(profile).await?;
+    } else if let Some(mut stored) = Attempt::select(profile, &attempt.claim.address, fresh).await?
     {
-        if stored.claim.address == attempt.claim.address {
-            stored.device_name = options.device_name.clone().unwrap_or(stored.device_name);
-            return Ok(stored);
-        } else if stored.has_proof() {
+        if stored.claim.address != attempt.claim.address {
             return Err(RegisterError::OtherAttempt);
         }
+        stored.device_name = options.device_name.clone().unwrap_or(stored.device_name);
+        return Ok(stored);
     }
     if options.device_name.is_none() {
         let devices = profile.run_blocking(Profile::list_devices).await?;

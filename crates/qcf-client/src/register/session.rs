@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, convert::Infallible, future::pending, sync::Arc};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use qcf_crypto::{
     ed25519, multisig,
     sealing::{OpeningKey, SealingKey},
@@ -49,7 +50,8 @@ pub(super) struct Session<'a> {
     pub opening_key: Arc<OpeningKey>,
     pub signed_sealing_key: (SealingKey, ed25519::Signature),
     pub challenges: Challenges,
-    pub work: WorkSolver,
+    /// Replaced when it expires.
+    pub work: Mutex<Arc<WorkSolver>>,
     pub window: CallWindow,
     /// The servers that have called this epoch outdated since the last checkpoint.
     pub later_epoch_servers: watch::Sender<BTreeSet<ServerIndex>>,
@@ -88,6 +90,7 @@ impl<'a> Session<'a> {
             Challenges::IfMissing | Challenges::None => to_seconds(fresh.get_time_ms()),
         };
         let work = WorkSolver::new(&network, &claim, work_time_s);
+        let work = early_work.filter(|early| early.has_same_puzzle(&work)).unwrap_or(work);
         let opening_key = OpeningKey::generate(&mut rand::rng());
         let sealing_key = opening_key.get_sealing_key();
         let signature = ShareRequest::sign_sealing_key(
@@ -104,7 +107,7 @@ impl<'a> Session<'a> {
             opening_key: Arc::new(opening_key),
             signed_sealing_key: (sealing_key, signature),
             challenges,
-            work: early_work.filter(|early| early.has_same_puzzle(&work)).unwrap_or(work),
+            work: Mutex::new(Arc::new(work)),
             window: CallWindow::default(),
             later_epoch_servers: watch::Sender::default(),
         }

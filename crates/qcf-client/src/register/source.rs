@@ -20,6 +20,11 @@ pub type SourceError = Box<dyn std::error::Error + Send + Sync>;
 pub trait CodeSource: Send {
     /// Waits for further codes. Returns `None` if none will come.
     async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError>;
+
+    /// Returns why the last poll could not read every message, if the source retries after that.
+    fn get_poll_failure(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Codes that are already at hand. The default has none, and so only has the challenges mailed.
@@ -31,6 +36,7 @@ pub struct MaildirCodes {
     reader: Arc<Mutex<MaildirReader>>,
     directory: PathBuf,
     last_arrival: Instant,
+    poll_failure: Option<String>,
 }
 
 impl FixedCodes {
@@ -57,7 +63,7 @@ impl CodeSource for FixedCodes {
 impl MaildirCodes {
     pub fn new(directory: PathBuf) -> Self {
         let reader = Arc::new(Mutex::new(MaildirReader::new(directory.clone())));
-        Self { reader, directory, last_arrival: Instant::now() }
+        Self { reader, directory, last_arrival: Instant::now(), poll_failure: None }
     }
 }
 
@@ -73,10 +79,15 @@ impl CodeSource for MaildirCodes {
             let codes = run_blocking(move || reader.lock().read_new_codes()).await;
             let codes =
                 codes.map_err(|error| format!("Maildir {}: {error}", self.directory.display()))?;
+            self.poll_failure = self.reader.lock().get_read_failure();
             if !codes.is_empty() {
                 self.last_arrival = Instant::now();
                 return Ok(Some(codes));
             }
         }
+    }
+
+    fn get_poll_failure(&self) -> Option<String> {
+        self.poll_failure.clone()
     }
 }

@@ -200,6 +200,7 @@ impl State {
             email_refusal: self
                 .get_email_refusal()
                 .filter(|reason| *reason != ProofError::MissingAttestation),
+            source_failure: None,
         }
     }
 

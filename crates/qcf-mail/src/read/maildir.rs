@@ -24,11 +24,17 @@ pub fn get_maildir_path(root: &Path, recipient: &Address) -> PathBuf {
 pub struct MaildirReader {
     directory: PathBuf,
     seen_names: HashSet<OsString>,
+    read_failure: Option<String>,
 }
 
 impl MaildirReader {
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory, seen_names: HashSet::new() }
+        Self { directory, seen_names: HashSet::new(), read_failure: None }
+    }
+
+    /// Returns the path and the error of a message that the last [`Self::read_new_codes`] could not read.
+    pub fn get_read_failure(&self) -> Option<String> {
+        self.read_failure.clone()
     }
 
     /// Returns the codes of the messages that arrived since the last call. A Maildir that does
@@ -52,11 +58,13 @@ impl MaildirReader {
                         self.seen_names.insert(entry.file_name());
                     }
                     Ok(None) => {}
-                    Err(error) => last_error = Some(error),
+                    Err(error) => last_error = Some((entry.path(), error)),
                 }
             }
         }
-        last_error.filter(|_| self.seen_names.is_empty()).map_or(Ok(codes), Err)
+        self.read_failure =
+            last_error.as_ref().map(|(path, error)| format!("{}: {error}", path.display()));
+        last_error.filter(|_| self.seen_names.is_empty()).map_or(Ok(codes), |(_, error)| Err(error))
     }
 }
 

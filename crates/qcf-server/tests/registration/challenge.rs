@@ -1,6 +1,11 @@
 //! The challenge proof: its price, its codes, and resuming it.
 
-use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::ControlFlow,
+    sync::{Arc, Once},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use qcf_client::{
@@ -20,7 +25,7 @@ use qcf_protocol::{
 };
 use tokio::{sync::mpsc, time::timeout};
 
-use crate::fixture::{Fixture, get_reporter, parse_address, query_mailbox};
+use crate::fixture::{Fixture, Lie, get_reporter, parse_address, query_mailbox};
 
 /// Codes that are pasted into a call while it runs.
 struct PastedCodes(mpsc::UnboundedReceiver<Code>);
@@ -32,7 +37,7 @@ impl CodeSource for PastedCodes {
     }
 }
 
-fn open_client(fixture: &std::sync::Arc<Fixture>) -> Client {
+fn open_client(fixture: &Arc<Fixture>) -> Client {
     let profile = Profile::open(fixture.directory.path().join("profile"), None).unwrap();
     Client::new(fixture.create_core(Duration::from_secs(60)), profile).unwrap()
 }
@@ -62,7 +67,7 @@ fn solve_challenge(fixture: &Fixture, claim: &Claim) -> Step {
 
 /// Opens the profile anew, as another process would, and registers with `codes`.
 async fn resume(
-    fixture: &std::sync::Arc<Fixture>,
+    fixture: &Arc<Fixture>,
     codes: impl IntoIterator<Item = Code>,
     options: RegisterOptions,
 ) -> Result<Registered, Error> {
@@ -302,4 +307,63 @@ async fn stored_codes_work_in_the_last_minutes_of_their_day() {
     get_code_counts(resume(&fixture, [codes[0]], options.clone()).await);
     fixture.advance_time(CLAIM_LIFETIME_S - 120);
     fixture.assert_keys(&resume(&fixture, [codes[1], codes[2]], options).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mailed_codes_work_after_calls_with_mistyped_addresses() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    get_code_counts(resume(&fixture, [], options.clone()).await);
+    for address in ["aad@news.example", "ada@nwes.example"].map(parse_address) {
+        let (client, mut source) = (open_client(&fixture), FixedCodes::default());
+        get_code_counts(
+            client.register(&address, Proof::Challenge(&mut source), &options, drop).await,
+        );
+    }
+    fixture.assert_keys(&resume(&fixture, fixture.read_codes(3).await, options).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn work_is_repeated_for_servers_that_return_after_it_has_expired() {
+    let fixture = Fixture::start(4).await;
+    for index in [2, 3] {
+        let (clock, outage) = (Arc::downgrade(&fixture), Once::new());
+        // The client treats this refusal as no answer, and repeats its request.
+        let answer_request: Lie = Arc::new(move |_, _, mut response| {
+            outage.call_once(|| {
+                clock.upgrade().unwrap().advance_time(WORK_LIFETIME_S + 60);
+                response = Refused(Refusal::FutureTime);
+            });
+            Some(response)
+        });
+        fixture.lies.lock().insert(index, answer_request);
+    }
+    match resume(&fixture, [], RegisterOptions::default()).await.err() {
+        Some(Error::Register(RegisterError::CodesMissing(progress))) => {
+            assert!(progress.challenged_count >= 3, "{progress:?}")
+        }
+        error => panic!("unexpected {error:?}"),
+    }
+}
+
+/// Reading this file at offset 0 fails for every user.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_codes_are_reported_with_the_failure_of_their_source() {
+    let fixture = Fixture::start(4).await;
+    let maildir = fixture.directory.path().join("maildir");
+    std::fs::create_dir_all(maildir.join("new")).unwrap();
+    std::fs::write(maildir.join("new/1"), "Subject: other\r\n\r\n").unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", maildir.join("new/2")).unwrap();
+    let options =
+        RegisterOptions { proof_timeout: Duration::from_millis(200), ..Default::default() };
+    let (client, address) = (open_client(&fixture), get_reporter());
+    let mut source = qcf_client::register::MaildirCodes::new(maildir);
+    // On a busy machine, a call may end before its first poll does.
+    for _ in 0..50 {
+        let result = client.register(&address, Proof::Challenge(&mut source), &options, drop).await;
+        if result.err().unwrap().to_string().contains("Input/output error") {
+            return;
+        }
+    }
+    panic!("no error names the unreadable message");
 }

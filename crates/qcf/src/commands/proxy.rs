@@ -1,10 +1,12 @@
 //! The SOCKS5 option of every command that calls servers.
 
+use anyhow::anyhow;
 use clap::Args;
 use qcf_protocol::endpoint::is_endpoint;
 
-use crate::outcome::print_warning;
+use crate::outcome::{CommandError, OrBadInput, print_warning};
 
+const SOCKS5_VARIABLE: &str = "QCF_SOCKS5";
 /// Other programs send their connections through the proxy in one of these.
 const PROXY_VARIABLES: [&str; 4] = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"];
 
@@ -12,7 +14,7 @@ const PROXY_VARIABLES: [&str; 4] = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "
 pub struct ProxyArguments {
     /// Make every connection through this SOCKS5 proxy, such as Tor. A profile keeps it until
     /// `qcf proxy --remove`
-    #[arg(long, env = "QCF_SOCKS5", value_name = "HOST:PORT", value_parser = parse_proxy)]
+    #[arg(long, env = SOCKS5_VARIABLE, value_name = "HOST:PORT", value_parser = parse_proxy)]
     pub socks5: Option<String>,
 }
 
@@ -27,6 +29,16 @@ pub fn parse_proxy(input: &str) -> Result<String, &'static str> {
     is_endpoint(address)
         .then(|| address.to_owned())
         .ok_or("expected HOST:PORT, such as 127.0.0.1:9050")
+}
+
+/// For a command that has no `--socks5`.
+pub fn read_proxy_variable() -> Result<Option<String>, CommandError> {
+    let address =
+        std::env::var_os(SOCKS5_VARIABLE).map(|value| parse_proxy(&value.to_string_lossy()));
+    address
+        .transpose()
+        .map_err(|cause| anyhow!("invalid {SOCKS5_VARIABLE}: {cause}"))
+        .or_bad_input()
 }
 
 /// Call it before connecting without a proxy.

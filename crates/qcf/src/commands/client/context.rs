@@ -18,7 +18,7 @@ use super::{
     proxy::describe_proxy,
 };
 use crate::{
-    commands::proxy::{ProxyArguments, warn_of_ignored_proxy},
+    commands::proxy::{ProxyArguments, read_proxy_variable, warn_of_ignored_proxy},
     outcome::{CommandError, Exit, OrBadInput, print_diagnostic, print_warning},
 };
 
@@ -68,7 +68,7 @@ impl ProfileArguments {
     fn open_network_and_profile(&self) -> Result<(Network, Profile), CommandError> {
         let path = self.get_network_file()?;
         let file = qcf_files::read_network_file(path).context(NETWORK_FILE_ERROR).or_bad_input()?;
-        let profile = self.open_profile()?;
+        let profile = self.unlock_profile()?;
         let transitions =
             profile.list_verified_transitions(file.get_claimed_id()).map_err(convert_error)?;
         let network = qcf_files::verify_network_file(path, file, transitions);
@@ -80,8 +80,28 @@ impl ProfileArguments {
         path.context("no network file: pass --network FILE or set QCF_NETWORK").or_bad_input()
     }
 
-    /// On a terminal, offers a passphrase before it creates an unencrypted profile.
+    /// Opens the profile of a command that has no `--socks5`.
     pub fn open_profile(&self) -> Result<Profile, CommandError> {
+        self.open_profile_with(|| self.unlock_profile())
+    }
+
+    /// If `open` creates the profile, stores the proxy of `QCF_SOCKS5` in it, since the next command
+    /// may run without that variable.
+    pub fn open_profile_with(
+        &self,
+        open: impl FnOnce() -> Result<Profile, CommandError>,
+    ) -> Result<Profile, CommandError> {
+        let is_new = !Profile::exists(self.get_directory()?);
+        let proxy_address = if is_new { read_proxy_variable()? } else { None };
+        let profile = open()?;
+        if proxy_address.is_some() {
+            store_proxy(&profile, proxy_address.as_deref())?;
+        }
+        Ok(profile)
+    }
+
+    /// On a terminal, offers a passphrase before it creates an unencrypted profile.
+    fn unlock_profile(&self) -> Result<Profile, CommandError> {
         let directory = self.get_directory()?;
         let mut passphrase = read_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_VARIABLE)?;
         if is_interactive() && passphrase.is_none() && !Profile::exists(directory) {
@@ -154,7 +174,17 @@ impl ClientArguments {
         let network = self.profile.load_network()?;
         let directory = self.profile.profile.as_ref();
         let has_profile = directory.is_some_and(|path| creates_profile || Profile::exists(path));
-        let profile = has_profile.then(|| self.profile.open_profile()).transpose()?;
+        let profile = match has_profile.then(|| self.profile.unlock_profile()).transpose() {
+            // The command needs nothing from the profile.
+            Err(error) if self.proxy.socks5.is_some() => {
+                print_warning(format!(
+                    "the proxy was not stored for later commands: {:#}",
+                    error.cause
+                ));
+                None
+            }
+            result => result?,
+        };
         let proxy_address = self.select_proxy(profile.as_ref())?;
         let core = Core::with_standard_transport(network, proxy_address, self.get_round_trip());
         Ok(match profile {
@@ -165,15 +195,10 @@ impl ClientArguments {
 
     /// Returns the proxy of `--socks5`, which `profile` then keeps, or else that of `profile`.
     fn select_proxy(&self, profile: Option<&Profile>) -> Result<Option<String>, CommandError> {
-        let stored_address =
-            profile.map(Profile::get_proxy_address).transpose().map_err(convert_error)?.flatten();
-        let new_address =
-            self.proxy.socks5.as_ref().filter(|it| Some(*it) != stored_address.as_ref());
-        if let Some((profile, address)) = profile.zip(new_address) {
-            profile.set_proxy_address(Some(address)).map_err(convert_error)?;
-            print_diagnostic(&describe_proxy(address));
-        }
-        let address = self.proxy.socks5.clone().or(stored_address);
+        let address = match profile {
+            Some(profile) => store_proxy(profile, self.proxy.socks5.as_deref())?,
+            None => self.proxy.socks5.clone(),
+        };
         if address.is_none() {
             warn_of_ignored_proxy();
         }
@@ -201,6 +226,20 @@ impl ClientArguments {
     fn get_round_trip(&self) -> Option<Duration> {
         self.round_trip_ms.map(Duration::from_millis)
     }
+}
+
+/// Stores `new_address` in `profile`, if there is one, and returns the proxy of `profile`.
+fn store_proxy(
+    profile: &Profile,
+    new_address: Option<&str>,
+) -> Result<Option<String>, CommandError> {
+    let stored_address = profile.get_proxy_address().map_err(convert_error)?;
+    let Some(address) = new_address.filter(|it| Some(*it) != stored_address.as_deref()) else {
+        return Ok(stored_address);
+    };
+    profile.set_proxy_address(Some(address)).map_err(convert_error)?;
+    print_diagnostic(&describe_proxy(address));
+    Ok(Some(address.to_owned()))
 }
 
 /// Gives a client error the exit code of whoever is at fault.

@@ -35,8 +35,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let passphrase = if arguments.remove { None } else { Some(read_new_passphrase(&arguments)?) };
     let new_passphrase = passphrase.as_deref().map(String::as_str);
     let is_new = existing_profile.is_none();
-    let profile = existing_profile.map_or_else(|| Profile::open(directory, new_passphrase), Ok);
-    let profile = profile.map_err(convert_error)?;
+    let create_profile = || Profile::open(directory, new_passphrase).map_err(convert_error);
+    let profile =
+        existing_profile.map_or_else(|| arguments.profile.open_profile_with(create_profile), Ok)?;
     // Another command may have created the profile during the prompt.
     if !is_new || profile.has_passphrase() != passphrase.is_some() {
         profile.set_passphrase(new_passphrase).map_err(convert_error)?;

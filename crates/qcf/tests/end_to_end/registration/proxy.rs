@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use super::REPORTER;
-use crate::harness::{SlowProxy, TestClient, TestCluster};
+use crate::harness::{QcfCommand, SlowProxy, TestClient, TestCluster};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -82,5 +82,35 @@ fn profile_keeps_the_proxy_that_status_names() {
     for client in [existing, new] {
         client.run(&["status", "--socks5", &proxy.get_address()]);
         assert_eq!(client.run(&["proxy"]).expect_json(0)["socks5"], proxy.get_address());
+    }
+}
+
+#[test]
+fn profile_keeps_the_proxy_variable_of_the_command_that_creates_it() {
+    let directory = tempfile::tempdir().unwrap();
+    for command in ["passphrase", "inbox", "devices"] {
+        let profile = directory.path().join(command);
+        let build_command = |name| QcfCommand::new(&[name]).with_variable("QCF_PROFILE", &profile);
+        let create_profile = |proxy_address| {
+            let command = build_command(command).with_variable("QCF_NEW_PASSPHRASE", "secret");
+            command.with_variable("QCF_SOCKS5", proxy_address).run_json()
+        };
+        create_profile("9050").expect_json(2);
+        assert!(!Profile::exists(&profile), "{command}");
+        create_profile("127.0.0.1:9").expect_json(0);
+        let output = build_command("proxy").with_variable("QCF_PASSPHRASE", "secret").run_json();
+        assert_eq!(output.expect_json(0)["socks5"], "127.0.0.1:9", "{command}");
+    }
+}
+
+#[test]
+fn commands_that_need_no_profile_use_their_proxy_beside_a_locked_one() {
+    let (cluster, proxy) = (TestCluster::launch(4), SlowProxy::start(Duration::ZERO));
+    let client = cluster.create_client("locked").with_proxy(proxy.get_address());
+    Profile::open(&client.profile, Some("secret")).unwrap();
+    for arguments in [&["send", REPORTER, "--note", "tip", "--temporary"][..], &["status"]] {
+        let output = client.run(arguments);
+        output.expect_json(0);
+        assert!(output.stderr.contains("proxy was not stored"), "{}", output.stderr);
     }
 }
