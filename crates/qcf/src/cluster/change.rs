@@ -65,6 +65,11 @@ impl Cluster {
         let Config { parameters, roster, .. } = network.get_config().clone();
         let mut descriptors: Vec<_> =
             roster.members.iter().map(|member| member.descriptor.clone()).collect();
+        let addresses = self.get_topology().servers.iter().map(|server| &server.peer.advertised);
+        ensure!(
+            addresses.eq(descriptors.iter().map(|descriptor| &descriptor.peer_address)),
+            "a change has added, removed or moved servers of this cluster, so use `qcf change`"
+        );
         let mut config_files: Vec<_> =
             self.list_servers().iter().map(|server| server.get_config_file()).collect();
         let mut new_servers = Vec::new();

@@ -203,6 +203,7 @@ fn removed_server_erases_its_keys_and_the_others_move_down() {
     join_reshare_concurrently(&cluster, 1..5);
     run_in_cluster(&cluster, "change submit result-1.toml").expect_json(0);
     wait_for_erasure(&cluster, 0, &old_roster);
+    cluster.run_cluster_command(&["replace", "4"]).expect_error(1, "use `qcf change`");
 
     cluster.kill_servers(&[0, 1]);
     assert_eq!(reporter.register(ADDRESS)["valid_shares"], 3);

@@ -52,16 +52,23 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ceremony: choose_address(arguments.ceremony_address, config.ceremony_listen),
     };
     let identity = KeyDirectory::create(&config.key_directory)?.load_identity()?;
+    let is_operator_key_new = !arguments.operator_key.exists();
     let operator = OperatorKey::load_or_create(&arguments.operator_key).or_bad_input()?;
     let signed = SignedDescriptor::sign(arguments.name.trim(), addresses, &identity, &operator)
         .or_bad_input()?;
     signed.save(&arguments.output)?;
-    let text = format!(
+    let mut text = format!(
         "Identity key: {}\nPublish {}, and move {} off this server.",
         signed.descriptor.identity_key,
         arguments.output.display(),
         arguments.operator_key.display(),
     );
+    if is_operator_key_new {
+        text += &format!(
+            "\n{} is a new operator key. Keep any earlier one for as long as the roster lists it.",
+            arguments.operator_key.display(),
+        );
+    }
     Ok(Report::new(signed.descriptor, text))
 }
 
