@@ -101,7 +101,8 @@ impl Client {
         &self,
         call: impl FnOnce(qcf_client::Client) -> F,
     ) -> Result<T> {
-        self.tasks.run(call(self.inner.clone())).await
+        // Unboxed, each wrapper would copy the future on the app's stack, which can be 512 kB.
+        self.tasks.run(Box::pin(call(self.inner.clone()))).await
     }
 
     pub(crate) async fn run_offline<T: Send + 'static>(

@@ -88,14 +88,16 @@ async fn provider_signs_forwards_and_serves_its_key() {
     let (author, intake) =
         (parse_address("ada@news.example"), parse_address("proof@intake.example"));
     let text = ProofText { digest: [3; 32] };
-    let message = text.build_message(&author, std::slice::from_ref(&intake), SystemTime::now());
+    let intakes = [intake.clone(), parse_address("proof@second.example")];
+    let message = text.build_message(&author, &intakes, SystemTime::now());
     let unknown_sender = parse_address("bo@other.example");
     assert_eq!(client.send(&unknown_sender, &intake, &message).await, Err(SendError::Refused(550)));
     client.send(&author, &intake, &message).await.unwrap();
 
     let verifier = Verifier::new(&ResolverSettings { name_servers: vec![dns_address.unwrap()] });
     let (verifier, signed) = (verifier.unwrap(), messages.recv().await.unwrap());
-    let proof = verifier.verify(&signed, &["news.example"], &[intake.as_str()]).await.unwrap();
+    let intakes = intakes.each_ref().map(|intake| intake.as_str());
+    let proof = verifier.verify(&signed, &["news.example"], &intakes).await.unwrap();
     assert_eq!((proof.address, proof.digest), (author, text.digest));
     assert_eq!(fs::read_dir(directory.path().join("mail")).unwrap().count(), 0);
 }

@@ -96,9 +96,8 @@ fn a_receipt_file_holds_each_transition_once() {
     let (test, proof) = create_receipt();
     let transition = create_transition(&test, &proof.checkpoint.header, |_| ());
     let mut file = proof.verify(&test.network).unwrap().to_file(&test.network);
-    file.transitions.push(transition.clone());
     assert!(file.clone().verify(&test.network).is_ok());
-    file.transitions.push(transition);
+    file.transitions.extend([transition.clone(), transition]);
     assert_refused(
         file.verify(&test.network),
         VerifyError::NotIncreasing { field: Field::Epoch, value: 1, previous: 1 },

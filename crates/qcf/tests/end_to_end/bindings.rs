@@ -59,6 +59,8 @@ fn kotlin_bindings_work_on_a_cluster() {
     let cluster = TestCluster::launch(4);
     run_program(
         Command::new("java")
+            // The stack size of an iOS app's secondary threads.
+            .arg("-Xss512k")
             .arg(format!("-Djna.library.path={}", bindings.path().display()))
             .arg("-classpath")
             .arg(&class_path)

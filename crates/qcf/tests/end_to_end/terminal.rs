@@ -35,7 +35,8 @@ impl Terminal {
         tcsetwinsize(&input, size).unwrap();
         let open_peer = || ioctl_tiocgptpeer(&input, flags).unwrap();
         let mut command = Command::new("setsid");
-        command.args(["--ctty", "sh", "-c", SHELL_SCRIPT, "sh"]);
+        // The tests may run as a background job, which ignores SIGINT.
+        command.args(["--ctty", "env", "--default-signal=INT", "sh", "-c", SHELL_SCRIPT, "sh"]);
         command.arg(qcf.get_program()).args(qcf.get_args()).env_clear();
         command.env("PATH", std::env::var_os("PATH").unwrap());
         command.envs(qcf.get_envs().filter_map(|(name, value)| Some((name, value?))));
