@@ -14,7 +14,7 @@ Two releases of one slot with different cover show the real records as those in 
 | **A batch needs the slot's key; the release's file supersedes the key; no key is made after the slot's end** | Chosen. It needs no state after the slot. |
 
 The last rule makes the entry fetch the exit's key before the end of every slot, also of one without senders.
-No rule survives a restored disk, so the manual forbids backups.
+No local rule survives a restored disk; [bug-known-8.md](bug-known-8.md) adds what does.
 
 The test stops the route at each of its disk calls, keeps, drops or tears what was not synced, and restarts. It
 fails without the sync of an upload, and without that of the answers.

@@ -51,6 +51,7 @@ fn check_request(request: Request) {
         Request::Mix(_)
         | Request::Registration(_)
         | Request::Readiness(_)
+        | Request::PassCount { .. }
         | Request::ProbeShare(_) => {}
     }
 }
@@ -83,6 +84,7 @@ fn check_response(response: Response) {
         Response::Mix(_)
         | Response::Registration(_)
         | Response::Readiness(_)
+        | Response::PassCount(_)
         | Response::ProbeShare(_)
         | Response::Rejected(_) => {}
     }

@@ -7,19 +7,20 @@ use std::time::Duration;
 use qcf_crypto::ibe::Ephemeral;
 use qcf_net::retry::draw_poisson_interval;
 use qcf_protocol::{LogId, Record, Slot, parameters::compute_cover_limit};
-use rand::{Rng, RngExt};
+use rand::{CryptoRng, Rng, RngExt, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 
-/// Returns a Poisson number of records for every mailbox of `slot`, in random order. `rng` draws
-/// their mailboxes.
-pub fn create_cover(slot: &Slot, rng: &mut impl Rng) -> Vec<(LogId, Record)> {
-    let create_record = |mailbox| {
-        let rng = &mut rand::rng();
+/// Returns a Poisson number of records for every mailbox of `slot`, in random order. They depend on
+/// `rng` alone.
+pub fn create_cover(slot: &Slot, rng: &mut impl CryptoRng) -> Vec<(LogId, Record)> {
+    let create_record = |(mailbox, seed)| {
+        let rng = &mut StdRng::from_seed(seed);
         let record =
             Record::create_cover(&Ephemeral::generate(rng).get_point(), slot.expiry_s, rng);
         (LogId { period: slot.period, mailbox }, record)
     };
-    draw_mailboxes(slot, rng).into_par_iter().map(create_record).collect()
+    let inputs = draw_mailboxes(slot, rng).into_iter().map(|mailbox| (mailbox, rng.random()));
+    Vec::from_iter(inputs).into_par_iter().map(create_record).collect()
 }
 
 /// Returns how many envelopes the entry takes from clients.

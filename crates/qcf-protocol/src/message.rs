@@ -42,6 +42,12 @@ pub enum Request {
     Mix(Box<MixRequest>),
     /// Answered with [`Response::ProbeShare`] by a server that is in this epoch.
     ProbeShare(u64),
+    /// From an exit. Answered with [`Response::PassCount`] by a server whose latest checkpoint is at
+    /// `min_time_ms` or later, and not beyond the release deadline of `slot`.
+    PassCount {
+        slot: u64,
+        min_time_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,6 +65,8 @@ pub enum Response {
     Mix(MixResponse),
     /// The key share of [`Network::encode_probe_identity`](crate::Network::encode_probe_identity).
     ProbeShare(Vec<u8>),
+    /// The number of records in the committed groups of a slot. It is the server's own claim.
+    PassCount(u64),
 }
 
 /// A checkpoint with the queried mailbox's head in each retained period, oldest first.

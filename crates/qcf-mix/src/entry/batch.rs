@@ -15,7 +15,7 @@ use qcf_protocol::{
         VerifiedOffer,
     },
 };
-use rand::Rng;
+use rand::CryptoRng;
 use rayon::prelude::*;
 
 use super::answers::{IndexedAnswers, StoredAnswer};
@@ -56,7 +56,7 @@ impl Batch {
     pub(super) fn build(
         offer: &VerifiedOffer,
         envelopes: Vec<OpenedEnvelope>,
-        rng: &mut impl Rng,
+        rng: &mut impl CryptoRng,
     ) -> Self {
         let seal_cover = |(log, record)| {
             let (inner, key) = offer.seal_inner(log, &record, &mut rand::rng());

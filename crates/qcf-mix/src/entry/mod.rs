@@ -24,7 +24,7 @@ use qcf_protocol::{
         Ticket, VerifiedOffer,
     },
 };
-use rand::{CryptoRng, Rng};
+use rand::CryptoRng;
 
 pub use self::batch::{AnswerDownload, Batch};
 use self::{answers::AnswerStore, batch::BatchItem, open_slot::OpenSlot};
@@ -157,7 +157,12 @@ impl Entry {
 
     /// Closes `slot`, adds the cover, and writes the batch. A later call, also after a restart,
     /// returns the same batch.
-    pub fn fix_batch(&self, time: &AgreedTime, slot: &Slot, rng: &mut impl Rng) -> Result<Batch> {
+    pub fn fix_batch(
+        &self,
+        time: &AgreedTime,
+        slot: &Slot,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Batch> {
         require(time.now_ms >= slot.end_ms, MixRejection::Pending)?;
         let Ok(open_slot) = self.get_open_slot(slot.number) else {
             let items = self.files.read(BATCH, slot.number)?.ok_or(MixRejection::Absent)?;

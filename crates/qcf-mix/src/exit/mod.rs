@@ -9,7 +9,8 @@
 //! A second release with other cover would expose the clients' records as the ones in both. There
 //! is none, because a batch needs the slot's key, the file of a later stage supersedes the key even
 //! if it is damaged, the key is erased before a record leaves, and no key is made once the slot has
-//! ended.
+//! ended. A key on disk at a start may be from a backup, so it opens a batch only once the servers
+//! have confirmed that they hold no group of its slot.
 
 mod release;
 
@@ -64,6 +65,8 @@ struct KeyedSlot {
     signed_key: SignedSlotKey,
     /// The size of the batch for which this mix keeps disk space.
     room: usize,
+    /// Whether the key was read from disk and awaits [`Exit::resolve_recovered_key`].
+    is_recovered: bool,
     /// The parts of the batch that have arrived, by index. After a restart the entry repeats them.
     parts: BTreeMap<u32, Part<InnerEnvelope>>,
 }
@@ -112,6 +115,32 @@ impl Exit {
         Ok(signed_key)
     }
 
+    /// Returns the slots that await [`Self::resolve_recovered_key`].
+    pub fn list_recovered_keys(&self) -> Vec<Slot> {
+        let get_slot = |(slot, stage): &(Slot, Stage)| match stage {
+            Stage::Keyed(keyed) if keyed.is_recovered => Some(*slot),
+            _ => None,
+        };
+        self.slots.lock().values().filter_map(get_slot).collect()
+    }
+
+    /// Erases the recovered key of slot `number` if the slot `is_released`, and else lets it open a batch.
+    pub fn resolve_recovered_key(&self, number: u64, is_released: bool) -> Result<()> {
+        let mut slots = self.slots.lock();
+        let Some((_, Stage::Keyed(keyed))) = slots.get_mut(&number) else { return Ok(()) };
+        if !is_released {
+            keyed.is_recovered = false;
+            return Ok(());
+        }
+        slots.remove(&number);
+        drop(slots);
+        tracing::error!(
+            slot = number,
+            "erasing the key of a released slot; data_directory was restored"
+        );
+        self.erase_files(number)
+    }
+
     /// Returns the batch if `part` completes it. The caller passes that to [`Self::fix_release`].
     pub fn add_part(
         &self,
@@ -130,6 +159,7 @@ impl Exit {
         // The entry asks for the answers only once every part is acknowledged, also after a restart.
         let Stage::Keyed(keyed) = stage else { return Ok(None) };
         time.require_recent_checkpoint()?;
+        require(!keyed.is_recovered, MixRejection::NoCheckpoint)?;
         space_check.inspect_err(|_| {
             tracing::error!(slot = slot.number, available_size, "the disk is too full for a batch");
         })?;
@@ -341,6 +371,7 @@ impl Exit {
             secret,
             signed_key,
             room: compute_room(slot, 0),
+            is_recovered: false,
             parts: BTreeMap::new(),
         })
     }
@@ -357,7 +388,9 @@ impl Exit {
             && !files.has_file(RELEASE, number)?
             && let Some(secret) = files.read(KEY, number)?
         {
-            return Ok(Some(Stage::Keyed(self.sign_key(network, slot, secret))));
+            let mut keyed = self.sign_key(network, slot, secret);
+            keyed.is_recovered = true;
+            return Ok(Some(Stage::Keyed(keyed)));
         }
         files.erase(&[KEY], number)?;
         if !is_answered && let Some(content) = files.read(RELEASE, number)? {

@@ -9,13 +9,14 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
     LogId, Network, Receipt, Record, Slot,
     constants::{ANSWER_SIZE, MAX_GROUP_RECORD_COUNT},
     envelope::{AnswerSecret, InnerEnvelope, SealedAnswer, SignedCount, SlotSecret},
     record::compute_record_id,
 };
-use rand::{CryptoRng, seq::SliceRandom};
+use rand::{CryptoRng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rayon::prelude::*;
 
 use crate::{
@@ -70,6 +71,8 @@ pub struct Release {
 
 impl ReleaseContent {
     /// Opens `envelopes`, drops repeats and whatever a block would refuse, adds cover and shuffles.
+    /// One key and one batch always give the same records in the same order. Any other batch gets
+    /// independent cover, or the difference of two releases would be that of their batches.
     pub fn build(
         network: &Network,
         slot: &Slot,
@@ -84,8 +87,12 @@ impl ReleaseContent {
             Some((compute_record_id(opened.log, &opened.record.hash_leaf()), opened))
         };
         let contents: Vec<_> = envelopes.into_par_iter().map(open_envelope).collect();
+        let ids = Vec::from_iter(contents.iter().map(|content| Some(content.as_ref()?.0)));
+        let batch_digest = hash_labeled("qcf-v2-batch", &(slot.number, ids));
+        let release_rng = &mut StdRng::from_seed(*secret.derive_release_seed(&batch_digest));
         let create_record = |(log, record)| ReleasedRecord { log, record, position: None };
-        let mut records = Vec::from_iter(create_cover(slot, rng).into_iter().map(create_record));
+        let mut records =
+            Vec::from_iter(create_cover(slot, release_rng).into_iter().map(create_record));
         records.reserve_exact(contents.len());
         let (mut record_ids, mut answer_secrets) = (HashSet::new(), Vec::new());
         for (position, content) in (0..).zip(contents) {
@@ -99,7 +106,7 @@ impl ReleaseContent {
             }
             answer_secrets.push(opened.answer_secret);
         }
-        records.shuffle(rng);
+        records.shuffle(release_rng);
         Self { batch_count, records, answer_secrets }
     }
 }

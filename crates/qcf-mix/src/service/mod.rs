@@ -7,6 +7,7 @@ mod gateways;
 mod handler;
 mod lane;
 mod link_window;
+mod recovered_keys;
 mod releases;
 mod server_picker;
 mod status;
@@ -164,6 +165,7 @@ impl Mix {
             result = service.clock.follow_network(&service.core, &config, on_outage_end) => result,
             never = service.open_upcoming_slots() => match never {},
             result = service.run_deliveries() => Ok(result?),
+            result = service.resolve_recovered_keys() => Ok(result?),
             result = service.run_releases() => Ok(result?),
             result = service.erase_periodically() => Ok(result?),
         }

@@ -144,6 +144,15 @@ impl Submitter {
         }
     }
 
+    /// The caller sets the timeout.
+    pub(super) async fn call_server(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+    ) -> anyhow::Result<Response> {
+        self.gateways.call(&server.identity_key, &server.gateway_address, 0, request).await
+    }
+
     async fn request_receipts(
         &self,
         mut reservation: Reservation<'_>,
@@ -154,7 +163,7 @@ impl Submitter {
         let submission =
             GroupSubmission::new(&network, group.clone(), &server.identity_key, &self.exit_key);
         let request = Request::SubmitGroup(Box::new(submission));
-        let call = self.gateways.call(&server.identity_key, &server.gateway_address, 0, &request);
+        let call = self.call_server(server, &request);
         let round_trip = self.core.get_timing().round_trip;
         let receipts = match timeout(attempt_timeout, call).await?? {
             Response::GroupReceipts(receipts) => receipts,

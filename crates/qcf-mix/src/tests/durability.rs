@@ -231,3 +231,44 @@ fn last_slot_of_a_period_outlasts_55_minutes_without_its_mixes() {
     fixture.complete_slot(&route).unwrap();
     assert!(fixture.collect_receipt(&route, &senders[0]).unwrap());
 }
+
+/// Takes the slot to its release, and then restores the exit's key in place of that.
+fn release_and_restore(fixture: &mut Fixture, directory: &Path) -> (Batch, Vec<(LogId, Record)>) {
+    let route = fixture.open_route(directory).unwrap();
+    fixture.upload_envelopes(&route, 1);
+    let key_file = fs::read(directory.join("exit/key-0")).unwrap();
+    let batch = fixture.fix_batch(&route).unwrap();
+    fixture.send_batch(&route, &batch).unwrap();
+    fs::remove_file(directory.join("exit/release-0")).unwrap();
+    fs::write(directory.join("exit/key-0"), key_file).unwrap();
+    (batch, route.exit.list_releases()[0].get_group(0))
+}
+
+#[test]
+fn restored_exit_does_not_release_a_slot_again() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let (batch, _) = release_and_restore(&mut fixture, directory.path());
+    let route = fixture.recover_route(directory.path()).unwrap();
+    assert_rejected(fixture.send_batch(&route, &batch), MixRejection::NoCheckpoint);
+    route.exit.resolve_recovered_key(0, true).unwrap();
+    assert_rejected(fixture.send_batch(&route, &batch), MixRejection::Closed);
+    assert_eq!(list_files(directory.path()), ["entry/batch-0"]);
+}
+
+/// Lying servers may have seen the groups that no block holds.
+#[test]
+fn restored_exit_repeats_an_uncommitted_release_exactly_and_only_for_the_same_batch() {
+    for is_same_batch in [true, false] {
+        let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+        let (batch, first) = release_and_restore(&mut fixture, directory.path());
+        let (route, time) = (fixture.open_route(directory.path()).unwrap(), fixture.get_time());
+        let mut items = batch.sign_part(&time.network, 0, &create_mix_key(0)).items;
+        items.truncate(items.len() - usize::from(!is_same_batch));
+        let (count, second) =
+            (items.len(), fixture.release_items(&route, items).unwrap().get_group(0));
+        match is_same_batch {
+            true => assert!(first == second && first.len() > count),
+            false => assert_eq!(second.iter().filter(|it| first.contains(it)).count(), count),
+        }
+    }
+}

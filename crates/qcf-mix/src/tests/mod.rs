@@ -2,7 +2,6 @@
 
 mod durability;
 mod erasure;
-mod known_issues;
 mod rules;
 
 use std::{
@@ -16,8 +15,8 @@ use qcf_protocol::{
     LogId, Parameters, Record, RecordGroup, Schedule, Slot, SlotSettings,
     constants::DEFAULT_PERIOD_MS,
     envelope::{
-        AnswerKey, EntryCredential, Envelope, InnerEnvelope, MixRejection, PartItem, SealedAnswer,
-        Ticket, VerifiedOffer,
+        AnswerKey, EntryCredential, Envelope, InnerEnvelope, MixRejection, Part, PartItem,
+        SealedAnswer, Ticket, VerifiedOffer,
     },
     testing::{START_MS, TestNetwork, create_mix_key, create_mixes},
 };
@@ -60,7 +59,16 @@ impl Fixture {
         AgreedTime { network, checkpoint_ms: now_ms, now_ms }
     }
 
+    /// Opens both mixes, with the servers' word that no recovered key's slot was released.
     fn open_route(&self, directory: &Path) -> Result<Route> {
+        let route = self.recover_route(directory)?;
+        for slot in route.exit.list_recovered_keys() {
+            route.exit.resolve_recovered_key(slot.number, false)?;
+        }
+        Ok(route)
+    }
+
+    fn recover_route(&self, directory: &Path) -> Result<Route> {
         Ok(Route {
             entry: Entry::open(&directory.join("entry"), &self.test.network, create_mix_key(0))?,
             exit: Exit::open(&directory.join("exit"), &self.test.network, create_mix_key(1))?,
@@ -116,6 +124,14 @@ impl Fixture {
             }
         }
         Ok(())
+    }
+
+    /// Sends `items` as a batch of one part, as a lying entry can.
+    fn release_items(&mut self, route: &Route, items: Vec<InnerEnvelope>) -> Result<Arc<Release>> {
+        let (time, count) = (self.get_time(), items.len() as u32);
+        let part = Part::sign(&time.network, &self.slot, count, 0, items, &create_mix_key(0));
+        let batch = route.exit.add_part(&time, part)?.expect("the batch has one part");
+        route.exit.fix_release(&time.network, batch, &mut self.rng)
     }
 
     fn save_release(&mut self, release: &Release) -> Result<()> {

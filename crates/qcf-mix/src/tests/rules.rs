@@ -1,6 +1,6 @@
 //! What the entry and the exit accept from clients and from each other.
 
-use qcf_protocol::envelope::{Part, Reservation};
+use qcf_protocol::envelope::Reservation;
 use tempfile::tempdir;
 
 use super::*;

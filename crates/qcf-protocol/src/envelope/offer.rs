@@ -4,12 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
     Digest,
     ed25519::{Signature, SigningKey},
-    hash::hash_labeled,
+    hash::{derive_key, hash_labeled},
     sealing::{OpeningKey, SealingKey},
     work::Work,
 };
 use rand::{CryptoRng, RngExt};
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::{Role, Scope, Ticket};
 use crate::{Network, Slot, VerifyError};
@@ -58,6 +58,11 @@ impl SlotSecret {
 
     pub fn derive_key(&self) -> OpeningKey {
         OpeningKey::from_seed(&self.0)
+    }
+
+    /// Returns the seed of an exit's cover and order for the batch with `batch_digest`.
+    pub fn derive_release_seed(&self, batch_digest: &Digest) -> Zeroizing<[u8; 32]> {
+        derive_key("qcf-v2-release-seed", &self.0, &[&batch_digest.0])
     }
 
     /// Returns the public key, signed with the `identity_key` of the mix that has `role` in `slot`.

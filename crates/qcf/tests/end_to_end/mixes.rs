@@ -1,6 +1,7 @@
 //! Mixes as processes: kills, pauses, a lost disk and a lying entry.
 
 mod disk;
+mod restore;
 mod slow_links;
 
 use std::{sync::Arc, time::Duration};
