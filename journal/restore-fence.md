@@ -21,6 +21,8 @@ resume without f of its servers. So an intact server after a power loss and a re
 | A counter in a TPM | Right, but a virtual TPM is restored with its machine |
 | **The operator marks the restore** | Chosen. The operator is the only party who knows. |
 
+A server also marks itself when it sees a vote that its journal lacks ([bug-known-11.md](bug-known-11.md)).
+
 The mark is a file and not an option of `run`, since the service manager restarts the process without options. The
 first design deleted it once the nonce was final. That was wrong: after another crash, the stall rule would allow
 every view above a checkpoint that the power loss had set back. The file now keeps the first safe view instead.

@@ -153,7 +153,8 @@ impl Reporter for Application {
             if matches!(vote, Vote::Finalize(_)) {
                 self.scheme.get_finalize_bound().include_view(vote.view().get());
             }
-            self.router.lock().record_own_vote(summarize_vote(self.scheme.get_epoch(), &vote));
+            let summary = summarize_vote(self.scheme.get_epoch(), &vote);
+            self.scheme.get_cast_votes().insert(summary.view, summary.subject);
         }
         Feedback::Ok
     }

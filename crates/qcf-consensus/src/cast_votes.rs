@@ -1,7 +1,10 @@
 //! The latest votes that this server is known to have cast in one epoch. Every engine of that epoch
 //! shares them, so that nothing that happens to the journal of a running server makes it sign twice.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use parking_lot::Mutex;
 use qcf_protocol::VoteSubject;
@@ -10,11 +13,15 @@ use qcf_protocol::VoteSubject;
 const MAX_VIEW_COUNT: usize = 1024;
 
 #[derive(Clone, Default)]
-pub(crate) struct CastVotes(Arc<Mutex<BTreeMap<u64, Vec<VoteSubject>>>>);
+pub(crate) struct CastVotes {
+    views: Arc<Mutex<BTreeMap<u64, Vec<VoteSubject>>>>,
+    /// The highest view of which the journal had a trace before this process wrote to it.
+    pub(crate) opened_view: Arc<OnceLock<u64>>,
+}
 
 impl CastVotes {
     pub(crate) fn insert(&self, view: u64, subject: VoteSubject) {
-        let mut views = self.0.lock();
+        let mut views = self.views.lock();
         let subjects = views.entry(view).or_default();
         if !subjects.contains(&subject) {
             subjects.push(subject);
@@ -34,8 +41,18 @@ impl CastVotes {
             (Finalize { .. }, Nullify) | (Nullify, Finalize { .. }) => true,
             _ => false,
         };
-        let views = self.0.lock();
-        let is_evicted = views.len() == MAX_VIEW_COUNT && views.range(..=view).next().is_none();
-        !is_evicted && !views.get(&view).is_some_and(|known| known.iter().any(is_conflicting))
+        let views = self.views.lock();
+        !is_evicted(&views, view)
+            && !views.get(&view).is_some_and(|known| known.iter().any(is_conflicting))
     }
+
+    /// A vote of an evicted view counts as known, since none is signed there.
+    pub(crate) fn contains(&self, view: u64, subject: VoteSubject) -> bool {
+        let views = self.views.lock();
+        is_evicted(&views, view) || views.get(&view).is_some_and(|known| known.contains(&subject))
+    }
+}
+
+fn is_evicted(views: &BTreeMap<u64, Vec<VoteSubject>>, view: u64) -> bool {
+    views.len() == MAX_VIEW_COUNT && views.range(..=view).next().is_none()
 }

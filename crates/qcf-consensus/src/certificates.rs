@@ -43,6 +43,10 @@ impl CertificateCache {
         }
     }
 
+    pub(crate) fn get_finalized_view(&self) -> u64 {
+        self.finalized_view
+    }
+
     pub(crate) fn record_finalization(&mut self, view: u64) {
         self.finalized_view = view.max(self.finalized_view);
         self.by_view = self.by_view.split_off(&self.finalized_view);

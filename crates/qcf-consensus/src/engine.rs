@@ -1,6 +1,7 @@
 //! One Simplex instance: the consensus of one epoch.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -22,7 +23,7 @@ use commonware_runtime::{
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use parking_lot::Mutex;
 use qcf_crypto::multisig::SigningKey;
-use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers};
+use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers, VoteSubject};
 use rand::CryptoRng;
 use tokio::sync::{mpsc, oneshot};
 
@@ -113,6 +114,17 @@ pub enum EngineEvent {
         block: Digest,
         certificate: Certificate,
     },
+}
+
+/// What an engine has found in the vote journal.
+#[derive(Clone, Copy, Debug)]
+pub struct JournalState {
+    /// The highest view of which it had a trace before this process wrote to it, or 0.
+    pub opened_view: u64,
+    /// The highest view in which damage may have taken a vote, or 0.
+    pub last_lost_view: u64,
+    /// Whether [`Engine::has_forgotten`] is final.
+    pub is_replayed: bool,
 }
 
 /// A running engine. It stops when dropped.
@@ -263,7 +275,7 @@ impl Engine {
             if let Some(predecessor) = predecessor {
                 predecessor.stop().await;
             }
-            check_journal_files(&context, &config.partition).await;
+            let last_view = check_journal_files(&context, &config.partition).await;
             // The journal of the epoch before stays until this epoch's start is certainly on disk.
             for old_epoch in epoch.saturating_sub(8)..epoch.saturating_sub(1) {
                 for has_signer in [true, false] {
@@ -279,8 +291,10 @@ impl Engine {
                     return tracing::error!(%error, "cannot list the views with lost votes");
                 }
             };
-            let views = names.into_iter().filter_map(|name| name.try_into().ok());
-            config.scheme.set_lost_views(views.map(u64::from_be_bytes).collect());
+            let lost_views = parse_views(&names);
+            let opened_view = last_view.max(lost_views.last().copied()).unwrap_or(0);
+            let _ = config.scheme.get_cast_votes().opened_view.set(opened_view);
+            config.scheme.set_lost_views(lost_views);
             let _ = simplex::Engine::new(context.child("simplex"), config)
                 .start(votes, certificates, resolver)
                 .await;
@@ -413,7 +427,32 @@ impl Engine {
 
     /// Returns whether `vote` is among the latest votes in this server's journal.
     pub fn has_cast(&self, vote: &VoteSummary) -> bool {
-        self.router.lock().has_cast(vote)
+        self.scheme.get_cast_votes().contains(vote.view, vote.subject)
+    }
+
+    /// Returns whether this server could still contradict its own `vote`: the journal lacks it, and
+    /// its view is neither final nor lost.
+    pub fn has_forgotten(&self, vote: &VoteSummary) -> bool {
+        !self.has_cast(vote)
+            && vote.view > self.scheme.lock_certificates().get_finalized_view()
+            && !self.scheme.get_lost_views().is_some_and(|views| views.contains(&vote.view))
+    }
+
+    /// Keeps this engine and its successors from contradicting `vote`, which is this server's.
+    pub fn adopt_vote(&self, vote: &VoteSummary) {
+        if matches!(vote.subject, VoteSubject::Finalize { .. }) {
+            self.scheme.get_finalize_bound().include_view(vote.view);
+        }
+        self.scheme.get_cast_votes().insert(vote.view, vote.subject);
+    }
+
+    /// Returns `None` until the engine has checked the journal's files.
+    pub fn get_journal_state(&self) -> Option<JournalState> {
+        Some(JournalState {
+            last_lost_view: self.scheme.get_lost_views()?.last().copied().unwrap_or(0),
+            opened_view: *self.scheme.get_cast_votes().opened_view.get()?,
+            is_replayed: self.scheme.get_finalize_bound().get_view().is_some(),
+        })
     }
 
     /// Returns once every task of the engine has ended.
@@ -453,11 +492,17 @@ impl Drop for Engine {
 }
 
 /// Opens each file of `partition` once no earlier engine holds it. A server's storage then repairs
-/// it, or records its view as lost.
-async fn check_journal_files(context: &impl Runtime, partition: &str) {
-    for name in context.scan(partition).await.unwrap_or_default() {
-        while let Err(Error::BlobAlreadyOpen(..)) = context.open(partition, &name).await {
+/// it, or records its view as lost. Returns the highest view with a file.
+async fn check_journal_files(context: &impl Runtime, partition: &str) -> Option<u64> {
+    let names = context.scan(partition).await.unwrap_or_default();
+    for name in &names {
+        while let Err(Error::BlobAlreadyOpen(..)) = context.open(partition, name).await {
             context.sleep(Duration::from_millis(1)).await;
         }
     }
+    parse_views(&names).pop_last()
+}
+
+fn parse_views(names: &[Vec<u8>]) -> BTreeSet<u64> {
+    names.iter().filter_map(|name| name[..].try_into().ok()).map(u64::from_be_bytes).collect()
 }

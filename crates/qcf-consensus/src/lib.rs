@@ -19,12 +19,13 @@ pub mod p2p;
 mod peers;
 mod router;
 mod scheme;
+mod synced_sizes;
 mod tuning;
 pub mod vote_journal;
 pub mod votes;
 
 pub use context::ProcessContext;
-pub use engine::{BlockReply, Engine, EngineConfig, EngineEvent, Runtime, Slot};
+pub use engine::{BlockReply, Engine, EngineConfig, EngineEvent, JournalState, Runtime, Slot};
 pub use peers::{
     BLOCK_DURATION, Channel, Inbound, MAX_ENGINE_MESSAGE_SIZE, MAX_PEER_MESSAGE_SIZE,
     MESSAGE_BURST_COUNT, PeerKey, PeerSender,

@@ -22,7 +22,7 @@ use crate::{
 };
 
 const COLLECTOR_COUNT: u64 = 3;
-/// How many of its own votes and certificates a server remembers.
+/// How many of its certificates a server remembers.
 const HISTORY_LENGTH: usize = 512;
 
 pub(crate) struct Router {
@@ -32,8 +32,6 @@ pub(crate) struct Router {
     pub(crate) late_leaders: LateLeaders,
     /// The highest view that the engine has entered.
     pub(crate) entered_view: u64,
-    /// This server's latest votes, from its journal and since.
-    own_votes: VecDeque<VoteSummary>,
     own_index: Option<ServerIndex>,
     routing: VoteRouting,
     timeouts: Timeouts,
@@ -77,7 +75,6 @@ impl Router {
             penalties: Penalties::default(),
             late_leaders: LateLeaders::new(timeouts.get_finalization_timeout()),
             entered_view: 0,
-            own_votes: VecDeque::new(),
             entered_views: vec![0; keys.len()],
             certificates: BTreeSet::new(),
             last_certificate: None,
@@ -121,18 +118,6 @@ impl Router {
     pub(crate) fn is_peer_down(&self, peer: ServerIndex, now: SystemTime) -> bool {
         Some(peer) != self.own_index
             && self.failure_detector.as_ref().is_some_and(|detector| detector.is_down(peer, now))
-    }
-
-    pub(crate) fn record_own_vote(&mut self, vote: VoteSummary) {
-        if self.own_votes.len() == HISTORY_LENGTH {
-            self.own_votes.pop_front();
-        }
-        self.own_votes.push_back(vote);
-        self.scheme.get_cast_votes().insert(vote.view, vote.subject);
-    }
-
-    pub(crate) fn has_cast(&self, vote: &VoteSummary) -> bool {
-        self.own_votes.contains(vote)
     }
 
     pub(crate) fn record_peer_message(&mut self, sender: ServerIndex, now: SystemTime) {

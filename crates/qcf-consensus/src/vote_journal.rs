@@ -5,7 +5,8 @@
 //! header is rewritten, one flipped bit in a page is corrected by the page's checksums, and the view
 //! of any other damaged page is recorded as one in which this server never signs again. A page that
 //! a power loss tore is left to the engine: its last write was never synced, so its vote was never
-//! sent. A page without its last sector may be torn or damaged, so its votes are kept.
+//! sent. A page without its last sector may be torn or damaged, so its votes are kept. A view is lost
+//! too if its file holds less than a record beside the journal shows to have been synced.
 //!
 //! The journal has a directory for each epoch and a file for each view. A file is a constant header
 //! and then pages. A page ends with two (length, CRC-32C of that prefix) slots, which the engine's
@@ -23,7 +24,7 @@ use commonware_codec::{Decode, Read};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{Crc32, sha256};
 
-use crate::scheme::Scheme;
+use crate::{scheme::Scheme, synced_sizes::SyncedSizes};
 
 /// The size of the header and of each page.
 pub(crate) const PAGE_SIZE: usize = 4096;
@@ -81,14 +82,33 @@ impl JournalLock {
 
 /// Returns the damaged files in `directory`. It changes nothing, so it may run beside the server.
 pub fn find_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
-    Ok(inspect_files(directory)?.into_iter().map(|(damage, _)| damage).collect())
+    let damaged = inspect_files(directory)?.into_iter().map(|(damage, _)| damage);
+    Ok(merge_damage(find_missing_writes(directory)?, damaged))
 }
 
 /// Repairs the damaged files in `directory`, and returns them. No engine may be using it.
 pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
-    let repair =
-        |(damage, content): (Damage, Vec<u8>)| write_repair(&damage, &content).map(|()| damage);
-    inspect_files(directory)?.into_iter().map(repair).collect()
+    let (damaged, shortened) = (inspect_files(directory)?, find_missing_writes(directory)?);
+    damaged.iter().try_for_each(|(damage, content)| write_repair(damage, content))?;
+    if !shortened.is_empty() {
+        for damage in &shortened {
+            report_lost_view(damage).map_err(to_io_error(&damage.path))?;
+        }
+        // An operator who deletes the lost views must not get them back.
+        SyncedSizes::default().save(directory).map_err(to_io_error(directory))?;
+    }
+    Ok(merge_damage(shortened, damaged.into_iter().map(|(damage, _)| damage)))
+}
+
+/// Returns the bytes of entries that the engine would replay from the file at `path`, once repaired.
+pub(crate) fn measure_file(path: &Path) -> Result<u64, JournalError> {
+    let mut content = read_file(path)?;
+    correct_file(&mut content);
+    let measure_page = |page| {
+        let valid_slots = list_slots(page).filter(|&slot| is_slot_valid(page, slot));
+        valid_slots.map(|(size, _)| size as u64).max().unwrap_or(0)
+    };
+    Ok(content.as_chunks().0.iter().skip(1).map(measure_page).sum())
 }
 
 /// Repairs the file at `path`, if it exists and is damaged. No engine may be using it.
@@ -113,6 +133,32 @@ pub(crate) fn create_header() -> Vec<u8> {
     let mut header = [&HEADER_PREFIX[..], &Crc32::checksum(HEADER_PREFIX).to_be_bytes()].concat();
     header.resize(PAGE_SIZE, 0);
     header
+}
+
+/// Returns the files that are missing, or hold less than was synced.
+fn find_missing_writes(directory: &Path) -> Result<Vec<Damage>, JournalError> {
+    let SyncedSizes { partition, sizes } = SyncedSizes::load(directory);
+    let (partition, mut shortened) = (directory.join(partition), Vec::new());
+    // The engine reports a partition that is no directory.
+    for (view, size) in sizes.into_iter().filter(|_| !partition.is_file()) {
+        let path = partition.join(format!("{view:016x}"));
+        if measure_file(&path)? < size {
+            shortened.push(Damage { path, view, is_correctable: false });
+        }
+    }
+    if !shortened.is_empty() {
+        // The engine removes its oldest files, which a record from before a power loss still lists.
+        let first_view = list_directory(&partition)?.iter().filter_map(|it| parse_view(it)).min();
+        shortened.retain(|damage| Some(damage.view) >= first_view);
+    }
+    Ok(shortened)
+}
+
+/// Lists each file once.
+fn merge_damage(mut lost: Vec<Damage>, others: impl Iterator<Item = Damage>) -> Vec<Damage> {
+    let others = Vec::from_iter(others.filter(|other| lost.iter().all(|it| it.path != other.path)));
+    lost.extend(others);
+    lost
 }
 
 /// Returns each damaged file with its corrected content.
@@ -143,12 +189,12 @@ fn inspect_file(path: &Path, view: u64) -> Result<Option<(Damage, Vec<u8>)>, Jou
 }
 
 fn write_repair(damage: &Damage, content: &[u8]) -> Result<(), JournalError> {
-    let (file, view) = (damage.path.display(), damage.view);
     let write = || {
         if damage.is_correctable {
+            let file = damage.path.display();
             tracing::warn!(%file, "corrected damage in the vote journal; check the disk");
-        } else if record_lost_view(&damage.path)? {
-            tracing::error!(%file, view, "the vote journal may have lost a vote; not signing in that view");
+        } else {
+            report_lost_view(damage)?;
         }
         // Only the damaged bytes change, so an interrupted write makes nothing worse.
         let file = OpenOptions::new().write(true).open(&damage.path)?;
@@ -156,6 +202,14 @@ fn write_repair(damage: &Damage, content: &[u8]) -> Result<(), JournalError> {
         file.sync_all()
     };
     write().map_err(to_io_error(&damage.path))
+}
+
+pub(crate) fn report_lost_view(damage: &Damage) -> io::Result<()> {
+    if record_lost_view(&damage.path)? {
+        let (file, view) = (damage.path.display(), damage.view);
+        tracing::error!(%file, view, "the vote journal may have lost a vote; not signing in that view");
+    }
+    Ok(())
 }
 
 /// Returns whether no page has lost a synced write, after the corrections.
@@ -270,7 +324,7 @@ fn record_lost_view(path: &Path) -> io::Result<bool> {
     Ok(is_new)
 }
 
-fn parse_view(path: &Path) -> Option<u64> {
+pub(crate) fn parse_view(path: &Path) -> Option<u64> {
     let name = path.file_name()?.to_str()?;
     u64::from_str_radix(name, 16).ok().filter(|view| format!("{view:016x}") == name)
 }

@@ -87,7 +87,37 @@ fn later_engine_of_a_process_contradicts_no_vote_whatever_happens_to_the_journal
         let votes = run_engines(directory.path(), &[1, 2], damage).unwrap();
         assert_eq!(votes[0], [notarize(1), VoteSubject::Nullify]);
         assert!(!votes[1].contains(&notarize(2)), "damage {index}");
+        // The second engine may have written a new file in place of the lost one.
+        repair_damage(directory.path()).unwrap();
+        let votes = run_engine(directory.path(), 3).unwrap();
+        assert!(!votes.contains(&notarize(3)), "damage {index}, after a restart");
     }
+}
+
+#[test]
+fn file_that_is_missing_or_lacks_a_synced_write_loses_its_view() {
+    let damages: [fn(&Path); 5] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+        |path| damage_file(path, Vec::clear),
+        |path| damage_file(path, |content| content[PAGE_SIZE..].fill(0)),
+        |path| damage_file(path, |content| content[2 * PAGE_SIZE - 6..].fill(0)),
+    ];
+    let run_case = |(index, damage): (usize, fn(&Path))| {
+        let directory = tempfile::tempdir().unwrap();
+        run_engine(directory.path(), 1).unwrap();
+        let path = get_journal_file(directory.path());
+        damage(&path);
+        let expected = [Damage { path, view: 1, is_correctable: false }];
+        assert_eq!(find_damage(directory.path()).unwrap(), expected, "damage {index}");
+        assert_eq!(repair_damage(directory.path()).unwrap(), expected, "damage {index}");
+        assert_eq!(run_engine(directory.path(), 2), Ok(vec![]), "damage {index}");
+        fs::remove_dir_all(directory.path().join("v1-epoch-0-lost")).unwrap();
+        assert_eq!(repair_damage(directory.path()).unwrap(), [], "damage {index}");
+    };
+    std::thread::scope(|scope| {
+        damages.into_iter().enumerate().for_each(|case| _ = scope.spawn(move || run_case(case)));
+    });
 }
 
 #[test]
@@ -109,6 +139,8 @@ fn page_that_a_power_loss_tore_costs_no_view() {
     for (unwritten, expected) in cases {
         fs::write(&path, &original).unwrap();
         damage_file(&path, |content| content[unwritten.clone()].fill(0));
+        // The sync of a torn write has not ended, so it is not recorded.
+        fs::remove_file(directory.path().join("synced-sizes")).unwrap();
         assert_eq!(repair_damage(directory.path()).unwrap(), [], "{unwritten:?}");
         assert_eq!(run_engine(directory.path(), 2), Ok(expected), "{unwritten:?}");
     }

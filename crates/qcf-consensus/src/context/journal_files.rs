@@ -12,7 +12,12 @@ use std::{
 use commonware_formatting::{from_hex, hex};
 use commonware_runtime::Error;
 
-use crate::vote_journal::{PAGE_SIZE, create_header, repair_file};
+use crate::{
+    synced_sizes::SyncedSizes,
+    vote_journal::{
+        Damage, PAGE_SIZE, create_header, measure_file, parse_view, repair_file, report_lost_view,
+    },
+};
 
 const HEADER_SIZE: u64 = PAGE_SIZE as u64;
 
@@ -21,6 +26,7 @@ pub(super) struct JournalFiles {
     /// The [`OpenedFile::lease`] of each file that was opened and not removed.
     leases: HashMap<PathBuf, Weak<()>>,
     unsynced_paths: HashSet<PathBuf>,
+    synced_sizes: SyncedSizes,
 }
 
 /// Its offsets and sizes do not count the header.
@@ -43,7 +49,8 @@ impl JournalFiles {
         sync_tree(directory)?;
         sync_path(&directory.join(".."))?;
         let (leases, unsynced_paths) = Default::default();
-        Ok(Self { directory: directory.to_owned(), leases, unsynced_paths })
+        let synced_sizes = SyncedSizes::load(directory);
+        Ok(Self { directory: directory.to_owned(), leases, unsynced_paths, synced_sizes })
     }
 
     /// Creates the file if needed, and repairs damage that it got since the server started. It is durable with all its content on return.
@@ -58,6 +65,7 @@ impl JournalFiles {
             sync_path(&self.directory)?;
         }
         repair_file(&path).map_err(io::Error::other)?;
+        self.check_size(&path, false)?;
         let handle =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let file = JournalFile { handle, path };
@@ -82,6 +90,11 @@ impl JournalFiles {
         let removed_path = name.map_or(parent.clone(), |name| parent.join(hex(name)));
         self.leases.retain(|path, _| !path.starts_with(&removed_path));
         self.unsynced_paths.retain(|path| !path.starts_with(&removed_path));
+        if self.synced_sizes.partition == partition {
+            let sizes = &mut self.synced_sizes.sizes;
+            sizes.retain(|&view, _| name.is_some() && parse_view(&removed_path) != Some(view));
+            self.synced_sizes.save(&self.directory)?;
+        }
         let Some(name) = name else {
             fs::remove_dir_all(parent)?;
             return Ok(sync_path(&self.directory)?);
@@ -119,7 +132,28 @@ impl JournalFiles {
     }
 
     pub fn sync_file(&mut self, file: &JournalFile) -> io::Result<()> {
-        if self.unsynced_paths.remove(&file.path) { file.handle.sync_data() } else { Ok(()) }
+        if !self.unsynced_paths.remove(&file.path) {
+            return Ok(());
+        }
+        file.handle.sync_data()?;
+        self.check_size(&file.path, true)
+    }
+
+    /// Records the view of `path` as lost if its file has shrunk, as when it was deleted under this
+    /// process. Only a file that `is_synced` may raise the recorded size.
+    fn check_size(&mut self, path: &Path, is_synced: bool) -> io::Result<()> {
+        let partition = path.parent().and_then(Path::file_name).and_then(|it| it.to_str());
+        let Some((partition, view)) = partition.zip(parse_view(path)) else { return Ok(()) };
+        let size = measure_file(path).map_err(io::Error::other)?;
+        let has_shrunk = size < self.synced_sizes.get_size(partition, view);
+        if has_shrunk || (is_synced && !path.try_exists()?) {
+            report_lost_view(&Damage { path: path.to_owned(), view, is_correctable: false })?;
+        }
+        if has_shrunk || is_synced {
+            self.synced_sizes.insert(partition, view, size);
+            self.synced_sizes.save(&self.directory)?;
+        }
+        Ok(())
     }
 }
 

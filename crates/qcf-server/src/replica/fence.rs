@@ -13,8 +13,8 @@
 //!   server, has answered without showing a later checkpoint or a vote that the journal lacks.
 //!
 //! The last rule trusts the journal: every peer that answers may be faulty or may have missed the
-//! lost votes. So it does not apply under a pending [`RestoreMark`], and a server that was restored
-//! without one counts as faulty.
+//! lost votes. So it does not apply under a pending [`RestoreMark`], which `vote_loss` also sets once
+//! it detects a restore. A server that was restored without either counts as faulty.
 
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
@@ -69,6 +69,25 @@ impl SigningFence {
         let mark = self.restore_mark.as_mut().filter(|mark| **mark == RestoreMark::Pending)?;
         *mark = RestoreMark::Resolved { epoch, first_signable_view };
         Some(*mark)
+    }
+
+    pub fn get_restore_mark(&self) -> Option<RestoreMark> {
+        self.restore_mark
+    }
+
+    /// The journal provably lacks a vote, and so may lack any.
+    pub fn mark_restored(&mut self) {
+        assert!(!self.is_lifted(), "a restore was detected after the fence was lifted");
+        self.restore_mark = Some(RestoreMark::Pending);
+    }
+
+    pub fn count_responses(&self) -> usize {
+        self.responses.len()
+    }
+
+    /// Returns the votes that the journal lacked when a peer showed them, each with that peer.
+    pub fn list_shown_votes(&self) -> impl Iterator<Item = (ServerIndex, VoteSummary)> {
+        self.responses.iter().flat_map(|(&peer, votes)| votes.iter().map(move |&vote| (peer, vote)))
     }
 
     pub fn get_first_signable_view(&self) -> Option<u64> {

@@ -22,6 +22,8 @@ pub struct Finalizer {
     checkpoint: Option<Checkpoint>,
     /// The highest checkpoint that was added, committed or not.
     latest_checkpoint: Option<Checkpoint>,
+    /// The highest (epoch, view) of an added finalization that this server has signed.
+    signed_round: (u64, u64),
     /// When `checkpoint` was committed, or the server started.
     commit_ms: u64,
     /// The finalizations that are not committed, by (epoch, view).
@@ -40,6 +42,7 @@ impl Finalizer {
         Self {
             checkpoint: None,
             latest_checkpoint: None,
+            signed_round: (0, 0),
             commit_ms: time.now_ms,
             finalizations: BTreeMap::new(),
         }
@@ -72,6 +75,13 @@ impl Finalizer {
         last.map_or(0, |(&(_, view), _)| view).max(self.get_committed_view(epoch))
     }
 
+    /// Returns the highest view of `epoch` whose finalization is known to hold this server's vote, or 0.
+    pub fn get_signed_view(&self, epoch: &Epoch) -> u64 {
+        let committed = self.get_certificate(epoch).filter(|it| has_signed(epoch, it));
+        let added_view = if self.signed_round.0 == epoch.number { self.signed_round.1 } else { 0 };
+        committed.map_or(0, |certificate| certificate.view).max(added_view)
+    }
+
     pub fn has_uncommitted_finalization(&self) -> bool {
         !self.finalizations.is_empty()
     }
@@ -93,6 +103,9 @@ impl Finalizer {
         certificate: Certificate,
     ) {
         let key = (block_epoch, certificate.view);
+        if block_epoch == epoch.number && has_signed(epoch, &certificate) {
+            self.signed_round = self.signed_round.max(key);
+        }
         if key > (epoch.number, self.get_committed_view(epoch)) {
             self.finalizations.insert(key, (block, certificate));
         }
@@ -167,6 +180,10 @@ impl Finalizer {
         let (_, (digest, _)) = self.finalizations.range(..=(epoch.number, u64::MAX)).next_back()?;
         chain.find_missing_block(*digest)
     }
+}
+
+fn has_signed(epoch: &Epoch, certificate: &Certificate) -> bool {
+    epoch.index.is_some_and(|index| certificate.signers.contains(index))
 }
 
 #[cfg(test)]

@@ -1,8 +1,13 @@
 //! The replica's view of the key directory, which a simulation replaces.
 
+use anyhow::Context;
 use qcf_ceremony::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
+use qcf_files::{sync_parent, write_atomically};
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
+
+/// In the vote journal's directory. It holds a height in decimal.
+const LOSS_HEIGHT_NAME: &str = "loss-height";
 
 /// Where a server keeps the keys of its roster versions.
 pub trait KeySource: Send + Sync + 'static {
@@ -28,6 +33,11 @@ pub trait KeySource: Send + Sync + 'static {
     fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>>;
 
     fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()>;
+
+    /// Returns the committed height at which an earlier run had a pending restore mark or a lost view.
+    fn load_loss_height(&self) -> Option<u64>;
+
+    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()>;
 }
 
 impl KeySource for KeyDirectory {
@@ -79,6 +89,22 @@ impl KeySource for KeyDirectory {
 
     fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()> {
         Ok(Self::save_restore_mark(self, mark)?)
+    }
+
+    /// A file that is unreadable or damaged waives nothing, which is the safe result.
+    fn load_loss_height(&self) -> Option<u64> {
+        let text = std::fs::read_to_string(self.get_vote_directory().join(LOSS_HEIGHT_NAME));
+        text.ok()?.parse().ok()
+    }
+
+    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()> {
+        let path = self.get_vote_directory().join(LOSS_HEIGHT_NAME);
+        let result = match height {
+            Some(height) => write_atomically(&path, height.to_string().as_bytes(), 0o600),
+            None if !path.try_exists()? => Ok(()),
+            None => std::fs::remove_file(&path).and_then(|()| sync_parent(&path)),
+        };
+        result.with_context(|| format!("cannot update {}", path.display()))
     }
 }
 

@@ -53,6 +53,7 @@ mod tests;
 mod time;
 mod timeout_scaler;
 mod transfer;
+mod vote_loss;
 mod voter;
 
 use std::{
@@ -108,6 +109,7 @@ use self::{
     status_poller::StatusPoller,
     time::{RoundTrips, Time, to_unix_ms},
     transfer::{StateTransfer, Transferred},
+    vote_loss::VoteLoss,
     voter::{ProofCheckResult, Voter},
 };
 use crate::{
@@ -184,6 +186,7 @@ pub struct Replica<E: Runtime> {
     transfer: StateTransfer,
     repairer: Repairer,
     fence: SigningFence,
+    vote_loss: VoteLoss,
     stall_reports: StallReports,
     clock_monitor: ClockMonitor,
     handover: HandoverTracker,
@@ -201,6 +204,7 @@ enum Event {
 enum Completion {
     Nothing,
     BlockSaved(Digest),
+    LossFilesSaved,
     AttestationChecked(AttestationCheckResult),
     ProofChecked(ProofCheckResult),
     Job { lane: Lane, peer: PeerKey, checked: Checked, cost: Duration },
@@ -281,6 +285,7 @@ impl<E: Runtime> Replica<E> {
         let peers = Arc::new(Peers::new(hooks.wrap_peer_sender(peer_sender), context.next_u64()));
         peers.track_roster(&epoch.network.get_config().roster);
         let (block_writer, writer_task) = BlockWriter::start(&context, disk.clone());
+        let vote_loss = VoteLoss::load(&*keys, &time)?;
         let mut replica = Self {
             handle: ReplicaHandle {
                 commands: command_sender,
@@ -309,7 +314,8 @@ impl<E: Runtime> Replica<E> {
             status_poller: StatusPoller::default(),
             transfer: StateTransfer::new(unrestored_summary),
             repairer: Repairer::default(),
-            fence: SigningFence::new(keys.load_restore_mark()?),
+            fence: SigningFence::new(vote_loss.get_saved_mark()),
+            vote_loss,
             stall_reports: StallReports::new(&time),
             clock_monitor: ClockMonitor::default(),
             handover: HandoverTracker::new(Nonce(context.random())),
@@ -508,6 +514,7 @@ impl<E: Runtime> Replica<E> {
     fn handle_completion(&mut self, completion: Completion) -> anyhow::Result<()> {
         match completion {
             Completion::Nothing => {}
+            Completion::LossFilesSaved => self.vote_loss.finish_save(),
             Completion::AttestationChecked(result) => self.finish_attestation_check(result),
             Completion::BlockSaved(digest) => self.chain.mark_saved(digest),
             Completion::ProofChecked(result) => self.voter.finish_proof_check(result),

@@ -1,17 +1,15 @@
-//! The event loop's steps for catching up: the peers' status, state transfers and the signing
-//! fence. Each polls a component and runs its actions.
+//! The event loop's steps for catching up: the peers' status and state transfers.
+//! Each polls a component and runs its actions.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use qcf_consensus::{PeerKey, Runtime};
-use qcf_protocol::{Checkpoint, Nonce};
-use rand::{RngExt, seq::IndexedRandom};
+use qcf_protocol::Checkpoint;
+use rand::seq::IndexedRandom;
 
 use super::{
     Completion, Mode, Replica,
-    disk::spawn_blocking_task,
-    fence::{FenceAction, FenceConditions},
     jobs::VerifiedStatus,
     messages::Query,
     status_poller::Urgency,
@@ -175,32 +173,5 @@ impl<E: Runtime> Replica<E> {
         self.finalizer.set_checkpoint(checkpoint.clone(), &self.chain, &self.time);
         self.update_unfinished_epoch()?;
         self.publish_commit(checkpoint, Vec::new())
-    }
-
-    pub(super) fn poll_fence(&mut self) {
-        // A crash before this write leaves the mark pending, so votes need not wait for it.
-        if let Some(mark) = self.fence.resolve_restore_mark(self.epoch.number) {
-            let keys = self.keys.clone();
-            let save = move || keys.save_restore_mark(mark).map(|()| Completion::Nothing);
-            self.tasks.push(spawn_blocking_task(&self.context, save).boxed());
-        }
-        let engine = self.supervisor.get_engine(&self.epoch);
-        let Some(engine) = engine.filter(|_| self.get_mode() == Mode::Fenced) else { return };
-        let conditions = FenceConditions {
-            epoch: self.epoch.number,
-            quorum: self.epoch.network.get_config().roster.get_quorum(),
-            committed_view: self.finalizer.get_committed_view(&self.epoch),
-            is_network_stalled: self.is_network_stalled(),
-        };
-        match self.fence.poll_fence(&conditions, |vote| engine.has_cast(vote)) {
-            Some(FenceAction::CommitNonce(reply)) => {
-                self.pending.nonces.insert(Nonce(self.context.random()), reply)
-            }
-            Some(FenceAction::Lifted { first_signable_view }) => {
-                let height = self.chain.get_committed().height;
-                tracing::info!(height, first_view = first_signable_view, "caught up; voting");
-            }
-            None => {}
-        }
     }
 }

@@ -15,6 +15,7 @@ pub struct KeyFiles {
     pub first_version: u32,
     pub pending: Option<PendingHandover>,
     pub restore_mark: Option<RestoreMark>,
+    pub loss_height: Option<u64>,
 }
 
 /// A server has equal keys in every roster, but each version's copy is erased by itself.
@@ -55,6 +56,15 @@ impl KeySource for SimulatedKeys {
         _: u64,
     ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
         Ok(self.files.lock().pending.clone().zip(Some(self.identity.clone())))
+    }
+
+    fn load_loss_height(&self) -> Option<u64> {
+        self.files.lock().loss_height
+    }
+
+    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()> {
+        self.files.lock().loss_height = height;
+        Ok(())
     }
 
     fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>> {

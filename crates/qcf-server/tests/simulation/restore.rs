@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 
+use commonware_runtime::Storage;
 use qcf_ceremony::RestoreMark;
 use qcf_consensus::{
     Channel, Dissemination, Tuning,
@@ -15,6 +16,7 @@ use qcf_store::fault_injection::PowerLoss;
 
 use crate::{
     cluster::{Cluster, Setup},
+    disk::DiskImage,
     network::{Conditions, Message},
 };
 
@@ -25,6 +27,8 @@ const VOTE_VIEW: u64 = 100;
 enum Restore {
     DataDirectory,
     WholeImage,
+    /// Taken just before the vote.
+    LatestImage,
 }
 
 #[test]
@@ -37,11 +41,143 @@ fn a_restored_disk_image_does_not_vote_twice() {
     assert!(!does_vote_twice(Restore::WholeImage, true));
 }
 
+/// The certificates of views 90 to 99 hold votes that the restored journal lacks.
+#[test]
+fn a_restored_disk_image_is_detected_from_a_certificate_if_no_peer_shows_its_vote() {
+    assert!(!does_vote_twice(Restore::WholeImage, false));
+}
+
 /// Shows that the second proposal is one that the server would vote for. With no trace of the first
 /// vote anywhere, a restored image cannot be told from a power loss.
 #[test]
 fn a_restored_disk_image_votes_again_if_no_peer_shows_its_vote() {
-    assert!(does_vote_twice(Restore::WholeImage, false));
+    assert!(does_vote_twice(Restore::LatestImage, false));
+}
+
+#[test]
+fn a_restored_disk_image_that_lacks_one_vote_is_detected_from_a_peer_that_shows_it() {
+    assert!(!does_vote_twice(Restore::LatestImage, true));
+}
+
+#[test]
+fn a_detected_restore_outlasts_its_proof_and_deleting_the_mark_ends_an_outage() {
+    for is_marked in [false, true] {
+        Setup::new(4).run(async |cluster| {
+            cluster.check_convergence().await;
+            let image = cluster.servers[1].disk.copy_synced().await;
+            image.keys.lock().restore_mark = is_marked.then_some(RestoreMark::Pending);
+            cluster.run_for(2000).await;
+            stall_network(cluster).await;
+            cluster.servers[1].disk = image;
+            check_last_resort(cluster, delete_restore_mark).await;
+        });
+    }
+}
+
+/// Once its view is final, the image looks like one whose lost views an operator has deleted.
+#[test]
+fn an_image_that_was_taken_with_a_lost_view_waives_no_later_restore() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        let view = stall_network(cluster).await;
+        lose_view(cluster, view).await;
+        cluster.start_server(1).await;
+        cluster.run_for(500).await;
+        let image = cluster.servers[1].disk.copy_synced().await;
+        assert!(image.keys.lock().loss_height.is_some());
+        cluster.start_server(0).await;
+        cluster.start_server(2).await;
+        cluster.check_convergence().await;
+        cluster.run_for(2000).await;
+        stall_network(cluster).await;
+        cluster.servers[1].disk = image;
+        check_last_resort(cluster, delete_restore_mark).await;
+    });
+}
+
+#[test]
+fn deleting_the_lost_views_ends_an_outage() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        // Server 3 holds the proposal of server 1, and no vote with which it could leave the view.
+        cluster.wait_until("server 1 leads", 5000, |it| it.get_status(1).leader == Some(1)).await;
+        cluster.run_for(100).await;
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            let vote = decode_vote(&message.bytes).filter(|_| message.channel == Channel::Votes);
+            vote.is_none_or(|vote| vote.subject != VoteSubject::Nullify).then_some(message)
+        }));
+        let view = stall_network(cluster).await;
+        assert!(matches!(
+            cluster.peers.lock().votes[&(1, 0, view)][0],
+            VoteSubject::Notarize { .. }
+        ));
+        cluster.peers.lock().conditions.filter = None;
+        lose_view(cluster, view).await;
+        check_last_resort(cluster, async |disk| {
+            assert_eq!(disk.keys.lock().restore_mark, None);
+            disk.votes.storage.remove("v1-epoch-0-lost", None).await.unwrap();
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_lost_vote_that_a_peer_uses_to_leave_its_view_holds_no_fence() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        let view = stall_network(cluster).await;
+        lose_view(cluster, view).await;
+        let height = cluster.get_height();
+        cluster.start_server(1).await;
+        cluster.start_server(2).await;
+        cluster.wait_until("new blocks", 5000, |cluster| cluster.get_height() > height + 3).await;
+    });
+}
+
+async fn delete_restore_mark(disk: &DiskImage) {
+    assert_eq!(disk.keys.lock().restore_mark.take(), Some(RestoreMark::Pending));
+}
+
+/// Leaves the journal of the stopped server 1 as damage in `view` does.
+async fn lose_view(cluster: &Cluster, view: u64) {
+    let (votes, name) = (&cluster.servers[1].disk.votes, view.to_be_bytes());
+    votes.storage.remove("v1-epoch-0", Some(&name)).await.unwrap();
+    votes.create_empty_blob("v1-epoch-0-lost", &name).await;
+}
+
+/// Stops every server but 3. Returns the view that server 1 has last voted to nullify.
+async fn stall_network(cluster: &mut Cluster) -> u64 {
+    cluster.crash_server(0).await;
+    cluster.crash_server(2).await;
+    cluster.run_for(3000).await;
+    let view = cluster.get_status(1).view;
+    assert!(cluster.peers.lock().votes[&(1, 0, view)].contains(&VoteSubject::Nullify));
+    cluster.crash_server(1).await;
+    view
+}
+
+/// Server 0 stays down, so the quorum needs server 1. It signs only after `delete_file`.
+async fn check_last_resort(cluster: &mut Cluster, delete_file: impl AsyncFnOnce(&DiskImage)) {
+    let has_new_block = |start_ms| {
+        move |cluster: &Cluster| cluster.history.headers[&cluster.get_height()].time_ms > start_ms
+    };
+    let start_ms = cluster.get_time_ms();
+    cluster.start_server(2).await;
+    for are_votes_shown in [true, false] {
+        cluster.start_server(1).await;
+        cluster.run_for(4000).await;
+        assert!(!has_new_block(start_ms)(cluster), "{are_votes_shown}");
+        cluster.crash_server(1).await;
+        cluster.peers.lock().conditions.filter = Some(Box::new(|it| Some(remove_held_votes(it))));
+    }
+    cluster.peers.lock().conditions.filter = None;
+    delete_file(&cluster.servers[1].disk).await;
+    cluster.start_server(1).await;
+    cluster.wait_until("a new block", 5000, has_new_block(start_ms)).await;
+    cluster.start_server(0).await;
+    cluster.check_convergence().await;
+    cluster.run_for(200).await;
+    assert_eq!(cluster.servers[1].disk.keys.lock().loss_height, None);
 }
 
 #[test]
@@ -139,6 +275,11 @@ fn does_vote_twice(restore: Restore, do_peers_show_votes: bool) -> bool {
             let message = if do_peers_show_votes { message } else { remove_held_votes(message) };
             (message.sender == voter || !is_late_vote(&message)).then_some(message)
         }));
+        if restore == Restore::LatestImage {
+            let has_entered = |cluster: &Cluster| cluster.get_status(voter).view == VOTE_VIEW;
+            cluster.wait_until("the voter enters view 100", 200, has_entered).await;
+            backups[voter] = cluster.servers[voter].disk.copy_synced().await;
+        }
         propose_repeatedly(cluster, leader, voter, &block, 200).await;
         let first_vote = cluster.peers.lock().votes[&(voter, 0, VOTE_VIEW)][0];
         assert!(matches!(first_vote, VoteSubject::Notarize { .. }));
@@ -147,7 +288,7 @@ fn does_vote_twice(restore: Restore, do_peers_show_votes: bool) -> bool {
         let (disk, backup) = (&mut cluster.servers[voter].disk, backups.swap_remove(voter));
         match restore {
             Restore::DataDirectory => disk.data = backup.data,
-            Restore::WholeImage => *disk = backup,
+            Restore::WholeImage | Restore::LatestImage => *disk = backup,
         }
         cluster.start_server(voter).await;
         let mut other_block = Block::clone(&block);

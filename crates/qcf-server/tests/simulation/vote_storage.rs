@@ -43,6 +43,11 @@ impl VoteStorage {
         ))
     }
 
+    pub async fn create_empty_blob(&self, partition: &str, name: &[u8]) {
+        self.partitions.lock().insert(partition.to_owned());
+        self.storage.open(partition, name).await.unwrap().0.sync().await.unwrap();
+    }
+
     /// Returns independent storage with what was synced to this one, as after a power loss.
     pub async fn copy_synced(&self) -> Self {
         let partitions = self.partitions.lock().clone();

@@ -154,6 +154,14 @@ impl KeySource for FixedKeys {
         Ok(None)
     }
 
+    fn load_loss_height(&self) -> Option<u64> {
+        None
+    }
+
+    fn save_loss_height(&self, _height: Option<u64>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>> {
         Ok(None)
     }

@@ -1,0 +1,56 @@
+//! How much of each recent file of the vote journal was synced.
+//!
+//! A file that is missing or lacks its last write looks like one that a power loss interrupted, unless
+//! this record shows otherwise. It is written after each sync and never synced itself, so it may be out
+//! of date after a power loss, and never overstates.
+
+use std::{collections::BTreeMap, fs, io, os::unix::fs::FileExt, path::Path};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_cryptography::Crc32;
+use qcf_protocol::codec::encode;
+
+/// In the journal's directory, beside the partitions.
+const FILE_NAME: &str = "synced-sizes";
+/// The record then fits one sector.
+const MAX_VIEW_COUNT: usize = 24;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SyncedSizes {
+    /// The partition that was synced last.
+    pub(crate) partition: String,
+    /// The bytes of entries in the file of each of its latest views.
+    pub(crate) sizes: BTreeMap<u64, u64>,
+}
+
+impl SyncedSizes {
+    /// A record that is missing, unreadable or damaged shows nothing.
+    pub(crate) fn load(directory: &Path) -> Self {
+        let decode = |bytes: Vec<u8>| {
+            let (checksum, content) = <(u32, Vec<u8>)>::deserialize(&mut &bytes[..]).ok()?;
+            borsh::from_slice(&content).ok().filter(|_| Crc32::checksum(&content) == checksum)
+        };
+        fs::read(directory.join(FILE_NAME)).ok().and_then(decode).unwrap_or_default()
+    }
+
+    pub(crate) fn save(&self, directory: &Path) -> io::Result<()> {
+        let (content, path) = (encode(self), directory.join(FILE_NAME));
+        let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all_at(&encode(&(Crc32::checksum(&content), &content)), 0)
+    }
+
+    /// Returns 0 for a file that is not recorded.
+    pub(crate) fn get_size(&self, partition: &str, view: u64) -> u64 {
+        self.sizes.get(&view).copied().filter(|_| self.partition == partition).unwrap_or(0)
+    }
+
+    pub(crate) fn insert(&mut self, partition: &str, view: u64, size: u64) {
+        if self.partition != partition {
+            *self = Self { partition: partition.to_owned(), sizes: BTreeMap::new() };
+        }
+        self.sizes.insert(view, size);
+        if self.sizes.len() > MAX_VIEW_COUNT {
+            self.sizes.pop_first();
+        }
+    }
+}
