@@ -9,6 +9,7 @@ A known limit of [restore-fence.md](restore-fence.md). Three things can be detec
 | A file is missing, or holds less than was synced | Taken for an interrupted write | Its view is lost |
 
 The third needs a record of the synced sizes. It is written after each sync and not synced, since that would double the syncs of a vote.
+A first version compared it only at a start, and so missed a file that was deleted under a running server and then written anew. Each open and each sync compares it too.
 
 A false mark would stop a bare quorum, so a shown vote counts only once the journal is replayed, and above the engine's last finalization, below which the
 journal is pruned. Nothing counts before a peer has responded in this epoch, since the journals of old epochs are deleted.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use qcf_consensus::{
     BlockReply, Engine, EngineConfig, EngineEvent, PeerKey, PeerSender, Runtime, Slot, VoteRouting,
+    votes::VoteSummary,
 };
-use qcf_protocol::{Certificate, Digest, Signers};
+use qcf_protocol::{Certificate, Digest, Signers, VoteSubject};
 use tokio::sync::oneshot;
 
 use super::{
@@ -211,7 +212,11 @@ impl EngineSupervisor {
                 self.requests.last_verification_ms = time.now_ms;
             }
             EngineEvent::Notarized { view, block, signers } => {
+                let is_timely = view >= self.view && !self.has_nullified(view);
                 self.leave_view(view);
+                if is_timely {
+                    self.timeout_scaler.mark_view_timely();
+                }
                 if self.last_notarization.is_none_or(|last| last.view < view) {
                     self.last_notarization = Some(Notarization { view, block, signers });
                     self.timeout_scaler.record_notarization(view, time.now_ms);
@@ -254,6 +259,16 @@ impl EngineSupervisor {
         let (_, engine) = self.engine.as_ref()?;
         // A deadline is rounded down to milliseconds, so it may lie up to 1 ms after `now_ms`.
         engine.flush_deferred(to_system_time(time.now_ms + 1)).map(to_unix_ms)
+    }
+
+    fn has_nullified(&self, view: u64) -> bool {
+        self.engine.as_ref().is_some_and(|(settings, engine)| {
+            engine.has_cast(&VoteSummary {
+                epoch: settings.epoch,
+                view,
+                subject: VoteSubject::Nullify,
+            })
+        })
     }
 
     fn leave_view(&mut self, view: u64) {
@@ -326,6 +341,24 @@ mod tests {
             assert_eq!(
                 (scenario.supervisor.get_view(), scenario.supervisor.get_timeout_factor()),
                 (8, 2)
+            );
+        });
+    }
+
+    #[test]
+    fn views_that_are_notarized_in_time_and_never_finalized_lengthen_no_timeout() {
+        Scenario::run(|scenario| {
+            scenario.reconcile_engine(Some(0));
+            let Scenario { supervisor, fixture, .. } = scenario;
+            for view in 1..=70 {
+                let (block, signers) = (Digest([1; 32]), Signers::default());
+                supervisor
+                    .handle_event(EngineEvent::Notarized { view, block, signers }, &fixture.time);
+                supervisor.check_progress(0, 1, &fixture.time);
+            }
+            assert_eq!(
+                (supervisor.get_timeout_factor(), supervisor.get_failed_view_count()),
+                (1, 70)
             );
         });
     }

@@ -1,7 +1,8 @@
 //! Lengthens the consensus timeouts while the network is slower than `round_trip_ms`.
 //!
 //! Only views that this server saw end count. One that returns after an absence finds its committed
-//! view far behind, which says nothing about the network.
+//! view far behind, which says nothing about the network. Nor does a view that was notarized before
+//! this server's timeout, and only lacks finalize votes.
 //!
 //! Long timeouts also lengthen what each faulty leader costs, so they shrink as soon as the network
 //! is fast again. The time from a view's notarization to its finalization shows that: it is one hop
@@ -19,6 +20,8 @@ pub struct TimeoutScaler {
     factor: u32,
     /// The views that ended since the last finalization or change of `factor`.
     failed_view_count: u64,
+    /// Those of them that were notarized before this server voted to nullify them.
+    timely_view_count: u64,
     /// The finalizations since `factor` changed.
     finalization_count: u32,
     /// The latest notarized view, and when its notarization arrived.
@@ -33,6 +36,7 @@ impl Default for TimeoutScaler {
         Self {
             factor: 1,
             failed_view_count: 0,
+            timely_view_count: 0,
             finalization_count: 0,
             notarization: None,
             sample_count: 0,
@@ -54,6 +58,11 @@ impl TimeoutScaler {
         self.failed_view_count += 1;
     }
 
+    /// The view of the last [`Self::record_view`] was notarized before this server's timeout.
+    pub fn mark_view_timely(&mut self) {
+        self.timely_view_count += 1;
+    }
+
     pub fn record_notarization(&mut self, view: u64, now_ms: u64) {
         self.notarization = Some((view, now_ms));
     }
@@ -63,16 +72,17 @@ impl TimeoutScaler {
             self.sample_count = self.sample_count.saturating_add(1);
             self.max_vote_delay_ms = self.max_vote_delay_ms.max(now_ms.saturating_sub(time_ms));
         }
-        self.failed_view_count = 0;
+        (self.failed_view_count, self.timely_view_count) = (0, 0);
         self.finalization_count = self.finalization_count.saturating_add(1);
     }
 
-    /// Doubles the factor once more views in a row have failed than `fault_limit` leaders explain,
+    /// Doubles the factor once more views have timed out than `fault_limit` leaders explain,
     /// and lowers it once votes arrive within a smaller multiple of `round_trip_ms`. Returns whether
     /// it changed.
     pub fn adjust_factor(&mut self, fault_limit: usize, round_trip_ms: u64) -> bool {
+        let timeout_count = self.failed_view_count - self.timely_view_count;
         // The order is reshuffled, so the faulty leaders can end one rotation and start the next.
-        let factor = if self.failed_view_count > 2 * fault_limit as u64 + 2 * USUAL_VIEW_GAP {
+        let factor = if timeout_count > 2 * fault_limit as u64 + 2 * USUAL_VIEW_GAP {
             (2 * self.factor).min(MAX_FACTOR)
         } else if self.finalization_count >= RECOVERY_FINALIZATION_COUNT {
             self.factor.div_ceil(2)
