@@ -41,10 +41,23 @@ fn a_restored_disk_image_does_not_vote_twice() {
     assert!(!does_vote_twice(Restore::WholeImage, true));
 }
 
-/// The certificates of views 90 to 99 hold votes that the restored journal lacks.
 #[test]
 fn a_restored_disk_image_is_detected_from_a_certificate_if_no_peer_shows_its_vote() {
-    assert!(!does_vote_twice(Restore::WholeImage, false));
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        let image = cluster.servers[1].disk.copy_synced().await;
+        // Every later certificate then holds a vote of server 1.
+        cluster.crash_server(0).await;
+        cluster.run_for(2000).await;
+        stall_network(cluster).await;
+        cluster.servers[1].disk = image;
+        cluster.peers.lock().conditions.filter = Some(Box::new(|it| Some(remove_held_votes(it))));
+        cluster.start_server(1).await;
+        cluster.start_server(2).await;
+        cluster.run_for(4000).await;
+        assert!(cluster.is_active(2) && !cluster.is_active(1));
+        assert_eq!(cluster.servers[1].disk.keys.lock().restore_mark, Some(RestoreMark::Pending));
+    });
 }
 
 /// Shows that the second proposal is one that the server would vote for. With no trace of the first
@@ -74,20 +87,12 @@ fn a_detected_restore_outlasts_its_proof_and_deleting_the_mark_ends_an_outage() 
     }
 }
 
-/// Once its view is final, the image looks like one whose lost views an operator has deleted.
 #[test]
-fn an_image_that_was_taken_with_a_lost_view_waives_no_later_restore() {
+fn an_image_that_was_taken_after_a_last_resort_waives_no_later_restore() {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
-        let view = stall_network(cluster).await;
-        lose_view(cluster, view).await;
-        cluster.start_server(1).await;
-        cluster.run_for(500).await;
         let image = cluster.servers[1].disk.copy_synced().await;
-        assert!(image.keys.lock().loss_height.is_some());
-        cluster.start_server(0).await;
-        cluster.start_server(2).await;
-        cluster.check_convergence().await;
+        image.keys.lock().loss_height = Some(cluster.get_height());
         cluster.run_for(2000).await;
         stall_network(cluster).await;
         cluster.servers[1].disk = image;
