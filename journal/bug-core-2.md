@@ -14,7 +14,7 @@ decision: the fence is lifted by the stall rule, the shown votes are never contr
 outage, and the restored server signed although its peers showed forgotten votes. The height ties the decision to one outage.
 
 A shown vote in a view that is lost or final no longer holds the fence at all. If it is a nullify vote, the peer leaves the view with it, and no operator has
-to act. While nothing is committed, the server logs what keeps it from signing, with the step.
+to act. That is the case in which the bug first showed for a lost view, and on real servers it no longer stalls at all. While nothing is committed, the server logs what keeps it from signing, with the step.
 
 A mark that is deleted before the server has ever started with it leaves no such file. The server may then mark itself again, and its log says so.
 
