@@ -8,7 +8,7 @@
 
 **Fix.** That error now means committed. A second commit repeats the sync, since a bare sync after a failed one can succeed without a write. If that fails too, a change of key is undone, a send marks its entry as refused, and any other error says that the change has taken effect.
 
-The same test saw one transient read error reported as damage. SQLite gives both one code, and only an unsafe call tells them apart, so that remains.
+The same test saw one transient read error reported as damage. That is [client-19](bug-client-19.md).
 
 **Cost.** None on a healthy disk.
 

@@ -10,7 +10,7 @@
 trips, because an upload that arrives too late is unknown, and one that stays is not. The call then takes a later slot. If the envelope was stored already, its entry is refused
 first, in the transaction that proves that no other process has uploaded it. A reservation that fails across a suspension no longer counts towards the limit of five.
 
-**Cost.** In the rare second case, the outbox keeps a refused entry that points to the new one.
+**Cost.** In the rare second case, the outbox kept a refused entry beside the new one, until [send-1](bug-send-1.md).
 
 **Tests.** `mixes::later_slots::send_that_is_suspended_at_any_time_before_its_upload_takes_a_later_slot` and
 `send_that_sleeps_while_it_stores_its_envelope_seals_another` in qcf-client.

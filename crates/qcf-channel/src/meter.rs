@@ -49,6 +49,8 @@ struct PartialResponse {
     last_read_time: Instant,
     /// The time that its bytes take at [`MIN_BYTES_PER_S`], less the time already counted.
     allowance: Duration,
+    /// The longest smoothed round trip since `last_read_time`, so that no counted time is taken back.
+    max_round_trip: Duration,
 }
 
 impl LinkMeter {
@@ -98,7 +100,11 @@ impl LinkMeter {
 
     pub fn record_round_trip(&self, sample: Duration) {
         let (sample, mut state) = (sample.min(MAX_ROUND_TRIP), self.0.lock());
-        state.round_trip = Some(state.round_trip.map_or(sample, |last| (last + sample) / 2));
+        let round_trip = state.round_trip.map_or(sample, |last| (last + sample) / 2);
+        state.round_trip = Some(round_trip);
+        if let Some(partial) = &mut state.partial_response {
+            partial.max_round_trip = partial.max_round_trip.max(round_trip);
+        }
     }
 
     /// Records the arrival of `byte_count` bytes.
@@ -115,7 +121,9 @@ impl LinkMeter {
             allowance -= gap;
         }
         let last_read_time = state.pause_end.map_or(now, |time| time.max(now));
-        state.partial_response = Some(PartialResponse { last_read_time, allowance });
+        let max_round_trip = state.round_trip.unwrap_or_default();
+        state.partial_response =
+            Some(PartialResponse { last_read_time, allowance, max_round_trip });
     }
 
     /// Counts no transfer time for the reads of the next `duration`, in which they delay no response.
@@ -146,8 +154,8 @@ impl State {
     }
 
     fn get_transfer_time(&self) -> Duration {
-        let max_gap = MAX_OPEN_GAP + 2 * self.round_trip.unwrap_or_default();
         let get_gap = |partial: &PartialResponse| {
+            let max_gap = MAX_OPEN_GAP + 2 * partial.max_round_trip;
             partial.last_read_time.elapsed().min(partial.allowance).min(max_gap)
         };
         self.transfer_time + self.partial_response.as_ref().map_or(Duration::ZERO, get_gap)
@@ -196,6 +204,17 @@ mod tests {
         }
         meter.record_response();
         assert_eq!(meter.get_transfer_time().as_millis(), 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_time_does_not_decrease_with_the_round_trip() {
+        let meter = LinkMeter::default();
+        meter.record_round_trip(Duration::from_secs(1));
+        meter.record_read(100_000);
+        advance(Duration::from_secs(4)).await;
+        assert_eq!(meter.get_transfer_time(), Duration::from_secs(3));
+        meter.record_round_trip(Duration::ZERO);
+        assert_eq!(meter.get_transfer_time(), Duration::from_secs(3));
     }
 
     #[tokio::test(start_paused = true)]

@@ -200,7 +200,7 @@ impl Monitor {
             *self.activity.ping_deadline.lock() = None;
             self.activity.ping_count.fetch_add(1, Relaxed);
             // The acknowledgement may have waited behind responses.
-            let transfer_time = meter.get_transfer_time() - transfer_time_before;
+            let transfer_time = meter.get_transfer_time().saturating_sub(transfer_time_before);
             meter.record_round_trip(start.elapsed().saturating_sub(transfer_time));
         }
     }

@@ -56,8 +56,8 @@ pub use self::{
         Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
     send::{
-        AddressHint, BackupReport, BackupStatus, Deletion, Draft, DraftStatus, Note, OutboxEntry,
-        PrivacyWarning, Recipient, RecordBuilder, SearchResult, SendOptions, SendProgress,
-        SendReport, SendStatus,
+        AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftStatus, Note,
+        OutboxEntry, PrivacyWarning, Recipient, RecordBuilder, SearchResult, SendOptions,
+        SendProgress, SendReport, SendStatus,
     },
 };

@@ -31,6 +31,9 @@ pub struct Message {
     pub is_answered: bool,
     /// The subject of a notice, as in `list_devices`.
     pub device_id: Option<String>,
+    /// Present if the verified sender's address imitates another. Show it beside that address.
+    #[uniffi(default = None)]
+    pub sender_warning: Option<String>,
 }
 
 /// What a message is, with the facts that were verified about it.
@@ -151,6 +154,7 @@ pub(crate) fn convert_messages(messages: Vec<qcf_client::Message>) -> Vec<Messag
 impl From<qcf_client::Message> for Message {
     fn from(message: qcf_client::Message) -> Self {
         Self {
+            sender_warning: message.find_sender_hint().map(|hint| hint.to_string()),
             id: message.id.to_string(),
             period: message.log.period,
             mailbox: message.log.mailbox,

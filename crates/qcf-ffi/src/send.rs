@@ -3,7 +3,7 @@
 use std::{future::pending, sync::Arc};
 
 use qcf_client::{
-    BackupStatus, Digest, Network, Note, Profile, SendOptions, SendStatus,
+    BackupStatus, Digest, Network, Note, Profile, Recipient, SendOptions, SendStatus,
     explanation::{describe_outcome, describe_search_result, describe_status},
 };
 
@@ -113,26 +113,21 @@ impl Client {
     /// Sends an anonymous request with a note of at most 256 bytes of UTF-8. Needs no registration.
     /// It waits for the receipt, about 6 minutes on a real network; `send_draft` shows progress.
     pub async fn send(&self, address: String, note: String) -> Result<SendReport> {
-        let (address, note) = (parse_address(&address)?, parse_note(note)?);
-        let report = self.run(|client| async move { Ok(client.send(&address, &note).await?) });
-        Ok(SendReport::new(report.await?, &self.get_network()))
+        self.run_send(parse_request(&address, note, false)?, SendOptions::default()).await
     }
 
     /// Sends a request that proves the profile's address. That address and the note share about 95
     /// bytes. It is signed, so the recipient can prove to anyone who wrote it: tell the user first.
     pub async fn send_named(&self, address: String, note: String) -> Result<SendReport> {
-        let (address, note) = (parse_address(&address)?, parse_note(note)?);
-        let report =
-            self.run(|client| async move { Ok(client.send_named(&address, &note).await?) });
-        Ok(SendReport::new(report.await?, &self.get_network()))
+        self.run_send(parse_request(&address, note, true)?, SendOptions::default()).await
     }
 
     /// Answers a fetched request. This tells its sender that the address is registered, so call it
     /// only at the user's command. With the id of a reply, it sends a follow-up of at most 240 bytes.
     pub async fn reply(&self, request_id: String, note: String) -> Result<SendReport> {
-        let (id, note) = (parse_id(&request_id)?, parse_note(note)?);
-        let report = self.run(|client| async move { Ok(client.reply(&id, &note).await?) });
-        Ok(SendReport::new(report.await?, &self.get_network()))
+        let recipient = Recipient::SenderOf { request_id: parse_id(&request_id)? };
+        let draft = qcf_client::Draft::new(recipient, parse_note(note)?.as_str());
+        self.run_send(draft, SendOptions::default()).await
     }
 
     /// Sends a draft, which need not have been saved. Without `waits_for_receipt`, it returns
@@ -149,10 +144,7 @@ impl Client {
             listener.iter().for_each(|it| it.on_progress(progress.into(), progress.to_string()));
         });
         let options = if waits_for_receipt { options } else { options.without_waiting() };
-        let report = self.run(|client| async move {
-            Ok(client.send_with_options(&draft, &options, pending()).await?)
-        });
-        Ok(SendReport::new(report.await?, &self.get_network()))
+        self.run_send(draft, options).await
     }
 
     /// Returns the outbox as it is stored, oldest first. Uses no network.
@@ -197,6 +189,17 @@ impl Client {
     /// if it does not. Show it before the user sends.
     pub fn get_privacy_warning(&self) -> Option<String> {
         self.inner.get_privacy_warning().map(|warning| warning.to_string())
+    }
+}
+
+impl Client {
+    /// The profile has `draft` by the time that any cancellation takes effect.
+    async fn run_send(&self, draft: qcf_client::Draft, options: SendOptions) -> Result<SendReport> {
+        let report = self.run(|client| async move {
+            let claimed = tokio::task::block_in_place(|| client.claim_draft(draft))?;
+            Ok(client.send_claimed_draft(claimed, &options, pending()).await?)
+        });
+        Ok(SendReport::new(report.await?, &self.get_network()))
     }
 }
 
@@ -251,6 +254,11 @@ impl From<qcf_client::SendProgress> for SendProgress {
             }
         }
     }
+}
+
+fn parse_request(address: &str, note: String, is_named: bool) -> Result<qcf_client::Draft> {
+    let address = parse_address(address)?.as_str().to_owned();
+    Ok(qcf_client::Draft::new(Recipient::Address { address, is_named }, parse_note(note)?.as_str()))
 }
 
 fn list_entries(profile: &Profile) -> Result<Vec<OutboxEntry>> {

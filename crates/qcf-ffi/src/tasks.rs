@@ -30,6 +30,8 @@ pub struct Tasks(Mutex<CancellationToken>);
 /// runs Python code, and unwinding such a thread's Rust frames aborts the process.
 struct CallGuard {
     abort_handle: AbortHandle,
+    /// Closes at the task's first poll, which an earlier abort would skip.
+    start_receiver: mpsc::Receiver<Infallible>,
     end_receiver: mpsc::Receiver<Infallible>,
 }
 
@@ -40,7 +42,15 @@ impl Tasks {
         call: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let token = self.0.lock().clone();
-        run_task(token.run_until_cancelled_owned(call)).await?.unwrap_or(Err(QcfError::Cancelled))
+        // No cancellation skips the first poll of `call`.
+        let call = async move {
+            tokio::select! {
+                biased;
+                result = call => result,
+                () = token.cancelled() => Err(QcfError::Cancelled),
+            }
+        };
+        run_task(call).await?
     }
 
     pub fn cancel_all(&self) {
@@ -68,10 +78,15 @@ pub async fn run_task<T: Send + 'static>(
     call: impl Future<Output = T> + Send + 'static,
 ) -> Result<T> {
     let runtime = start_runtime()?;
-    let task = runtime.spawn(call);
+    let (start_sender, start_receiver) = mpsc::channel();
+    let call = Box::pin(call);
+    let task = runtime.spawn(async {
+        drop(start_sender);
+        call.await
+    });
     let (result_sender, result_receiver) = oneshot::channel();
     let (end_sender, end_receiver) = mpsc::channel();
-    let _guard = CallGuard { abort_handle: task.abort_handle(), end_receiver };
+    let _guard = CallGuard { abort_handle: task.abort_handle(), start_receiver, end_receiver };
     runtime.spawn(async move {
         // This runs the app's wake callback. It fails if the app has cancelled the call.
         let _ = result_sender.send(task.await);
@@ -101,11 +116,13 @@ fn start_runtime() -> Result<Handle> {
 
 impl Drop for CallGuard {
     fn drop(&mut self) {
-        self.abort_handle.abort();
         // An app that resumes or cancels from within a callback would wait for its own thread.
-        if Handle::try_current().is_err() {
-            let _ = self.end_receiver.recv();
+        if Handle::try_current().is_ok() {
+            return self.abort_handle.abort();
         }
+        let _ = self.start_receiver.recv();
+        self.abort_handle.abort();
+        let _ = self.end_receiver.recv();
     }
 }
 

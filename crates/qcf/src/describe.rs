@@ -35,7 +35,13 @@ pub fn describe_deadline(completeness: &Completeness) -> Option<String> {
         Some(KeyStatus::Expired) => "Register and check",
         _ => "Check",
     };
-    Some(format!("{action} again before {time}, when the servers may delete unread messages."))
+    let reply_limit = match completeness.key_status {
+        Some(_) => " A request can be answered for only 30 days after it was sent.",
+        None => "",
+    };
+    Some(format!(
+        "{action} again before {time}, when the servers may delete unread messages.{reply_limit}"
+    ))
 }
 
 /// Returns what a fetch or a renewal has yet to cure.

@@ -183,6 +183,19 @@ impl Database {
         Ok(result)
     }
 
+    /// Returns `kind`, or an I/O error in place of damage that a check of the whole file does not find.
+    pub fn confirm_damage(&mut self, kind: ProfileErrorKind) -> ProfileErrorKind {
+        if kind.is_sqlite_finding()
+            && self.run_transaction(TransactionBehavior::Deferred, |it| it.check_rows()).is_ok()
+        {
+            return io::Error::other(
+                "disk I/O error in a read; profile.db is intact, so try again",
+            )
+            .into();
+        }
+        kind
+    }
+
     /// Makes the last commit durable by another. A sync alone could succeed without a write.
     fn repeat_sync(&mut self) -> StorageResult<()> {
         match self.commit_transaction(TransactionBehavior::Immediate, |it| it.touch_manifest()) {
@@ -333,6 +346,11 @@ impl Transaction<'_> {
         self.iterate(indexes.skip(offset as usize).take(max_count as usize)).collect()
     }
 
+    /// Returns whether the table's oldest entry has another key than `key`. The table is in no vault.
+    pub fn has_older_entry<E: Entry>(&self, key: &E::Key) -> StorageResult<bool> {
+        Ok(self.get_first_row_index(E::TABLE)?.is_some_and(|it| it != self.get_index::<E>(key)))
+    }
+
     pub fn count<E: Entry>(&self) -> StorageResult<u32> {
         Ok(self.list_indexes(E::TABLE)?.len() as u32)
     }
@@ -406,7 +424,7 @@ impl Transaction<'_> {
         if verdict == "ok" {
             Ok(())
         } else {
-            Err(ProfileErrorKind::Damaged(verdict.replace('\n', " ")))
+            Err(ProfileErrorKind::from_sqlite_finding(&verdict.replace('\n', " ")))
         }
     }
 

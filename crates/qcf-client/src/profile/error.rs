@@ -4,6 +4,8 @@ use std::{io, path::PathBuf};
 
 use rusqlite::ErrorCode;
 
+const SQLITE_FINDING_PREFIX: &str = "SQLite: ";
+
 /// A failure of the profile in `directory`.
 #[derive(Debug, thiserror::Error)]
 #[error("profile {}: {kind}", directory.display())]
@@ -60,6 +62,17 @@ impl ProfileError {
     }
 }
 
+impl ProfileErrorKind {
+    pub(super) fn from_sqlite_finding(finding: &str) -> Self {
+        Self::Damaged(format!("{SQLITE_FINDING_PREFIX}{finding}"))
+    }
+
+    /// SQLite reports a read that fails with EIO as damage, so its findings need a second read.
+    pub(super) fn is_sqlite_finding(&self) -> bool {
+        matches!(self, Self::Damaged(cause) if cause.starts_with(SQLITE_FINDING_PREFIX))
+    }
+}
+
 impl From<rusqlite::Error> for ProfileErrorKind {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
@@ -73,7 +86,7 @@ impl From<rusqlite::Error> for ProfileErrorKind {
                 | ErrorCode::OutOfMemory,
             ) => Self::Io(io::Error::other(error)),
             // The statements are constant, so any other failure means that the file has changed.
-            _ => Self::Damaged(error.to_string()),
+            _ => Self::from_sqlite_finding(&error.to_string()),
         }
     }
 }

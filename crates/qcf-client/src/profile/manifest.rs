@@ -90,6 +90,11 @@ impl Transaction<'_> {
         Ok(manifest.tables.get(table).into_iter().flat_map(|rows| rows.keys().copied()).collect())
     }
 
+    /// Returns the first of [`Self::list_row_indexes`].
+    pub(super) fn get_first_row_index(&self, table: &str) -> StorageResult<Option<RowIndex>> {
+        Ok(self.load_manifest()?.tables.get(table).and_then(|rows| rows.keys().next().copied()))
+    }
+
     /// Returns the table and index of every row of the file.
     pub(super) fn list_file_rows(&self) -> StorageResult<Vec<(String, RowIndex)>> {
         let mut rows = Vec::new();

@@ -98,7 +98,11 @@ impl Profile {
         secret: Option<ProfileSecret>,
     ) -> Result<Self, ProfileError> {
         let directory = directory.as_ref().to_path_buf();
-        Self::from_database(Database::open(&directory, secret), directory)
+        let database = match Database::open(&directory, secret) {
+            Err(kind) if kind.is_sqlite_finding() => Database::open(&directory, secret),
+            result => result,
+        };
+        Self::from_database(database, directory)
     }
 
     /// Creates a profile in memory, which ends with its last clone. Only a
@@ -153,8 +157,7 @@ impl Profile {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        let result = self.database.lock().run_transaction(TransactionBehavior::Deferred, body);
-        result.map_err(|kind| self.describe_error(kind))
+        self.use_database(|database| database.run_transaction(TransactionBehavior::Deferred, body))
     }
 
     /// Returns once the changes of `body` are on disk. If `body` fails, there are none.
@@ -162,8 +165,7 @@ impl Profile {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        let result = self.database.lock().run_transaction(TransactionBehavior::Immediate, body);
-        result.map_err(|kind| self.describe_error(kind))
+        self.use_database(|database| database.run_transaction(TransactionBehavior::Immediate, body))
     }
 
     /// Like [`Self::write`], for changes that the next fetch would make again. A power loss just
@@ -172,15 +174,17 @@ impl Profile {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.database.lock().run_repeatable_write(body).map_err(|kind| self.describe_error(kind))
+        self.use_database(|database| database.run_repeatable_write(body))
     }
 
     /// Returns the space of deleted rows to the file system. If the disk is too full or busy for
     /// that, a later call does it.
     pub(crate) fn release_free_pages(&self) -> Result<(), ProfileError> {
-        match self.database.lock().release_free_pages() {
-            Ok(()) | Err(ProfileErrorKind::Io(_) | ProfileErrorKind::Locked) => Ok(()),
-            Err(kind) => Err(self.describe_error(kind)),
+        match self.use_database(Database::release_free_pages) {
+            Err(ProfileError {
+                kind: ProfileErrorKind::Io(_) | ProfileErrorKind::Locked, ..
+            }) => Ok(()),
+            result => result,
         }
     }
 
@@ -203,6 +207,14 @@ impl Profile {
     ) -> T {
         let profile = self.clone();
         crate::blocking::run_blocking(move || task(&profile)).await
+    }
+
+    fn use_database<T>(
+        &self,
+        call: impl FnOnce(&mut Database) -> StorageResult<T>,
+    ) -> Result<T, ProfileError> {
+        let mut database = self.database.lock();
+        call(&mut database).map_err(|kind| self.describe_error(database.confirm_damage(kind)))
     }
 
     fn describe_error(&self, kind: ProfileErrorKind) -> ProfileError {

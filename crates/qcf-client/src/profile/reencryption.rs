@@ -24,9 +24,8 @@ impl Profile {
         &self,
         secret: Option<ProfileSecret>,
     ) -> Result<SecretChange, ProfileError> {
-        let previous_cipher = Cipher::generate(secret)
-            .and_then(|cipher| self.database.lock().replace_cipher(cipher))
-            .map_err(|kind| self.describe_error(kind))?;
+        let cipher = Cipher::generate(secret).map_err(|kind| self.describe_error(kind))?;
+        let previous_cipher = self.use_database(|database| database.replace_cipher(cipher))?;
         Ok(SecretChange { profile: self.clone(), previous_cipher: Some(previous_cipher) })
     }
 }

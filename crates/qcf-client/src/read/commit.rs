@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Client, Completeness, Listing, Mailbox, Message, ProfileError, WarningCause,
-    profile::{StorageResult, Transaction},
+    profile::{Entry, StorageResult, Transaction},
 };
 
 /// A step of a session, on its way to the profile.
@@ -105,6 +105,15 @@ impl Commit {
         let (keys, schedule) = (self.keys.reload(transaction, &network)?, network.get_schedule());
 
         let changes = &self.changes;
+        // Another call may have queued earlier pages. A page whose messages would overtake them waits in
+        // the queue, and is tried again. On a full disk it may not fit there.
+        let is_in_order = |tried: &TriedPage| {
+            StorageResult::Ok(
+                !tried.has_messages()
+                    || changes.is_disk_full
+                    || !transaction.has_older_entry::<QueuedPage>(&tried.page.get_key())?,
+            )
+        };
         let mut checks = Vec::new();
         let mut results_by_update = BTreeMap::new();
         for tried in changes.tried_pages.iter().filter(|tried| tried.is_valid(&keys)) {
@@ -113,7 +122,7 @@ impl Commit {
             {
                 results_by_update.insert(index, tried);
             // A concurrent fetch may have finished the page, and the user may have deleted its messages.
-            } else if transaction.dequeue_page(&tried.page)? {
+            } else if is_in_order(tried)? && transaction.dequeue_page(&tried.page)? {
                 store_messages(transaction, tried, tried.page.start, schedule)?;
             }
         }
@@ -129,8 +138,10 @@ impl Commit {
                         continue;
                     };
                     match results_by_update.get(&index) {
-                        Some(tried) => store_messages(transaction, tried, start, schedule)?,
-                        None => transaction.enqueue_page(page, start)?,
+                        Some(tried) if is_in_order(tried)? => {
+                            store_messages(transaction, tried, start, schedule)?
+                        }
+                        _ => transaction.enqueue_page(page, start)?,
                     }
                 }
                 Update::End(scope, end) => checks.push((

@@ -63,6 +63,7 @@ pub(super) struct Changes {
     pub skipped_page_keys: Vec<PageKey>,
     /// The records to load from the page queue, rounded up to a page.
     pub load_record_count: usize,
+    pub is_disk_full: bool,
     /// The `next_trial_index` before these changes were taken.
     previous_trial_index: u64,
 }
@@ -155,6 +156,7 @@ impl CommitPlanner {
             tried_pages,
             skipped_page_keys: tried_keys.chain(self.trial_page_keys.iter().copied()).collect(),
             load_record_count: self.count_free_records(),
+            is_disk_full: self.is_disk_full,
             previous_trial_index,
         })
     }

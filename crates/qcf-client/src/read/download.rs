@@ -23,6 +23,8 @@ pub(super) struct Downloaded {
     pub has_fresh_checkpoint: bool,
     /// The records that were announced and did not arrive.
     pub missing_count: u64,
+    /// Whether the deadline came before any checkpoint, and before any sign of a failure.
+    pub is_cut_short: bool,
 }
 
 /// What one event adds to the counts of [`FetchProgress`](crate::FetchProgress).
@@ -107,6 +109,8 @@ pub(super) async fn download_mailbox(
     }
     let fetched = operation.fetch(fetch_plan, on_event).await;
     let (traffic, transfer_time) = (operation.get_traffic(), operation.get_transfer_time());
+    let is_cut_short =
+        fetched.is_err() && deadline <= Instant::now() && !operation.has_seen_failure();
     drop(operation);
     let has_fresh_checkpoint = fetched.as_ref().is_ok_and(|it| it.mailbox_heads.nonce.is_some());
     let ranges = fetched.iter().flat_map(|fetched| &fetched.logs);
@@ -118,5 +122,13 @@ pub(super) async fn download_mailbox(
     });
     on_update(Update::End(*scope, end.clone().ok()));
     let missing_count = total_count.saturating_sub(downloaded_count);
-    Downloaded { mailbox, end, traffic, transfer_time, has_fresh_checkpoint, missing_count }
+    Downloaded {
+        mailbox,
+        end,
+        traffic,
+        transfer_time,
+        has_fresh_checkpoint,
+        missing_count,
+        is_cut_short,
+    }
 }

@@ -29,7 +29,8 @@ pub(super) struct SessionResult {
     pub first_mailbox: Mailbox,
     pub downloads: Vec<Downloaded>,
     /// The downloads that did not start, because the time budget had ended or the others found no
-    /// quorum. A request for the agreed time that got no fresh checkpoint counts too.
+    /// quorum. A request for the agreed time that got no fresh checkpoint counts too, and so does a
+    /// download that the time budget ended before its first checkpoint.
     pub skipped_count: usize,
     /// That of a sync which had to ask for the agreed time.
     pub checkpoint_traffic: Traffic,
@@ -246,6 +247,6 @@ impl<F: Fn(DownloadStep)> Session<'_, F> {
             self.publish_time(end.time_ms);
         }
         self.shares.lock().release_records(reserved_count, downloaded.count_records());
-        Some(downloaded)
+        (!downloaded.is_cut_short).then_some(downloaded)
     }
 }

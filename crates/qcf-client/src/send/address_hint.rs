@@ -2,9 +2,9 @@
 //! before the send can catch them.
 
 use qcf_protocol::{Address, Parameters};
-use unicode_security::{MixedScript, skeleton};
+use unicode_security::{GeneralSecurityProfile, MixedScript, skeleton};
 
-use crate::Client;
+use crate::{Client, Message, MessageKind};
 
 /// Widely used mail providers. Those that differ from another by one edit must both be listed.
 const PROVIDER_DOMAINS: &str = "aim.com aol.com comcast.net email.com fastmail.com fastmail.fm gmail.com gmx.at gmx.com \
@@ -38,6 +38,14 @@ impl AddressHint {
     /// the imitation.
     pub fn find_look_alike(address: &Address) -> Option<Self> {
         find_look_alike_letter(address).map(|character| Self::LookAlikeLetter { character })
+    }
+}
+
+impl Message {
+    /// Returns a hint if the verified sender's address imitates another.
+    pub fn find_sender_hint(&self) -> Option<AddressHint> {
+        let MessageKind::Request { sender } = &self.kind else { return None };
+        AddressHint::find_look_alike(sender.as_ref()?)
     }
 }
 
@@ -81,10 +89,12 @@ fn find_look_alike_letter(address: &Address) -> Option<char> {
 }
 
 /// Finds an imitation of ASCII punctuation among ASCII letters, such as an accent for the apostrophe.
+/// Also finds a symbol or a phonetic or obsolete letter there, which UTS 39 excludes from identifiers.
 fn find_look_alike_sign(local_part: &str) -> Option<char> {
     let imitates_sign = |character: &char| {
         !character.is_ascii()
-            && skeleton(&character.to_string()).all(|it| it.is_ascii_punctuation())
+            && (!character.identifier_allowed()
+                || skeleton(&character.to_string()).all(|it| it.is_ascii_punctuation()))
     };
     let has_ascii_letter = local_part.contains(|it: char| it.is_ascii_alphabetic());
     local_part.chars().find(imitates_sign).filter(|_| has_ascii_letter)
@@ -153,6 +163,15 @@ mod tests {
             let hint = find_hint_for(&format!("o{character}brien@news.example"));
             assert_eq!(hint, Some(AddressHint::LookAlikeLetter { character }));
         }
+    }
+
+    #[test]
+    fn imitations_without_a_second_script_get_a_hint() {
+        // Latin alpha, script g, small capital o, a Braille blank, a dental click and a divides sign.
+        let characters = ['\u{251}', '\u{261}', '\u{1d0f}', '\u{2800}', '\u{1c0}', '\u{2223}'];
+        let hints = characters.map(|it| find_hint_for(&format!("ed{it}tor@news.example")));
+        let expected = characters.map(|character| Some(AddressHint::LookAlikeLetter { character }));
+        assert_eq!(hints, expected);
     }
 
     #[test]

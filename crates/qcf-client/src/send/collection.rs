@@ -218,6 +218,9 @@ impl Client {
                 return Ok(TurnResult::RetryAt(id, due_time));
             }
             sleep_until(due_time).await;
+        } else if let SendStatus::Uploading(_, envelope) = &entry.status {
+            // The entry rejects it if the slot has closed.
+            self.repeat_upload(id, envelope, Instant::now() + MAX_CALL_DURATION).await?;
         }
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
         let (outcome, _) = self.core.collect_receipt_with_guard(pending, time_ms, permit).await;

@@ -33,6 +33,13 @@ const MIN_OVERDUE_WAIT_MS: u64 = 20_000;
 /// has left the device.
 pub(super) const MAX_ENVELOPE_COUNT: usize = 5;
 
+/// A stored draft that no other call can send. Dropping it leaves the draft unsent.
+pub struct ClaimedDraft {
+    draft: Draft,
+    checked_draft: CheckedDraft,
+    attempt: SendAttempt,
+}
+
 pub(super) struct Delivery<'a> {
     client: &'a Client,
     options: SendOptions,
@@ -53,7 +60,7 @@ pub(super) struct PreparedSend {
 /// How the delivery of one envelope has ended.
 enum Delivered {
     Finished,
-    /// The slot closed before any byte left, as during a suspension. The outbox entry is refused.
+    /// The slot closed before any byte left, as during a suspension. The note is a draft again.
     MissedSlot,
 }
 
@@ -72,11 +79,21 @@ impl Client {
         options: &SendOptions,
         stop: impl Future<Output = ()>,
     ) -> Result<SendReport, Error> {
-        self.check_proxy().await?;
-        let (checked_draft, attempt) = self.start_sending(draft.clone()).await?;
+        let (client, draft) = (self.clone(), draft.clone());
+        let claimed = crate::blocking::run_blocking(move || client.claim_draft(draft)).await?;
+        self.send_claimed_draft(claimed, options, stop).await
+    }
+
+    /// The rest of [`Self::send_with_options`], after [`Self::claim_draft`] on this client.
+    pub async fn send_claimed_draft(
+        &self,
+        ClaimedDraft { draft, checked_draft, attempt }: ClaimedDraft,
+        options: &SendOptions,
+        stop: impl Future<Output = ()>,
+    ) -> Result<SendReport, Error> {
         let mut delivery =
             Delivery::new(self, options.clone(), draft.id, checked_draft.get_recipient().cloned());
-        let steps = Box::pin(delivery.run_steps(draft, &checked_draft, &attempt, stop));
+        let steps = Box::pin(delivery.run_steps(&draft, &checked_draft, &attempt, stop));
         self.store_transitions_during(steps).await?;
         let mut report = delivery.report;
         report.session_key.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
@@ -87,17 +104,20 @@ impl Client {
         Ok(report)
     }
 
-    /// One transaction, so that a later deletion of the request which `draft` answers cancels it.
-    async fn start_sending(&self, draft: Draft) -> Result<(CheckedDraft, SendAttempt), Error> {
-        let started = self.profile.run_blocking(move |profile| {
-            profile.write(|transaction| match transaction.check_draft(&draft)? {
+    /// Stores `draft` as being sent, and blocks on the disk. A caller whose future may be dropped at
+    /// once takes this first step of a send by itself, so that the profile has the note.
+    pub fn claim_draft(&self, draft: Draft) -> Result<ClaimedDraft, Error> {
+        // One transaction, so that a later deletion of the request which `draft` answers cancels it.
+        let (checked_draft, attempt) = self.profile.write(|transaction| {
+            transaction.check_proxy(&self.core)?;
+            match transaction.check_draft(&draft)? {
                 Ok(checked) => Ok(transaction
-                    .start_sending(profile, &draft)?
+                    .start_sending(&self.profile, &draft)?
                     .map(|attempt| (checked, attempt))),
                 Err(error) => Ok(Err(error)),
-            })
-        });
-        Ok(started.await??)
+            }
+        })??;
+        Ok(ClaimedDraft { draft, checked_draft, attempt })
     }
 }
 
@@ -186,8 +206,7 @@ impl<'a> Delivery<'a> {
         let PreparedSend { checkpoint, pending, .. } = prepared;
         let result = self.upload_envelope(operation, id, prepared).await;
         if let Outcome::Refused(_) = self.report.outcome {
-            let has_missed_slot = result.is_err_and(|error| error.has_missed_slot());
-            return if has_missed_slot { Delivered::MissedSlot } else { Delivered::Finished };
+            return self.report.id.map_or(Delivered::MissedSlot, |_| Delivered::Finished);
         }
         let upload = match backup {
             Some(backup) => Box::pin(client.upload_backup(&backup)).await.ok(),
@@ -343,13 +362,17 @@ impl<'a> Delivery<'a> {
             }
             Err(error) => {
                 self.report.outcome = Outcome::Unknown(error.clone().into());
-                if !error.was_sent
+                let refusal = Outcome::Refused(Refusal::NotUploaded(error.cause.clone()));
+                if error.has_missed_slot()
+                    && matches!(self.client.revert_to_draft(id).await, Ok(true))
+                {
+                    (self.report.outcome, self.report.id, self.report.log) = (refusal, None, None);
+                } else if !error.was_sent
                     && let Ok(Some(entry)) =
                         self.client.record_event(id, SendEvent::NeverLeft).await
                     && entry.status == SendStatus::Refused
                 {
-                    self.report.outcome =
-                        Outcome::Refused(Refusal::NotUploaded(error.cause.clone()));
+                    self.report.outcome = refusal;
                 }
             }
         }

@@ -274,6 +274,13 @@ impl Transaction<'_> {
         self.put(&SentDraft { record_id, draft }).map(Ok)
     }
 
+    /// Undoes [`Self::attach_draft`] for a record that never left the device, and has been deleted.
+    pub(super) fn detach_draft(&self, draft: &Draft) -> StorageResult<()> {
+        self.delete::<LatestRecord>(&draft.id)?;
+        self.put(draft)?;
+        self.put(&StartedSend(draft.id))
+    }
+
     /// Erases the notes that were saved [`NOTE_RETENTION_MS`] before agreed time `time_ms`, unless
     /// replies to them can still be read. The note of any other outcome may be the only copy.
     pub(crate) fn erase_expired_notes(&self, time_ms: u64) -> StorageResult<()> {

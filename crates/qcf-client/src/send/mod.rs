@@ -27,6 +27,7 @@ pub use self::{
     backup::BackupReport,
     backup_status::BackupStatus,
     deletion::Deletion,
+    delivery::ClaimedDraft,
     drafts::{Draft, DraftStatus, Recipient},
     log_search::SearchResult,
     outbox::{OutboxEntry, SendStatus},

@@ -237,6 +237,25 @@ impl Client {
         });
         recorded.await
     }
+
+    /// Replaces entry `id`, of which the original send has uploaded no byte, with its draft. Returns
+    /// false, and changes nothing, if another call may have uploaded it or has resolved it: a note that
+    /// was shown as refused must not leave without the user's command.
+    pub(super) async fn revert_to_draft(&self, id: Digest) -> Result<bool, ProfileError> {
+        let revert_entry = move |transaction: &Transaction| {
+            let (Some(entry), Some(sent)) =
+                (transaction.get::<OutboxEntry>(&id)?, transaction.get_sent_draft(&id)?)
+            else {
+                return Ok(false);
+            };
+            if entry.is_resubmitted || entry.status.is_resolved() {
+                return Ok(false);
+            }
+            transaction.delete_outbox_entry(&id)?;
+            transaction.detach_draft(&sent.draft).map(|()| true)
+        };
+        self.profile.run_blocking(move |profile| profile.write(revert_entry)).await
+    }
 }
 
 impl Transaction<'_> {

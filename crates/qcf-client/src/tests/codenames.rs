@@ -168,9 +168,12 @@ fn wipe_removes_a_damaged_profile_and_refuses_a_foreign_database_or_link() {
     let [path, other_path] = ["profile.db", "notes"].map(|name| directory.path().join(name));
     fs::write(&other_path, "kept").unwrap();
     Profile::open(&directory, None).unwrap();
-    fs::write(&path, [b"damaged", &fs::read(&path).unwrap()[7..]].concat()).unwrap();
-    Profile::wipe(&directory).unwrap();
-    assert!(!path.exists());
+    let damaged = [b"damaged", &fs::read(&path).unwrap()[7..]].concat();
+    for size in [damaged.len(), 4096, 100, 0] {
+        fs::write(&path, &damaged[..size]).unwrap();
+        Profile::wipe(&directory).unwrap();
+        assert!(!path.exists(), "{size} bytes");
+    }
 
     std::os::unix::fs::symlink(&other_path, &path).unwrap();
     assert!(Profile::wipe(&directory).is_err());

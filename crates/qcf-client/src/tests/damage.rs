@@ -211,3 +211,26 @@ async fn upgrade_repairs_a_damaged_structure_and_hides_no_reply() {
         }
     }
 }
+
+/// journal/bug-privacy-7-row-ids.md
+#[tokio::test]
+#[should_panic(expected = "the row ids have a gap")]
+async fn locked_profile_does_not_show_that_a_fetch_has_added_a_block() {
+    let simulation = Simulation::new(4);
+    let user = User::register(&simulation, &get_ada());
+    let note = super::user::create_note(&"x".repeat(256));
+    for _ in 0..60 {
+        let (submission, _) = simulation.create_record(|it| it.create_request(&get_ada(), &note));
+        simulation.save_record(&submission);
+    }
+    // Pages are still queued when the first batch of decryptions is committed.
+    simulation.add_invalid_records(simulation.get_log(&get_ada()), 3000);
+    user.get_profile().set_secret(SECRET).unwrap();
+    let profile = Profile::open_with_secret(&user.directory, SECRET).unwrap();
+    let client = Client::new(simulation.create_core(), profile).unwrap();
+    download_without_decryption(&client, &FetchOptions::default()).await;
+    assert_eq!(user.fetch_fresh().await.messages.len(), 60);
+    let statement = "SELECT max(id) - count(*) FROM entry";
+    let gap = connect(user.directory.path()).query_row(statement, [], |row| row.get::<_, u32>(0));
+    assert_eq!(gap.unwrap(), 0, "the row ids have a gap");
+}

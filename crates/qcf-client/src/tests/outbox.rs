@@ -193,3 +193,19 @@ async fn search_shows_no_mailbox_for_a_receipt_that_is_not_due_or_can_be_collect
     assert!(matches!(search_status(&user).await, SendStatus::Saved(_)));
     assert!(!names_a_mailbox(&simulation));
 }
+
+#[tokio::test(start_paused = true)]
+async fn outbox_finishes_an_interrupted_upload_without_a_quorum() {
+    let simulation = Simulation::with_mixes(4, 4, 600);
+    let user = User::new(&simulation);
+    let send = send_into(&simulation, &user, MixBehavior::StallUpload);
+    timeout(Duration::from_secs(10), send).await.unwrap_err();
+    simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
+    simulation.set_all(Behavior::NoQuorum);
+    assert!(matches!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Accepted(_)));
+
+    simulation.advance_time(1_200_000);
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    simulation.set_all(Behavior::Honest);
+    assert!(matches!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Saved(_)));
+}

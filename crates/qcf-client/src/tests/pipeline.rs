@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     pair::Pair,
+    simulation::Behavior,
     user::{User, block_decryption, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
@@ -45,6 +46,23 @@ async fn fetch_of_a_large_backlog_on_a_phone_link_commits_twice_at_most() {
     assert!((1..=2).contains(&(fetched_count - commit_count)));
     listing.confirm_messages(&[report.messages[0].id]).unwrap();
     assert_eq!(read_commit_count(&pair.ada), fetched_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn default_fetch_makes_a_third_commit_only_to_confirm_messages() {
+    let pair = Pair::new();
+    pair.ada.fetch_fresh().await;
+    for (message_count, max_commit_count) in [(3, 3), (0, 2)] {
+        add_records(&pair, 969);
+        for _ in 0..message_count {
+            pair.send_to_ada("tip").await;
+        }
+        pair.simulation.lock().bytes_per_s = Some(625_000);
+        let initial_count = read_commit_count(&pair.ada);
+        assert_eq!(pair.ada.fetch_fresh().await.messages.len(), message_count);
+        let commit_count = read_commit_count(&pair.ada) - initial_count;
+        assert!((1..=max_commit_count).contains(&commit_count), "{commit_count} commits");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,4 +147,20 @@ async fn result_of_a_short_page_does_not_dequeue_a_longer_one() {
     page.records.pop();
     assert!(!profile.write(|transaction| transaction.dequeue_page(&page)).unwrap());
     assert_eq!(profile.get_completeness().unwrap().untried_record_count, 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_budget_that_ends_before_the_first_answer_is_stale_unless_a_call_has_failed() {
+    let pair = Pair::new();
+    pair.ada.fetch_fresh().await;
+    let options = FetchOptions::default().with_time_budget(Duration::from_secs(1));
+    pair.simulation.lock().link_delay = Duration::from_secs(2);
+    let report = pair.ada.fetch(&options).await.unwrap();
+    assert!(report.freshness == Freshness::Stale && !report.completeness.is_complete());
+
+    pair.simulation.lock().link_delay = Duration::ZERO;
+    pair.simulation.set_all(Behavior::Offline);
+    assert!(pair.ada.fetch(&options).await.is_err());
+    pair.simulation.set_all(Behavior::Silent);
+    assert!(pair.ada.fetch(&options.with_time_budget(Duration::from_secs(25))).await.is_err());
 }

@@ -1,9 +1,10 @@
 //! The labels, dates and order of a thread, at the end of a period and in any order of arrival.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_protocol::LogId;
+use tokio::time::timeout;
 
 use super::{
     pair::Pair,
@@ -11,7 +12,10 @@ use super::{
     threads::{exchange_note, list_thread_notes},
     user::{DAY_MS, PERIOD_MS, User, get_ada, get_bob},
 };
-use crate::{FetchOptions, Mailbox, Message, read::Subscription};
+use crate::{
+    FetchOptions, Mailbox, Message, WatchEvent,
+    read::{QueueCounts, QueuedPage, Subscription},
+};
 
 const MINUTE_MS: u64 = 60_000;
 const EXPECTED_LABELS: [(&str, bool); 2] = [("tip", false), ("answer", true)];
@@ -121,4 +125,48 @@ async fn upgrade_corrects_labels_that_an_earlier_release_has_swapped() {
     downgrade_profile(&pair.bob);
     let messages = pair.bob.reopen().get_profile().list_messages().unwrap();
     assert_eq!(list_labels(&messages), EXPECTED_LABELS);
+}
+
+/// Leaves the own mailbox's log of period 0 in the page queue, as a killed fetch does.
+fn enqueue_log(user: &User, log: LogId, records: &[qcf_protocol::Record]) {
+    let result = user.reopen().get_profile().write(|transaction| {
+        for (start, records) in (0..).step_by(32).zip(records.chunks(32).map(<[_]>::to_vec)) {
+            transaction.put(&QueuedPage { mailbox: Mailbox::Own, log, start, records })?;
+        }
+        let count = records.len() as u64;
+        transaction.put(&QueueCounts { untried_count: count, backlog_count: count })?;
+        let cursors = [(0, count)].into();
+        transaction.put(&Subscription { cursors, ..Subscription::new(Mailbox::Own, 0) })
+    });
+    result.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_lists_no_message_before_those_that_another_process_has_queued() {
+    let pair = Pair::new();
+    let log = pair.simulation.get_log(&get_bob());
+    let mut id = pair.ada.send_saved(&get_bob(), "tip").await.id.unwrap();
+    // More pages than one batch of decryptions has.
+    pair.simulation.add_invalid_records(log, 3000);
+    let queued_records = pair.simulation.get_records(log);
+    pair.bob.fetch_fresh().await;
+    for _ in 0..4 {
+        let reply = exchange_note(&pair.bob, &id, "question", &pair.ada).await;
+        id = exchange_note(&pair.ada, &reply.id, "answer", &pair.bob).await.id;
+        pair.simulation.add_invalid_records(log, 700);
+    }
+    let hidden_records = Mutex::new(pair.simulation.lock().ledger.logs.remove(&log));
+    let (device, shown) = (User::register(&pair.simulation, &get_bob()), Mutex::new(Vec::new()));
+    let watch = device.watch(Duration::from_secs(10), |event| match event {
+        WatchEvent::Messages(messages) => shown.lock().extend(messages),
+        _ => {
+            if let Some(records) = hidden_records.lock().take() {
+                pair.simulation.lock().ledger.logs.insert(log, records);
+                enqueue_log(&device, log, &queued_records);
+            }
+        }
+    });
+    timeout(Duration::from_secs(300), watch).await.unwrap_err();
+    let expected = [[("tip", false)].as_slice(), &[("answer", true); 4]].concat();
+    assert_eq!(list_labels(&shown.lock()), expected);
 }

@@ -243,6 +243,14 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             await watch
         self.assertTrue((await reporter.fetch()).is_fresh)
 
+    async def test_sender_who_imitates_another_has_a_warning(self) -> None:
+        address = "h\u0251l@news.example"
+        reporter = await self.register_client(address)
+        await reporter.send_named(address, "Named")
+        notice, request = (await reporter.fetch()).messages
+        self.assertIsNone(notice.sender_warning)
+        self.assertIn("U+0251", request.sender_warning or "")
+
     async def test_cancelling_a_task_closes_its_connections(self) -> None:
         loop = asyncio.get_running_loop()
         silent_proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))
@@ -269,6 +277,21 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "has been deleted"):
             await send
         self.assertEqual(await source.list_drafts(), [])
+
+    async def test_send_that_is_cancelled_at_once_leaves_a_draft(self) -> None:
+        silent_proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        proxy = f"127.0.0.1:{silent_proxy.getsockname()[1]}"
+        source = await self.open_client("source", proxy=proxy)
+        for index in range(10):
+            send = asyncio.create_task(source.send("ada@news.example", f"{index}"))
+            await asyncio.sleep(0)
+            if index % 2:
+                source.cancel_pending_calls()
+            else:
+                send.cancel()
+            with self.assertRaises((asyncio.CancelledError, qcf.QcfError.Cancelled)):
+                await send
+            self.assertEqual(len(await source.list_drafts()), index + 1)
 
     async def test_receipt_of_an_accepted_request_is_collected_later(self) -> None:
         source, recorder = await self.open_client("source"), SendRecorder()

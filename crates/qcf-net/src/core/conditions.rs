@@ -67,7 +67,7 @@ impl Conditions {
 
     /// Returns when `duration` will have passed on `stopwatch`, if no more link time accrues.
     pub fn get_expiry(&self, stopwatch: Stopwatch, duration: Duration) -> Instant {
-        let link_time = self.link_time - stopwatch.link_time;
+        let link_time = self.link_time.saturating_sub(stopwatch.link_time);
         stopwatch.start + duration + link_time.min(MAX_LINK_TIME + self.suspended_time)
     }
 }

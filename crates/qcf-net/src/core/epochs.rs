@@ -100,13 +100,14 @@ impl Operation {
         subject: &'static str,
         timeout: Duration,
     ) -> TimeoutError {
-        if !self.describe_timeout(subject).is_link_failure() {
-            self.record_link_failure(ErrorKind::RelayUnavailable(format!(
+        let mut error = TimeoutError { timeout, ..self.describe_timeout(subject) };
+        if !error.is_link_failure() {
+            error.last_fault = Some(super::LastFault::Link(ErrorKind::RelayUnavailable(format!(
                 "connecting and downloading the transitions after epoch {} took over {timeout:.0?}",
                 self.get_epoch()
-            )));
+            ))));
         }
-        TimeoutError { timeout, ..self.describe_timeout(subject) }
+        error
     }
 
     /// Follows the epoch that a relay has claimed, if any, and leaves that relay if it cannot prove

@@ -285,6 +285,12 @@ impl Operation {
             || self.state.traffic.lock().faults.iter().any(is_report)
     }
 
+    /// Returns whether the link or the relays have failed, or a relay reaches no quorum.
+    pub fn has_seen_failure(&self) -> bool {
+        let has_link_failed = matches!(*self.state.last_fault.lock(), Some(LastFault::Link(_)));
+        has_link_failed || self.has_seen_outage()
+    }
+
     pub fn record_congestion(&self) {
         self.state.traffic.lock().is_congested = true;
     }

@@ -273,6 +273,13 @@ impl<'a> Call<'a> {
             let Some(attempt_cost) = self.handle_failure(&connection, error) else {
                 return result;
             };
+            if matches!(self.target, Target::Mix)
+                && attempt_count == MAX_ATTEMPT_COUNT
+                && self.connector.pool.get_relay_count() > MAX_ATTEMPT_COUNT
+            {
+                // A repeat of this call then keeps two connections, and tries one further relay.
+                selection.lock().demote_relay(relay_index);
+            }
             if connection.channel.is_closed() {
                 // The relay may have restarted, or the device may have changed networks.
                 excluded.pop();

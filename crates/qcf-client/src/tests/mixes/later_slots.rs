@@ -124,3 +124,52 @@ async fn send_that_sleeps_while_it_stores_its_envelope_seals_another() {
         "{requests:?}"
     );
 }
+
+/// Returns options under which the device sleeps for `duration_s` just before its first upload.
+fn sleep_before_upload(simulation: &std::sync::Arc<Simulation>, duration_s: u64) -> SendOptions {
+    let (simulation, first_upload) = (simulation.clone(), std::sync::Once::new());
+    SendOptions::default().with_progress(move |progress| {
+        if let SendProgress::Uploading { .. } = progress {
+            first_upload.call_once(|| {
+                simulation.advance_time(1000 * duration_s);
+                simulate_device_sleep(Duration::from_secs(duration_s));
+                simulation.set_mix_behavior(MixBehavior::Dead);
+            });
+        }
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn note_that_awaits_its_second_envelope_is_being_sent_and_never_refused() {
+    let simulation = Simulation::new(4);
+    let (user, draft) = (User::new(&simulation), create_draft("note"));
+    let (profile, options) = (user.get_profile(), sleep_before_upload(&simulation, 60));
+    let mut send = pin!(user.send_with_options(&draft, &options, pending()));
+    timeout(Duration::from_secs(5), &mut send).await.unwrap_err();
+    assert_eq!(profile.list_drafts_with_sending_flag().unwrap(), [(draft.clone(), true)]);
+    assert_eq!(profile.count_outbox_entries().unwrap(), 0);
+
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    let report = send.await.unwrap();
+    let [entry] = profile.list_outbox().unwrap().try_into().unwrap();
+    assert!(matches!(report.outcome, Outcome::Saved(_)) && report.id == Some(entry.get_id()));
+    assert_eq!((profile.list_drafts().unwrap(), count_saved_records(&simulation)), (vec![], 1));
+    assert_eq!(profile.list_mailboxes().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspended_send_that_a_search_has_refused_seals_no_second_envelope() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let (user, draft) = (User::new(&simulation), create_draft("note"));
+    simulation.set_mix_behavior(MixBehavior::OfflineUpload);
+    let mut send = pin!(user.send_draft(&draft));
+    timeout(Duration::from_secs(10), &mut send).await.unwrap_err();
+    simulation.advance_time(7_200_000);
+    advance(Duration::from_secs(7200)).await;
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    user.reopen().search_unknown_records().await.unwrap();
+    assert_eq!(user.get_profile().list_outbox().unwrap()[0].status, crate::SendStatus::Refused);
+    let outcome = send.await.unwrap().outcome;
+    assert!(matches!(outcome, Outcome::Refused(_)), "the send has continued");
+    assert_eq!(count_saved_records(&simulation), 0);
+}

@@ -140,6 +140,10 @@ pub async fn search_unknown_records(
 
 pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageResult {
     let id = query.id;
+    // A tab may still show an entry whose note has become a draft again, to take a later slot.
+    if app.use_profile(move |profile| Ok(profile.get_outbox_entry(&id)?)).await?.is_none() {
+        return Ok(Redirect::to("sent").into_response());
+    }
     let (shown, receipt) = load_entry(&app, id).await?;
     let (entry, backup_status) = (&shown.entry, shown.backup_status);
     let search_failure = query.search.filter(|_| !entry.status.is_resolved());
