@@ -53,6 +53,7 @@ That rule is gone. One full-size `outage-storm` had 18 sends of one slot end `un
 | **Reserve with the work, before the record leaves** | Chosen: one more call. A late, full or dead slot costs a retry. The 10 s lie before the end of a slot of 20 s or more. |
 
 An upload that by itself takes over 10 s still ends `unknown`. Reservations are not stored, so a restarted entry waits until the deadline.
+A short slot has since got the second batch after all: see [bug-known-9.md](bug-known-9.md).
 
 ## The first receipt after an outage
 

@@ -3,7 +3,7 @@
 
 use qcf_protocol::{
     Descriptor, Layout, MixDescriptor, Parameters, Roster, archive::ARCHIVE_FLAG, codec,
-    constants::MAX_CHANGE_SIZE, parameters::compute_cover_limit,
+    constants::MAX_CHANGE_SIZE, parameters::compute_cover_limit, slot::get_max_batch_count,
 };
 
 use crate::Error;
@@ -39,7 +39,9 @@ pub(crate) fn check_envelope_room(parameters: &Parameters) -> Result<(), Error> 
     let mean_count = f64::from(slot_s) / 3600.0
         * f64::from(cover_per_mailbox_per_hour)
         * f64::from(mailbox_count);
-    let pass_count = 2 * compute_cover_limit(mean_count) as u64 + MIN_ENVELOPE_COUNT;
+    let cover_count =
+        2 * get_max_batch_count(u64::from(slot_s) * 1000) * compute_cover_limit(mean_count);
+    let pass_count = cover_count as u64 + MIN_ENVELOPE_COUNT;
     let min_limit = pass_count.div_ceil(slot_s.into());
     if u64::from(pass_limit_per_s) < min_limit {
         return Err(Error::Invalid(format!(

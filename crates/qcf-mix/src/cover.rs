@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use qcf_crypto::ibe::Ephemeral;
 use qcf_net::retry::draw_poisson_interval;
-use qcf_protocol::{LogId, Record, Slot, parameters::compute_cover_limit};
+use qcf_protocol::{
+    LogId, Record, Slot, parameters::compute_cover_limit, slot::get_max_batch_count,
+};
 use rand::{CryptoRng, Rng, RngExt, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 
@@ -25,16 +27,20 @@ pub fn create_cover(slot: &Slot, rng: &mut impl CryptoRng) -> Vec<(LogId, Record
 
 /// Returns how many envelopes the entry takes from clients.
 pub(crate) fn get_envelope_limit(slot: &Slot) -> usize {
-    get_batch_limit(slot).saturating_sub(get_cover_limit(slot))
+    get_batch_limit(slot).saturating_sub(sum_cover_limits(slot))
 }
 
-/// Returns how many envelopes the exit takes from the entry.
+/// Returns how many envelopes the exit takes from the entry, in all batches of `slot`.
 pub(crate) fn get_batch_limit(slot: &Slot) -> usize {
-    (slot.pass_limit.min(u32::MAX.into()) as usize).saturating_sub(get_cover_limit(slot))
+    (slot.pass_limit.min(u32::MAX.into()) as usize).saturating_sub(sum_cover_limits(slot))
 }
 
 pub(crate) fn get_cover_limit(slot: &Slot) -> usize {
     compute_cover_limit(compute_mean_count(slot))
+}
+
+fn sum_cover_limits(slot: &Slot) -> usize {
+    get_max_batch_count(slot.end_ms - slot.start_ms) * get_cover_limit(slot)
 }
 
 fn compute_mean_count(slot: &Slot) -> f64 {

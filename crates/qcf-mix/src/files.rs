@@ -1,8 +1,10 @@
-//! The files of one role. Each belongs to one slot, and is named `<kind><slot number>`.
+//! The files of one role. Each belongs to one slot, and is named `<kind><slot number>`, or
+//! `<kind>late-<slot number>` for its late batch.
 
 use std::{collections::BTreeSet, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::slot::LATE_BATCH_FLAG;
 use qcf_store::{
     Result,
     checksum::{Format, correct_frame, verify_frame},
@@ -17,6 +19,7 @@ pub(crate) const FORMAT: Format = Format { magic: *b"qcfM", version: 1 };
 pub(crate) const ANSWERS: &str = "answers-";
 /// Answers that are being written. Opening the directory removes them.
 const PARTIAL_ANSWERS: &str = ".answers-";
+const LATE: &str = "late-";
 
 const ERASURE_CHUNK_SIZE: u64 = 1 << 20;
 
@@ -27,7 +30,7 @@ impl SlotFiles {
     pub fn open(path: &Path, kinds: &[&str]) -> Result<(Self, BTreeSet<u64>)> {
         let files = Self(Directory::open(path, &[ANSWERS])?);
         let parse_name =
-            |name: &str| kinds.iter().find_map(|kind| name.strip_prefix(kind)?.parse::<u64>().ok());
+            |name: &str| kinds.iter().find_map(|kind| parse_number(name.strip_prefix(kind)?));
         let names = files.0.list_names()?;
         for name in &names {
             let target_name = name.strip_prefix('.').and_then(|name| name.strip_suffix(".new"));
@@ -52,7 +55,8 @@ impl SlotFiles {
 
     /// Writes the file atomically and durably. What a failed write leaves is erased.
     pub fn write(&self, kind: &str, slot: u64, value: &impl BorshSerialize) -> Result<()> {
-        let (name, temporary_name) = (format!("{kind}{slot}"), format!(".{kind}{slot}.new"));
+        let name = format_name(kind, slot);
+        let temporary_name = format!(".{name}.new");
         let file = DataFile::create(self.0.get_path(&temporary_name))?;
         (file.write(0, &Zeroizing::new(FORMAT.encode(value))).and_then(|()| file.sync()))
             .and_then(|()| self.0.rename_file(&temporary_name, &name))
@@ -68,7 +72,7 @@ impl SlotFiles {
     pub fn open_or_create_table<R: Row>(&self, kind: &str, slot: u64) -> Result<Table<R>> {
         let table = match self.open_table(kind, slot)? {
             Some(table) => table,
-            None => Table::create(self.0.get_path(&format!("{kind}{slot}")))?,
+            None => Table::create(self.0.get_path(&format_name(kind, slot)))?,
         };
         table.rewrite()?;
         table.sync()?;
@@ -78,7 +82,7 @@ impl SlotFiles {
     /// Returns an empty table that [`Self::commit_answers`] makes the slot's answers.
     pub fn start_answers<R: Row>(&self, slot: u64) -> Result<Table<R>> {
         self.discard_answers(slot)?;
-        Table::create(self.0.get_path(&format!("{PARTIAL_ANSWERS}{slot}")))
+        Table::create(self.0.get_path(&format_name(PARTIAL_ANSWERS, slot)))
     }
 
     pub fn commit_answers<R: Row>(
@@ -89,7 +93,7 @@ impl SlotFiles {
     ) -> Result<()> {
         table.write_header(header)?;
         table.sync()?;
-        self.0.rename_file(&format!("{PARTIAL_ANSWERS}{slot}"), &format!("{ANSWERS}{slot}"))?;
+        self.0.rename_file(&format_name(PARTIAL_ANSWERS, slot), &format_name(ANSWERS, slot))?;
         self.0.sync()
     }
 
@@ -101,7 +105,7 @@ impl SlotFiles {
     /// Removes a file that holds no secret, if it exists.
     pub fn remove(&self, kind: &str, slot: u64) -> Result<()> {
         match self.has_file(kind, slot)? {
-            true => self.0.remove_file(&format!("{kind}{slot}")),
+            true => self.0.remove_file(&format_name(kind, slot)),
             false => Ok(()),
         }
     }
@@ -113,7 +117,7 @@ impl SlotFiles {
             if !self.has_file(kind, slot)? {
                 continue;
             }
-            self.erase_file(&format!("{kind}{slot}"))?;
+            self.erase_file(&format_name(kind, slot))?;
             has_removed = true;
         }
         if has_removed { self.0.sync() } else { Ok(()) }
@@ -135,11 +139,22 @@ impl SlotFiles {
     }
 
     fn open_file(&self, kind: &str, slot: u64) -> Result<Option<DataFile>> {
-        match DataFile::open(self.0.get_path(&format!("{kind}{slot}"))) {
+        match DataFile::open(self.0.get_path(&format_name(kind, slot))) {
             Err(error) if error.is_corrupt() => Ok(None),
             result => result.map(Some),
         }
     }
+}
+
+fn format_name(kind: &str, slot: u64) -> String {
+    let prefix = if slot & LATE_BATCH_FLAG == 0 { "" } else { LATE };
+    format!("{kind}{prefix}{}", slot & !LATE_BATCH_FLAG)
+}
+
+fn parse_number(text: &str) -> Option<u64> {
+    let (digits, flag) =
+        text.strip_prefix(LATE).map_or((text, 0), |digits| (digits, LATE_BATCH_FLAG));
+    Some(digits.parse::<u64>().ok()? | flag)
 }
 
 /// Fills `buffer` from `offset`. A block reads as zeros, and so as damage, only if it fails twice on

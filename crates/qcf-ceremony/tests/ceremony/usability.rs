@@ -35,8 +35,8 @@ fn pass_limit_without_room_for_sends_is_refused() {
         let parameters = Parameters::new(11).with_mixes(create_mixes(2), settings);
         Founding { parameters, ..assemble_founding(&servers) }.validate()
     };
-    assert_error(validate_limit(118), "it must be at least 134");
-    validate_limit(134).unwrap();
+    assert_error(validate_limit(118), "it must be at least 252");
+    validate_limit(252).unwrap();
 }
 
 #[test]

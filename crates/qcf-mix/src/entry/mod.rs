@@ -7,7 +7,10 @@
 //! | Answered | `answers-N`, unless the slot had only cover |
 //!
 //! The file of a stage is durable before those of the stage before are erased, and it supersedes
-//! them, even if it is damaged. So a slot never has a second batch.
+//! them, even if it is damaged. So no envelope is batched again with other cover.
+//!
+//! A short slot ends before its upload deadline. If a reservation is unused by then, its late batch
+//! takes the remaining uploads, and has the same stages under a number of its own.
 
 mod answers;
 mod batch;
@@ -23,6 +26,7 @@ use qcf_protocol::{
         Envelope, MixRejection, Offer, Reservation, Role, SealedAnswer, SignedSlotKey, SlotSecret,
         Ticket, VerifiedOffer,
     },
+    slot::LATE_BATCH_FLAG,
 };
 use rand::CryptoRng;
 
@@ -30,7 +34,7 @@ pub use self::batch::{AnswerDownload, Batch};
 use self::{answers::AnswerStore, batch::BatchItem, open_slot::OpenSlot};
 use crate::{
     cover::get_envelope_limit,
-    error::{Result, require},
+    error::{Error, Result, require},
     files::{ANSWERS, SlotFiles},
     space::compute_room,
     time::AgreedTime,
@@ -47,7 +51,7 @@ pub struct Entry {
     files: SlotFiles,
     /// The slots that are not answered, by number. It is never locked during I/O.
     slots: Mutex<BTreeMap<u64, (Slot, Stage)>>,
-    /// The latest end of a slot that was closed. It is locked while a slot is opened.
+    /// The latest end of a slot that was closed. It is locked while a slot or a late batch is opened.
     closed_end_ms: Mutex<u64>,
     answers: AnswerStore,
 }
@@ -65,7 +69,7 @@ impl Entry {
         let (slots, closed_end_ms, answers) = Default::default();
         let entry = Self { identity_key, files, slots, closed_end_ms, answers };
         for number in numbers {
-            let slot = network.get_slot(number)?;
+            let slot = network.get_batch_slot(number)?;
             if let Some(stage) = entry.recover_slot(network, &slot)? {
                 entry.slots.lock().insert(number, (slot, stage));
             }
@@ -103,15 +107,15 @@ impl Entry {
     }
 
     pub fn has_reservation(&self, reservation: &Reservation) -> bool {
-        let open_slot = self.get_open_slot(reservation.slot);
+        let open_slot = self.find_open_batch(reservation.slot);
         open_slot.is_ok_and(|open_slot| open_slot.is_reserved(&reservation.ticket_hash))
     }
 
-    /// Verifies the work of a `reservation` that arrived at `time`, so that its slot waits for the
+    /// Verifies the work of a `reservation` that arrived at `time`, so that its slot keeps room for the
     /// envelope: under 1 ms of CPU time, and no I/O.
     pub fn add_reservation(&self, time: &AgreedTime, reservation: &Reservation) -> Result<()> {
         let Reservation { slot, ticket_hash, work } = reservation;
-        let open_slot = self.get_open_slot(*slot)?;
+        let open_slot = self.find_open_batch(*slot)?;
         if open_slot.is_reserved(ticket_hash) {
             return Ok(());
         }
@@ -124,11 +128,19 @@ impl Entry {
     /// Removes the outer layer and, unless the ticket is reserved, verifies the work. Returns whether
     /// the envelope is new. It may be acknowledged after [`Self::sync_envelopes`].
     pub fn append_envelope(&self, envelope: &Envelope) -> Result<bool> {
-        let open_slot = self.get_open_slot(envelope.slot)?;
+        let open_slot = self.find_open_batch(envelope.slot)?;
         let is_reserved = |ticket_hash: &_| open_slot.is_reserved(ticket_hash);
         let envelope =
             open_slot.offer.open_reserved_envelope(&open_slot.key, envelope, is_reserved)?;
-        open_slot.append(&envelope)
+        match open_slot.append(&envelope) {
+            Err(Error::Rejected(MixRejection::Closed)) => {
+                // `close_slot` may still be opening the late batch.
+                drop(self.closed_end_ms.lock());
+                self.get_open_slot(open_slot.offer.get_slot().to_late_batch().number)?
+                    .append(&envelope)
+            }
+            result => result,
+        }
     }
 
     /// Makes every appended envelope durable. Those of a slot that is no longer open are in its batch.
@@ -147,16 +159,18 @@ impl Entry {
         self.slots.lock().contains_key(&number)
     }
 
-    /// Returns whether `slot` has ended and waits for no envelope. Once it has ended, this also
-    /// refuses the reservations that are still being verified.
+    /// Returns whether `slot` has ended and, if it is a late batch, waits for no envelope. Once it has
+    /// ended, this also refuses the reservations that are still being verified.
     pub fn poll_batch_due(&self, time: &AgreedTime, slot: &Slot) -> bool {
         let is_waiting = || self.get_open_slot(slot.number).is_ok_and(|it| it.close_reservations());
         time.now_ms >= slot.end_ms
-            && (!is_waiting() || time.now_ms >= slot.get_upload_deadline_ms())
+            && (!is_waiting()
+                || !slot.is_late_batch()
+                || time.now_ms >= slot.get_upload_deadline_ms())
     }
 
     /// Closes `slot`, adds the cover, and writes the batch. A later call, also after a restart,
-    /// returns the same batch.
+    /// returns the same batch. A late batch without an envelope is [`MixRejection::Closed`].
     pub fn fix_batch(
         &self,
         time: &AgreedTime,
@@ -168,11 +182,9 @@ impl Entry {
             let items = self.files.read(BATCH, slot.number)?.ok_or(MixRejection::Absent)?;
             return Ok(Batch { slot: *slot, items, is_recovered: true });
         };
-        {
-            let mut closed_end_ms = self.closed_end_ms.lock();
-            *closed_end_ms = slot.end_ms.max(*closed_end_ms);
-        }
-        let batch = Batch::build(&open_slot.offer, open_slot.close()?, rng);
+        self.close_slot(time, &open_slot)?;
+        require(!slot.is_late_batch() || open_slot.count_envelopes() > 0, MixRejection::Closed)?;
+        let batch = Batch::build(&open_slot.offer, open_slot.read_envelopes()?, rng);
         self.files.write(BATCH, slot.number, &batch.items)?;
         let stage = Stage::Batched { envelope_count: batch.count_envelopes() };
         self.slots.lock().insert(slot.number, (*slot, stage));
@@ -216,9 +228,17 @@ impl Entry {
 
     /// Returns the latest epoch of the slot's receipts, and the answer for `ticket`.
     pub fn collect_answer(&self, number: u64, ticket: &Ticket) -> Result<(u64, SealedAnswer)> {
-        require(!self.is_awaiting_answers(number), MixRejection::Pending)?;
-        let answer = self.answers.collect(&self.files, number, ticket.compute_hash())?;
-        Ok(answer.ok_or(MixRejection::Absent)?)
+        let mut rejection = MixRejection::Absent;
+        for number in [number, number | LATE_BATCH_FLAG] {
+            require(!self.is_awaiting_answers(number), MixRejection::Pending)?;
+            match self.answers.collect(&self.files, number, ticket.compute_hash()) {
+                Ok(Some(answer)) => return Ok(answer),
+                Ok(None) => {}
+                Err(Error::Rejected(cause)) => rejection = cause,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(rejection.into())
     }
 
     /// Returns whether the exit has erased `slot`, so that its answers can no longer come.
@@ -280,6 +300,29 @@ impl Entry {
         }
     }
 
+    /// Returns slot `number` while it is open, and then its late batch.
+    fn find_open_batch(&self, number: u64) -> Result<Arc<OpenSlot>> {
+        self.get_open_slot(number).or_else(|_| self.get_open_slot(number | LATE_BATCH_FLAG))
+    }
+
+    /// Closes `open_slot`, and opens its late batch if a reserved envelope may still arrive.
+    fn close_slot(&self, time: &AgreedTime, open_slot: &OpenSlot) -> Result<()> {
+        let (offer, secret) = (open_slot.offer.to_late_batch(), &open_slot.secret);
+        let (late, mut closed_end_ms) = (*offer.get_slot(), self.closed_end_ms.lock());
+        *closed_end_ms = late.end_ms.max(*closed_end_ms);
+        let ticket_index = open_slot.close()?;
+        let is_waiting =
+            open_slot.close_reservations() && time.now_ms < late.get_upload_deadline_ms();
+        if is_waiting && !self.is_unanswered(late.number) {
+            let (exit_key, count) = (offer.get_offer().exit_key, ticket_index.len());
+            self.files.write(OFFER, late.number, &((secret, exit_key), count))?;
+            let late_slot = self.load_open_slot(offer, secret, count)?;
+            late_slot.inherit_tickets(open_slot, ticket_index);
+            self.slots.lock().insert(late.number, (late, Stage::Open(late_slot)));
+        }
+        Ok(())
+    }
+
     /// Does nothing if another thread has just created `slot`.
     fn create_slot(
         &self,
@@ -294,7 +337,7 @@ impl Entry {
             let secret = SlotSecret::generate(rng);
             let offer = self.sign_offer(network, slot, &secret, exit_key)?;
             self.files.write(OFFER, slot.number, &(&secret, exit_key))?;
-            let stage = Stage::Open(self.load_open_slot(offer, &secret)?);
+            let stage = Stage::Open(self.load_open_slot(offer, &secret, 0)?);
             self.slots.lock().insert(slot.number, (*slot, stage));
         }
         Ok(())
@@ -312,9 +355,30 @@ impl Entry {
         Ok(offer.map_err(|_| MixRejection::ExitUnavailable)?)
     }
 
-    fn load_open_slot(&self, offer: VerifiedOffer, secret: &SlotSecret) -> Result<Arc<OpenSlot>> {
+    fn load_open_slot(
+        &self,
+        offer: VerifiedOffer,
+        secret: &SlotSecret,
+        earlier_count: usize,
+    ) -> Result<Arc<OpenSlot>> {
         let table = self.files.open_or_create_table(ENVELOPES, offer.get_slot().number)?;
-        OpenSlot::load(offer, secret, table).map(Arc::new)
+        OpenSlot::load(offer, secret, table, earlier_count).map(Arc::new)
+    }
+
+    fn read_open_slot(&self, network: &Network, slot: &Slot) -> Result<Option<Arc<OpenSlot>>> {
+        let content = match slot.is_late_batch() {
+            true => self.files.read(OFFER, slot.number)?,
+            false => self.files.read(OFFER, slot.number)?.map(|keys| (keys, 0)),
+        };
+        let Some(((secret, exit_key), earlier_count)) = content else { return Ok(None) };
+        let offer = self.sign_offer(
+            network,
+            &network.get_slot(slot.get_base_number())?,
+            &secret,
+            exit_key,
+        )?;
+        let offer = if slot.is_late_batch() { offer.to_late_batch() } else { offer };
+        self.load_open_slot(offer, &secret, earlier_count).map(Some)
     }
 
     /// Returns the stage of an unanswered slot, and erases the files that it supersedes.
@@ -327,9 +391,7 @@ impl Entry {
             if let Some(items) = files.read::<Vec<BatchItem>>(BATCH, number)? {
                 return Ok(Some(Stage::Batched { envelope_count: items.len() }));
             }
-        } else if let Some((secret, exit_key)) = files.read(OFFER, number)? {
-            let offer = self.sign_offer(network, slot, &secret, exit_key)?;
-            let open_slot = self.load_open_slot(offer, &secret)?;
+        } else if let Some(open_slot) = self.read_open_slot(network, slot)? {
             open_slot.mark_recovered();
             return Ok(Some(Stage::Open(open_slot)));
         }

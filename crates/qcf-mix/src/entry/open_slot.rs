@@ -24,23 +24,29 @@ impl Row for OpenedEnvelope {
     type Header = ();
 }
 
+/// The hash of each inner envelope, by the hash of its ticket.
+pub(super) type TicketIndex = HashMap<Digest, Digest>;
+
 pub(super) struct OpenSlot {
     pub offer: VerifiedOffer,
+    pub secret: SlotSecret,
     pub key: OpeningKey,
+    /// For a late batch: the clients' envelopes in the slot's first batch.
+    earlier_count: usize,
     /// Locked after `ticket_index`, and never during I/O.
     reservations: Mutex<Reservations>,
     /// Changed only while `ticket_index` is locked.
     row_count: AtomicUsize,
     /// The envelopes, cover included, for which both mixes keep disk space.
     room: AtomicUsize,
-    /// The hash of each inner envelope, by the hash of its ticket. `None` once the slot is closed.
-    ticket_index: Mutex<Option<HashMap<Digest, Digest>>>,
+    /// `None` once the slot is closed.
+    ticket_index: Mutex<Option<TicketIndex>>,
     /// Locked during a sync.
     synced_row_count: Mutex<usize>,
     table: Table<OpenedEnvelope>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Reservations {
     /// The hash of each ticket whose work is verified and whose envelope has not arrived.
     ticket_hashes: HashSet<Digest>,
@@ -55,6 +61,7 @@ impl OpenSlot {
         offer: VerifiedOffer,
         secret: &SlotSecret,
         table: Table<OpenedEnvelope>,
+        earlier_count: usize,
     ) -> Result<Self> {
         let (row_count, mut ticket_index) = (table.count_rows()?, HashMap::new());
         table.scan_rows(|_, envelope| {
@@ -64,6 +71,8 @@ impl OpenSlot {
         Ok(Self {
             room: compute_room(offer.get_slot(), row_count).into(),
             offer,
+            secret: secret.clone(),
+            earlier_count,
             key: secret.derive_key(),
             reservations: Mutex::default(),
             row_count: row_count.into(),
@@ -110,7 +119,7 @@ impl OpenSlot {
     /// Fails if the slot's pass limit allows no further envelope.
     pub fn require_room(&self) -> Result<()> {
         let limit = get_envelope_limit(self.offer.get_slot());
-        require(self.count_tickets() < limit, MixRejection::SlotFull)
+        require(self.earlier_count + self.count_tickets() < limit, MixRejection::SlotFull)
     }
 
     /// Counts the envelopes and the reservations.
@@ -147,9 +156,18 @@ impl OpenSlot {
         Ok(())
     }
 
-    /// Refuses all later envelopes, and returns the earlier ones. It succeeds once.
-    pub fn close(&self) -> Result<Vec<OpenedEnvelope>> {
-        self.ticket_index.lock().take().ok_or(MixRejection::Closed)?;
+    /// Refuses all later envelopes. It succeeds once.
+    pub fn close(&self) -> Result<TicketIndex> {
+        Ok(self.ticket_index.lock().take().ok_or(MixRejection::Closed)?)
+    }
+
+    /// Gives an empty late batch the unused reservations and the `ticket_index` of the closed `first` one.
+    pub fn inherit_tickets(&self, first: &Self, ticket_index: TicketIndex) {
+        *self.ticket_index.lock() = Some(ticket_index);
+        *self.reservations.lock() = first.reservations.lock().clone();
+    }
+
+    pub fn read_envelopes(&self) -> Result<Vec<OpenedEnvelope>> {
         let mut envelopes = Vec::with_capacity(self.count_envelopes());
         self.table.scan_rows(|_, envelope| {
             envelopes.push(envelope);

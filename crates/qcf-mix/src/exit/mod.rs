@@ -11,19 +11,28 @@
 //! if it is damaged, the key is erased before a record leaves, and no key is made once the slot has
 //! ended. A key on disk at a start may be from a backup, so it opens a batch only once the servers
 //! have confirmed that they hold no group of its slot.
+//!
+//! A late batch has the same stages under a number of its own. Its key's file holds the hashes of the
+//! first batch's envelopes, so that no record is in both releases.
 
 mod release;
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use qcf_crypto::ed25519::SigningKey;
+use qcf_crypto::{Digest, ed25519::SigningKey, hash::hash_parts};
 use qcf_protocol::{
     Network, Slot,
     envelope::{
         AnswerSecret, EntryCredential, InnerEnvelope, MixRejection, Part, PartItem, Role,
         SealedAnswer, SignedCount, SignedSlotKey, SlotSecret,
     },
+    slot::get_max_batch_count,
 };
 use rand::CryptoRng;
 
@@ -63,6 +72,8 @@ enum Stage {
 struct KeyedSlot {
     secret: SlotSecret,
     signed_key: SignedSlotKey,
+    /// Empty unless this is a late batch.
+    first_batch: FirstBatch,
     /// The size of the batch for which this mix keeps disk space.
     room: usize,
     /// Whether the key was read from disk and awaits [`Exit::resolve_recovered_key`].
@@ -71,11 +82,21 @@ struct KeyedSlot {
     parts: BTreeMap<u32, Part<InnerEnvelope>>,
 }
 
+/// What a late batch must know of its slot's first one.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct FirstBatch {
+    envelope_hashes: BTreeSet<Digest>,
+    /// Of its release.
+    record_count: u64,
+}
+
 /// A batch whose parts have all arrived, with the only copy in memory of the slot's key.
 pub struct CompleteBatch {
     pub(crate) slot: Slot,
     count: SignedCount,
     keyed: Box<KeyedSlot>,
+    /// Whether the entry has announced a late batch.
+    pub(crate) has_late_batch: bool,
 }
 
 impl Exit {
@@ -85,7 +106,7 @@ impl Exit {
         let (slots, answered_end_ms) = Default::default();
         let exit = Self { identity_key, files, slots, answered_end_ms };
         for number in numbers {
-            let slot = network.get_slot(number)?;
+            let slot = network.get_batch_slot(number)?;
             if let Some(stage) = exit.recover_slot(network, &slot)? {
                 exit.set_stage(&slot, stage);
             }
@@ -101,6 +122,7 @@ impl Exit {
         rng: &mut impl CryptoRng,
     ) -> Result<SignedSlotKey> {
         let slot = self.authenticate(time, credential)?;
+        require(!slot.is_late_batch(), MixRejection::UnknownSlot)?;
         time.require_offerable(&slot)?;
         let answered_end_ms = self.answered_end_ms.lock();
         match self.slots.lock().get(&slot.number) {
@@ -115,10 +137,13 @@ impl Exit {
         Ok(signed_key)
     }
 
-    /// Returns the slots that await [`Self::resolve_recovered_key`].
-    pub fn list_recovered_keys(&self) -> Vec<Slot> {
+    /// Returns the slots that await [`Self::resolve_recovered_key`], each with the highest pass count
+    /// that it can have without a release under that key.
+    pub fn list_recovered_keys(&self) -> Vec<(Slot, u64)> {
         let get_slot = |(slot, stage): &(Slot, Stage)| match stage {
-            Stage::Keyed(keyed) if keyed.is_recovered => Some(*slot),
+            Stage::Keyed(keyed) if keyed.is_recovered => {
+                Some((*slot, keyed.first_batch.record_count))
+            }
             _ => None,
         };
         self.slots.lock().values().filter_map(get_slot).collect()
@@ -153,6 +178,11 @@ impl Exit {
         require(envelope_count <= get_batch_limit(&slot), MixRejection::Invalid)?;
         let available_size = self.files.get_available_size()?;
         let space_check = require_space(available_size, self.count_records() + envelope_count);
+        // The first release is complete before the late one starts, so a pass count tells them apart.
+        require(
+            !(slot.is_late_batch() && self.is_releasing(slot.get_base_number())),
+            MixRejection::Pending,
+        )?;
 
         let mut slots = self.slots.lock();
         let (_, stage) = slots.get_mut(&slot.number).ok_or(MixRejection::Closed)?;
@@ -161,13 +191,18 @@ impl Exit {
         time.require_recent_checkpoint()?;
         require(!keyed.is_recovered, MixRejection::NoCheckpoint)?;
         space_check.inspect_err(|_| {
-            tracing::error!(slot = slot.number, available_size, "the disk is too full for a batch");
+            tracing::error!(
+                slot = slot.get_base_number(),
+                available_size,
+                "the disk is too full for a batch"
+            );
         })?;
         // An early release would wait in the window of groups, ahead of the slots of other entries.
         require(time.now_ms >= slot.end_ms, MixRejection::Pending)?;
         require(time.now_ms <= time.get_batch_deadline_ms(&slot), MixRejection::Closed)?;
         let is_same_batch = keyed.parts.values().next().is_none_or(|first| first.count == count);
-        require(is_same_batch, MixRejection::Invalid)?;
+        let total_count = keyed.first_batch.envelope_hashes.len() + envelope_count;
+        require(is_same_batch && total_count <= get_batch_limit(&slot), MixRejection::Invalid)?;
         keyed.parts.entry(part.index).or_insert(part);
         if keyed.parts.len() < InnerEnvelope::count_parts(envelope_count) as usize {
             return Ok(None);
@@ -176,7 +211,7 @@ impl Exit {
         else {
             unreachable!()
         };
-        Ok(Some(CompleteBatch { slot, count, keyed }))
+        Ok(Some(CompleteBatch { slot, count, keyed, has_late_batch: false }))
     }
 
     /// Opens `batch`, adds the cover, writes the release and erases the key.
@@ -186,9 +221,27 @@ impl Exit {
         batch: CompleteBatch,
         rng: &mut impl CryptoRng,
     ) -> Result<Arc<Release>> {
-        let CompleteBatch { slot, count, keyed } = batch;
-        let envelopes = keyed.parts.into_values().flat_map(|part| part.items).collect();
-        let content = ReleaseContent::build(network, &slot, &keyed.secret, count, envelopes, rng);
+        let CompleteBatch { slot, count, keyed, has_late_batch } = batch;
+        let KeyedSlot { secret, first_batch, parts, .. } = *keyed;
+        let envelopes = Vec::from_iter(parts.into_values().flat_map(|part| part.items));
+        let hash_envelope = |envelope: &InnerEnvelope| hash_parts(&[&envelope.0]);
+        let is_released = |envelope: &InnerEnvelope| {
+            slot.is_late_batch() && first_batch.envelope_hashes.contains(&hash_envelope(envelope))
+        };
+        let content =
+            ReleaseContent::build(network, &slot, &secret, count, &envelopes, is_released, rng);
+        if has_late_batch
+            && !slot.is_late_batch()
+            && get_max_batch_count(slot.end_ms - slot.start_ms) > 1
+        {
+            let (late, mut keyed) = (slot.to_late_batch(), self.sign_key(network, &slot, secret));
+            keyed.first_batch = FirstBatch {
+                envelope_hashes: envelopes.iter().map(hash_envelope).collect(),
+                record_count: content.count_records() as u64,
+            };
+            self.files.write(KEY, late.number, &(&keyed.secret, &keyed.first_batch))?;
+            self.set_stage(&late, Stage::Keyed(keyed));
+        }
         self.files.write(RELEASE, slot.number, &content)?;
         self.files.erase(&[KEY], slot.number)?;
         let release = self.start_release(&slot, content)?;
@@ -323,11 +376,16 @@ impl Exit {
         Ok((header.epoch, part))
     }
 
-    /// Removes the answers that the entry has copied.
+    /// Removes the answers that the entry has copied, or the key of a late batch that it never sends.
     pub fn remove_answers(&self, time: &AgreedTime, credential: &EntryCredential) -> Result<()> {
         let slot = self.authenticate(time, credential)?;
-        self.require_answered(time, &slot)?;
-        self.slots.lock().remove(&slot.number).ok_or(MixRejection::Closed)?;
+        let is_unused_key = |_: &u64, (slot, stage): &mut (Slot, Stage)| {
+            slot.is_late_batch() && matches!(stage, Stage::Keyed(_))
+        };
+        if self.slots.lock().extract_if(slot.number..=slot.number, is_unused_key).count() == 0 {
+            self.require_answered(time, &slot)?;
+            self.slots.lock().remove(&slot.number).ok_or(MixRejection::Closed)?;
+        }
         self.erase_files(slot.number)
     }
 
@@ -353,7 +411,7 @@ impl Exit {
     }
 
     fn get_own_slot(&self, time: &AgreedTime, number: u64) -> Result<Slot> {
-        let slot = time.network.get_slot(number)?;
+        let slot = time.network.get_batch_slot(number)?;
         require(slot.exit == self.identity_key.get_public_key(), MixRejection::UnknownSlot)?;
         Ok(slot)
     }
@@ -372,6 +430,7 @@ impl Exit {
             signed_key,
             room: compute_room(slot, 0),
             is_recovered: false,
+            first_batch: FirstBatch::default(),
             parts: BTreeMap::new(),
         })
     }
@@ -380,16 +439,28 @@ impl Exit {
         Ok(Arc::new(Release::new(*slot, content, self.files.start_answers(slot.number)?)))
     }
 
+    /// A late batch's key counts only once the first batch's is used up, since another first batch
+    /// could follow until then. That one has a lower number, and so is recovered already.
+    fn read_key(&self, slot: &Slot) -> Result<Option<(SlotSecret, FirstBatch)>> {
+        Ok(if !slot.is_late_batch() {
+            self.files.read(KEY, slot.number)?.map(|secret| (secret, FirstBatch::default()))
+        } else if self.files.has_file(KEY, slot.get_base_number())? {
+            None
+        } else {
+            self.files.read(KEY, slot.number)?
+        })
+    }
+
     /// Returns the stage of `slot`, and erases the files that it supersedes.
     fn recover_slot(&self, network: &Network, slot: &Slot) -> Result<Option<Stage>> {
         let (files, number) = (&self.files, slot.number);
         let is_answered = files.has_file(ANSWERS, number)?;
         if !is_answered
             && !files.has_file(RELEASE, number)?
-            && let Some(secret) = files.read(KEY, number)?
+            && let Some((secret, first_batch)) = self.read_key(slot)?
         {
             let mut keyed = self.sign_key(network, slot, secret);
-            keyed.is_recovered = true;
+            (keyed.is_recovered, keyed.first_batch) = (true, first_batch);
             return Ok(Some(Stage::Keyed(keyed)));
         }
         files.erase(&[KEY], number)?;

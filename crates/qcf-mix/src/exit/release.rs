@@ -78,15 +78,16 @@ impl ReleaseContent {
         slot: &Slot,
         secret: &SlotSecret,
         batch_count: SignedCount,
-        envelopes: Vec<InnerEnvelope>,
+        envelopes: &[InnerEnvelope],
+        is_released: impl Fn(&InnerEnvelope) -> bool + Sync,
         rng: &mut impl CryptoRng,
     ) -> Self {
         let key = secret.derive_key();
-        let open_envelope = |envelope: InnerEnvelope| {
-            let opened = envelope.open(network, slot, &key)?;
+        let open_envelope = |envelope: &InnerEnvelope| {
+            let opened = envelope.open(network, slot, &key).filter(|_| !is_released(envelope))?;
             Some((compute_record_id(opened.log, &opened.record.hash_leaf()), opened))
         };
-        let contents: Vec<_> = envelopes.into_par_iter().map(open_envelope).collect();
+        let contents: Vec<_> = envelopes.par_iter().map(open_envelope).collect();
         let ids = Vec::from_iter(contents.iter().map(|content| Some(content.as_ref()?.0)));
         let batch_digest = hash_labeled("qcf-v2-batch", &(slot.number, ids));
         let release_rng = &mut StdRng::from_seed(*secret.derive_release_seed(&batch_digest));
@@ -109,6 +110,10 @@ impl ReleaseContent {
         records.shuffle(release_rng);
         Self { batch_count, records, answer_secrets }
     }
+
+    pub fn count_records(&self) -> usize {
+        self.records.len()
+    }
 }
 
 impl Release {
@@ -127,7 +132,7 @@ impl Release {
 
     /// Counts both covers too.
     pub fn count_records(&self) -> usize {
-        self.content.records.len()
+        self.content.count_records()
     }
 
     pub fn count_groups(&self) -> usize {

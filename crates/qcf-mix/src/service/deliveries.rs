@@ -6,7 +6,7 @@ use futures::future::join_all;
 use qcf_net::retry::Backoff;
 use qcf_protocol::{
     Request, Response, Slot,
-    envelope::{MixRejection, MixRequest, MixResponse},
+    envelope::{EntryCredential, MixRejection, MixRequest, MixResponse},
 };
 use tokio::{
     task::JoinSet,
@@ -23,7 +23,7 @@ use crate::{Batch, Entry, Error, Result};
 /// The entry opens every slot of its own that begins within this time, since each gets cover.
 const OPENING_LEAD_MS: u64 = 2000;
 const OPENING_INTERVAL: Duration = Duration::from_millis(500);
-/// How often an ended slot is checked while it waits for an envelope.
+/// How often a late batch is checked while it waits for an envelope.
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// With Linux's default buffers, one connection carries 10 MB/s of a batch, or about 20 MB/s of
 /// answers, at a round trip of 100 ms.
@@ -86,7 +86,7 @@ impl Service {
             Ok(Response::Mix(response)) => Ok(response),
             result => {
                 tracing::debug!(
-                    slot = slot.number,
+                    slot = slot.get_base_number(),
                     "a call to the exit failed: {:?}",
                     result.err()
                 );
@@ -102,11 +102,18 @@ impl Service {
             sleep(UPLOAD_POLL_INTERVAL).await;
             time = self.clock.wait_for_time().await;
         }
-        let deliver = async {
-            let fix_batch =
-                move |service: &Self| service.entry.fix_batch(&time, &slot, &mut rand::rng());
-            self.deliver_batch(&slot, Arc::new(self.run_step(fix_batch).await?)).await
-        };
+        let fix_batch =
+            move |service: &Self| service.entry.fix_batch(&time, &slot, &mut rand::rng());
+        let batch = self.run_step(fix_batch).await;
+        // That step may have opened a late batch.
+        self.new_slot.notify_one();
+        if slot.is_late_batch() {
+            self.wait_for_first_batch(&slot).await;
+            if matches!(batch, Err(Error::Rejected(MixRejection::Closed))) {
+                return self.cancel_late_batch(slot).await.map(|()| slot.number);
+            }
+        }
+        let deliver = async { self.deliver_batch(&slot, Arc::new(batch?)).await };
         match deliver.await {
             Ok(()) => {
                 let delay_ms = self.clock.wait_for_time().await.now_ms.saturating_sub(slot.end_ms);
@@ -114,7 +121,10 @@ impl Service {
                 self.counters.answered_batches_total.add(1);
             }
             Err(Error::Rejected(rejection)) => {
-                tracing::warn!(slot = slot.number, "a batch gets no answers: {rejection}");
+                tracing::warn!(
+                    slot = slot.get_base_number(),
+                    "a batch gets no answers: {rejection}"
+                );
                 self.counters.lost_batches_total.add(1);
                 self.run_step(move |service| service.entry.erase_slot(slot.number)).await?;
             }
@@ -122,6 +132,26 @@ impl Service {
         }
         self.new_answers.notify_waiters();
         Ok(slot.number)
+    }
+
+    /// The exit has a key for the late batch `slot` only after the first batch.
+    async fn wait_for_first_batch(&self, slot: &Slot) {
+        while self.entry.is_unanswered(slot.get_base_number()) {
+            sleep(self.core.get_timing().round_trip / 2).await;
+        }
+    }
+
+    /// Has the exit erase its key for the empty late batch `slot`.
+    async fn cancel_late_batch(&self, slot: Slot) -> Result<()> {
+        self.run_step(move |service| service.entry.erase_slot(slot.number)).await?;
+        let credential = EntryCredential::sign(&self.core.get_network(), &slot, &self.identity_key);
+        while !Entry::is_expired(&self.clock.wait_for_time().await, &slot) {
+            match self.call_exit(&slot, None, MixRequest::Finish(credential)).await {
+                Ok(_) | Err(Error::Rejected(MixRejection::Closed)) => break,
+                Err(_) => sleep(MAX_WAIT).await,
+            }
+        }
+        Ok(())
     }
 
     /// Retries until the answers are stored, the exit refuses the slot for good, or it has erased it.

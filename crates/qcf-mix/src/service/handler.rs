@@ -179,7 +179,9 @@ impl Service {
                 };
                 MixResponse::ExitKey(self.run_in_lane(&lane, issue).await?)
             }
-            MixRequest::Batch(part) => self.accept_part(part).await.map(|()| MixResponse::Done)?,
+            MixRequest::Batch { part, has_late_batch } => {
+                self.accept_part(part, has_late_batch).await.map(|()| MixResponse::Done)?
+            }
             MixRequest::Answers { credential, index } => {
                 let (time, lane) = self.authenticate(&credential).await?;
                 self.wait_for_answers(|| self.exit.is_awaiting_receipts(credential.slot)).await;
@@ -267,9 +269,10 @@ impl Service {
         require(self.limits.syncs.join_call(sync).await, MixRejection::Overloaded)
     }
 
-    async fn accept_part(&self, part: Part<InnerEnvelope>) -> Result<()> {
+    async fn accept_part(&self, part: Part<InnerEnvelope>, has_late_batch: bool) -> Result<()> {
         let time = self.get_time().await?;
-        if let Some(batch) = self.exit.add_part(&time, part)? {
+        if let Some(mut batch) = self.exit.add_part(&time, part)? {
+            batch.has_late_batch = has_late_batch;
             self.start_step(move |service| {
                 let slot = batch.slot;
                 service.log_stage(&slot, "batch_received");

@@ -28,8 +28,9 @@ impl Service {
     }
 
     /// Ends without a result once the key is about to expire.
-    async fn resolve_key(&self, slot: Slot, time: &AgreedTime) -> Result<()> {
-        let request = Request::PassCount { slot: slot.number, min_time_ms: time.checkpoint_ms };
+    async fn resolve_key(&self, (slot, max_count): (Slot, u64), time: &AgreedTime) -> Result<()> {
+        let request =
+            Request::PassCount { slot: slot.get_base_number(), min_time_ms: time.checkpoint_ms };
         let query_timeout = QUERY_TIMEOUT_ROUND_TRIP_COUNT * self.core.get_timing().round_trip;
         while self.clock.wait_for_time().await.now_ms <= time.get_batch_deadline_ms(&slot) {
             let network = self.core.get_network();
@@ -37,7 +38,8 @@ impl Service {
             for member in &roster.members {
                 claims.push(self.fetch_pass_count(&member.descriptor, &request));
             }
-            let claim = find_honest_claim(claims.map(|count| count > 0), roster.get_fault_limit());
+            let claim =
+                find_honest_claim(claims.map(|count| count > max_count), roster.get_fault_limit());
             if let Ok(Some(is_released)) = timeout(query_timeout, claim).await {
                 let resolve = move |service: &Self| {
                     service.exit.resolve_recovered_key(slot.number, is_released)

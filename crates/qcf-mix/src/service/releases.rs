@@ -37,7 +37,10 @@ impl Service {
                 }
                 Some(number) = super::join_next(&mut finishes) => drop(releases.remove(&number?)),
             }
-            for progress in releases.values_mut().filter(|progress| !progress.is_finishing) {
+            let mut unfinished =
+                Vec::from_iter(releases.values_mut().filter(|progress| !progress.is_finishing));
+            unfinished.sort_by_key(|progress| progress.release.get_slot().end_ms);
+            for progress in unfinished {
                 let free_count = self.submitter.get_group_window().saturating_sub(groups.len());
                 for index in progress.unsent_groups.by_ref().take(free_count) {
                     progress.running_count += 1;
@@ -56,7 +59,8 @@ impl Service {
         let slot = *release.get_slot();
         let time = self.clock.wait_for_time().await;
         let records = release.get_group(index);
-        let group = RecordGroup::sign(&time.network, slot.number, records, &self.identity_key);
+        let group =
+            RecordGroup::sign(&time.network, slot.get_base_number(), records, &self.identity_key);
         let receipts = tokio::select! {
             biased;
             _ = self.clock.sleep_until(time.get_release_deadline_ms(&slot) + 1) => None,
@@ -69,7 +73,10 @@ impl Service {
             }
             None => {
                 self.counters.expired_records_total.add(group.records.len());
-                tracing::warn!(slot = slot.number, "a group of records expired without receipts");
+                tracing::warn!(
+                    slot = slot.get_base_number(),
+                    "a group of records expired without receipts"
+                );
             }
         }
         Ok(slot.number)

@@ -61,7 +61,12 @@ impl Service {
     /// Logs how long after its end `slot` has reached `stage`.
     pub(super) fn log_stage(&self, slot: &Slot, stage: &str) {
         let delay_ms = self.clock.get_time().map(|time| time.now_ms.saturating_sub(slot.end_ms));
-        tracing::debug!(slot = slot.number, stage, delay_ms, "a slot has reached a stage");
+        tracing::debug!(
+            slot = slot.get_base_number(),
+            stage,
+            delay_ms,
+            "a slot has reached a stage"
+        );
     }
 
     /// Returns whether no slot that has yet to end has this mix on its route, and it holds no slot.

@@ -114,7 +114,9 @@ impl Calls<'_> {
     async fn send_part(&self, index: u32) -> Result<MixResponse> {
         let Self { service, slot, batch, .. } = self;
         let part = batch.sign_part(&service.core.get_network(), index, &service.identity_key);
-        service.call_exit(slot, Some(index), MixRequest::Batch(part)).await
+        let has_late_batch =
+            !slot.is_late_batch() && service.entry.is_unanswered(slot.to_late_batch().number);
+        service.call_exit(slot, Some(index), MixRequest::Batch { part, has_late_batch }).await
     }
 
     async fn copy_part(&self, download: Arc<AnswerDownload>, index: u32) -> Result<()> {
@@ -151,7 +153,7 @@ impl Calls<'_> {
         let _ = service.call_exit(&slot, None, MixRequest::Finish(self.credential)).await;
         service.start_step(move |service| {
             if !checked_download.verify_cover(&service.core.get_network()) {
-                tracing::error!(slot = slot.number, exit = %slot.exit, "the exit returned no receipt for a cover record");
+                tracing::error!(slot = slot.get_base_number(), exit = %slot.exit, "the exit returned no receipt for a cover record");
                 service.counters.incomplete_batches_total.add(1);
             }
             Ok(())
@@ -207,4 +209,81 @@ async fn move_parts<T, F: Future<Output = Result<T>>>(
 
 fn is_call_failure(error: &Error) -> bool {
     matches!(error, Error::Rejected(MixRejection::ExitUnavailable))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs::File, os::unix::fs::MetadataExt, pin::pin};
+
+    use futures::FutureExt;
+    use qcf_protocol::{
+        Parameters, Schedule, SlotSettings,
+        constants::DEFAULT_PERIOD_MS,
+        envelope::Part,
+        testing::{START_MS, TestNetwork, create_mix_key, create_mixes},
+    };
+
+    use super::*;
+    use crate::{AgreedTime, Mix, MixConfig};
+
+    /// Lets every blocking step end between two polls, so that all parts' responses arrive together.
+    async fn resume_in_lockstep(transfer: &mut Transfer<'_>) -> Result<()> {
+        let mut resume = pin!(transfer.resume());
+        loop {
+            let result = resume.as_mut().now_or_never();
+            tokio::task::spawn_blocking(|| ()).await.unwrap();
+            if let Some(result) = result {
+                return result;
+            }
+        }
+    }
+
+    #[test]
+    fn file_of_answers_is_created_before_any_part_and_no_failed_part_replaces_it() {
+        let settings = SlotSettings { cover_per_mailbox_per_hour: 1000, ..SlotSettings::DEFAULT };
+        let parameters = Parameters::new(1).with_mixes(create_mixes(1), settings);
+        let schedule = Schedule { start_ms: START_MS, period_ms: DEFAULT_PERIOD_MS };
+        let network = TestNetwork::with_parameters(4, parameters, schedule, 1).network;
+        let (directory, key, rng) =
+            (tempfile::tempdir().unwrap(), create_mix_key(0), &mut rand::rng());
+        let example = toml::from_str(include_str!("../../../../packaging/mix.example.toml"));
+        let config = MixConfig { data_directory: directory.path().into(), ..example.unwrap() };
+        let service = Mix::open(config, key.clone(), network.clone()).unwrap().service;
+        let slot = network.get_slot(0).unwrap();
+        let [start, end] = [slot.start_ms, slot.end_ms].map(|now_ms| AgreedTime {
+            network: network.clone().into(),
+            checkpoint_ms: now_ms,
+            now_ms,
+        });
+        let exit_key =
+            service.exit.issue_key(&start, &EntryCredential::sign(&network, &slot, &key), rng);
+        service.entry.open_slot(&start, 0, exit_key.unwrap(), rng).unwrap();
+        let mut batch = service.entry.fix_batch(&end, &slot, rng).unwrap();
+        batch.is_recovered = true;
+
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(1).enable_time().build().unwrap().block_on(async {
+            service.clock.set_time(end.clone());
+            let link = ExitLink::new(Duration::from_millis(100));
+            let mut transfer = Transfer::new(&service, &link, &slot, batch.into());
+            let path = directory.path().join("entry/.answers-0");
+            assert!(resume_in_lockstep(&mut transfer).await.is_err());
+            let is_created_first = path.exists();
+
+            // An exit with a batch of one envelope serves part 0, and rejects the others.
+            let part = Part::sign(&network, &slot, 1, 0, vec![InnerEnvelope([0; _])], &key);
+            let exit_batch = service.exit.add_part(&end, part).unwrap().unwrap();
+            service
+                .exit
+                .fix_release(&network, exit_batch, rng)
+                .unwrap()
+                .complete_answers()
+                .unwrap();
+            assert!(resume_in_lockstep(&mut transfer).await.is_err());
+            let file = File::open(&path).unwrap();
+            assert!(resume_in_lockstep(&mut transfer).await.is_err());
+            assert_eq!(file.metadata().unwrap().nlink(), 1, "a retry unlinked the answers' file");
+            assert!(is_created_first, "a part's transfer created the answers' file");
+        });
+    }
 }

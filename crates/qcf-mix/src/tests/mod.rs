@@ -2,6 +2,7 @@
 
 mod durability;
 mod erasure;
+mod late_batches;
 mod rules;
 
 use std::{
@@ -62,7 +63,7 @@ impl Fixture {
     /// Opens both mixes, with the servers' word that no recovered key's slot was released.
     fn open_route(&self, directory: &Path) -> Result<Route> {
         let route = self.recover_route(directory)?;
-        for slot in route.exit.list_recovered_keys() {
+        for (slot, _) in route.exit.list_recovered_keys() {
             route.exit.resolve_recovered_key(slot.number, false)?;
         }
         Ok(route)
@@ -119,7 +120,9 @@ impl Fixture {
         let time = self.get_time();
         for index in (0..InnerEnvelope::count_parts(batch.count_envelopes())).rev() {
             let part = batch.sign_part(&time.network, index, &create_mix_key(0));
-            if let Some(complete) = route.exit.add_part(&time, part)? {
+            if let Some(mut complete) = route.exit.add_part(&time, part)? {
+                complete.has_late_batch =
+                    route.entry.is_unanswered(self.slot.to_late_batch().number);
                 route.exit.fix_release(&time.network, complete, &mut self.rng)?;
             }
         }
@@ -137,7 +140,8 @@ impl Fixture {
     fn save_release(&mut self, release: &Release) -> Result<()> {
         for index in 0..release.count_groups() {
             let (records, key) = (release.get_group(index), create_mix_key(1));
-            let group = RecordGroup::sign(&self.test.network, self.slot.number, records, &key);
+            let group =
+                RecordGroup::sign(&self.test.network, self.slot.get_base_number(), records, &key);
             group.check_records(&self.test.network).unwrap();
             let (receipts, network) = (self.test.save_group(&group), &self.test.network);
             let checkpoint = receipts.checkpoint.clone().verify(network).unwrap();
@@ -191,7 +195,8 @@ impl Fixture {
 
     /// Returns whether the answer of `sender` holds a valid receipt.
     fn collect_receipt(&self, route: &Route, sender: &Sender) -> Result<bool> {
-        let (_, answer) = route.entry.collect_answer(self.slot.number, &sender.ticket)?;
+        let (_, answer) =
+            route.entry.collect_answer(self.slot.get_base_number(), &sender.ticket)?;
         let proof = sender.key.open(&answer).unwrap();
         Ok(proof.map(|proof| proof.verify(&self.test.network).unwrap()).is_some())
     }

@@ -85,7 +85,7 @@ fn entry_serves_only_the_first_exit_key_also_after_a_restart() {
 
 #[test]
 fn entry_takes_one_envelope_for_each_ticket_up_to_the_limit() {
-    let settings = SlotSettings { slot_s: 1, pass_limit_per_s: 70, ..SETTINGS };
+    let settings = SlotSettings { slot_s: 1, pass_limit_per_s: 104, ..SETTINGS };
     let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(settings));
     let route = fixture.open_route(directory.path()).unwrap();
     let offer = fixture.get_offer(&route).unwrap();
@@ -101,34 +101,40 @@ fn entry_takes_one_envelope_for_each_ticket_up_to_the_limit() {
     assert_rejected(fixture.get_offer(&route), MixRejection::SlotFull);
 }
 
-fn add_reservation(route: &Route, time: &AgreedTime, sender: &Sender) -> Result<()> {
+pub(super) fn add_reservation(route: &Route, time: &AgreedTime, sender: &Sender) -> Result<()> {
     let reservation =
         Reservation { slot: 0, ticket_hash: sender.ticket.compute_hash(), work: FREE_WORK };
     route.entry.add_reservation(time, &reservation)
 }
 
 #[test]
-fn only_a_short_slot_waits_beyond_its_end_and_only_for_a_paid_reservation() {
-    for (slot_s, record_difficulty, expected) in [
-        (1, 4, [false, false, true]),
-        (1, 1 << 15, [false, true, true]),
-        (600, 4, [false, true, true]),
-    ] {
+fn no_slot_waits_beyond_its_end_and_only_a_paid_reservation_opens_a_late_batch() {
+    for (slot_s, record_difficulty, expected) in
+        [(1, 4, true), (1, 1 << 15, false), (19, 4, true), (20, 4, false), (600, 4, false)]
+    {
         let mut fixture = Fixture::new(SlotSettings { slot_s, record_difficulty, ..SETTINGS });
         let (directory, slot, time) = (tempdir().unwrap(), fixture.slot, fixture.get_time());
         let route = fixture.open_route(directory.path()).unwrap();
         let offer = fixture.get_offer(&route).unwrap();
         let result = add_reservation(&route, &time, &fixture.create_sender(&offer));
         assert_eq!(result.is_ok(), record_difficulty == 4);
-        let is_due =
-            |now_ms| route.entry.poll_batch_due(&AgreedTime { now_ms, ..time.clone() }, &slot);
-        assert_eq!([slot.end_ms - 1, slot.end_ms, slot.end_ms + 10_000].map(is_due), expected);
+        let is_due = |slot, now_ms| {
+            route.entry.poll_batch_due(&AgreedTime { now_ms, ..time.clone() }, &slot)
+        };
+        assert!(!is_due(slot, slot.end_ms - 1) && is_due(slot, slot.end_ms));
+        fixture.fix_batch(&route).unwrap();
+        let (late, deadline_ms) = (slot.to_late_batch(), slot.get_upload_deadline_ms());
+        assert_eq!(route.entry.is_unanswered(late.number), expected);
+        assert_eq!(
+            [is_due(late, deadline_ms.max(slot.end_ms + 1) - 1), is_due(late, deadline_ms)],
+            [!expected, true]
+        );
     }
 }
 
 #[test]
 fn every_acknowledged_reservation_gets_its_envelope_into_the_slot() {
-    let mut fixture = Fixture::new(SlotSettings { slot_s: 1, pass_limit_per_s: 70, ..SETTINGS });
+    let mut fixture = Fixture::new(SlotSettings { slot_s: 1, pass_limit_per_s: 104, ..SETTINGS });
     let (directory, slot, time) = (tempdir().unwrap(), fixture.slot, fixture.get_time());
     let route = fixture.open_route(directory.path()).unwrap();
     let offer = fixture.get_offer(&route).unwrap();
@@ -141,7 +147,12 @@ fn every_acknowledged_reservation_gets_its_envelope_into_the_slot() {
 
     let ended = AgreedTime { now_ms: slot.end_ms, ..time.clone() };
     assert_rejected(add_reservation(&route, &ended, &extra_sender), MixRejection::Closed);
-    for sender in &senders {
+    assert!(route.upload(&senders[0]).unwrap());
+    fixture.fix_batch(&route).unwrap();
+    assert!(!route.upload(&senders[0]).unwrap());
+    assert_rejected(route.upload(&extra_sender), MixRejection::SlotFull);
+    let slot = slot.to_late_batch();
+    for sender in &senders[1..] {
         assert!(!route.entry.poll_batch_due(&ended, &slot));
         // A repeat through another relay may arrive before or after the envelope.
         add_reservation(&route, &ended, sender).unwrap();

@@ -29,7 +29,7 @@ const RETRY_DURATION_DIVISOR: u32 = 20;
 const MAX_RETRY_DURATION: Duration = Duration::from_secs(7);
 /// Each reservation costs the work of an envelope.
 const MAX_RESERVATION_COUNT: u32 = 5;
-/// The entry may have taken such a reservation, and a short slot would wait 10 s for its envelope.
+/// The entry may have taken such a reservation, and a late batch would wait 10 s for its envelope.
 const UNANSWERED_RESERVATION_RETRY_COUNT: u32 = 2;
 
 /// Why there is no offer. Nothing of the request has left the device.

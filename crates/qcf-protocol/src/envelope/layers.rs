@@ -146,7 +146,7 @@ impl InnerEnvelope {
 }
 
 fn encode_info(network_id: &Digest, slot: &Slot, role: Role) -> Vec<u8> {
-    encode_labeled("qcf-v1-envelope", &(network_id, slot.number, role))
+    encode_labeled("qcf-v1-envelope", &(network_id, slot.get_base_number(), role))
 }
 
 fn open_layer<T: BorshDeserialize>(

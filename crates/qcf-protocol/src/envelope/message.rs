@@ -33,16 +33,20 @@ pub enum MixRequest {
         room: u32,
     },
     /// [`MixResponse::Done`] promises nothing: only [`Self::Answers`] shows that the whole batch
-    /// has arrived.
-    Batch(Part<InnerEnvelope>),
+    /// has arrived. With `has_late_batch`, the exit keeps the slot's key for a late batch.
+    Batch {
+        part: Part<InnerEnvelope>,
+        has_late_batch: bool,
+    },
     /// Asks for part `index` of the answers. [`MixRejection::Absent`] asks for the batch.
     Answers {
         credential: EntryCredential,
         index: u32,
     },
-    /// The entry has synced the answers, so the exit erases them.
+    /// The entry has synced the answers, so the exit erases them. Or a late batch has stayed empty, so
+    /// it erases the key.
     Finish(EntryCredential),
-    /// After [`MixResponse::Done`], the slot has room for the ticket's envelope and waits for it until
+    /// After [`MixResponse::Done`], the slot has room for the ticket's envelope and takes it until
     /// [`Slot::get_upload_deadline_ms`].
     Reserve(Reservation),
 }

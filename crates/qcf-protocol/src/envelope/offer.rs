@@ -96,6 +96,11 @@ impl VerifiedOffer {
         &self.slot
     }
 
+    /// Returns the same keys for the slot's late batch.
+    pub fn to_late_batch(&self) -> Self {
+        Self { slot: self.slot.to_late_batch(), ..*self }
+    }
+
     pub fn get_offer(&self) -> &Offer {
         &self.offer
     }

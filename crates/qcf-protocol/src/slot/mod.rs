@@ -19,8 +19,11 @@ use crate::{
 };
 
 /// Reservations end this part of a slot before its end at most. So a slot of 20 s or more holds the
-/// whole [`UPLOAD_GRACE_MS`], and no client can delay it.
+/// whole [`UPLOAD_GRACE_MS`], and has no late batch.
 const MAX_GRACE_SLOT_DIVISOR: u64 = 2;
+/// Between mixes, a slot's number with this bit stands for its late batch: the envelopes that arrive
+/// after its end and before its upload deadline.
+pub const LATE_BATCH_FLAG: u64 = 1 << 63;
 
 /// What an operator publishes about a mix.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -90,6 +93,11 @@ pub enum SlotError {
     Unknown { number: u64 },
 }
 
+/// Returns how many batches a slot of `length_ms` can have. Each has both mixes' whole cover.
+pub fn get_max_batch_count(length_ms: u64) -> usize {
+    1 + usize::from(length_ms / MAX_GRACE_SLOT_DIVISOR < UPLOAD_GRACE_MS)
+}
+
 impl MixDescriptor {
     pub fn validate(&self) -> Result<(), VerifyError> {
         require_name(Field::MixName, &self.name)?;
@@ -121,6 +129,20 @@ impl WorkTerms {
 }
 
 impl Slot {
+    /// Returns the slot under the number of its late batch.
+    pub fn to_late_batch(&self) -> Self {
+        Self { number: self.number | LATE_BATCH_FLAG, ..*self }
+    }
+
+    pub fn is_late_batch(&self) -> bool {
+        self.number & LATE_BATCH_FLAG != 0
+    }
+
+    /// Returns the number that clients and servers know, which lacks [`LATE_BATCH_FLAG`].
+    pub fn get_base_number(&self) -> u64 {
+        self.number & !LATE_BATCH_FLAG
+    }
+
     pub fn get_expiry_ms(&self) -> u64 {
         u64::from(self.expiry_s) * 1000
     }
@@ -138,7 +160,7 @@ impl Slot {
         self.end_ms - UPLOAD_GRACE_MS.min((self.end_ms - self.start_ms) / MAX_GRACE_SLOT_DIVISOR)
     }
 
-    /// Returns when the entry closes the slot although a reservation has no envelope.
+    /// Returns the first time at which the entry takes no envelope, although one is reserved.
     pub fn get_upload_deadline_ms(&self) -> u64 {
         (self.get_reservation_deadline_ms() + UPLOAD_GRACE_MS)
             .min(self.end_ms + self.get_expiry_ms().saturating_sub(self.end_ms) / 4)

@@ -1,6 +1,6 @@
 //! Looks up slots by number, by time and by a record's expiry.
 
-use super::{MixDescriptor, Slot, SlotError, WorkTerms, history::SlotTerms};
+use super::{LATE_BATCH_FLAG, MixDescriptor, Slot, SlotError, WorkTerms, history::SlotTerms};
 use crate::{
     Config, Network, Schedule,
     constants::{MIN_OFFER_LEAD_MS, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
@@ -49,6 +49,11 @@ impl Network {
             cover_per_mailbox_per_hour: settings.cover_per_mailbox_per_hour,
             mailbox_count: config.parameters.get_layout(period).get_mailbox_count(),
         })
+    }
+
+    /// Like [`Self::get_slot`], for a `number` that may have [`LATE_BATCH_FLAG`].
+    pub fn get_batch_slot(&self, number: u64) -> Result<Slot, SlotError> {
+        Ok(Slot { number, ..self.get_slot(number & !LATE_BATCH_FLAG)? })
     }
 
     /// Returns the slot that contains `time_ms`, or the first known slot if that is later.

@@ -161,7 +161,10 @@ fn client_messages_have_one_size_and_parts_fit_a_message() {
     let Route { network, slot, .. } = &route;
     let (key, envelopes) =
         (create_mix_key(0), vec![InnerEnvelope([1; _]); InnerEnvelope::PART_LENGTH]);
-    let batch = MixRequest::Batch(Part::sign(network, slot, 0, 0, envelopes, &key));
+    let batch = MixRequest::Batch {
+        part: Part::sign(network, slot, 0, 0, envelopes, &key),
+        has_late_batch: false,
+    };
     assert!(Request::Mix(Box::new(batch)).encode().len() <= MAX_MESSAGE_SIZE);
     let part = Part::sign(network, slot, 0, 0, vec![answer; SealedAnswer::PART_LENGTH], &key);
     assert!(

@@ -60,18 +60,25 @@ fn list_counts(config: &MixConfig) -> Result<Report> {
     let (network, mut entries) = (config.load_network()?, Vec::new());
     let mut rows = vec![["SLOT", "ROLE", "COUNT", "MIX"].map(String::from).into()];
     for signed in qcf_mix::read_counts(&config.data_directory)? {
-        let slot = network.get_slot(signed.slot)?;
+        let slot = network.get_batch_slot(signed.slot)?;
         signed
             .verify(&network, &slot)
-            .with_context(|| format!("invalid count of slot {}", slot.number))?;
+            .with_context(|| format!("invalid count of slot {}", slot.get_base_number()))?;
         let key = signed.role.get_identity_key(&slot);
         let name = network.find_mix(key).map_or_else(|| key.to_string(), |mix| mix.name.clone());
         let role = format!("{:?}", signed.role).to_lowercase();
         entries.push(json!({
-            "slot": slot.number, "role": role, "count": signed.count,
+            "slot": slot.get_base_number(), "is_late_batch": slot.is_late_batch(),
+            "role": role, "count": signed.count,
             "identity_key": key, "signature": signed.signature,
         }));
-        rows.push(vec![slot.number.to_string(), role, signed.count.to_string(), name]);
+        let suffix = if slot.is_late_batch() { " (late)" } else { "" };
+        rows.push(vec![
+            format!("{}{suffix}", slot.get_base_number()),
+            role,
+            signed.count.to_string(),
+            name,
+        ]);
     }
     Ok(Report::new(json!({ "counts": entries }), format_table(&rows)))
 }

@@ -14,6 +14,7 @@ use qcf_gateway::Handler;
 use qcf_mix::Mix;
 use qcf_protocol::{
     LogId, Network, Record, Request, Response, Slot,
+    constants::UPLOAD_GRACE_MS,
     envelope::{
         AnswerKey, AnswerSecret, MixRejection, MixRequest, MixResponse, Part, Ticket, VerifiedOffer,
     },
@@ -61,9 +62,25 @@ fn list_fields(list: &Value, field: &str) -> Value {
 }
 
 impl Sender {
-    /// With `is_slot_held`, it leaves its reservation unused, so that the entry sends no batch until
-    /// the upload grace has passed.
+    /// With `is_slot_held`, it takes a later slot, so that the entry sends no batch until the upload
+    /// grace has passed.
     fn upload_record(&self, is_slot_held: bool) -> Upload {
+        let slot = self.core.get_network().get_slot(0).unwrap();
+        let lead_ms = if is_slot_held {
+            UPLOAD_GRACE_MS - (slot.end_ms - slot.get_reservation_deadline_ms())
+        } else {
+            0
+        };
+        self.upload_with_hook(Duration::from_millis(lead_ms), |_| true)
+    }
+
+    /// Reserves a slot that leaves `lead`, and calls `on_reservation`. If that returns false, the
+    /// envelope has another ticket, so that the reservation stays unused.
+    fn upload_with_hook(
+        &self,
+        lead: Duration,
+        on_reservation: impl FnOnce(&Slot) -> bool,
+    ) -> Upload {
         self.runtime.block_on(async {
             let (operation, rng) = (self.core.start_operation(), &mut rand::rng());
             let mut pay_ticket = async |offer: &VerifiedOffer| {
@@ -73,14 +90,15 @@ impl Sender {
             };
             let mut search = SlotSearch::new(&operation);
             let (checkpoint, offer, reserved) = loop {
-                let (checkpoint, offer) = search.find_offer(|_| Duration::ZERO).await.unwrap();
+                let (checkpoint, offer) = search.find_offer(|_| lead).await.unwrap();
                 let (ticket, work) = pay_ticket(&offer).await;
                 if search.reserve_slot(offer.get_slot(), &ticket, work).await.unwrap() {
                     break (checkpoint, offer, (ticket, work));
                 }
             };
             let slot = *offer.get_slot();
-            let (ticket, work) = if is_slot_held { pay_ticket(&offer).await } else { reserved };
+            let (ticket, work) =
+                if on_reservation(&slot) { reserved } else { pay_ticket(&offer).await };
             let record =
                 Record::create_cover(&Ephemeral::generate(rng).get_point(), slot.expiry_s, rng);
             let log = LogId { period: slot.period, mailbox: 3 };
@@ -162,13 +180,31 @@ fn entry_counts_a_batch_whose_cover_gets_no_receipts() {
 }
 
 #[test]
-#[should_panic(expected = "known-9")]
 fn unused_reservation_does_not_delay_a_short_slot() {
-    let (_cluster, sender) = launch_cluster(2);
-    let upload = sender.upload_record(true);
+    let (cluster, sender) = launch_cluster(2);
+    let upload = sender.upload_with_hook(Duration::ZERO, |_| false);
     let start = std::time::Instant::now();
     assert!(sender.collect_receipt(&upload));
-    assert!(start.elapsed() < Duration::from_secs(4), "known-9: the slot waited for the upload");
+    assert!(start.elapsed() < Duration::from_secs(4), "the slot waited for the upload");
+    let directory =
+        cluster.load_mix_config(sender.get_route(&upload.slot)[1]).unwrap().data_directory;
+    let key_file = directory.join(format!("exit/key-late-{}", upload.slot.number));
+    wait_until("the exit has erased the late batch's key", || !key_file.exists());
+}
+
+#[test]
+fn envelope_that_arrives_after_its_slot_was_released_gets_a_receipt_from_a_restarted_exit() {
+    let (cluster, sender) = launch_cluster(2);
+    let mixes = cluster.list_mixes();
+    let upload = sender.upload_with_hook(Duration::ZERO, |slot| {
+        let exit = &mixes[sender.get_route(slot)[1]];
+        let key_file = exit.get_directory().join(format!("data/exit/key-{}", slot.number));
+        wait_until("the exit has the first batch", || !key_file.exists());
+        exit.kill().unwrap();
+        true
+    });
+    cluster.start_mix(sender.get_route(&upload.slot)[1]).unwrap();
+    assert!(sender.collect_receipt(&upload));
 }
 
 #[test]

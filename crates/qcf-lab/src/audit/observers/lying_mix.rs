@@ -22,6 +22,7 @@ use qcf_protocol::{
         AnswerSecret, EntryCredential, InnerEnvelope, MixRejection, MixRequest, MixResponse, Offer,
         OpenedEnvelope, Part, PartItem, Role, SealedAnswer, SlotSecret, VerifiedOffer,
     },
+    slot::LATE_BATCH_FLAG,
 };
 use tokio::{
     sync::SetOnce,
@@ -88,7 +89,9 @@ impl LyingMix {
 
     /// Returns the mailbox of each envelope in the batch of slot `number`, but the observer's own.
     pub fn list_batch_mailboxes(&self, number: u64) -> Vec<u32> {
-        self.get_state(number).batch_mailboxes.lock().clone()
+        [number, number | LATE_BATCH_FLAG]
+            .map(|number| self.get_state(number).batch_mailboxes.lock().clone())
+            .concat()
     }
 
     fn get_state(&self, number: u64) -> Arc<SlotState> {
@@ -127,8 +130,9 @@ impl LyingMix {
                 Role::Exit,
                 key,
             )),
-            MixRequest::Batch(Part { count, index, items, .. }) => {
-                let (state, slot) = (self.get_state(count.slot), network.get_slot(count.slot)?);
+            MixRequest::Batch { part: Part { count, index, items, .. }, .. } => {
+                let (state, slot) =
+                    (self.get_state(count.slot), network.get_batch_slot(count.slot)?);
                 let mut parts = state.parts.lock();
                 let part_count = InnerEnvelope::count_parts(count.count as usize);
                 if parts.insert(index, items).is_none() && parts.len() == part_count as usize {
@@ -139,7 +143,7 @@ impl LyingMix {
             }
             MixRequest::Answers { credential, index } => {
                 let (state, slot) =
-                    (self.get_state(credential.slot), network.get_slot(credential.slot)?);
+                    (self.get_state(credential.slot), network.get_batch_slot(credential.slot)?);
                 if state.parts.lock().is_empty() {
                     bail!(MixRejection::Closed);
                 }
@@ -231,7 +235,7 @@ impl LyingMix {
                 items.to_vec(),
                 &self.identity_key,
             );
-            self.call_exit(slot, MixRequest::Batch(part)).await?;
+            self.call_exit(slot, MixRequest::Batch { part, has_late_batch: false }).await?;
         }
         let mut answers = Vec::new();
         for index in 0..SealedAnswer::count_parts(batch.len()) {
@@ -259,7 +263,12 @@ impl LyingMix {
             contents.iter().filter(|content| !self.flood.mailboxes.contains(&content.log.mailbox));
         let records = Vec::from_iter(released.map(|content| (content.log, content.record)));
         let sign_group = |records: &[_]| {
-            RecordGroup::sign(&network, slot.number, records.to_vec(), &self.identity_key)
+            RecordGroup::sign(
+                &network,
+                slot.get_base_number(),
+                records.to_vec(),
+                &self.identity_key,
+            )
         };
         let groups = Vec::from_iter(records.chunks(MAX_GROUP_RECORD_COUNT).map(sign_group));
         let receipts =
