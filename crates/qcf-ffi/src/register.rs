@@ -87,8 +87,12 @@ pub struct RegisterProgress {
     pub code_count: u32,
     pub token_count: u32,
     pub valid_share_count: u32,
-    /// The current step, in English.
+    /// The current step and any `email_refusal`, in English.
     pub description: String,
+    /// Why a server has refused an email that names this registration. The call keeps waiting, since the
+    /// server may be lying or the email be a stranger's. Show it, and offer the mailed codes.
+    #[uniffi(default = None)]
+    pub email_refusal: Option<String>,
 }
 
 /// A finished registration.
@@ -225,7 +229,38 @@ fn notify_listener(listener: &dyn RegisterListener, event: Event) {
             code_count: progress.code_count as u32,
             token_count: progress.token_count as u32,
             valid_share_count: progress.valid_share_count as u32,
-            description: progress.to_string(),
+            description: match progress.email_refusal {
+                Some(reason) => format!("{progress}; a server refused the email: {reason}"),
+                None => progress.to_string(),
+            },
+            email_refusal: progress.email_refusal.map(|reason| reason.to_string()),
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use qcf_protocol::registration::ProofError;
+
+    use super::*;
+
+    impl RegisterListener for mpsc::Sender<RegisterProgress> {
+        fn on_email(&self, _: ProofEmail) {}
+
+        fn on_progress(&self, progress: RegisterProgress) {
+            self.send(progress).unwrap();
+        }
+    }
+
+    #[test]
+    fn listener_is_told_why_the_email_was_refused() {
+        let ((sender, receiver), mut progress) = (mpsc::channel(), register::Progress::default());
+        progress.email_refusal = Some(ProofError::AlteredText);
+        notify_listener(&sender, Event::Progress(progress));
+        let (reported, expected) = (receiver.recv().unwrap(), ProofError::AlteredText.to_string());
+        assert!(reported.description.contains(&expected), "{}", reported.description);
+        assert_eq!(reported.email_refusal, Some(expected));
     }
 }

@@ -94,7 +94,10 @@ impl MailArguments {
         }
         for &ip in &self.sending_ip {
             if resolver.evaluate_spf(domain, ip).await? == Some(false) {
-                problems.push(format!("the SPF record of {domain} does not authorize {ip}"));
+                problems.push(format!(
+                    "the SPF record of {domain} does not authorize {ip}, unless by a macro of the \
+                     sender or the host name, which this check cannot expand"
+                ));
             }
             if !resolver.has_confirmed_name(ip).await? {
                 problems.push(format!("{ip} has no PTR record whose name resolves to it"));
