@@ -1,12 +1,20 @@
 //! P5: outcomes agree with the faults in force.
 
 use anyhow::{Result, bail, ensure};
+use qcf_protocol::Slot;
 
 use super::{
     evidence::{Evidence, get_final_outcome},
+    timeline::RESUME_TIMEOUT_US,
     verdict::Findings,
 };
-use crate::history::{Call, FetchOutcome, SendEntry, SendOutcome};
+use crate::{
+    history::{Call, FetchOutcome, SendEntry, SendOutcome},
+    replay::convert_ms_to_us,
+};
+
+/// docs/sending.md: the first request comes within 13% of a slot, and the next 6% later.
+const COLLECTION_DELAY_SLOT_PERCENT: i64 = 19;
 
 pub fn check_outcomes(evidence: &Evidence) -> Findings {
     let mut findings = Findings::default();
@@ -30,12 +38,6 @@ pub fn is_service_expected(evidence: &Evidence, call: &Call) -> bool {
     evidence.run.trace.ramp.is_none() && evidence.timeline.has_quorum(call.start_us..call.end_us)
 }
 
-pub fn overlaps_mix_fault(evidence: &Evidence, call: &Call) -> bool {
-    let (start_ms, end_ms) = (call.start_us / 1000, call.end_us / 1000);
-    let mut faults_ms = evidence.run.mix_faults_ms.iter();
-    faults_ms.any(|fault| start_ms <= fault.end as i64 && fault.start as i64 <= end_ms)
-}
-
 fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
     let (Evidence { logs, timeline, .. }, call) = (evidence, &send.call);
     match (get_final_outcome(send).0, &send.submission) {
@@ -45,36 +47,81 @@ fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
                 bail!("the refused record is at position {position} of {log:?}");
             }
         }
-        (SendOutcome::Unknown, submission) => {
-            // An exit gets no receipt for a record that expires during an outage.
-            let restore_ms =
-                evidence.run.start_unix_ms.saturating_add_signed(evidence.run.restore_us / 1000);
-            let may_stay_unknown = submission.as_ref().is_some_and(|sent| match sent.upload {
-                Some(upload) => !upload.is_acknowledged || sent.record.0.is_expired(restore_ms),
-                None => logs.is_deleted(sent.log),
-            });
-            ensure!(may_stay_unknown, "the unknown outcome was never resolved");
+        (SendOutcome::Unknown, _) => {
+            ensure!(may_stay_unknown(evidence, send), "the unknown outcome was never resolved");
         }
         _ => {}
     }
-    let is_expected = is_service_expected(evidence, call) && !overlaps_mix_fault(evidence, call);
+    if let Some(upload) = send.get_upload() {
+        ensure!(
+            !timeline.lacks_quorum(call.start_us..upload.end_us),
+            "the record left while no quorum was connected"
+        );
+    }
+    let is_expected = is_service_expected(evidence, call)
+        && !evidence.mix_timeline.has_two_stopped_mixes(&(call.start_us..call.end_us));
     match send.outcome {
-        SendOutcome::Saved if timeline.lacks_quorum(call) => {
+        SendOutcome::Saved if timeline.lacks_quorum(call.start_us..call.end_us) => {
             bail!("the send was saved while no quorum was connected")
         }
         SendOutcome::Refused if is_expected => {
             bail!("the send was refused although at most f servers were faulty")
         }
-        SendOutcome::Unknown if is_expected => {
+        SendOutcome::Unknown if is_expected && !is_delayed_by_route(evidence, send) => {
             bail!("the outcome was unknown although at most f servers were faulty")
         }
         _ => Ok(()),
     }
 }
 
+/// Returns whether the envelope of `send` never reached its entry, or expired because of a fault.
+fn may_stay_unknown(evidence: &Evidence, send: &SendEntry) -> bool {
+    let Evidence { run, logs, timeline, mix_timeline, .. } = evidence;
+    let Some(submission) = &send.submission else { return false };
+    let Some(upload) = submission.upload else { return logs.is_deleted(submission.log) };
+    let record = &submission.record.0;
+    if !upload.is_acknowledged && logs.find_position(submission.log, &record.hash_leaf()).is_none()
+    {
+        return true;
+    }
+    let expiry_us = convert_ms_to_us(
+        (u64::from(record.get_expiry_s()) * 1000).saturating_sub(run.start_unix_ms),
+    );
+    // An exit takes a batch at least until the last third of its lifetime.
+    let last_third = expiry_us - (expiry_us - submission.start_us) / 3..expiry_us;
+    let has_route_fault =
+        |slot: Slot| mix_timeline.find_recovery_us(&[slot.entry, slot.exit], &last_third).is_some();
+    last_third.start <= run.restore_us.saturating_add(RESUME_TIMEOUT_US)
+        && (run.trace.ramp.is_some()
+            || evidence.find_slot(send).is_some_and(has_route_fault)
+            || !timeline.has_quorum(last_third))
+}
+
+/// Returns whether the entry of `send` was stopped during an upload that it did not acknowledge, or
+/// a mix of its route when it last asked for its receipt.
+fn is_delayed_by_route(evidence: &Evidence, send: &SendEntry) -> bool {
+    let Some((upload, slot)) = send.get_upload().zip(evidence.find_slot(send)) else {
+        return false;
+    };
+    let Call { start_us, end_us, .. } = send.call;
+    let is_stopped =
+        |mixes: &[_], times| evidence.mix_timeline.find_recovery_us(mixes, &times).is_some();
+    (!upload.is_acknowledged && is_stopped(&[slot.entry], start_us..upload.end_us))
+        || is_stopped(&[slot.entry, slot.exit], end_us - get_collection_delay_us(evidence)..end_us)
+}
+
+/// Returns the time after a slot's end within which each sender has asked twice for her receipt.
+/// With slots of 1 s, the entry holds her first request instead.
+pub fn get_collection_delay_us(evidence: &Evidence) -> i64 {
+    let slot_s = evidence.run.trace.slot_s.filter(|slot_s| *slot_s > 1).unwrap_or(0);
+    i64::from(slot_s) * 1_000_000 * COLLECTION_DELAY_SLOT_PERCENT / 100
+}
+
 fn check_fetch(evidence: &Evidence, call: &Call, outcome: FetchOutcome) -> Result<()> {
+    let is_answer_expected = evidence.run.trace.ramp.is_none()
+        && evidence.timeline.has_readable_server(call.start_us..call.end_us);
     match outcome {
-        FetchOutcome::Fresh if evidence.timeline.lacks_quorum(call) => {
+        FetchOutcome::Fresh if evidence.timeline.lacks_quorum(call.start_us..call.end_us) => {
             bail!("the fetch was fresh while no quorum was connected")
         }
         FetchOutcome::Stale if is_service_expected(evidence, call) => {
@@ -82,6 +129,9 @@ fn check_fetch(evidence: &Evidence, call: &Call, outcome: FetchOutcome) -> Resul
         }
         FetchOutcome::Failed if is_service_expected(evidence, call) => {
             bail!("the fetch failed although at most f servers were faulty")
+        }
+        FetchOutcome::Failed if is_answer_expected => {
+            bail!("the fetch failed, and was not stale, although an honest server could answer")
         }
         _ => Ok(()),
     }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use qcf_protocol::{
-    Address, Checkpoint, Head, Header, LogId, Network, Record, VerifiedCheckpoint, VerifyError,
+    Address, Checkpoint, Head, Header, LogId, Network, Record, Slot, VerifiedCheckpoint,
+    VerifyError,
 };
 use rayon::prelude::*;
 
-use super::{logs::AgreedLogs, timeline::Timeline};
+use super::{logs::AgreedLogs, mix_timeline::MixTimeline, timeline::Timeline};
 use crate::history::{
     Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, InvalidBlockEntry, LogEntry,
     PhoneEntry, ProcessKind, ReceiptEvidence, RegisterEntry, Run, SampleEntry, SendEntry,
@@ -44,6 +45,7 @@ pub struct Evidence {
     pub initial_lengths: HashMap<LogId, u64>,
     pub logs: AgreedLogs,
     pub timeline: Timeline,
+    pub mix_timeline: MixTimeline,
 }
 
 /// A head that a client was shown. Its checkpoint is verified.
@@ -68,6 +70,7 @@ impl Evidence {
         let network = Network::parse(&run.network).context("the network of history line 1")?;
         let server_count = network.get_config().roster.members.len();
         let mut evidence = Self {
+            mix_timeline: MixTimeline::new(&run, &network),
             run,
             network,
             checkpoints: HashMap::new(),
@@ -126,6 +129,11 @@ impl Evidence {
         let crashes = evidence.crashes.iter().map(|line| &line.entry);
         evidence.timeline = Timeline::new(server_count, faults, crashes, &Vec::from_iter(activity));
         Ok(evidence)
+    }
+
+    /// Returns the slot to which `send` uploaded its envelope.
+    pub fn find_slot(&self, send: &SendEntry) -> Option<Slot> {
+        self.network.get_slot(send.get_upload()?.slot).ok()
     }
 
     pub fn get_checkpoint(&self, id: &CheckpointId) -> Result<&VerifiedCheckpoint> {

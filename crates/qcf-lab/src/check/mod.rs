@@ -9,6 +9,7 @@ mod evidence;
 mod growth;
 mod inbox;
 mod logs;
+mod mix_timeline;
 mod phones;
 mod reads;
 mod registration;

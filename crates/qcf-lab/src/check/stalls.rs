@@ -1,84 +1,154 @@
 //! P6: with f faulty servers at most, sends and registrations never stall for long.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
-use anyhow::anyhow;
+use anyhow::{Result, ensure};
 
 use super::{
-    availability::overlaps_mix_fault,
+    availability::get_collection_delay_us,
     evidence::{Evidence, Line},
     verdict::Findings,
 };
 use crate::{
-    history::{Call, SendOutcome},
+    history::{Call, SendEntry, SendOutcome},
+    replay::convert_ms_to_us,
     report::latency::{Span, list_gaps_us},
 };
 
 /// The promise is 3 s at the reference round trip.
 const MAX_STALL_ROUND_TRIPS: u64 = 30;
 const MIN_ROUND_TRIP_MS: u64 = 100;
-/// With fewer operations pending, a gap may be the latency of single clients, whose work, mail and
-/// retries the promise does not limit.
+/// With fewer operations pending, a gap may be the latency of single clients, which must first get
+/// past the silent servers that they have asked.
 const MIN_OPERATION_COUNT: usize = 10;
+/// The multiple of the limit for such a gap, and for one slot, whose exit is a single client.
+const SINGLE_CLIENT_LIMIT_FACTOR: i64 = 2;
+/// docs/client.md: the timeout of the search for an offer, in which it passes over a stopped mix.
+const OFFER_TIMEOUT_US: i64 = 12_000_000;
+/// docs/mixes.md: it also asks again for a twentieth of each of two slots, and this long at most.
+const MAX_OFFER_RETRY_US: i64 = 7_000_000;
 
 pub fn check_stalls(evidence: &Evidence, findings: &mut Findings) {
-    let first_fault_us = evidence.faults.iter().map(|line| line.entry.applied_us).min();
-    let Some(first_fault_us) = first_fault_us.filter(|_| evidence.run.trace.ramp.is_none()) else {
+    if evidence.run.trace.ramp.is_some() {
         return;
-    };
+    }
     // Both steps of a send are measured, and the wait for its slot's end between them is not.
-    let sends = (evidence.sends.iter().map(|line| &line.entry))
-        .filter(|send| !send.call.is_setup && !overlaps_mix_fault(evidence, &send.call));
-    let uploads = sends.clone().filter_map(|send| match send.get_upload() {
-        Some(upload) => {
-            Some(Span { end_us: upload.end_us, ..create_span(&send.call, upload.is_acknowledged) })
-        }
-        None => send.submission.is_none().then(|| create_span(&send.call, false)),
-    });
-    // After a longer slot, clients spread their first requests for receipts over a long time.
-    let receipts =
-        sends.filter(|_| evidence.run.trace.slot_s.is_none_or(|slot_s| slot_s == 1)).map(|send| {
-            let span = create_span(&send.call, send.outcome == SendOutcome::Saved);
-            Span { start_us: send.get_due_us().unwrap_or(span.start_us), ..span }
-        });
+    let sends = evidence.sends.iter().map(|line| &line.entry).filter(|send| !send.call.is_setup);
+    let uploads = sends.clone().filter_map(|send| create_upload_span(evidence, send));
+    let mut receipts_by_slot = BTreeMap::<_, Vec<_>>::new();
+    for send in sends {
+        let slot = send.get_upload().filter(|it| it.is_acknowledged).map(|upload| upload.slot);
+        receipts_by_slot.entry(slot).or_default().push(create_receipt_span(evidence, send));
+    }
     let registrations = (evidence.registrations.iter().filter(|line| !line.entry.call.is_setup))
         .map(|Line { entry, .. }| create_span(&entry.call, entry.credential.is_some()));
     let limit_ms = evidence.run.added_round_trip_ms.max(MIN_ROUND_TRIP_MS) * MAX_STALL_ROUND_TRIPS;
-    let meter = StallMeter { commits_us: &evidence.commits_us, limit_us: limit_ms as i64 * 1000 };
+    let limit_us = convert_ms_to_us(limit_ms);
+    let single_client_limit_us = SINGLE_CLIENT_LIMIT_FACTOR * limit_us;
+    let meter = StallMeter { commits_us: &evidence.commits_us, limit_us, single_client_limit_us };
+    let first_fault_us = (evidence.faults.iter().map(|line| line.entry.applied_us))
+        .chain(evidence.run.mix_faults_ms.iter().map(|fault| convert_ms_to_us(fault.start)))
+        .min();
     for (kind, spans) in [
         ("uploads", Vec::from_iter(uploads)),
-        ("sends", receipts.collect()),
+        ("sends", receipts_by_slot.values().flatten().copied().collect()),
         ("registrations", registrations.collect()),
     ] {
         for window in evidence.timeline.list_service_windows() {
-            let Some(stall) = meter.find_longest_stall(&spans, window, first_fault_us) else {
-                continue;
-            };
-            let (stall_ms, start_ms) = ((stall.end - stall.start) / 1000, stall.start / 1000);
-            let text = format!("{kind} stalled for {stall_ms} ms from {start_ms} ms");
-            if stall.end - stall.start > meter.limit_us {
-                findings.add_result(Err(anyhow!("{text}, and the limit is {limit_ms} ms")));
-            } else {
+            if let Err(error) = meter.check_window(kind, &spans, window.clone()) {
+                findings.add_result(Err(error));
+            // Only operations after a fault exercise the promise.
+            } else if let Some(stall) =
+                first_fault_us.and_then(|from_us| meter.find_longest_stall(&spans, window, from_us))
+            {
                 findings.add_result(Ok(()));
-                findings.notes.push(text);
+                findings.notes.push(describe_stall(kind, &stall));
+            }
+        }
+    }
+    // Later slots can overtake a stalled one, and their receipts would hide it.
+    let meter = StallMeter { limit_us: single_client_limit_us, ..meter };
+    for (slot, spans) in receipts_by_slot.iter().filter_map(|(slot, spans)| slot.zip(Some(spans))) {
+        for window in evidence.timeline.list_service_windows() {
+            if let Err(error) = meter.check_window(&format!("slot {slot}"), spans, window) {
+                findings.add_result(Err(error));
             }
         }
     }
 }
 
+/// Returns the first step of `send`, from when no stopped mix explains its wait.
+fn create_upload_span(evidence: &Evidence, send: &SendEntry) -> Option<Span> {
+    let mut span = match send.get_upload() {
+        Some(upload) => {
+            Span { end_us: upload.end_us, ..create_span(&send.call, upload.is_acknowledged) }
+        }
+        None => send.submission.is_none().then(|| create_span(&send.call, false))?,
+    };
+    let (mixes, times) = (&evidence.mix_timeline, span.start_us..span.end_us);
+    if mixes.has_two_stopped_mixes(&times) {
+        span = postpone_span(span, Some(span.end_us));
+    } else if mixes.has_stopped_mix(&times) {
+        let slot_us = i64::from(evidence.run.trace.get_slot_settings().slot_s) * 1_000_000;
+        let search_us = OFFER_TIMEOUT_US + 2 * (slot_us / 20).min(MAX_OFFER_RETRY_US);
+        span = postpone_span(span, Some(span.start_us + search_us));
+    }
+    let slot = evidence.find_slot(send);
+    Some(postpone_span(span, slot.and_then(|slot| mixes.find_recovery_us(&[slot.entry], &times))))
+}
+
+/// Returns the second step of `send`, from when neither the sender's schedule nor a stopped mix of
+/// its route explains its wait.
+fn create_receipt_span(evidence: &Evidence, send: &SendEntry) -> Span {
+    let span = create_span(&send.call, send.outcome == SendOutcome::Saved);
+    let Some(slot_end_us) = send.get_due_us() else {
+        return create_upload_span(evidence, send).unwrap_or(span);
+    };
+    let recovery_us = evidence.find_slot(send).and_then(|slot| {
+        evidence
+            .mix_timeline
+            .find_recovery_us(&[slot.entry, slot.exit], &(slot_end_us..span.end_us))
+    });
+    let ready_us = recovery_us.unwrap_or(slot_end_us);
+    postpone_span(span, Some(ready_us.saturating_add(get_collection_delay_us(evidence))))
+}
+
+fn postpone_span(span: Span, due_us: Option<i64>) -> Span {
+    let start_us = due_us.map_or(span.start_us, |due_us| due_us.min(span.end_us));
+    Span { start_us: start_us.max(span.start_us), ..span }
+}
+
+fn describe_stall(kind: &str, stall: &Range<i64>) -> String {
+    let (stall_ms, start_ms) = ((stall.end - stall.start) / 1000, stall.start / 1000);
+    format!("{kind} stalled for {stall_ms} ms from {start_ms} ms")
+}
+
 struct StallMeter<'a> {
     commits_us: &'a [i64],
     limit_us: i64,
+    /// Applies however few operations are pending.
+    single_client_limit_us: i64,
 }
 
 impl StallMeter<'_> {
-    /// Returns the longest time after `first_fault_us` in which operations that began in `window`
-    /// were pending and none succeeded, or `None` if `window` could not show a stall.
+    fn check_window(&self, kind: &str, spans: &[Span], window: Range<i64>) -> Result<()> {
+        let Some(stall) = self.find_longest_stall(spans, window, 0) else { return Ok(()) };
+        ensure!(
+            stall.end - stall.start <= self.limit_us,
+            "{}, and the limit is {} ms",
+            describe_stall(kind, &stall),
+            self.limit_us / 1000
+        );
+        Ok(())
+    }
+
+    /// Returns the longest time after `from_us` in which operations that began in `window` were
+    /// pending and none succeeded, or `None` if `window` could not show a stall.
     fn find_longest_stall(
         &self,
         spans: &[Span],
         window: Range<i64>,
-        first_fault_us: i64,
+        from_us: i64,
     ) -> Option<Range<i64>> {
         // An operation that began earlier may fail, so only its success counts.
         let restrict = |span: &Span| match window.contains(&span.start_us) {
@@ -86,17 +156,17 @@ impl StallMeter<'_> {
             false => span.is_success.then_some(Span { start_us: span.end_us, ..*span }),
         };
         let spans: Vec<_> = spans.iter().filter_map(restrict).collect();
-        let times = window.start.max(first_fault_us)..window.end;
-        let min_count = if self.commits_us.is_empty() { MIN_OPERATION_COUNT } else { 1 };
-        if times.end.saturating_sub(times.start) <= self.limit_us
-            || count_pending(&spans, &times) < min_count
-        {
+        let times = window.start.max(from_us)..window.end;
+        if times.end.saturating_sub(times.start) <= self.limit_us {
             return None;
         }
         let clip = |gap: Range<i64>| gap.start.max(times.start)..gap.end.min(times.end);
         let gaps = list_gaps_us(&spans).into_iter().map(clip).filter(|gap| !gap.is_empty());
+        let is_measurable =
+            !self.commits_us.is_empty() || count_pending(&spans, &times) >= MIN_OPERATION_COUNT;
         let is_stall = |gap: &Range<i64>| {
-            gap.end - gap.start <= self.limit_us
+            (is_measurable && gap.end - gap.start <= self.limit_us)
+                || gap.end - gap.start > self.single_client_limit_us
                 || count_pending(&spans, gap) >= MIN_OPERATION_COUNT
                 || self.has_stalled_chain(gap)
         };

@@ -8,12 +8,12 @@ use std::{collections::BTreeMap, ops::Range};
 use qcf_protocol::roster::{get_fault_limit, get_quorum};
 
 use crate::{
-    history::{Call, CrashEntry, FaultEntry},
+    history::{CrashEntry, FaultEntry},
     trace::Action,
 };
 
 /// Service resumes within this long after a quorum is back.
-const RESUME_TIMEOUT_US: i64 = 5_000_000;
+pub const RESUME_TIMEOUT_US: i64 = 5_000_000;
 /// Covers the skew between hosts, and the time that a fault takes to reach its server.
 pub const SKEW_MARGIN_US: i64 = 1_000_000;
 
@@ -23,6 +23,8 @@ pub struct Timeline {
     excess_faults: Vec<Range<i64>>,
     /// No quorum of running servers could reach each other.
     outages: Vec<Range<i64>>,
+    /// No honest server could answer a read, or more than f lied.
+    read_outages: Vec<Range<i64>>,
 }
 
 #[derive(Clone, Default)]
@@ -75,23 +77,27 @@ impl Timeline {
             update_intervals(&mut timeline.excess_faults, at_us, has_excess);
             let has_quorum = count_largest_group(&servers) >= get_quorum(server_count);
             update_intervals(&mut timeline.outages, at_us, !has_quorum);
+            let liar_count = servers.iter().filter(|state| state.is_byzantine).count();
+            let is_readable = servers.iter().any(ServerState::can_answer)
+                && liar_count <= get_fault_limit(server_count);
+            update_intervals(&mut timeline.read_outages, at_us, !is_readable);
         }
         timeline
     }
 
     /// Returns whether f servers at most were faulty during `times`, and long enough before them.
     pub fn has_quorum(&self, times: Range<i64>) -> bool {
-        let contains = |window: &Range<i64>| window.start <= times.start && times.end < window.end;
-        self.list_service_windows().any(|window| contains(&window))
+        is_outside_intervals(&self.excess_faults, times)
+    }
+
+    /// Returns whether an honest server could answer reads during `times`, and long enough before.
+    pub fn has_readable_server(&self, times: Range<i64>) -> bool {
+        is_outside_intervals(&self.read_outages, times)
     }
 
     /// Returns each time in which f servers at most were faulty, and had been for long enough.
     pub fn list_service_windows(&self) -> impl Iterator<Item = Range<i64>> {
-        let excess = self.excess_faults.iter();
-        let starts_us = excess.clone().map(|faults| faults.end.saturating_add(RESUME_TIMEOUT_US));
-        let ends_us = excess.map(|faults| faults.start.saturating_sub(SKEW_MARGIN_US));
-        let bounds = [i64::MIN].into_iter().chain(starts_us).zip(ends_us.chain([i64::MAX]));
-        bounds.map(|(start_us, end_us)| start_us..end_us).filter(|window| !window.is_empty())
+        list_windows_between(&self.excess_faults)
     }
 
     /// An outage that never ended has the end `i64::MAX`.
@@ -99,11 +105,11 @@ impl Timeline {
         &self.outages
     }
 
-    /// Returns whether no block can have been finalized at any time during `call`.
-    pub fn lacks_quorum(&self, call: &Call) -> bool {
+    /// Returns whether no block can have been finalized at any time during `times`.
+    pub fn lacks_quorum(&self, times: Range<i64>) -> bool {
         self.outages.iter().any(|outage| {
-            outage.start.saturating_add(SKEW_MARGIN_US) <= call.start_us
-                && call.end_us <= outage.end.saturating_sub(SKEW_MARGIN_US)
+            outage.start.saturating_add(SKEW_MARGIN_US) <= times.start
+                && times.end <= outage.end.saturating_sub(SKEW_MARGIN_US)
         })
     }
 }
@@ -137,13 +143,26 @@ impl ServerState {
         !self.is_stopped && !self.is_paused
     }
 
-    fn is_faulty(&self) -> bool {
-        !self.is_running()
-            || self.is_starting
-            || self.is_byzantine
-            || self.has_lost_disk
-            || self.group.is_some()
+    fn can_answer(&self) -> bool {
+        self.is_running() && !self.is_starting && !self.is_byzantine && !self.has_lost_disk
     }
+
+    fn is_faulty(&self) -> bool {
+        !self.can_answer() || self.group.is_some()
+    }
+}
+
+/// Returns the times outside `intervals`, less the margin before each and the recovery after it.
+fn list_windows_between(intervals: &[Range<i64>]) -> impl Iterator<Item = Range<i64>> {
+    let starts_us = intervals.iter().map(|times| times.end.saturating_add(RESUME_TIMEOUT_US));
+    let ends_us = intervals.iter().map(|times| times.start.saturating_sub(SKEW_MARGIN_US));
+    let bounds = [i64::MIN].into_iter().chain(starts_us).zip(ends_us.chain([i64::MAX]));
+    bounds.map(|(start_us, end_us)| start_us..end_us).filter(|window| !window.is_empty())
+}
+
+fn is_outside_intervals(intervals: &[Range<i64>], times: Range<i64>) -> bool {
+    list_windows_between(intervals)
+        .any(|window| window.start <= times.start && times.end < window.end)
 }
 
 fn count_largest_group(servers: &[ServerState]) -> usize {

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use qcf_crypto::hash::hash_labeled;
-use qcf_protocol::Checkpoint;
+use qcf_protocol::{Checkpoint, envelope::Role};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +77,16 @@ pub struct Run {
     pub relay_delay_ms: u64,
     /// When a mix was killed or paused.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub mix_faults_ms: Vec<std::ops::Range<u64>>,
+    pub mix_faults_ms: Vec<MixFaultSpan>,
+}
+
+/// `start` and `end` are milliseconds from time 0.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MixFaultSpan {
+    pub start: u64,
+    pub end: u64,
+    /// The mix's role in the slot of time 0. Releases before 0.3 did not record it.
+    pub mix: Option<Role>,
 }
 
 impl CheckpointId {

@@ -1,6 +1,6 @@
 //! The role that moves a replay from phase to phase, and collects its history.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use qcf::runtime::get_unix_time_ms;
@@ -15,7 +15,7 @@ use super::{
     run_blocking,
     supervisor::DUMP_TIMEOUT,
 };
-use crate::history::{Entry, HISTORY_VERSION, Run, ServerEntry};
+use crate::history::{Entry, HISTORY_VERSION, MixFaultSpan, Run, ServerEntry};
 
 /// Covers the ceremony and the start of 128 servers on a small machine, or writing 50 GB of old
 /// records.
@@ -94,7 +94,11 @@ impl Collector<'_> {
             mix_faults_ms: trace
                 .list_mix_faults()
                 .into_iter()
-                .map(|(times_ms, _)| times_ms)
+                .map(|(Range { start, end }, fault)| MixFaultSpan {
+                    start,
+                    end,
+                    mix: Some(fault.mix),
+                })
                 .collect(),
         };
         self.start_writing_results(run, servers, reference);

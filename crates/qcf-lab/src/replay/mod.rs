@@ -36,6 +36,7 @@ use qcf_crypto::hash::hash_parts;
 use qcf_protocol::{Address, Digest, Network};
 use tokio::{net::TcpListener, runtime::Runtime, sync::OnceCell, task::JoinSet};
 
+pub(crate) use self::clock::convert_ms_to_us;
 use self::{
     exchange::{Exchange, Session, Topic, serve_exchange},
     mail::MailSink,

@@ -22,6 +22,7 @@ use crate::{
 };
 
 pub const SERVER_COUNT: usize = 4;
+const MIX_COUNT: usize = 4;
 /// Each call lasts this long, and the next starts when it ends.
 const CALL_MS: u64 = 10;
 
@@ -55,7 +56,7 @@ impl History {
     }
 
     pub fn new() -> Self {
-        let network = TestNetwork::new(SERVER_COUNT, 1, 7);
+        let network = TestNetwork::with_mixes(SERVER_COUNT, 1, MIX_COUNT, 7);
         let run = Run {
             version: HISTORY_VERSION,
             trace: Header { nodes: SERVER_COUNT, users: 1, ..Header::default() },

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod growth;
+mod mixes;
 mod phones;
 mod stalls;
 mod votes;
@@ -230,11 +231,13 @@ fn refused_record_in_a_log_or_unresolved_send_violates_p5() {
 fn acknowledged_envelope_must_get_its_receipt_despite_a_fault_of_its_mix() {
     let lose_send = |is_acknowledged: bool, fault_end_ms: u64| {
         move |history: &mut History| {
-            history.run.mix_faults_ms.extend((fault_end_ms > 0).then_some(0..fault_end_ms));
+            let fault = MixFaultSpan { start: 0, end: fault_end_ms, mix: None };
+            history.run.mix_faults_ms.extend((fault_end_ms > 0).then_some(fault));
             history.add_unsaved_send(SendOutcome::Unknown);
-            let submission = history.sends.last_mut().unwrap().submission.as_mut().unwrap();
+            let send = history.sends.last_mut().unwrap();
+            let (submission, end_us) = (send.submission.as_mut().unwrap(), send.call.end_us);
             submission.record.0.0[..4].copy_from_slice(&u32::MAX.to_le_bytes());
-            submission.upload = Some(UploadEvidence { slot: 0, end_us: 0, is_acknowledged });
+            submission.upload = Some(UploadEvidence { slot: 0, end_us, is_acknowledged });
         }
     };
     expect_violation(Promise::P5, "never resolved", lose_send(true, 100_000));
@@ -379,13 +382,21 @@ fn crash_or_invalid_answer_of_an_honest_server_is_a_violation() {
 }
 
 #[test]
-#[should_panic(expected = "test-2")]
 fn failed_fetch_in_an_outage_with_running_servers_violates_p5() {
-    let mut history = History::create_valid();
-    history.add_fault(20_000, Action::Kill, &[2, 3], false);
-    history.advance_time(20_000);
-    history.add_fetch();
-    history.fetches[3].outcome = FetchOutcome::Failed;
-    let status = get_status(&history.check(), Promise::P5);
-    assert_eq!(status, Status::Violated, "test-2: the checker does not require a stale result");
+    let fetch_during = |action, servers: &'static [usize], outcome| {
+        move |history: &mut History| {
+            history.add_fault(20_000, action, servers, false);
+            history.advance_time(20_000);
+            history.add_fetch();
+            history.fetches[3].outcome = outcome;
+        }
+    };
+    let (failed, cause) = (FetchOutcome::Failed, "was not stale");
+    for action in [Action::Kill, Action::Pause, Action::Isolate] {
+        expect_violation(Promise::P5, cause, fetch_during(action, &[2, 3], failed));
+        expect_no_violation(fetch_during(action, &[2, 3], FetchOutcome::Stale));
+    }
+    expect_violation(Promise::P5, cause, fetch_during(Action::Kill, &[1, 2, 3], failed));
+    expect_no_violation(fetch_during(Action::Kill, &[0, 1, 2, 3], failed));
+    expect_no_violation(fetch_during(Action::Byzantine, &[2, 3], failed));
 }

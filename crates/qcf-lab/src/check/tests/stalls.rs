@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Adds `send_count` sends that start now and are saved after `duration_ms`.
-fn add_slow_sends(history: &mut History, send_count: usize, duration_ms: u64) {
+pub fn add_slow_sends(history: &mut History, send_count: usize, duration_ms: u64) {
     let (start_us, first_index) = (history.get_time_ms() * 1000, history.sends.len());
     history.advance_time(duration_ms);
     (0..send_count).for_each(|_| history.add_send());
@@ -98,16 +98,27 @@ fn stall_of_registrations_violates_p6() {
 }
 
 #[test]
-fn one_slow_send_violates_p6_only_if_no_block_is_committed() {
-    let commit_every = |interval_ms| {
+fn one_slow_send_violates_p6_if_no_block_is_committed_or_at_twice_the_limit() {
+    let commit_every = |interval_ms, duration_ms| {
         move |history: &mut History| {
             history.add_fault(0, Action::Byzantine, &[3], false);
             (0..20_000).step_by(interval_ms).for_each(|at_ms| add_commit(history, at_ms));
-            add_slow_sends(history, 1, 9000);
+            add_slow_sends(history, 1, duration_ms);
         }
     };
-    expect_no_violation(commit_every(2900));
-    expect_violation(Promise::P6, "sends stalled for 90", commit_every(3100));
+    expect_no_violation(commit_every(2900, 5900));
+    expect_violation(Promise::P6, "sends stalled for 61", commit_every(2900, 6100));
+    expect_violation(Promise::P6, "sends stalled for 59", commit_every(3100, 5900));
+}
+
+#[test]
+fn stall_without_a_fault_or_across_the_first_violates_p6() {
+    for servers in [&[][..], &[3]] {
+        expect_violation(Promise::P6, "sends stalled for 40", |history| {
+            history.add_fault(12_000, Action::Kill, servers, false);
+            add_slow_sends(history, 10, 4000);
+        });
+    }
 }
 
 #[test]
