@@ -55,8 +55,10 @@ def resolve_outbox(client: Client) -> None:
     while time.monotonic() < deadline_s:
         entries = client.run("outbox", []).output.get("entries", [])
         if all(entry["final"] for entry in entries):
-            return
+            break
         time.sleep(2)
+    if any(entry["outcome"] == "unknown" for entry in entries):
+        client.run("outbox --search", [])
 
 
 def complete_inbox(client: Client) -> None:

@@ -64,6 +64,14 @@ class History:
         for restore in self.list_results("restore"):
             for request_id in restore.output["request_ids"]:
                 self._restored_profiles[request_id].add(restore.profile)
+        # Both by record id. A receipt is due within the slot after its own.
+        self.receipt_due_times_ms: dict[str, int] = {}
+        self.final_outcome_times_s: dict[str, float] = {}
+        for command, entry in self.iterate_outcomes():
+            if due_ms := entry.get("receipt_due_ms"):
+                self.receipt_due_times_ms.setdefault(entry["id"], due_ms)
+            if entry.get("final"):
+                self.final_outcome_times_s.setdefault(entry["id"], command.end_s)
         self.load = record.select(LoadOperation)
         self.saved_records = self._collect_saved_records()
         # Each list is in the order of `saved_s`.

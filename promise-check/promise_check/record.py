@@ -46,6 +46,12 @@ class Run:
     def get_period(self, time_s: float) -> int:
         return max(0, int(time_s * 1000 - self.schedule_start_ms) // self.period_ms)
 
+    def get_route(self, slot_end_ms: int) -> list[int]:
+        """Returns `entry(s)` and `exit(s)` of the last slot that ends by `slot_end_ms`."""
+        slot = (slot_end_ms - self.schedule_start_ms) // (self.slot_s * 1000) - 1
+        distance = 1 + slot // self.mix_count % (self.mix_count - 1)
+        return [slot % self.mix_count, (slot + distance) % self.mix_count]
+
     def get_first_retained_period(self, time_s: float) -> int:
         """Implements `retained(t)` of docs/protocol.md."""
         open_period = self.get_period(time_s - self.closing_delay_s - 0.001)

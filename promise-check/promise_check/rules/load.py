@@ -8,9 +8,10 @@ from itertools import accumulate
 from ..history import History
 from ..period_files import ID_PREFIX_LENGTH, format_log
 from ..record import Disk
+from ..routes import Upload
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
-from .writes import TIMEOUTS_S, collect_logged_id_prefixes, may_lose_receipt
+from .writes import TIMEOUTS_S, collect_logged_id_prefixes
 
 
 def check_reads(history: History, verdict: Verdict) -> None:
@@ -72,11 +73,12 @@ def check_outcomes(history: History, verdict: Verdict) -> None:
         if operation.outcome == "refused":
             verdict.expect(not is_logged, end_s, f"{subject} is in a log")
             continue
-        is_valid = operation.outcome == "saved" or may_lose_receipt(
-            history, upload["period"], start_s, operation.end_s
+        envelope = Upload.from_load(history, operation)
+        is_valid = operation.outcome == "saved" or envelope.may_lose_receipt(
+            upload["period"], is_logged
         )
         if not (upload["is_accepted"] or is_logged):
-            is_valid = is_valid or timeline.may_interrupt_upload(start_s, end_s)
+            is_valid = is_valid or envelope.may_be_interrupted()
         verdict.expect(
             is_valid, start_s, f"{subject} got no receipt: {operation.error}"
         )
@@ -87,7 +89,13 @@ def check_service(history: History, verdict: Verdict) -> None:
     longest_s = {"send": 0.0, "fetch": 0.0}
     for operation in history.load:
         start_s, end_s = operation.start_s, operation.end_s
-        if in_service := history.timeline.clip_to_service(start_s, end_s):
+        if operation.outcome == "unknown" and Upload.from_load(
+            history, operation
+        ).has_lost_disk(is_logged=True):
+            continue
+        if in_service := history.timeline.clip_to_service(
+            operation.name, start_s, end_s
+        ):
             duration_s = in_service.end_s - start_s
             longest_s[operation.name] = max(longest_s[operation.name], duration_s)
             verdict.expect_in_time(

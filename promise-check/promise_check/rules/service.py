@@ -5,11 +5,14 @@ from itertools import pairwise
 
 from ..history import History
 from ..record import Command
+from ..routes import Upload
 from ..timeline import Interval, find_coverage
 from ..verdict import Verdict
 from .completeness import has_expired_keys
 
 STALL_LIMIT_S = 3
+# For starting the process, connecting, and syncing the profile.
+PROCESS_OVERHEAD_S = 2
 NETWORK_COMMANDS = ("send", "reply", "fetch", "sync", "register", "codename", "restore")
 
 
@@ -17,17 +20,28 @@ def check_availability(history: History, verdict: Verdict) -> None:
     for command in history.commands:
         if command.name not in NETWORK_COMMANDS or command.is_killed:
             continue
-        if command.get_option("--time-budget-s"):
-            continue  # The budget can end before the first response.
-        if history.timeline.is_service_expected(command.start_s, command.end_s):
+        times_s = (command.start_s, command.end_s)
+        if budget_s := command.get_option("--time-budget-s"):
+            verdict.expect_in_time(
+                command.end_s - command.start_s <= float(budget_s) + PROCESS_OVERHEAD_S,
+                *times_s,
+                f"{command.describe()} ran for {command.end_s - command.start_s:.1f} s",
+            )
+        if history.timeline.is_service_expected(command.name, *times_s):
             may_be_stale = (
                 not command.is_success_expected
                 or is_overtaken_by_renewal(history, command)
+                or has_exhausted_budget(command)
                 or has_expired_keys(history, command)
             )
-            exit_codes = (0, 5) if may_be_stale else (0,)
+            exit_codes: tuple[int, ...] = (0, 5) if may_be_stale else (0,)
             if "--no-wait" in command.arguments and command.output.get("is_accepted"):
                 exit_codes = (4,)
+            elif has_exhausted_short_budget(command):
+                exit_codes = (0, 1, 5)
+            elif command.output.get("outcome") == "unknown":
+                upload = Upload.from_command(history, command, command.output["id"])
+                exit_codes = (4,) if upload.has_lost_disk(is_logged=True) else (0,)
             cause = command.output.get("reason") or command.output.get("error") or ""
             verdict.expect_in_time(
                 command.exit_code in exit_codes,
@@ -36,6 +50,16 @@ def check_availability(history: History, verdict: Verdict) -> None:
                 f"{command.describe()} exited with {command.exit_code} after "
                 f"{command.end_s - command.start_s:.1f} s with a quorum: {cause}",
             )
+
+
+def has_exhausted_budget(command: Command, max_budget_s: float = math.inf) -> bool:
+    budget_s = float(command.get_option("--time-budget-s") or math.inf)
+    return budget_s <= min(max_budget_s, command.end_s - command.start_s)
+
+
+def has_exhausted_short_budget(command: Command) -> bool:
+    """A budget within the limit on stalls can end before the first response."""
+    return has_exhausted_budget(command, STALL_LIMIT_S)
 
 
 def is_overtaken_by_renewal(history: History, fetch: Command) -> bool:
@@ -77,7 +101,7 @@ def check_stalls(history: History, verdict: Verdict) -> None:
             if subject == "receipt":
                 # Receipts come once in a slot, and a stopped mix costs two more slots.
                 has_stopped_mix = history.timeline.has_stopped_mix(
-                    gap.start_s, gap.end_s
+                    history.timeline.mixes, gap.start_s, gap.end_s
                 )
                 duration_s -= history.run.slot_s * (3 if has_stopped_mix else 1)
             longest_s = max(longest_s, duration_s)
@@ -107,7 +131,9 @@ def find_gaps(
         interval
         for command in commands
         if (
-            interval := history.timeline.clip_to_service(command.start_s, command.end_s)
+            interval := history.timeline.clip_to_service(
+                command.name, command.start_s, command.end_s
+            )
         )
     ]
     ends_s = [0, *sorted([x.end_s for x in successes] + other_successes_s), math.inf]

@@ -1,19 +1,19 @@
 """P5: every outcome of a write is true, and nothing succeeds without a quorum."""
 
-import math
-
 from ..history import READ_COMMANDS, History
 from ..period_files import ID_PREFIX_LENGTH
-from ..record import Command, Disk, Json
+from ..record import Command, Disk, Json, LoadOperation
+from ..routes import Upload
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
+from .service import PROCESS_OVERHEAD_S, has_exhausted_short_budget
 
 # The documented limits on a fast link without a quorum.
 TIMEOUTS_S = {"fetch": 12, "sync": 12, "send": 27, "reply": 27}
+# A send that starts without a quorum ends in its first step.
+REFUSAL_TIMEOUT_S = 12
 # docs/reading.md: the download of a reply mailbox starts up to this long after the call.
 REPLY_START_WINDOW_S = 3
-# For starting the process, connecting, and syncing the profile.
-PROCESS_OVERHEAD_S = 2
 
 
 def check_outboxes(history: History, verdict: Verdict) -> None:
@@ -55,46 +55,42 @@ def may_stay_unknown(
     """Honest mixes lose no receipt. So the slot has expired, or its entry never got the
     envelope, because the sender was killed or a fault outlasted the slot."""
     send = history.submissions.get(entry.get("note") or "")
-    if send is None or may_lose_receipt(
-        history, entry["period"], send.start_s, get_collection_time_s(history, send)
-    ):
-        return send is not None
-    is_upload_excused = send.is_killed or history.timeline.may_interrupt_upload(
-        send.start_s, send.end_s
+    if send is None:
+        return False
+    upload = Upload.from_command(history, send, entry["id"])
+    is_logged = entry["id"][:ID_PREFIX_LENGTH] in id_prefixes
+    return upload.may_lose_receipt(entry["period"], is_logged) or (
+        not is_logged and (send.is_killed or upload.may_be_interrupted())
     )
-    return is_upload_excused and entry["id"][:ID_PREFIX_LENGTH] not in id_prefixes
 
 
-def get_collection_time_s(history: History, send: Command) -> float:
-    """Returns when `send` must have collected its answer, or infinity if it could leave it."""
-    has_waited = not send.is_killed and "--no-wait" not in send.arguments
-    has_fault = history.timeline.may_interrupt_upload(send.start_s, send.end_s)
-    return send.end_s if has_waited and not has_fault else math.inf
-
-
-def may_lose_receipt(
-    history: History, period: int, start_s: float, collection_s: float
-) -> bool:
-    """Returns whether a mix lost its disk before the collection, or the slot expired in an
-    outage. No scenario lasts an hour, so a slot can expire only when its period closes."""
-    timeline, closing_s = history.timeline, history.run.get_closing_time_s(period)
-    return not timeline.is_service_expected(closing_s, closing_s) or any(
-        loss.overlaps(start_s, collection_s) for loss in timeline.mix_disk_losses
-    )
+def check_searches(history: History, verdict: Verdict) -> None:
+    """A search saves exactly those records of retained periods that are in a log."""
+    id_prefixes = collect_logged_id_prefixes(history)
+    end_s = max((disk.time_s for disk in history.record.select(Disk)), default=0)
+    first_period = history.run.get_first_retained_period(end_s)
+    for search in history.list_results("outbox --search"):
+        for entry in search.output["entries"]:
+            is_logged = entry["id"][:ID_PREFIX_LENGTH] in id_prefixes
+            verdict.expect(
+                (entry["outcome"] == "saved") == is_logged
+                or entry["period"] < first_period,
+                search.end_s,
+                f"a search of {search.profile} calls {entry['id'][:8]} {entry['outcome']}, "
+                f"which is in {'a' if is_logged else 'no'} log",
+            )
 
 
 def check_accepted_sends(history: History, verdict: Verdict) -> None:
     """No kill or pause of a mix loses an envelope that it has acknowledged."""
+    id_prefixes = collect_logged_id_prefixes(history)
     for command, entry in history.iterate_outcomes():
         if entry.get("is_accepted"):
             send = history.submissions.get(entry.get("note") or "", command)
             verdict.expect(
                 entry["id"] in history.saved_records
-                or may_lose_receipt(
-                    history,
-                    entry["period"],
-                    send.start_s,
-                    get_collection_time_s(history, send),
+                or Upload.from_command(history, send, entry["id"]).may_lose_receipt(
+                    entry["period"], entry["id"][:ID_PREFIX_LENGTH] in id_prefixes
                 ),
                 command.end_s,
                 f"a mix accepted {entry['id'][:8]} of {command.profile}, which got no receipt",
@@ -137,6 +133,27 @@ def check_outages(history: History, verdict: Verdict) -> None:
             )
 
 
+def check_stale_reads(history: History, verdict: Verdict) -> None:
+    """Without a quorum, a read is stale and does not fail while any honest server runs."""
+    reads: list[tuple[Command | LoadOperation, bool]] = [
+        (command, command.exit_code in (0, 5))
+        for command in history.commands
+        if command.name in READ_COMMANDS
+        and not (command.is_killed or has_exhausted_short_budget(command))
+    ]
+    reads += [(x, x.outcome != "failed") for x in history.load if x.name == "fetch"]
+    timeline = history.timeline
+    for read, has_result in reads:
+        times_s = (read.start_s, read.end_s)
+        is_in_service = timeline.is_service_expected(read.name, *times_s)
+        if timeline.has_readable_server(*times_s) and not is_in_service:
+            verdict.expect_in_time(
+                has_result,
+                *times_s,
+                f"a {read.name} failed, and was not stale, although an honest server ran",
+            )
+
+
 def check_timeouts(history: History, verdict: Verdict) -> None:
     for outage in history.timeline.outages:
         for command in history.commands:
@@ -147,6 +164,11 @@ def check_timeouts(history: History, verdict: Verdict) -> None:
             sends = history.list_results("send", profile=command.profile)
             if command.name in READ_COMMANDS and sends:
                 limit_s += REPLY_START_WINDOW_S
+            if (
+                command.name not in READ_COMMANDS
+                and start_s > outage.start_s + MARGIN_S
+            ):
+                limit_s = REFUSAL_TIMEOUT_S
             deadline_s = start_s + limit_s + PROCESS_OVERHEAD_S
             if command.end_s > outage.start_s and deadline_s < outage.end_s:
                 verdict.expect_in_time(

@@ -16,7 +16,7 @@ from . import (
 )
 
 REFERENCE_USER_COUNT = 2_000_000
-OUTAGE_RULES = ("outage", "recovery")
+OUTAGE_RULES = ("outage", "stale", "recovery")
 BYZANTINE_RULES = ("growth", "lies")
 
 SCENARIOS = {
