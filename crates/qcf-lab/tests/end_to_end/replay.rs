@@ -109,13 +109,35 @@ fn acknowledged_sends_are_saved_while_mixes_are_killed_and_paused() {
     lab.write_trace("mixes", json!({"nodes": 4, "users": 2_000_000}), events);
     let replayed = lab.replay("mixes", "");
 
-    expect_holds(&replayed, &["P1", "P5"]);
+    expect_holds(&replayed, &["P1", "P5", "P6"]);
     expect_no_failure(&replayed, &[("send", 160)]);
     let pids = replayed.entries.iter().filter_map(|entry| match entry {
         Entry::Sample(sample) if sample.process == ProcessKind::Mix => Some(sample.pid),
         _ => None,
     });
     assert!(std::collections::BTreeSet::from_iter(pids).len() >= 4 + 2);
+}
+
+#[test]
+fn slots_of_5_s_cross_the_end_of_a_period_without_a_server_and_a_mix() {
+    let lab = Lab::create();
+    let mut events: Vec<_> =
+        (0..70).map(|index| create_send(2000 + index * 500, index % 4)).collect();
+    events.extend((0..10).map(|index| create_fetch(index * 5000, index % 4, 100)));
+    events.extend([
+        create_fault(6000, "kill", json!("leader")),
+        json!({"at_ms": 0, "op": "mix_fault", "action": "kill", "mix": "exit", "for_ms": 45_000}),
+    ]);
+    lab.write_trace("periods", json!({"nodes": 4, "users": 4, "slot_s": 5}), events);
+    let replayed = lab.replay("periods", "--period-s 20");
+
+    expect_holds(&replayed, &["P1", "P2", "P5", "P6"]);
+    expect_no_failure(&replayed, &[("send", 70), ("fetch", 10), ("inbox", 10)]);
+    let periods = replayed.entries.iter().filter_map(|entry| match entry {
+        Entry::Send(send) if !send.call.is_setup => Some(send.receipt.as_ref()?.log.period),
+        _ => None,
+    });
+    assert!(std::collections::BTreeSet::from_iter(periods).len() > 1);
 }
 
 #[test]

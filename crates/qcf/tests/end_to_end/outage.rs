@@ -1,5 +1,7 @@
 //! Service after more than f servers were unreachable.
 
+mod combined_faults;
+
 use std::{thread, time::Duration};
 
 use crate::harness::TestCluster;
