@@ -41,7 +41,9 @@ class Run:
     def get_closing_time_s(self, period: int) -> float:
         """Implements `closing(p)` of docs/protocol.md."""
         end_ms = self.schedule_start_ms + (period + 1) * self.period_ms
-        return end_ms / 1000 + self.closing_delay_s
+        return end_ms / 1000 + max(
+            self.closing_delay_s, min(3600, self.period_ms / 2000)
+        )
 
     def get_period(self, time_s: float) -> int:
         return max(0, int(time_s * 1000 - self.schedule_start_ms) // self.period_ms)

@@ -17,7 +17,7 @@ def check_slot_ends(history: History, verdict: Verdict) -> None:
         if not (record and record.submission and message.get("time_ms")):
             continue
         # `time_ms` is the slot's start, but may be early in a period's last hour.
-        if history.run.get_closing_time_s(record.period) - record.saved_s < 3700:
+        if history.run.get_closing_time_s(record.period) - record.saved_s < 7200:
             continue
         slot_end_s = message["time_ms"] / 1000 + history.run.slot_s
         start_s = record.submission.start_s

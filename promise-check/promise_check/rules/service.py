@@ -65,10 +65,20 @@ def has_exhausted_short_budget(command: Command) -> bool:
 def is_overtaken_by_renewal(history: History, fetch: Command) -> bool:
     """New keys make the own mailbox and the notice archive due, even right after a read."""
     checks = fetch.output.get("checks", [])
-    states = {(x["request_id"], x["state"]) for x in checks if x["state"] != "checked"}
-    return states == {(None, "due")} and any(
-        Interval(renewal.start_s, renewal.end_s).overlaps(fetch.start_s, fetch.end_s)
-        for renewal in history.list_results("register", profile=fetch.profile)
+    unchecked = [check for check in checks if check["state"] != "checked"]
+    is_renewed = [
+        x["request_id"] is None and (x["state"] == "due" or x.get("is_notice_archive"))
+        for x in unchecked
+    ]
+    return (
+        bool(unchecked)
+        and all(is_renewed)
+        and any(
+            Interval(renewal.start_s, renewal.end_s).overlaps(
+                fetch.start_s, fetch.end_s
+            )
+            for renewal in history.list_results("register", profile=fetch.profile)
+        )
     )
 
 

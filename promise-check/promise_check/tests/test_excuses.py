@@ -41,9 +41,9 @@ class ExcuseTest(EditedRecordTest):
                 Fault(start_s + duration_s, "start", role, index),
             ]
 
-    def assert_no_finding(self, rule: str, text: str = "") -> None:
+    def assert_no_finding(self, rule: str) -> None:
         findings = judge_record(self.record).verdicts[rule].findings
-        self.assertEqual([x for x in findings if text in x.message], [])
+        self.assertEqual(findings, [])
 
     def test_routes_follow_the_protocol(self) -> None:
         run = self.record.select(Run)[0]
@@ -110,6 +110,13 @@ class ExcuseTest(EditedRecordTest):
         self.assert_failure("availability", "exited with 1 after 0.5 s")
         fetch.exit_code, fetch.end_s = 5, fetch.start_s + 4
         self.assert_failure("availability", "ran for 4.0 s")
+
+    def test_refused_envelope_of_a_delivered_note_needs_its_successor(self) -> None:
+        entries = self.list_commands("outbox", "source")[-1].output["entries"]
+        entries.append(entries[0] | {"id": ABSENT_ID, "outcome": "refused"})
+        self.assert_no_finding("refusals")
+        del entries[0]
+        self.assert_failure("refusals", "which is in a log")
 
     def test_search_with_a_false_result(self) -> None:
         outbox = self.list_commands("outbox")[-1]

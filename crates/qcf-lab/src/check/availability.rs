@@ -1,7 +1,7 @@
 //! P5: outcomes agree with the faults in force.
 
 use anyhow::{Result, bail, ensure};
-use qcf_protocol::Slot;
+use qcf_protocol::{Slot, SlotSettings};
 
 use super::{
     evidence::{Evidence, get_final_outcome},
@@ -15,6 +15,8 @@ use crate::{
 
 /// docs/sending.md: the first request comes within 13% of a slot, and the next 6% later.
 const COLLECTION_DELAY_SLOT_PERCENT: i64 = 19;
+/// docs/mixes.md: an exit takes no batch in the last third of its lifetime, and this long at most.
+const MAX_BATCH_MARGIN_US: i64 = 300_000_000;
 
 pub fn check_outcomes(evidence: &Evidence) -> Findings {
     let mut findings = Findings::default();
@@ -84,17 +86,15 @@ fn may_stay_unknown(evidence: &Evidence, send: &SendEntry) -> bool {
     {
         return true;
     }
-    let expiry_us = convert_ms_to_us(
-        (u64::from(record.get_expiry_s()) * 1000).saturating_sub(run.start_unix_ms),
-    );
-    // An exit takes a batch at least until the last third of its lifetime.
-    let last_third = expiry_us - (expiry_us - submission.start_us) / 3..expiry_us;
-    let has_route_fault =
-        |slot: Slot| mix_timeline.find_recovery_us(&[slot.entry, slot.exit], &last_third).is_some();
-    last_third.start <= run.restore_us.saturating_add(RESUME_TIMEOUT_US)
+    let Some(slot) = evidence.find_slot(send) else { return false };
+    let deadline_ms = slot.get_release_deadline_ms(evidence.network.get_schedule());
+    let deadline_us = convert_ms_to_us(deadline_ms.saturating_sub(run.start_unix_ms));
+    let margin_us = convert_ms_to_us((deadline_ms - slot.end_ms) / 3).min(MAX_BATCH_MARGIN_US);
+    let margin = deadline_us - margin_us..deadline_us;
+    margin.start <= run.restore_us.saturating_add(RESUME_TIMEOUT_US)
         && (run.trace.ramp.is_some()
-            || evidence.find_slot(send).is_some_and(has_route_fault)
-            || !timeline.has_quorum(last_third))
+            || mix_timeline.find_recovery_us(&[slot.entry, slot.exit], &margin).is_some()
+            || !timeline.has_quorum(margin))
 }
 
 /// Returns whether the entry of `send` was stopped during an upload that it did not acknowledge, or
@@ -113,7 +113,10 @@ fn is_delayed_by_route(evidence: &Evidence, send: &SendEntry) -> bool {
 /// Returns the time after a slot's end within which each sender has asked twice for her receipt.
 /// With slots of 1 s, the entry holds her first request instead.
 pub fn get_collection_delay_us(evidence: &Evidence) -> i64 {
-    let slot_s = evidence.run.trace.slot_s.filter(|slot_s| *slot_s > 1).unwrap_or(0);
+    let slot_s = match evidence.run.trace.compressed_slot {
+        true => SlotSettings::DEFAULT.slot_s,
+        false => evidence.run.trace.slot_s.filter(|slot_s| *slot_s > 1).unwrap_or(0),
+    };
     i64::from(slot_s) * 1_000_000 * COLLECTION_DELAY_SLOT_PERCENT / 100
 }
 

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Result, ensure};
+use qcf_protocol::constants::UPLOAD_GRACE_MS;
 
 use super::{
     availability::get_collection_delay_us,
@@ -109,7 +110,9 @@ fn create_receipt_span(evidence: &Evidence, send: &SendEntry) -> Span {
             .mix_timeline
             .find_recovery_us(&[slot.entry, slot.exit], &(slot_end_us..span.end_us))
     });
-    let ready_us = recovery_us.unwrap_or(slot_end_us);
+    // A restarted entry waits for the uploads that it may have reserved.
+    let grace_end_us = slot_end_us + convert_ms_to_us(UPLOAD_GRACE_MS);
+    let ready_us = recovery_us.map_or(slot_end_us, |recovery_us| recovery_us.max(grace_end_us));
     postpone_span(span, Some(ready_us.saturating_add(get_collection_delay_us(evidence))))
 }
 

@@ -84,6 +84,15 @@ impl Lab {
     }
 }
 
+impl Drop for Lab {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("The history and the logs are in {}", self.directory.path().display());
+        }
+    }
+}
+
 impl Replayed {
     pub fn get_verdict(&self, promise: &str) -> &Value {
         let mut verdicts = self.report["verdicts"].as_array().unwrap().iter();

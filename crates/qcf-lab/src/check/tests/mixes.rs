@@ -1,9 +1,6 @@
 //! What a stopped mix, a long slot and an expiry excuse, and what they do not.
 
-use qcf_protocol::{
-    envelope::Role::{self, Entry, Exit},
-    testing::START_MS,
-};
+use qcf_protocol::envelope::Role::{self, Entry, Exit};
 
 use super::{expect_no_violation, expect_violation, fixture::History, stalls::add_slow_sends};
 use crate::{
@@ -67,13 +64,12 @@ fn late_receipt_is_allowed_only_while_a_mix_of_its_route_is_stopped() {
 
 #[test]
 fn expiry_excuses_a_lost_send_only_after_a_fault_that_lasts_until_near_it() {
-    // The send starts at 10 s, and expires at 70 s.
+    // The send starts at 10 s, and its slot expires at 3,601 s.
     let lose_send = |history: &mut History| {
         history.add_unsaved_send(SendOutcome::Unknown);
         let send = history.sends.last_mut().unwrap();
         set_upload(send, FAULTY_SLOT, true);
-        let expiry_s = (START_MS / 1000 + 70) as u32;
-        send.submission.as_mut().unwrap().record.0.0[..4].copy_from_slice(&expiry_s.to_le_bytes());
+        history.run.restore_us = 4_000_000_000;
     };
     let lose_in_outage = |end_ms| {
         move |history: &mut History| {
@@ -89,10 +85,10 @@ fn expiry_excuses_a_lost_send_only_after_a_fault_that_lasts_until_near_it() {
         }
     };
     expect_violation(Promise::P5, "never resolved", lose_send);
-    expect_violation(Promise::P5, "never resolved", lose_in_outage(20_000));
-    expect_violation(Promise::P5, "never resolved", lose_without_exit(20_000));
-    expect_no_violation(lose_in_outage(60_000));
-    expect_no_violation(lose_without_exit(60_000));
+    expect_violation(Promise::P5, "never resolved", lose_in_outage(3_200_000));
+    expect_violation(Promise::P5, "never resolved", lose_without_exit(3_200_000));
+    expect_no_violation(lose_in_outage(3_400_000));
+    expect_no_violation(lose_without_exit(3_400_000));
 }
 
 #[test]
@@ -147,15 +143,18 @@ fn uploads_must_pass_over_a_stopped_mix_within_the_timeout_of_an_offer() {
 
 #[test]
 fn receipts_of_a_long_slot_can_stall() {
-    let collect_after = |duration_ms| {
+    let collect_after = |slot_s, duration_ms| {
         move |history: &mut History| {
-            history.run.trace.slot_s = Some(600);
+            (history.run.trace.slot_s, history.run.trace.compressed_slot) =
+                (Some(slot_s), slot_s < 600);
             history.add_fault(0, Action::Kill, &[3], false);
             add_slow_slot(history, HEALTHY_SLOT, duration_ms);
         }
     };
-    expect_no_violation(collect_after(114_000));
-    expect_violation(Promise::P6, "sends stalled for 40", collect_after(118_000));
+    for slot_s in [600, 120] {
+        expect_no_violation(collect_after(slot_s, 114_000));
+        expect_violation(Promise::P6, "sends stalled for 40", collect_after(slot_s, 118_000));
+    }
 }
 
 #[test]
