@@ -110,15 +110,9 @@ def check_refusals(history: History, verdict: Verdict) -> None:
     id_prefixes = collect_logged_id_prefixes(history)
     for command, entry in history.iterate_outcomes():
         if entry["outcome"] == "refused":
-            note = command.get_option("--note") or entry.get("note")
-            # A send that has missed its slot lists that envelope beside its next one.
-            has_successor = any(
-                other["note"] == note and other["outcome"] != "refused"
-                for other in command.output.get("entries", [])
-            )
             verdict.expect(
                 (entry["id"] or "")[:ID_PREFIX_LENGTH] not in id_prefixes
-                and (has_successor or note not in notes),
+                and (command.get_option("--note") or entry.get("note")) not in notes,
                 command.end_s,
                 f"{command.describe()} refused {entry['id']}, which is in a log",
             )

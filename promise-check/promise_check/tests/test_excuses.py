@@ -111,13 +111,6 @@ class ExcuseTest(EditedRecordTest):
         fetch.exit_code, fetch.end_s = 5, fetch.start_s + 4
         self.assert_failure("availability", "ran for 4.0 s")
 
-    def test_refused_envelope_of_a_delivered_note_needs_its_successor(self) -> None:
-        entries = self.list_commands("outbox", "source")[-1].output["entries"]
-        entries.append(entries[0] | {"id": ABSENT_ID, "outcome": "refused"})
-        self.assert_no_finding("refusals")
-        del entries[0]
-        self.assert_failure("refusals", "which is in a log")
-
     def test_search_with_a_false_result(self) -> None:
         outbox = self.list_commands("outbox")[-1]
         saved = next(x for x in outbox.output["entries"] if x["outcome"] == "saved")

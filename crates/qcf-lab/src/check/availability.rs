@@ -1,7 +1,7 @@
 //! P5: outcomes agree with the faults in force.
 
 use anyhow::{Result, bail, ensure};
-use qcf_protocol::{Slot, SlotSettings};
+use qcf_protocol::SlotSettings;
 
 use super::{
     evidence::{Evidence, get_final_outcome},
