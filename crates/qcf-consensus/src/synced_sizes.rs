@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::Crc32;
 use qcf_protocol::codec::encode;
 
+use crate::vote_journal::PAGE_SIZE;
+
 /// In the journal's directory, beside the partitions.
 const FILE_NAME: &str = "synced-sizes";
 /// The record then fits one sector.
@@ -36,7 +38,10 @@ impl SyncedSizes {
     pub(crate) fn save(&self, directory: &Path) -> io::Result<()> {
         let (content, path) = (encode(self), directory.join(FILE_NAME));
         let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
-        file.write_all_at(&encode(&(Crc32::checksum(&content), &content)), 0)
+        // A part of an unreadable page cannot be written.
+        let mut page = encode(&(Crc32::checksum(&content), &content));
+        page.resize(PAGE_SIZE, 0);
+        file.write_all_at(&page, 0)
     }
 
     /// Returns 0 for a file that is not recorded.

@@ -3,7 +3,7 @@
 //! The engine panics on a damaged header, and takes a damaged page for a write that a crash
 //! interrupted: it truncates the page, and could then contradict a vote that it has sent. So a
 //! header is rewritten, one flipped bit in a page is corrected by the page's checksums, and the view
-//! of any other damaged page is recorded as one in which this server never signs again. A page that
+//! of any other damaged or unreadable page is recorded as one in which this server never signs again. A page that
 //! a power loss tore is left to the engine: its last write was never synced, so its vote was never
 //! sent. A page without its last sector may be torn or damaged, so its votes are kept. A view is lost
 //! too if its file holds less than a record beside the journal shows to have been synced.
@@ -23,6 +23,7 @@ use bytes::Bytes;
 use commonware_codec::{Decode, Read};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{Crc32, sha256};
+use qcf_store::is_media_error;
 
 use crate::{scheme::Scheme, synced_sizes::SyncedSizes};
 
@@ -336,8 +337,30 @@ fn list_directory(path: &Path) -> Result<Vec<PathBuf>, JournalError> {
 }
 
 /// A missing file is empty.
-fn read_file(path: &Path) -> Result<Vec<u8>, JournalError> {
-    default_if_missing(fs::read(path)).map_err(to_io_error(path))
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, JournalError> {
+    let read = || match fs::read(path) {
+        Err(error) if is_media_error(&error) => {
+            let file = File::open(path)?;
+            read_pages(file.metadata()?.len(), |page, offset| file.read_exact_at(page, offset))
+        }
+        result => result,
+    };
+    default_if_missing(read()).map_err(to_io_error(path))
+}
+
+/// Fills each unreadable page with ones. Zeros would look like a page that was never written.
+fn read_pages(
+    file_size: u64,
+    read_page: impl Fn(&mut [u8], u64) -> io::Result<()>,
+) -> io::Result<Vec<u8>> {
+    let mut content = vec![0; file_size as usize];
+    for (page, offset) in content.chunks_mut(PAGE_SIZE).zip((0..).step_by(PAGE_SIZE)) {
+        match read_page(page, offset) {
+            Err(error) if is_media_error(&error) => page.fill(u8::MAX),
+            result => result?,
+        }
+    }
+    Ok(content)
 }
 
 fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
@@ -347,4 +370,29 @@ fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
 fn to_io_error(path: &Path) -> impl FnOnce(io::Error) -> JournalError + use<> {
     let path = path.to_owned();
     |source| JournalError::Io { path, source }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EIO: i32 = 5;
+    const ENXIO: i32 = 6;
+
+    #[test]
+    fn an_unreadable_page_loses_its_view_and_an_unreadable_header_is_corrected() {
+        let original = [create_header(), vec![0; PAGE_SIZE]].concat();
+        let read_with_error = |bad_offset: usize, error_number| {
+            read_pages(original.len() as u64, |page, offset| {
+                page.copy_from_slice(&original[offset as usize..][..PAGE_SIZE]);
+                let is_bad = offset == bad_offset as u64;
+                if is_bad { Err(io::Error::from_raw_os_error(error_number)) } else { Ok(()) }
+            })
+        };
+        let mut content = read_with_error(0, EIO).unwrap();
+        assert!(content != original);
+        assert!(correct_file(&mut content) && content == original);
+        assert!(!correct_file(&mut read_with_error(PAGE_SIZE, EIO).unwrap()));
+        assert!(read_with_error(PAGE_SIZE, ENXIO).is_err());
+    }
 }

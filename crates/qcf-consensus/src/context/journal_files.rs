@@ -15,7 +15,8 @@ use commonware_runtime::Error;
 use crate::{
     synced_sizes::SyncedSizes,
     vote_journal::{
-        Damage, PAGE_SIZE, create_header, measure_file, parse_view, repair_file, report_lost_view,
+        Damage, PAGE_SIZE, create_header, measure_file, parse_view, read_file, repair_file,
+        report_lost_view,
     },
 };
 
@@ -168,9 +169,10 @@ impl JournalFile {
 fn sync_tree(path: &Path) -> io::Result<()> {
     if path.is_dir() {
         fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
-    } else {
+    } else if parse_view(path).is_some() {
         // After a failed fsync, pages count as clean although they are not on the disk.
-        File::options().write(true).open(path)?.write_all_at(&fs::read(path)?, 0)?;
+        let content = read_file(path).map_err(io::Error::other)?;
+        File::options().write(true).open(path)?.write_all_at(&content, 0)?;
     }
     sync_path(path)
 }

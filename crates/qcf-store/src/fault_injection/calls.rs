@@ -46,9 +46,9 @@ impl File {
     }
 
     pub fn set_len(&self, size: u64) -> io::Result<()> {
-        let Some((device, _)) = &self.location else { return self.inner.set_len(size) };
+        let Some((device, path)) = &self.location else { return self.inner.set_len(size) };
         let mut device = device.lock();
-        device.admit_call(false)?;
+        device.admit_resize(path, size.min(self.metadata()?.len()))?;
         device.unsynced.save_content(&self.inner, size..self.metadata()?.len())?;
         self.inner.set_len(size)
     }

@@ -115,8 +115,8 @@ impl FaultyDisk {
     }
 
     /// Makes the 4,096-byte blocks that overlap `offsets` unreadable in the file at `path`, which is
-    /// relative to the root. As with a bad sector under a page cache, a read or a partial write of
-    /// such a block fails with `EIO`, and a write of the whole block restores it.
+    /// relative to the root. As with a bad sector under a page cache, a read, a partial write or a
+    /// partial truncation of such a block fails with `EIO`, and a write of all its bytes restores it.
     pub fn add_bad_range(&self, path: impl AsRef<Path>, offsets: Range<u64>) {
         let blocks = list_blocks(&offsets).map(|block| (self.root.join(&path), block));
         self.device.lock().bad_blocks.extend(blocks);
@@ -175,12 +175,20 @@ impl Device {
     fn admit_write(&mut self, path: &Path, offsets: &Range<u64>, file_size: u64) -> io::Result<()> {
         self.admit_call(offsets.end > file_size)?;
         for block in list_blocks(offsets) {
-            let content = block * BLOCK_SIZE..file_size.min((block + 1) * BLOCK_SIZE);
-            if offsets.start <= content.start && content.end <= offsets.end {
+            if offsets.start <= block * BLOCK_SIZE && (block + 1) * BLOCK_SIZE <= offsets.end {
                 self.bad_blocks.remove(&(path.to_owned(), block));
             }
         }
         self.check_blocks(path, offsets)
+    }
+
+    /// The kernel reads the last kept block to clear its end.
+    fn admit_resize(&mut self, path: &Path, kept_size: u64) -> io::Result<()> {
+        self.admit_call(false)?;
+        self.check_blocks(path, &(kept_size..kept_size))?;
+        self.bad_blocks
+            .retain(|(bad_path, block)| bad_path != path || block * BLOCK_SIZE < kept_size);
+        Ok(())
     }
 }
 

@@ -97,6 +97,23 @@ fn finds_the_entry_after_an_unreadable_block() {
     assert_eq!((entries, log.get_damage_count()), (vec![b"next".to_vec()], 0));
 }
 
+#[test]
+fn opens_and_appends_with_an_unreadable_last_block() {
+    for has_unsynced_tail in [false, true] {
+        let directory = create_block_log(&[b"first", &[7; 5000]]);
+        if has_unsynced_tail {
+            BlockLog::open(&directory).unwrap().0.append(3, b"tail").unwrap();
+        }
+        let disk = FaultyDisk::attach(&directory);
+        disk.add_bad_range(FIRST_SEGMENT, 5000..5001);
+        let (log, _) = BlockLog::open(&directory).unwrap();
+        log.append(4, b"next").unwrap();
+        log.sync().unwrap();
+        drop(log);
+        assert!(BlockLog::open(&directory).unwrap().1 == [&b"first"[..], b"next"]);
+    }
+}
+
 /// Every twelfth offset looks like the start of an entry of 1 MiB.
 #[test]
 fn the_search_after_damage_hashes_a_bounded_size() {
