@@ -19,6 +19,9 @@ use tokio_rustls::{
     },
 };
 
+const SEQUENCE_TAG: u8 = 0x30;
+const VERSION_3_FIELD: &[u8] = &[0xa0, 3, 2, 1, 2];
+
 /// A TCP stream, with or without TLS.
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send + fmt::Debug {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + fmt::Debug> Stream for T {}
@@ -64,6 +67,23 @@ struct Verifier {
     trusted_certificates: Vec<CertificateDer<'static>>,
 }
 
+impl Verifier {
+    /// If `certificate` is trusted and of X.509 version 1, which the library refuses to read, returns it
+    /// with the version field of version 3.
+    fn convert_trusted_certificate(
+        &self,
+        certificate: &CertificateDer,
+    ) -> Option<CertificateDer<'static>> {
+        let (fields, signature) = split_sequence(split_sequence(certificate)?.0)?;
+        if fields.first()? == &VERSION_3_FIELD[0]
+            || !self.trusted_certificates.contains(certificate)
+        {
+            return None;
+        }
+        Some(encode_sequence([&encode_sequence([VERSION_3_FIELD, fields])?, signature])?.into())
+    }
+}
+
 impl ServerCertVerifier for Verifier {
     fn verify_server_cert(
         &self,
@@ -73,6 +93,15 @@ impl ServerCertVerifier for Verifier {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        if let Some(converted) = self.convert_trusted_certificate(certificate) {
+            // The conversion breaks only the issuer's signature, which is checked after the dates.
+            return match self.inner.verify_server_cert(&converted, &[], name, &[], now) {
+                Err(Error::InvalidCertificate(CertificateError::BadSignature)) => {
+                    Ok(ServerCertVerified::assertion())
+                }
+                result => result,
+            };
+        }
         match self.inner.verify_server_cert(certificate, intermediates, name, ocsp_response, now) {
             // The library reports a CA certificate as `Other`. It checks the dates before both errors.
             Err(Error::InvalidCertificate(
@@ -96,7 +125,12 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.inner.verify_tls12_signature(message, certificate, signature)
+        let converted = self.convert_trusted_certificate(certificate);
+        self.inner.verify_tls12_signature(
+            message,
+            converted.as_ref().unwrap_or(certificate),
+            signature,
+        )
     }
 
     fn verify_tls13_signature(
@@ -105,12 +139,38 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.inner.verify_tls13_signature(message, certificate, signature)
+        let converted = self.convert_trusted_certificate(certificate);
+        self.inner.verify_tls13_signature(
+            message,
+            converted.as_ref().unwrap_or(certificate),
+            signature,
+        )
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.inner.supported_verify_schemes()
     }
+}
+
+/// Returns the content of a DER sequence of 128 to 65,535 bytes, and the input after it.
+fn split_sequence(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    match *input {
+        [SEQUENCE_TAG, 0x81, size, ref rest @ ..] => rest.split_at_checked(size.into()),
+        [SEQUENCE_TAG, 0x82, high, low, ref rest @ ..] => {
+            rest.split_at_checked(u16::from_be_bytes([high, low]).into())
+        }
+        _ => None,
+    }
+}
+
+/// `parts` have at least 128 bytes together.
+fn encode_sequence(parts: [&[u8]; 2]) -> Option<Vec<u8>> {
+    let content = parts.concat();
+    let header = match u16::try_from(content.len()).ok()?.to_be_bytes() {
+        [0, size] => vec![SEQUENCE_TAG, 0x81, size],
+        [high, low] => vec![SEQUENCE_TAG, 0x82, high, low],
+    };
+    Some([header, content].concat())
 }
 
 fn load_certificates(ca_file: Option<&Path>) -> io::Result<Vec<CertificateDer<'static>>> {
