@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Result, ensure};
-use qcf_protocol::constants::UPLOAD_GRACE_MS;
 
 use super::{
     availability::get_collection_delay_us,
@@ -106,13 +105,14 @@ fn create_receipt_span(evidence: &Evidence, send: &SendEntry) -> Span {
         return create_upload_span(evidence, send).unwrap_or(span);
     };
     let recovery_us = evidence.find_slot(send).and_then(|slot| {
-        evidence
-            .mix_timeline
-            .find_recovery_us(&[slot.entry, slot.exit], &(slot_end_us..span.end_us))
+        let (route, times) = ([slot.entry, slot.exit], slot_end_us..span.end_us);
+        let recovery_us = evidence.mix_timeline.find_recovery_us(&route, &times)?;
+        // A restarted entry keeps its late batch open until the deadline of uploads.
+        let is_late = send.get_upload()?.end_us >= slot_end_us;
+        let deadline_ms = slot.get_upload_deadline_ms().saturating_sub(evidence.run.start_unix_ms);
+        Some(if is_late { recovery_us.max(convert_ms_to_us(deadline_ms)) } else { recovery_us })
     });
-    // A restarted entry waits for the uploads that it may have reserved.
-    let grace_end_us = slot_end_us + convert_ms_to_us(UPLOAD_GRACE_MS);
-    let ready_us = recovery_us.map_or(slot_end_us, |recovery_us| recovery_us.max(grace_end_us));
+    let ready_us = recovery_us.unwrap_or(slot_end_us);
     postpone_span(span, Some(ready_us.saturating_add(get_collection_delay_us(evidence))))
 }
 
