@@ -17,13 +17,14 @@
 | The promise check | A lost send after any mix's disk loss, with `--no-wait` at any later time | A loss on its route before the slot's answers. After that only the entry's, and the record must be in a log |
 | | Every command around a mix's disk loss; reads and registrations beside two stopped mixes | The sends of that disk's routes |
 | | Every command with a time budget | Staleness at the budget's end, and a failure at the end of one of 3 s or less |
+| | A slot that a killed sender held for 10 s (known-9) | None. The stored record of an earlier build now fails `stalls` and the new `slot_stalls`, as it should |
 | | 27 s for a refusal | 12 s |
 | | Final `unknown` entries, which nothing searched for | None whose record is in a retained log |
 
 **Wrong guesses,** each shown by a real run.
 
 - A compressed slot is collected on the schedule of 10 minutes, and not on that of its own length.
-- A restarted entry does not answer within 5 s: it first waits for uploads that it may have reserved, until 10 s after the slot's reservations ended.
+- A restarted entry did not answer within 5 s: it first waited for uploads that it may have reserved. Since the fix of known-9, only its late batch does, and only that is excused.
 - `refusals` failed 11 times on a busy host, where sends missed their slots and left a refused entry beside the saved one. We took the rule for outdated, and began to exempt that.
   The entry was a bug of the client (send-1), and the rule is unchanged.
 

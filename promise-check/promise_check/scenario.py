@@ -36,7 +36,7 @@ COMMON_RULES = [
     "interface",
     "threads",
 ]
-LOAD_RULES = ["load_reads", "load_outcomes", "load_service"]
+LOAD_RULES = ["load_reads", "load_outcomes", "load_service", "slot_stalls"]
 # Users for each send a second of the load, so that a mailbox gets under 10 records a second.
 USERS_PER_LOAD_RATE = 200
 

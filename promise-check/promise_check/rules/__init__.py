@@ -54,6 +54,7 @@ RULES = [
     Rule("P6", "load_service", load.check_service),
     Rule("P6", "availability", service.check_availability),
     Rule("P6", "stalls", service.check_stalls),
+    Rule("P6", "slot_stalls", load.check_slot_stalls),
     Rule("P6", "growth", servers.check_growth),
     Rule("P7", "files", privacy.check_files),
     Rule("P7", "proxy", privacy.check_proxy_destinations),

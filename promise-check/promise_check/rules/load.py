@@ -11,7 +11,11 @@ from ..record import Disk
 from ..routes import Upload
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
+from .service import STALL_LIMIT_S
 from .writes import TIMEOUTS_S, collect_logged_id_prefixes
+
+# A slot's exit must also get past the silent servers that it asks first.
+SLOT_STALL_LIMIT_S = 2 * STALL_LIMIT_S
 
 
 def check_reads(history: History, verdict: Verdict) -> None:
@@ -82,6 +86,31 @@ def check_outcomes(history: History, verdict: Verdict) -> None:
         verdict.expect(
             is_valid, start_s, f"{subject} got no receipt: {operation.error}"
         )
+
+
+def check_slot_stalls(history: History, verdict: Verdict) -> None:
+    """No slot's first receipt is late, which the receipts of later slots would hide."""
+    first_receipts_s: dict[int, float] = {}
+    for send in sorted(history.load, key=lambda operation: operation.end_s):
+        upload = send.upload
+        if (
+            upload
+            and send.outcome == "saved"
+            and upload["end_s"] * 1000 < upload["slot_end_ms"]
+        ):
+            first_receipts_s.setdefault(upload["slot_end_ms"], send.end_s)
+    longest_s = 0.0
+    for slot_end_ms, receipt_s in first_receipts_s.items():
+        route, end_s = history.run.get_route(slot_end_ms), slot_end_ms / 1000
+        if not history.timeline.may_delay_send(route, end_s, receipt_s):
+            longest_s = max(longest_s, receipt_s - end_s)
+            verdict.expect_in_time(
+                receipt_s - end_s <= SLOT_STALL_LIMIT_S,
+                end_s,
+                receipt_s,
+                f"a slot of the mixes {route} had no receipt for {receipt_s - end_s:.1f} s",
+            )
+    verdict.notes.append(f"longest wait {longest_s:.2f} s")
 
 
 def check_service(history: History, verdict: Verdict) -> None:

@@ -96,17 +96,7 @@ def check_stalls(history: History, verdict: Verdict) -> None:
             and command.link_round_trip_s is None
         ]
         longest_s = 0.0
-        # A sender that is killed after its reservation holds a short slot for 10 s, and later
-        # slots overtake it. After the last command has started, only the load has such slots.
-        last_start_s = max((command.start_s for command in commands), default=0)
-        later_receipts_s = [
-            send.end_s
-            for send in history.load
-            if subject == "receipt"
-            and send.outcome == "saved"
-            and send.start_s > last_start_s
-        ]
-        for gap in find_gaps(history, commands, later_receipts_s):
+        for gap in find_gaps(history, commands):
             duration_s = gap.end_s - gap.start_s
             if subject == "receipt":
                 # Receipts come once in a slot, and a stopped mix costs two more slots.
@@ -124,9 +114,7 @@ def check_stalls(history: History, verdict: Verdict) -> None:
         verdict.notes.append(f"longest {subject} gap {longest_s:.2f} s")
 
 
-def find_gaps(
-    history: History, commands: list[Command], other_successes_s: list[float]
-) -> list[Interval]:
+def find_gaps(history: History, commands: list[Command]) -> list[Interval]:
     """Returns the times in service in which a command was overdue and none succeeded.
 
     A command is overdue once it has run as long as the fastest tenth, so that its own work
@@ -146,7 +134,7 @@ def find_gaps(
             )
         )
     ]
-    ends_s = [0, *sorted([x.end_s for x in successes] + other_successes_s), math.inf]
+    ends_s = [0, *sorted(x.end_s for x in successes), math.inf]
     gaps = []
     for previous_s, next_s in pairwise(ends_s):
         overdue = [

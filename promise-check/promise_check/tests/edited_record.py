@@ -42,4 +42,5 @@ class EditedRecordTest(unittest.TestCase):
         verdict = report.verdicts[rule]
         self.assertEqual(verdict.status, status)
         self.assertIn(text, "\n".join(item.message for item in verdict.findings))
+        self.assertTrue(report.is_failure(rule))
         self.assertFalse(report.has_passed)

@@ -14,8 +14,11 @@ class LoadTest(EditedRecordTest):
     def find_range(self) -> Json:
         return self.list_operations("fresh")[-1].ranges[0]
 
-    def test_unedited_record_passes(self) -> None:
-        self.assertTrue(judge_record(self.record).has_passed)
+    def test_unedited_record_fails_only_for_its_held_slots(self) -> None:
+        """Its build let a killed sender delay a slot by 10 s."""
+        report = judge_record(self.record)
+        failures = list(filter(report.is_failure, report.verdicts))
+        self.assertEqual(failures, ["stalls", "slot_stalls"])
 
     def test_range_that_differs_from_the_disks(self) -> None:
         self.find_range()["start"] += 1
