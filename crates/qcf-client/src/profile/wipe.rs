@@ -51,7 +51,7 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     let database = link.try_exists()?.then(|| link.canonicalize()).transpose()?;
     let mut paths = BTreeSet::from_iter(list_auxiliary_files(&link)?);
     if let Some(database) = &database {
-        if !is_profile_database(database)? {
+        if !is_profile_database(database, *database != link)? {
             let text = format!(
                 "{FILE_NAME} is not a qcf profile, or is damaged beyond recognition, so nothing was wiped"
             );
@@ -91,7 +91,7 @@ fn overwrite_file(path: &Path) -> io::Result<()> {
 }
 
 /// Accepts a damaged profile by any one of its signatures, and the zeros of an interrupted wipe.
-fn is_profile_database(path: &Path) -> io::Result<bool> {
+fn is_profile_database(path: &Path, is_link_target: bool) -> io::Result<bool> {
     if !path.is_file() {
         return Ok(false);
     }
@@ -103,18 +103,32 @@ fn is_profile_database(path: &Path) -> io::Result<bool> {
     let has_pointer_map = ROOT_PAGE_COUNTS.contains(&root_count);
     let is_damaged = match start.starts_with(SQLITE_MAGIC) {
         true => has_schema,
-        false => has_pointer_map || has_profile_row(path)?,
+        // A link may lead to a disk image, which has the pages of any profile in it.
+        false => {
+            has_pointer_map || (!is_link_target && !has_hard_link(path)? && has_profile_row(path)?)
+        }
     };
     Ok(has_application_id(&start)
         || is_damaged
         || (path.ends_with(FILE_NAME) && has_only_zeros(path)?))
 }
 
-/// Searches each page for the start of a row of a table that most profiles have: the types of a null
+#[cfg(unix)]
+fn has_hard_link(path: &Path) -> io::Result<bool> {
+    Ok(std::os::unix::fs::MetadataExt::nlink(&path.metadata()?) > 1)
+}
+
+#[cfg(not(unix))]
+fn has_hard_link(_: &Path) -> io::Result<bool> {
+    Ok(false)
+}
+
+/// Searches each leaf page for the start of a row of a table that most profiles have: the types of a null
 /// id, of the table's name, of a key of 32 bytes and of the value, and then the name.
 fn has_profile_row(path: &Path) -> io::Result<bool> {
     const TABLES: [&str; 7] =
         ["block", "draft", "identity", "inbox", "network", "outbox", "subscription"];
+    const TABLE_LEAF_PAGE_TYPE: u8 = 0x0d;
     const KEY_TYPE: u8 = 12 + 2 * 32;
     let is_row = |bytes: &[u8]| {
         let [0, name_type, KEY_TYPE, rest @ ..] = bytes else { return false };
@@ -126,7 +140,8 @@ fn has_profile_row(path: &Path) -> io::Result<bool> {
     };
     let (mut file, mut page) = (File::open(path)?, Vec::new());
     while file.by_ref().take(PAGE_SIZE as u64).read_to_end(&mut page)? > 0 {
-        if (0..page.len()).any(|offset| is_row(&page[offset..])) {
+        if page[0] == TABLE_LEAF_PAGE_TYPE && (0..page.len()).any(|offset| is_row(&page[offset..]))
+        {
             return Ok(true);
         }
         page.clear();
@@ -217,6 +232,28 @@ mod tests {
             assert_eq!(fs::read(&path).unwrap(), content);
             fs::remove_file(&path).unwrap();
         }
+    }
+
+    #[test]
+    fn archive_or_linked_disk_image_that_contains_a_profile_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let ((path, profile), original) =
+            (create_profile(directory.path()), directory.path().join("backup"));
+        let link_file = |is_symbolic| match is_symbolic {
+            true => symlink(&original, &path),
+            false => fs::hard_link(&original, &path),
+        };
+        for (header_size, is_symbolic) in
+            [(PAGE_SIZE * 3, true), (PAGE_SIZE * 3, false), (512, true)]
+        {
+            let content = [b"x".repeat(header_size), profile.clone()].concat();
+            fs::remove_file(&path).unwrap();
+            fs::write(&original, &content).unwrap();
+            link_file(is_symbolic).unwrap();
+            assert!(Profile::wipe(&directory).is_err() && fs::read(&original).unwrap() == content);
+        }
+        fs::rename(&original, &path).unwrap();
+        assert!(Profile::wipe(&directory).is_err());
     }
 
     #[test]

@@ -178,7 +178,11 @@ impl<'a> Delivery<'a> {
                     break;
                 }
             };
-            let (id, backup) = self.store_envelope(draft.clone(), &prepared).await?;
+            let (id, backup) = match self.store_envelope(draft.clone(), &prepared).await {
+                // The entry stands, so a later call may upload it. This one must not: it is not durable.
+                Err(_) if self.report.id.is_some() => break,
+                stored => stored?,
+            };
             let deliver = self.deliver_envelope(operation, id, &prepared, backup);
             match run_until_interrupted(deliver, stop.as_mut(), attempt).await {
                 Ok(Delivered::MissedSlot) => continue,
@@ -291,7 +295,8 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    /// Returns the id of the outbox entry, once it is on disk, and the backup that it needs.
+    /// Returns the id of the outbox entry, once it is on disk, and the backup that it needs. After an
+    /// error, the report has an id only if the entry stands.
     async fn store_envelope(
         &mut self,
         draft: Draft,
@@ -322,19 +327,29 @@ impl<'a> Delivery<'a> {
             })
         });
         let stored = stored.await;
-        if stored.as_ref().is_err_and(|error| error.has_taken_effect()) {
-            // The entry exists, and a later call would upload it. The error stands either way.
-            let _ = self.client.record_event(id, SendEvent::NeverLeft).await;
-        }
-        let backup = stored??;
+        let (backup, cause) = match stored {
+            Err(error) if error.has_taken_effect() && !self.refuse_entry(id).await => {
+                (Err(error), UnknownCause::SyncFailed)
+            }
+            stored => (Ok(stored??), UnknownCause::NotAwaited),
+        };
         let report = &mut self.report;
-        report.outcome = Outcome::Unknown(UnknownCause::NotAwaited);
+        report.outcome = Outcome::Unknown(cause);
         (report.id, report.log, report.receipt_due_ms) =
             (Some(id), Some(log), Some(pending.due_ms));
         report.session_key = sealed_draft.session_key.clone();
         report.privacy_warning = PrivacyWarning::from_slot(&pending.slot);
+        let backup = backup?;
         report.backup_status = backup.as_ref().map(|_| BackupStatus::Missing);
         Ok((id, backup))
+    }
+
+    /// Records that this call has uploaded no byte of entry `id`, and returns whether it is refused now.
+    async fn refuse_entry(&self, id: Digest) -> bool {
+        // A commit whose sync fails may have taken effect.
+        let _ = self.client.record_event(id, SendEvent::NeverLeft).await;
+        let entry = self.client.profile.run_blocking(move |it| it.get_outbox_entry(&id)).await;
+        matches!(entry, Ok(Some(OutboxEntry { status: SendStatus::Refused, .. })))
     }
 
     pub async fn upload_envelope(

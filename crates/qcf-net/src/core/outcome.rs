@@ -42,6 +42,8 @@ pub enum UnknownCause {
     Timeout(#[from] TimeoutError),
     #[error("the call ended before the receipt came")]
     NotAwaited,
+    #[error("the disk fails to sync, so the upload is left to a later call")]
+    SyncFailed,
     #[error(transparent)]
     Upload(#[from] UploadError),
     #[error("the mixes have not answered the record's slot yet")]

@@ -1,4 +1,5 @@
 // Fails the syncs of directories from the one with the index FIRST_FAILURE on, FAILURE_COUNT times.
+// With FAILS_FILES, every sync of a file fails too after the first failure.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -15,6 +16,9 @@ int fsync(int descriptor) {
             errno = EIO;
             return -1;
         }
+    } else if (getenv("FAILS_FILES") && sync_count > atoi(getenv("FIRST_FAILURE"))) {
+        errno = EIO;
+        return -1;
     }
     return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(descriptor);
 }

@@ -36,5 +36,15 @@ fn command_that_fails_has_changed_no_passphrase_and_sends_nothing() {
             build_command(&["passphrase"], "old").with_variable("QCF_NEW_PASSPHRASE", "new");
         let is_changed = add_fault(change).run_json().exit_code == Some(0);
         build_command(&["inbox"], if is_changed { "new" } else { "old" }).run_json().expect_json(0);
+
+        // No later commit can refuse the stored envelope, so it may leave.
+        if (first_index, count) == (3, 1000) {
+            let client = cluster.create_client("source");
+            client.run(&["inbox"]).expect_json(0);
+            let send =
+                add_fault(client.build_command(&["send", "ada@news.example", "--note", "tip"]));
+            let sent = send.with_variable("FAILS_FILES", "1").run_json().expect_json(4);
+            assert_eq!(client.run(&["outbox"]).expect_json(0)["entries"][0]["id"], sent["id"]);
+        }
     }
 }
