@@ -5,7 +5,7 @@ its periods had expired.
 
 **Fix.** Deleting is a rename and a truncation ([core-5](bug-core-5.md)). After a write has found no space, the server deletes what has
 expired at the highest checkpoint that it has verified, and then exits with the cause as before. One that has just started first runs for 20
-round trips, to hear its peers. Its next start has the space. Opening the store no longer fails if it cannot rewrite the snapshot's copy.
+round trips, to hear its peers. Its next start has the space ([server-3](bug-server-3.md) extends this to the key directory's disk). Opening the store no longer fails if it cannot rewrite the snapshot's copy.
 
 The wall clock is not used: a wrong one would delete retained records. A reserve file was set aside, since a service manager's restarts would
 use it up long before anything expires.

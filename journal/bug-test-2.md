@@ -30,6 +30,11 @@
 
 **One rule became wider.** A fetch that a renewal overtakes could be stale only with its mailbox `due`. Its notice archive may also be `unfinished`, because `qcf register` is reading it.
 
+**The late-leader test.** ea24963 had weakened `leaders_whose_blocks_are_notarized_late_lose_their_turns` from both leaders within 20 s each to either within 120 s.
+Since 1b3cd4d it requires both within 45 s together, and no wait for a receipt above 3 s, the limit of every other test of P6. No document promises a time to the exclusion.
+A model's measurement on four seeds had found 23.5 s and 31 s, and a longest stall of 1.8 s. A second model, which had not written the change, compared it with P6 and with
+docs/architecture.md, and ran it.
+
 **What remains.** A command that is killed, or that ends with a final outcome, may never show its slot. Every mix then counts as on its route. The load's routes are all known.
 
 **Cost.** A lab trace without faults can now fail P6 on a host that stalls.

@@ -225,6 +225,33 @@ fn start_writes_each_file_again() {
     assert!(fs::read(&path).unwrap() == original);
 }
 
+/// The engine keeps the file of each view since its last finalization.
+#[cfg(target_os = "linux")]
+#[test]
+fn files_of_many_views_hold_few_descriptors() {
+    use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
+
+    let directory = tempfile::tempdir().unwrap();
+    let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
+    let use_files = async |context: ProcessContext| {
+        let mut blobs = Vec::new();
+        for name in (0..200).map(u64::to_be_bytes) {
+            let (blob, _) = context.open("v1-epoch-0", &name).await.unwrap();
+            blob.write_at(0, name.to_vec(), WriteOptions::SYNC).await.unwrap();
+            blobs.push((blob, name));
+        }
+        for (blob, name) in &blobs {
+            let content = blob.read_at(0, name.len(), ReadOptions::default()).await.unwrap();
+            assert_eq!(content.coalesce().as_ref(), name);
+        }
+        let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let paths = descriptors.flat_map(|entry| fs::read_link(entry.path()));
+        let count = paths.filter(|path| path.starts_with(directory.path())).count();
+        assert!((1..100).contains(&count), "{count} descriptors");
+    };
+    ProcessContext::run(&lock, use_files).unwrap();
+}
+
 #[test]
 fn foreign_file_is_named() {
     let directory = tempfile::tempdir().unwrap();

@@ -31,7 +31,7 @@ use crate::{
     hooks::{Hooks, NoHooks},
     registration::Registrar,
     replica::{KeySource, Replica, ReplicaConfig},
-    resources::{ConnectionLimits, check_key_disk},
+    resources::{ConnectionLimits, KeyDiskFull, check_key_disk},
     transition_fetcher,
 };
 
@@ -53,8 +53,15 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     let network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)?;
     let identity = keys.load_identity()?;
-    check_key_disk(&config.key_directory)?;
-    keys.repair_files()?;
+    // The data may fill the same disk, so the replica first deletes the expired periods.
+    let full_disk_error = match check_key_disk(&config.key_directory) {
+        Ok(_) => None,
+        Err(error) if error.is::<KeyDiskFull>() => Some(error),
+        Err(error) => return Err(error),
+    };
+    if full_disk_error.is_none() {
+        keys.repair_files()?;
+    }
     let limits = ConnectionLimits::allocate(&config)?;
     if limits.is_reduced() {
         tracing::warn!(?limits, "the limit of open files is low; accepting fewer connections");
@@ -72,7 +79,9 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         .enable_all()
         .build()?;
     let journal_lock = lock_vote_journal(&vote_directory)?;
-    vote_journal::repair_damage(&vote_directory)?;
+    if full_disk_error.is_none() {
+        vote_journal::repair_damage(&vote_directory)?;
+    }
     let result = ProcessContext::run(&journal_lock, async |context| {
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
         let (peer_sender, inbound) =
@@ -87,8 +96,11 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
             wall_clock: Arc::new(SystemTime::now),
             peer_sender: peer_sender.clone(),
         };
-        let replica =
+        let mut replica =
             Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
+        if let Some(error) = full_disk_error {
+            replica.set_full_disk_error(error);
+        }
         tokio::spawn(daemon::keep_blocking_thread());
         client_runtime.spawn(daemon::keep_blocking_thread());
         client_runtime.spawn(transition_fetcher::run(known_network, replica.get_handle(), keys));

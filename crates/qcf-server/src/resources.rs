@@ -1,6 +1,6 @@
 //! The file descriptors and the disk space that a server needs before it starts.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use qcf_channel::get_spare_descriptor_count;
@@ -8,7 +8,7 @@ use qcf_protocol::constants::MAX_SERVER_COUNT;
 
 use crate::{config::ServerConfig, registration::RegistrarLimits};
 
-/// The vote journal has a file for each recent view, and the store for each period and segment. The
+/// The vote journal has up to 32 open files, and the store one for each period and segment. The
 /// runtimes, the listening sockets and the cover's connections take the rest.
 const FILE_DESCRIPTOR_COUNT: usize = 192;
 /// The vote journal takes 8 KiB for each of about 20 views, and a reshare writes a few keys.
@@ -23,6 +23,18 @@ const DESCRIPTORS_PER_LOOKUP: usize = 2;
 pub struct ConnectionLimits {
     pub gateway_connection_count: usize,
     pub registrar: RegistrarLimits,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the disk of key_directory {directory} is full: {free_count} {unit} are free, and the vote \
+     journal needs {min_count}"
+)]
+pub(crate) struct KeyDiskFull {
+    directory: PathBuf,
+    unit: &'static str,
+    free_count: u64,
+    min_count: u64,
 }
 
 impl ConnectionLimits {
@@ -66,17 +78,15 @@ pub fn check_key_disk(key_directory: &Path) -> anyhow::Result<u64> {
         .and_then(|()| rustix::fs::statvfs(key_directory))
         .with_context(|| format!("cannot write key_directory {name}"))?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    ensure!(
-        free_bytes >= MIN_KEY_DISK_BYTES,
-        "the disk of key_directory {name} is full: {free_bytes} bytes are free, and the vote \
-         journal needs {MIN_KEY_DISK_BYTES}"
-    );
+    let check_count = |unit, free_count, min_count| {
+        let directory = key_directory.to_owned();
+        ensure!(free_count >= min_count, KeyDiskFull { directory, unit, free_count, min_count });
+        Ok(())
+    };
+    check_count("bytes", free_bytes, MIN_KEY_DISK_BYTES)?;
     // A file system without a fixed number of inodes reports none.
-    let free_file_count = statistics.f_favail;
-    ensure!(
-        statistics.f_files == 0 || free_file_count >= MIN_KEY_DISK_FILE_COUNT,
-        "the disk of key_directory {name} is full: {free_file_count} inodes are free, and the \
-         vote journal needs {MIN_KEY_DISK_FILE_COUNT}"
-    );
+    if statistics.f_files > 0 {
+        check_count("inodes", statistics.f_favail, MIN_KEY_DISK_FILE_COUNT)?;
+    }
     Ok(free_bytes)
 }

@@ -1,7 +1,7 @@
 //! The files of the vote journal, in the format that `vote_journal` describes. Every call blocks.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, VecDeque},
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
@@ -21,19 +21,28 @@ use crate::{
 };
 
 const HEADER_SIZE: u64 = PAGE_SIZE as u64;
+/// The engine keeps the file of every view since its last finalization, and no limit bounds those.
+const MAX_DESCRIPTOR_COUNT: usize = 32;
 
 pub(super) struct JournalFiles {
     directory: PathBuf,
     /// The [`OpenedFile::lease`] of each file that was opened and not removed.
     leases: HashMap<PathBuf, Weak<()>>,
-    unsynced_paths: HashSet<PathBuf>,
+    /// The least recently used comes first.
+    descriptors: VecDeque<Descriptor>,
     synced_sizes: SyncedSizes,
 }
 
 /// Its offsets and sizes do not count the header.
 pub(super) struct JournalFile {
+    path: PathBuf,
+}
+
+/// It is synced before it is closed, since a later descriptor may not report a failed write.
+struct Descriptor {
     handle: File,
     path: PathBuf,
+    is_synced: bool,
 }
 
 pub(super) struct OpenedFile {
@@ -49,37 +58,24 @@ impl JournalFiles {
     pub fn open(directory: &Path) -> io::Result<Self> {
         sync_tree(directory)?;
         sync_path(&directory.join(".."))?;
-        let (leases, unsynced_paths) = Default::default();
+        let (leases, descriptors) = Default::default();
         let synced_sizes = SyncedSizes::load(directory);
-        Ok(Self { directory: directory.to_owned(), leases, unsynced_paths, synced_sizes })
+        Ok(Self { directory: directory.to_owned(), leases, descriptors, synced_sizes })
     }
 
     /// Creates the file if needed, and repairs damage that it got since the server started. It is durable with all its content on return.
     pub fn open_file(&mut self, partition: &str, name: &[u8]) -> Result<OpenedFile, Error> {
-        let parent = self.directory.join(partition);
-        let path = parent.join(hex(name));
+        let path = self.directory.join(partition).join(hex(name));
         if self.leases.get(&path).is_some_and(|lease| lease.strong_count() > 0) {
             return Err(Error::BlobAlreadyOpen(partition.into(), hex(name)));
         }
-        if !parent.is_dir() {
-            fs::create_dir(&parent)?;
-            sync_path(&self.directory)?;
-        }
+        self.close_descriptor(&path)?;
         repair_file(&path).map_err(io::Error::other)?;
         self.check_size(&path, false)?;
-        let handle =
-            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        let file = JournalFile { handle, path };
-        let size = file.handle.metadata()?.len().checked_sub(HEADER_SIZE);
-        if size.is_none() {
-            file.handle.write_all_at(&create_header(), 0)?;
-            file.handle.sync_data()?;
-            sync_path(&parent)?;
-        }
-        self.sync_file(&file)?;
+        let size = create_file(&path)?.metadata()?.len() - HEADER_SIZE;
         let lease = Arc::new(());
-        self.leases.insert(file.path.clone(), Arc::downgrade(&lease));
-        Ok(OpenedFile { file: Arc::new(file), size: size.unwrap_or(0), lease })
+        self.leases.insert(path.clone(), Arc::downgrade(&lease));
+        Ok(OpenedFile { file: Arc::new(JournalFile { path }), size, lease })
     }
 
     /// Removes the whole partition if `name` is `None`.
@@ -90,7 +86,7 @@ impl JournalFiles {
         }
         let removed_path = name.map_or(parent.clone(), |name| parent.join(hex(name)));
         self.leases.retain(|path, _| !path.starts_with(&removed_path));
-        self.unsynced_paths.retain(|path| !path.starts_with(&removed_path));
+        self.descriptors.retain(|descriptor| !descriptor.path.starts_with(&removed_path));
         if self.synced_sizes.partition == partition {
             let sizes = &mut self.synced_sizes.sizes;
             sizes.retain(|&view, _| name.is_some() && parse_view(&removed_path) != Some(view));
@@ -122,22 +118,68 @@ impl JournalFiles {
         entries.map(parse_name).collect()
     }
 
+    pub fn read_bytes(
+        &mut self,
+        file: &JournalFile,
+        offset: u64,
+        size: usize,
+    ) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; size];
+        self.get_descriptor(file)?.handle.read_exact_at(&mut bytes, HEADER_SIZE + offset)?;
+        Ok(bytes)
+    }
+
     pub fn write_file(&mut self, file: &JournalFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.unsynced_paths.insert(file.path.clone());
-        file.handle.write_all_at(bytes, HEADER_SIZE + offset)
+        let descriptor = self.get_descriptor(file)?;
+        descriptor.is_synced = false;
+        descriptor.handle.write_all_at(bytes, HEADER_SIZE + offset)
     }
 
     pub fn resize_file(&mut self, file: &JournalFile, size: u64) -> io::Result<()> {
-        self.unsynced_paths.insert(file.path.clone());
-        file.handle.set_len(HEADER_SIZE + size)
+        let descriptor = self.get_descriptor(file)?;
+        descriptor.is_synced = false;
+        descriptor.handle.set_len(HEADER_SIZE + size)
     }
 
     pub fn sync_file(&mut self, file: &JournalFile) -> io::Result<()> {
-        if !self.unsynced_paths.remove(&file.path) {
-            return Ok(());
-        }
-        file.handle.sync_data()?;
-        self.check_size(&file.path, true)
+        self.sync_descriptor(&file.path)
+    }
+
+    fn get_descriptor(
+        &mut self,
+        JournalFile { path }: &JournalFile,
+    ) -> io::Result<&mut Descriptor> {
+        let index = self.descriptors.iter().position(|descriptor| descriptor.path == *path);
+        let descriptor = match index.and_then(|index| self.descriptors.remove(index)) {
+            Some(descriptor) => descriptor,
+            None => {
+                if self.descriptors.len() == MAX_DESCRIPTOR_COUNT {
+                    self.close_descriptor(&self.descriptors[0].path.clone())?;
+                }
+                if let Some(view) = parse_view(path)
+                    && !path.try_exists()?
+                {
+                    report_lost_view(&Damage { path: path.clone(), view, is_correctable: false })?;
+                }
+                Descriptor { handle: create_file(path)?, path: path.clone(), is_synced: true }
+            }
+        };
+        self.descriptors.push_back(descriptor);
+        Ok(self.descriptors.back_mut().expect("a descriptor was just added"))
+    }
+
+    fn sync_descriptor(&mut self, path: &Path) -> io::Result<()> {
+        let unsynced = self.descriptors.iter_mut().find(|it| it.path == path && !it.is_synced);
+        let Some(descriptor) = unsynced else { return Ok(()) };
+        descriptor.handle.sync_data()?;
+        descriptor.is_synced = true;
+        self.check_size(path, true)
+    }
+
+    fn close_descriptor(&mut self, path: &Path) -> io::Result<()> {
+        self.sync_descriptor(path)?;
+        self.descriptors.retain(|descriptor| descriptor.path != path);
+        Ok(())
     }
 
     /// Records the view of `path` as lost if its file has shrunk, as when it was deleted under this
@@ -158,12 +200,20 @@ impl JournalFiles {
     }
 }
 
-impl JournalFile {
-    pub fn read_bytes(&self, offset: u64, size: usize) -> Result<Vec<u8>, Error> {
-        let mut bytes = vec![0; size];
-        self.handle.read_exact_at(&mut bytes, HEADER_SIZE + offset)?;
-        Ok(bytes)
+/// Opens `path`, after durably creating its partition and its header if they are missing.
+fn create_file(path: &Path) -> io::Result<File> {
+    let partition = path.parent().ok_or(ErrorKind::InvalidInput)?;
+    if !partition.is_dir() {
+        fs::create_dir(partition)?;
+        sync_path(&partition.join(".."))?;
     }
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    if file.metadata()?.len() < HEADER_SIZE {
+        file.write_all_at(&create_header(), 0)?;
+        file.sync_data()?;
+        sync_path(partition)?;
+    }
+    Ok(file)
 }
 
 fn sync_tree(path: &Path) -> io::Result<()> {

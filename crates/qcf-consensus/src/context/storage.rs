@@ -128,7 +128,9 @@ impl Blob for JournalBlob {
 
     async fn read_at(&self, offset: u64, size: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
         let file = self.file.clone();
-        self.queue.run_operation(move |_| file.read_bytes(offset, size)).await.map(Into::into)
+        self.queue
+            .run_operation(move |files| Ok(files.read_bytes(&file, offset, size)?.into()))
+            .await
     }
 
     async fn write_at(

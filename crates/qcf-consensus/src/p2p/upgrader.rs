@@ -33,7 +33,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A server with any wrong clock must still connect, to learn that it is wrong. A replayed
 /// handshake cannot be completed.
-const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_hours(200 * 365 * 24);
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_millis(u64::MAX);
 /// A dialer sends its key and then a signed message that starts with its time. Each of the two has
 /// a length prefix of one byte.
 const KEY_RANGE: Range<usize> = 1..33;

@@ -176,6 +176,11 @@ impl EngineSupervisor {
         self.is_lagging = false;
     }
 
+    /// No engine may start in this process afterwards.
+    pub fn stop_engine(&mut self) {
+        self.engine = None;
+    }
+
     /// Decides whether the next [`Self::reconcile_engine`] replaces an engine that lags behind
     /// `committed_view` or whose timeouts do not suit the network.
     pub fn check_progress(&mut self, committed_view: u64, fault_limit: usize, time: &Time) {

@@ -37,7 +37,7 @@ pub struct HandoverTracker {
 #[derive(Clone, Copy)]
 pub struct CopyConditions {
     /// The agreed time of the last block whose records are in the logs, if blocks are being
-    /// committed.
+    /// committed and neither the clock nor a disk prevents votes.
     pub stored_time_ms: Option<u64>,
     pub missing_block_count: u64,
     /// Of the running state transfer.

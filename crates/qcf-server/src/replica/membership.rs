@@ -130,8 +130,10 @@ impl<E: Runtime> Replica<E> {
         let tip = self.handle.get_tip().filter(|_| self.get_mode().commits_blocks());
         let stored_height = tip.as_ref().map_or(0, |tip| tip.ledger.height);
         let (copied_record_count, total_record_count) = self.transfer.get_record_counts();
+        // Such a server follows the chain, and would cast no vote after the handover.
+        let can_vote = !self.status.is_clock_wrong && !self.is_disk_stalled();
         CopyConditions {
-            stored_time_ms: tip.map(|tip| tip.ledger.time_ms),
+            stored_time_ms: tip.filter(|_| can_vote).map(|tip| tip.ledger.time_ms),
             missing_block_count: self.get_known_height() - stored_height,
             copied_record_count,
             total_record_count,

@@ -373,6 +373,11 @@ impl<E: Runtime> Replica<E> {
         self.handle.clone()
     }
 
+    /// Makes [`Self::run`] start no engine, delete the expired periods and fail with `error`.
+    pub(crate) fn set_full_disk_error(&mut self, error: anyhow::Error) {
+        self.full_disk_error = Some(error);
+    }
+
     /// Runs until an error of the disk or the engine. Dropping the future is as safe as a crash.
     pub async fn run(mut self, inbound: BoxStream<'static, Inbound>) -> anyhow::Result<()> {
         let result = self.run_events(inbound).await;
@@ -569,6 +574,11 @@ impl<E: Runtime> Replica<E> {
     }
 
     fn reconcile_engine(&mut self) {
+        // A failed write of the vote journal would end the process before it has deleted anything.
+        if self.full_disk_error.is_some() {
+            self.supervisor.stop_engine();
+            return;
+        }
         let floor = Floor {
             ledger: self.chain.get_committed(),
             certificate: self.finalizer.get_certificate(&self.epoch),

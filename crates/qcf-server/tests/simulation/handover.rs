@@ -208,6 +208,28 @@ fn a_handover_that_only_stopped_servers_have_seen_resumes_when_one_returns() {
     }
 }
 
+#[test]
+fn a_new_server_with_a_wrong_clock_is_not_ready() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.start_server(4).await;
+        let mut change = cluster.create_change(Some(vec![4, 1, 2, 3]));
+        cluster.give_consents(&change);
+        for (offset_ms, expected) in [(-60_000, false), (60_000, false), (0, true)] {
+            cluster.set_clock_offset(4, offset_ms);
+            cluster.run_for(3000).await;
+            let replica = cluster.get_replica(1).unwrap().clone();
+            let statements = replica.list_readiness(change.proposal.compute_digest()).await;
+            let roster = &cluster.network.get_config().roster;
+            assert_eq!(
+                set_readiness(&mut change, roster, statements.unwrap()),
+                expected,
+                "{offset_ms} ms"
+            );
+        }
+    });
+}
+
 fn remove_saved_block(cluster: &Cluster, server: usize, height: u64) {
     let (log, entries) =
         BlockLog::open(cluster.servers[server].disk.data.path().join("blocks")).unwrap();

@@ -59,7 +59,9 @@ impl<'a> ReadinessCollector<'a> {
 
     fn describe_member(&self, index: ServerIndex) -> String {
         let state = match self.statements.get(&index).map(|readiness| readiness.state) {
-            Some(MemberState::CatchingUp { total_record_count: 0, .. }) => "is catching up".into(),
+            Some(MemberState::CatchingUp { total_record_count: 0, .. }) => {
+                "is catching up, or has a wrong clock or a stalled disk".into()
+            }
             Some(MemberState::CatchingUp { copied_record_count, total_record_count }) => {
                 format!("has copied {copied_record_count} of {total_record_count} records")
             }

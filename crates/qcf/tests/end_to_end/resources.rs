@@ -49,6 +49,48 @@ fn a_server_that_cannot_write_its_vote_journal_exits_with_the_cause() {
     run_server_command(&cluster, 3, "run").expect_error(1, "I/O error on the vote journal");
 }
 
+/// The keys are on a tmpfs that is too small, in a mount namespace of the server's own.
+#[cfg(feature = "interop-tests")]
+#[test]
+fn a_server_whose_key_disk_is_full_deletes_its_expired_periods() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 6000);
+    let (server, config) = (cluster.get_server(3).unwrap(), cluster.load_server_config(3).unwrap());
+    let count_periods = || qcf_server::replica::check_period_files(&config.data_directory).ok();
+    let source = cluster.create_client("source");
+    wait_until("a snapshot covers a period", || {
+        source.run(&["send", ADDRESS, "--note", "expires"]);
+        count_periods() > Some(0)
+    });
+    cluster.kill_servers(&[3]);
+    let script = r#"cd "$0" && mount -t tmpfs -o size=512k,mode=700 tmpfs "$0" &&
+        tar -c --exclude votes . | tar -x --no-same-owner -C "$0" && exec "$@""#;
+    let arguments = ["-rm", "sh", "-c", script, config.key_directory.to_str().unwrap()];
+    let program = Program::new("unshare", &arguments).with_arguments(&[
+        env!("CARGO_BIN_EXE_qcf"),
+        "server",
+        "run",
+    ]);
+    wait_until("a start has deleted the periods", || {
+        if server.get_pid().unwrap().is_none() {
+            let _ = server.spawn(&program);
+        }
+        read_log(&server).contains("is full") && count_periods() == Some(0)
+    });
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn a_server_that_starts_centuries_ahead_connects_and_reports_its_clock() {
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[3]);
+    let clock = crate::clock::WrongClock::new(250 * 365 * 86_400);
+    let variables = clock.0.map(|(name, value)| format!("{name}={value}"));
+    let program = Program::new("env", &variables.each_ref().map(String::as_str));
+    let server = cluster.get_server(3).unwrap();
+    server.spawn(&program.with_arguments(&[env!("CARGO_BIN_EXE_qcf"), "server", "run"])).unwrap();
+    wait_until("the server names its clock", || read_log(&server).contains("clock is ahead"));
+}
+
 #[test]
 fn a_second_process_of_a_running_server_exits_with_the_cause() {
     let cluster = TestCluster::launch(4);
