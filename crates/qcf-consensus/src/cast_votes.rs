@@ -15,7 +15,7 @@ const MAX_VIEW_COUNT: usize = 1024;
 #[derive(Clone, Default)]
 pub(crate) struct CastVotes {
     views: Arc<Mutex<BTreeMap<u64, Vec<VoteSubject>>>>,
-    /// The highest view of which the journal had a trace before this process wrote to it.
+    /// [`crate::JournalState::opened_view`], as the first engine found it.
     pub(crate) opened_view: Arc<OnceLock<u64>>,
 }
 

@@ -18,7 +18,7 @@ use commonware_consensus::{
 use commonware_cryptography::{certificate::Scheme as _, sha256};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
-    Clock, Error, Handle, Metrics, Spawner, Storage, buffer::paged::CacheRef,
+    Blob, Clock, Error, Handle, Metrics, Spawner, Storage, buffer::paged::CacheRef,
 };
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ use crate::{
     leaders::Penalties,
     router::Router,
     scheme::Scheme,
-    vote_journal::{PAGE_PAYLOAD_SIZE, get_lost_views_partition, get_partition},
+    vote_journal::{PAGE_PAYLOAD_SIZE, contains_vote, get_lost_views_partition, get_partition},
     votes::{
         EngineVote, VoteSummary, encode_activity_marker, get_attestation, split_epoch,
         summarize_vote, to_finalization,
@@ -119,7 +119,7 @@ pub enum EngineEvent {
 /// What an engine has found in the vote journal.
 #[derive(Clone, Copy, Debug)]
 pub struct JournalState {
-    /// The highest view of which it had a trace before this process wrote to it, or 0.
+    /// The highest view in which an earlier run may have voted if the journal is intact, or 0.
     pub opened_view: u64,
     /// The highest view in which damage may have taken a vote, or 0.
     pub last_lost_view: u64,
@@ -492,15 +492,27 @@ impl Drop for Engine {
 }
 
 /// Opens each file of `partition` once no earlier engine holds it. A server's storage then repairs
-/// it, or records its view as lost. Returns the highest view with a file.
+/// it, or records its view as lost. Returns the highest view that has a vote or may have been
+/// pruned. A file alone shows nothing, since a fenced engine stores certificates too.
 async fn check_journal_files(context: &impl Runtime, partition: &str) -> Option<u64> {
-    let names = context.scan(partition).await.unwrap_or_default();
-    for name in &names {
-        while let Err(Error::BlobAlreadyOpen(..)) = context.open(partition, name).await {
-            context.sleep(Duration::from_millis(1)).await;
+    let views = parse_views(&context.scan(partition).await.unwrap_or_default());
+    let mut voted_view = None;
+    for &view in views.iter().rev() {
+        let opened = loop {
+            match context.open(partition, &view.to_be_bytes()).await {
+                Err(Error::BlobAlreadyOpen(..)) => context.sleep(Duration::from_millis(1)).await,
+                result => break result,
+            }
+        };
+        if voted_view.is_none()
+            && let Ok((blob, size)) = opened
+            && let Ok(pages) = blob.read_at(0, size as usize, Default::default()).await
+            && contains_vote(pages.coalesce().as_ref())
+        {
+            voted_view = Some(view);
         }
     }
-    parse_views(&names).pop_last()
+    voted_view.or(views.first().map(|view| view.saturating_sub(1)))
 }
 
 fn parse_views(names: &[Vec<u8>]) -> BTreeSet<u64> {

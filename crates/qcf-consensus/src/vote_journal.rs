@@ -105,11 +105,15 @@ pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
 pub(crate) fn measure_file(path: &Path) -> Result<u64, JournalError> {
     let mut content = read_file(path)?;
     correct_file(&mut content);
-    let measure_page = |page| {
-        let valid_slots = list_slots(page).filter(|&slot| is_slot_valid(page, slot));
-        valid_slots.map(|(size, _)| size as u64).max().unwrap_or(0)
-    };
-    Ok(content.as_chunks().0.iter().skip(1).map(measure_page).sum())
+    Ok(content.as_chunks().0.iter().skip(1).map(|page| get_payload(page).len() as u64).sum())
+}
+
+/// Returns whether `pages`, which follow a file's header, hold a vote. The engine stores only its own.
+pub(crate) fn contains_vote(pages: &[u8]) -> bool {
+    let mut entries = Bytes::from_iter(pages.as_chunks().0.iter().flat_map(get_payload).copied());
+    std::iter::from_fn(|| read_entry(&mut entries)).any(|entry| {
+        matches!(entry, Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_))
+    })
 }
 
 /// Repairs the file at `path`, if it exists and is damaged. No engine may be using it.
@@ -200,6 +204,7 @@ fn write_repair(damage: &Damage, content: &[u8]) -> Result<(), JournalError> {
         // Only the damaged bytes change, so an interrupted write makes nothing worse.
         let file = OpenOptions::new().write(true).open(&damage.path)?;
         file.write_all_at(content, 0)?;
+        file.set_len(content.len() as u64)?;
         file.sync_all()
     };
     write().map_err(to_io_error(&damage.path))
@@ -213,7 +218,8 @@ pub(crate) fn report_lost_view(damage: &Damage) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns whether no page has lost a synced write, after the corrections.
+/// Returns whether no page has lost a synced write, after the corrections. If one has, `content` ends
+/// with that page's valid prefix, so that no later start finds the same damage.
 fn correct_file(content: &mut Vec<u8>) -> bool {
     // Opening completes a file whose creation was interrupted, which holds no vote.
     if content.is_empty() {
@@ -221,12 +227,28 @@ fn correct_file(content: &mut Vec<u8>) -> bool {
     }
     content.splice(..PAGE_SIZE.min(content.len()), create_header());
     let (pages, partial_page) = content[PAGE_SIZE..].as_chunks_mut();
-    let lost_count = pages
-        .iter_mut()
-        .map(|page| correct_page(page) || is_page_torn(page) || restore_slot(page))
-        .filter(|is_kept| !is_kept)
-        .count();
-    lost_count == 0 && is_zero(partial_page)
+    let is_lost = |page: &mut _| !(correct_page(page) || is_page_torn(page) || restore_slot(page));
+    let kept_count = match pages.iter_mut().position(is_lost) {
+        Some(index) => index + usize::from(clear_invalid_bytes(&mut pages[index])),
+        None if is_zero(partial_page) => return true,
+        None => pages.len(),
+    };
+    content.truncate(PAGE_SIZE * (1 + kept_count));
+    false
+}
+
+/// Zeroes the invalid slots of `page`, and the payload that no valid one covers. Returns whether any
+/// payload remains.
+fn clear_invalid_bytes(page: &mut [u8; PAGE_SIZE]) -> bool {
+    let (original, size) = (*page, get_payload(page).len());
+    page[size..PAGE_PAYLOAD_SIZE].fill(0);
+    for (bytes, slot) in page[PAGE_PAYLOAD_SIZE..].chunks_mut(SLOT_SIZE).zip(list_slots(&original))
+    {
+        if !is_slot_valid(&original, slot) {
+            bytes.fill(0);
+        }
+    }
+    size > 0
 }
 
 /// Returns whether `page` is intact, after flipping one bit if that makes it so. CRC-32C tells any
@@ -281,11 +303,7 @@ fn restore_slot(page: &mut [u8; PAGE_SIZE]) -> bool {
     let written_size = SECTOR_SIZE * sectors.iter().take_while(|sector| !is_zero(*sector)).count();
     let mut rest = Bytes::copy_from_slice(&page[..written_size]);
     while !is_zero(&rest) {
-        let entry = Bytes::read_cfg(&mut rest, &(..).into());
-        if entry
-            .and_then(|entry| Artifact::<Scheme, sha256::Digest>::decode_cfg(entry, &()))
-            .is_err()
-        {
+        if read_entry(&mut rest).is_none() {
             return false;
         }
     }
@@ -296,6 +314,16 @@ fn restore_slot(page: &mut [u8; PAGE_SIZE]) -> bool {
     let slot = [&(size as u16).to_be_bytes()[..], &Crc32::checksum(&page[..size]).to_be_bytes()];
     page[PAGE_PAYLOAD_SIZE..][..SLOT_SIZE].copy_from_slice(&slot.concat());
     true
+}
+
+fn read_entry(entries: &mut Bytes) -> Option<Artifact<Scheme, sha256::Digest>> {
+    Artifact::decode_cfg(Bytes::read_cfg(entries, &(..).into()).ok()?, &()).ok()
+}
+
+/// Returns the longest prefix of `page` that a valid slot covers.
+fn get_payload(page: &[u8; PAGE_SIZE]) -> &[u8] {
+    let valid_slots = list_slots(page).filter(|&slot| is_slot_valid(page, slot));
+    &page[..valid_slots.map(|(size, _)| size).max().unwrap_or(0)]
 }
 
 fn is_slot_valid(page: &[u8; PAGE_SIZE], (size, checksum): (usize, u32)) -> bool {
@@ -312,7 +340,7 @@ fn list_slots(page: &[u8; PAGE_SIZE]) -> impl Iterator<Item = (usize, u32)> {
     })
 }
 
-/// The record is durable before the engine truncates the damaged page. Returns whether it is new.
+/// The record is durable before the damaged page is cut. Returns whether it is new.
 fn record_lost_view(path: &Path) -> io::Result<bool> {
     let (partition, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::InvalidInput)?;
     let mut directory = partition.as_os_str().to_owned();

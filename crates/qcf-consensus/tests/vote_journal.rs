@@ -119,6 +119,29 @@ fn file_that_is_missing_or_lacks_a_synced_write_loses_its_view() {
     });
 }
 
+/// The engine leaves a page that has one valid slot as it is.
+#[test]
+fn damage_beside_a_valid_slot_loses_its_view_only_until_the_operator_deletes_it() {
+    let run_case = |case_index: usize| {
+        let directory = tempfile::tempdir().unwrap();
+        run_engine(directory.path(), 1).unwrap();
+        damage_file(&get_journal_file(directory.path()), |content| {
+            let slots = &content[2 * PAGE_SIZE - 12..];
+            let end = PAGE_SIZE + usize::from(u16::from_be_bytes([slots[6], slots[7]]));
+            // The last entry, and the checksum of each slot.
+            let offset = [end - 8, 2 * PAGE_SIZE - 10, 2 * PAGE_SIZE - 4][case_index];
+            content[offset..][..4].iter_mut().for_each(|byte| *byte ^= 0xa5);
+        });
+        assert!(!repair_damage(directory.path()).unwrap()[0].is_correctable);
+        assert!(!run_engine(directory.path(), 2).unwrap().contains(&notarize(2)));
+        fs::remove_dir_all(directory.path().join("v1-epoch-0-lost")).unwrap();
+        assert_eq!(repair_damage(directory.path()).unwrap(), [], "case {case_index}");
+        // The notarize vote, which the valid slot covers, is kept.
+        assert_eq!(run_engine(directory.path(), 2), Ok(vec![VoteSubject::Nullify]));
+    };
+    std::thread::scope(|scope| (0..3).for_each(|index| _ = scope.spawn(move || run_case(index))));
+}
+
 #[test]
 fn page_that_a_power_loss_tore_costs_no_view() {
     let directory = tempfile::tempdir().unwrap();

@@ -13,12 +13,13 @@ use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
-    Status,
+    State, Status,
     attester::AttestationReply,
     candidate::Candidate,
     disk::{omit_damaged, read_page},
     mempool::OutcomeReply,
     nonces::NonceReply,
+    status::StatusTimer,
 };
 use crate::ledger::{Ledger, Summary};
 
@@ -39,6 +40,7 @@ pub struct ReplicaHandle {
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) tip: watch::Receiver<Option<Arc<Tip>>>,
     pub(super) status: watch::Receiver<Status>,
+    pub(super) status_timer: Arc<StatusTimer>,
     pub(super) store: Arc<Store>,
     /// Ends the process after a read has failed other than by damage. It is full only if it holds
     /// such an error already.
@@ -108,7 +110,9 @@ impl ReplicaHandle {
     }
 
     pub fn get_status(&self) -> Status {
-        self.status.borrow().clone()
+        let status = self.status.borrow().clone();
+        let state = if self.status_timer.has_expired() { State::Recovering } else { status.state };
+        Status { state, ..status }
     }
 
     pub fn get_round_trip(&self) -> Duration {

@@ -6,8 +6,17 @@ use qcf_crypto::ed25519::SigningKey;
 use qcf_files::{sync_parent, write_atomically};
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
 
-/// In the vote journal's directory. It holds a height in decimal.
+/// In the vote journal's directory. It holds a height in decimal, and [`MARKED_SUFFIX`] if that applies.
 const LOSS_HEIGHT_NAME: &str = "loss-height";
+const MARKED_SUFFIX: &str = " marked";
+
+/// The committed height at which a run had a pending restore mark or a lost view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LossHeight {
+    pub height: u64,
+    /// Whether it had the mark.
+    pub is_marked: bool,
+}
 
 /// Where a server keeps the keys of its roster versions.
 pub trait KeySource: Send + Sync + 'static {
@@ -34,10 +43,9 @@ pub trait KeySource: Send + Sync + 'static {
 
     fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()>;
 
-    /// Returns the committed height at which an earlier run had a pending restore mark or a lost view.
-    fn load_loss_height(&self) -> Option<u64>;
+    fn load_loss_height(&self) -> Option<LossHeight>;
 
-    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()>;
+    fn save_loss_height(&self, height: Option<LossHeight>) -> anyhow::Result<()>;
 }
 
 impl KeySource for KeyDirectory {
@@ -92,15 +100,23 @@ impl KeySource for KeyDirectory {
     }
 
     /// A file that is unreadable or damaged waives nothing, which is the safe result.
-    fn load_loss_height(&self) -> Option<u64> {
+    fn load_loss_height(&self) -> Option<LossHeight> {
         let text = std::fs::read_to_string(self.get_vote_directory().join(LOSS_HEIGHT_NAME));
-        text.ok()?.parse().ok()
+        let text = text.ok()?;
+        let prefix = text.strip_suffix(MARKED_SUFFIX);
+        Some(LossHeight {
+            height: prefix.unwrap_or(&text).parse().ok()?,
+            is_marked: prefix.is_some(),
+        })
     }
 
-    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()> {
+    fn save_loss_height(&self, height: Option<LossHeight>) -> anyhow::Result<()> {
         let path = self.get_vote_directory().join(LOSS_HEIGHT_NAME);
         let result = match height {
-            Some(height) => write_atomically(&path, height.to_string().as_bytes(), 0o600),
+            Some(LossHeight { height, is_marked }) => {
+                let suffix = if is_marked { MARKED_SUFFIX } else { "" };
+                write_atomically(&path, format!("{height}{suffix}").as_bytes(), 0o600)
+            }
             None if !path.try_exists()? => Ok(()),
             None => std::fs::remove_file(&path).and_then(|()| sync_parent(&path)),
         };
@@ -114,6 +130,18 @@ mod tests {
 
     use super::*;
     use crate::replica::testing::Fixture;
+
+    #[test]
+    fn a_loss_height_is_loaded_as_it_was_saved() {
+        let directory = tempfile::tempdir().unwrap();
+        let keys = KeyDirectory::create(&directory.path().join("keys")).unwrap();
+        fs::create_dir_all(keys.get_vote_directory()).unwrap();
+        let create_height = |is_marked| Some(LossHeight { height: 7, is_marked });
+        for expected in [create_height(true), create_height(false), None] {
+            keys.save_loss_height(expected).unwrap();
+            assert_eq!(keys.load_loss_height(), expected);
+        }
+    }
 
     #[test]
     fn a_flipped_bit_in_the_saved_transitions_fails_no_start_and_the_next_save_heals_it() {

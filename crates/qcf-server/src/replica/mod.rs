@@ -72,7 +72,7 @@ use futures::{
     stream::{self, BoxStream, FuturesUnordered},
 };
 pub use handle::{ReplicaHandle, Tip};
-pub use key_source::KeySource;
+pub use key_source::{KeySource, LossHeight};
 use qcf_consensus::{EngineEvent, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
 use qcf_protocol::{Digest, Network, Nonce};
 use qcf_store::ExtentId;
@@ -106,6 +106,7 @@ use self::{
     pending_pool::{ChainView, PendingPool},
     repair::{Repairer, run_scrub},
     stall_reports::StallReports,
+    status::StatusTimer,
     status_poller::StatusPoller,
     time::{RoundTrips, Time, to_unix_ms},
     transfer::{StateTransfer, Transferred},
@@ -291,6 +292,7 @@ impl<E: Runtime> Replica<E> {
                 commands: command_sender,
                 tip,
                 status,
+                status_timer: Arc::new(StatusTimer::new(&context)),
                 store: disk.store.clone(),
                 storage_errors,
                 round_trip: timeouts.round_trip,

@@ -1,10 +1,17 @@
 //! What the replica reports about itself.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use qcf_consensus::{Runtime, VoteRouting};
 use qcf_protocol::ServerIndex;
 use serde::{Deserialize, Serialize};
 
-use super::{Mode, Replica, StorageStatus, clock_monitor::ClockReport};
+use super::{
+    Mode, Replica, StorageStatus, TICK_INTERVAL,
+    clock_monitor::ClockReport,
+    disk::STALL_TIMEOUT_MS,
+    time::{Time, to_unix_ms},
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -70,6 +77,28 @@ pub struct Status {
     pub storage: StorageStatus,
 }
 
+/// Expires while the event loop is blocked, as by a read of a stalled key directory. The last status
+/// would otherwise stay `active`.
+pub(super) struct StatusTimer {
+    read_clock_ms: Box<dyn Fn() -> u64 + Send + Sync>,
+    deadline_ms: AtomicU64,
+}
+
+impl StatusTimer {
+    pub fn new(context: &impl Runtime) -> Self {
+        let clock = context.child("status_timer");
+        Self { read_clock_ms: Box::new(move || to_unix_ms(clock.current())), deadline_ms: 0.into() }
+    }
+
+    pub fn has_expired(&self) -> bool {
+        (self.read_clock_ms)() > self.deadline_ms.load(Relaxed)
+    }
+
+    fn restart(&self, time: &Time) {
+        self.deadline_ms.store(time.add(TICK_INTERVAL) + STALL_TIMEOUT_MS, Relaxed);
+    }
+}
+
 impl<E: Runtime> Replica<E> {
     pub(super) fn publish_status(&mut self) {
         let clock = self.clock_monitor.compare_clocks(self.epoch.get_fault_limit(), &self.time);
@@ -113,6 +142,7 @@ impl<E: Runtime> Replica<E> {
         };
         self.peers.write_counters(&mut self.status);
         self.status_sender.send_replace(self.status.clone());
+        self.handle.status_timer.restart(&self.time);
     }
 }
 

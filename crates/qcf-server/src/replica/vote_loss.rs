@@ -4,9 +4,10 @@
 //! one that a peer holds, or one in a certificate of a later view than the journal has reached.
 //!
 //! An operator's last resort in an outage is to delete the mark, or the lost views. The same proof would
-//! then set the mark again. So the server stores its committed height while it has either. That *loss
-//! height* without them *waives* the proof until a later block is committed, so a restored copy of it
-//! waives nothing. The server still contradicts no vote that it is shown.
+//! then set the mark again. So the server stores its committed height while it has either, and whether it
+//! has the mark. That *loss height* without the mark, or else without the lost views, *waives* the proof
+//! until a later block is committed, so a restored copy of it waives nothing. The server still contradicts
+//! no vote that it is shown.
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use qcf_protocol::Nonce;
 use rand::RngExt;
 
 use super::{
-    Completion, KeySource, Mode, Replica,
+    Completion, KeySource, LossHeight, Mode, Replica,
     disk::spawn_blocking_task,
     fence::{FenceAction, FenceConditions},
     time::{RoundTrips, Time},
@@ -31,7 +32,7 @@ const FIRST_REPORT_DELAY: RoundTrips = RoundTrips(30.0);
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct LossFiles {
     mark: Option<RestoreMark>,
-    height: Option<u64>,
+    height: Option<LossHeight>,
 }
 
 pub struct VoteLoss {
@@ -39,7 +40,7 @@ pub struct VoteLoss {
     files: LossFiles,
     is_saving: bool,
     /// The loss height, if the run started without a pending mark and no later block is committed.
-    waived_height: Option<u64>,
+    waived_height: Option<LossHeight>,
     next_report_ms: u64,
 }
 
@@ -66,26 +67,28 @@ impl VoteLoss {
 impl LossFiles {
     /// A crash between the two writes never leaves a loss height that looks like a waiver.
     fn save(self, earlier: Self, keys: Arc<dyn KeySource>) -> anyhow::Result<()> {
-        if earlier.height.is_some() && self.height.is_none() {
-            keys.save_loss_height(None)?;
+        let is_marked = self.height.is_some_and(|height| height.is_marked);
+        if !is_marked && self.height != earlier.height {
+            keys.save_loss_height(self.height)?;
         }
         if let Some(mark) = self.mark.filter(|_| self.mark != earlier.mark) {
             keys.save_restore_mark(mark)?;
         }
-        self.height.map_or(Ok(()), |height| keys.save_loss_height(Some(height)))
+        if is_marked { keys.save_loss_height(self.height) } else { Ok(()) }
     }
 }
 
 impl<E: Runtime> Replica<E> {
     pub(super) fn poll_fence(&mut self) {
         let height = self.chain.get_committed().height;
-        self.vote_loss.waived_height.take_if(|waived_height| height > *waived_height);
+        self.vote_loss.waived_height.take_if(|waived| height > waived.height);
         self.fence.resolve_restore_mark(self.epoch.number);
         let engine = self.supervisor.get_engine(&self.epoch);
         let Some(journal) = engine.and_then(|engine| engine.get_journal_state()) else { return };
         let has_lost_view = journal.last_lost_view > self.finalizer.get_committed_view(&self.epoch);
         if self.get_mode() == Mode::Fenced {
-            let is_waived = self.vote_loss.waived_height.is_some() && !has_lost_view;
+            let is_waived =
+                self.vote_loss.waived_height.is_some_and(|it| it.is_marked || !has_lost_view);
             if !is_waived {
                 self.detect_restore(&journal);
             }
@@ -159,12 +162,11 @@ impl<E: Runtime> Replica<E> {
     fn save_loss_files(&mut self, has_lost_view: bool) {
         let mark = self.fence.get_restore_mark();
         let earlier = self.vote_loss.files;
-        let height = if mark == Some(RestoreMark::Pending) || has_lost_view {
-            earlier.height.max(Some(self.chain.get_committed().height))
-        } else {
-            self.vote_loss.waived_height
-        };
-        let files = LossFiles { mark, height };
+        let is_marked = mark == Some(RestoreMark::Pending);
+        let height =
+            earlier.height.map_or(0, |it| it.height).max(self.chain.get_committed().height);
+        let current = (is_marked || has_lost_view).then_some(LossHeight { height, is_marked });
+        let files = LossFiles { mark, height: self.vote_loss.waived_height.or(current) };
         if files != earlier && !self.vote_loss.is_saving {
             (self.vote_loss.files, self.vote_loss.is_saving) = (files, true);
             let keys = self.keys.clone();

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{Config, EpochTransition, Network, Roster, testing::TestServer};
-use qcf_server::replica::KeySource;
+use qcf_server::replica::{KeySource, LossHeight};
 
 #[derive(Clone, Default)]
 pub struct KeyFiles {
@@ -15,7 +15,7 @@ pub struct KeyFiles {
     pub first_version: u32,
     pub pending: Option<PendingHandover>,
     pub restore_mark: Option<RestoreMark>,
-    pub loss_height: Option<u64>,
+    pub loss_height: Option<LossHeight>,
 }
 
 /// A server has equal keys in every roster, but each version's copy is erased by itself.
@@ -58,11 +58,11 @@ impl KeySource for SimulatedKeys {
         Ok(self.files.lock().pending.clone().zip(Some(self.identity.clone())))
     }
 
-    fn load_loss_height(&self) -> Option<u64> {
+    fn load_loss_height(&self) -> Option<LossHeight> {
         self.files.lock().loss_height
     }
 
-    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()> {
+    fn save_loss_height(&self, height: Option<LossHeight>) -> anyhow::Result<()> {
         self.files.lock().loss_height = height;
         Ok(())
     }

@@ -9,8 +9,9 @@ use qcf_consensus::{
     votes::{decode_vote, encode_vote},
 };
 use qcf_protocol::{Block, VoteSubject};
-use qcf_server::replica::messages::{
-    ProposalMessage, QueryResponse, RecoveryMessage, decode_message, encode_message,
+use qcf_server::replica::{
+    LossHeight,
+    messages::{ProposalMessage, QueryResponse, RecoveryMessage, decode_message, encode_message},
 };
 use qcf_store::fault_injection::PowerLoss;
 
@@ -60,6 +61,54 @@ fn a_restored_disk_image_is_detected_from_a_certificate_if_no_peer_shows_its_vot
     });
 }
 
+#[test]
+fn a_start_without_peers_keeps_the_evidence_of_a_restored_or_deleted_journal() {
+    for is_deleted in [false, true] {
+        Setup::new(4).run(async |cluster| {
+            cluster.check_convergence().await;
+            let old_votes = cluster.servers[1].disk.votes.copy_synced().await;
+            // Every later certificate then holds a vote of server 1.
+            cluster.crash_server(0).await;
+            cluster.run_for(2000).await;
+            stall_network(cluster).await;
+            cluster.crash_server(3).await;
+            cluster.servers[1].disk.votes = if is_deleted { Default::default() } else { old_votes };
+            for _ in 0..2 {
+                cluster.start_server(1).await;
+                cluster.run_for(3000).await;
+                cluster.crash_server(1).await;
+            }
+            for server in 1..4 {
+                cluster.start_server(server).await;
+            }
+            cluster.run_for(4000).await;
+            assert!(cluster.is_active(2) && !cluster.is_active(1), "{is_deleted}");
+            let mark = cluster.servers[1].disk.keys.lock().restore_mark;
+            assert_eq!(mark, Some(RestoreMark::Pending));
+        });
+    }
+}
+
+#[test]
+fn a_start_without_peers_does_not_mark_an_intact_journal_in_any_later_outage() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        for _ in 0..2 {
+            stall_network(cluster).await;
+            cluster.crash_server(3).await;
+            cluster.start_server(1).await;
+            cluster.run_for(3000).await;
+            cluster.crash_server(1).await;
+            for server in 1..4 {
+                cluster.start_server(server).await;
+            }
+            let height = cluster.get_height();
+            cluster.wait_until("new blocks", 10_000, |it| it.get_height() > height + 10).await;
+            assert_eq!(cluster.servers[1].disk.keys.lock().restore_mark, None);
+        }
+    });
+}
+
 /// Shows that the second proposal is one that the server would vote for. With no trace of the first
 /// vote anywhere, a restored image cannot be told from a power loss.
 #[test]
@@ -92,10 +141,35 @@ fn an_image_that_was_taken_after_a_last_resort_waives_no_later_restore() {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
         let image = cluster.servers[1].disk.copy_synced().await;
-        image.keys.lock().loss_height = Some(cluster.get_height());
+        image.keys.lock().loss_height =
+            Some(LossHeight { height: cluster.get_height(), is_marked: true });
         cluster.run_for(2000).await;
         stall_network(cluster).await;
         cluster.servers[1].disk = image;
+        check_last_resort(cluster, delete_restore_mark).await;
+    });
+}
+
+#[test]
+fn deleting_the_mark_ends_an_outage_although_an_earlier_view_is_lost_and_not_final() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            let vote = decode_vote(&message.bytes).filter(|_| message.channel == Channel::Votes);
+            let is_finalize =
+                vote.is_some_and(|it| matches!(it.subject, VoteSubject::Finalize { .. }));
+            (!is_finalize).then_some(message)
+        }));
+        cluster.run_for(1500).await;
+        let lost_view = cluster.get_status(1).view - 1;
+        let image = cluster.servers[1].disk.copy_synced().await;
+        image.keys.lock().restore_mark = Some(RestoreMark::Pending);
+        cluster.run_for(1000).await;
+        assert!(stall_network(cluster).await > lost_view);
+        assert!(cluster.get_honest_tip().checkpoint.certificate.view < lost_view);
+        cluster.peers.lock().conditions.filter = None;
+        cluster.servers[1].disk = image;
+        lose_view(cluster, lost_view).await;
         check_last_resort(cluster, delete_restore_mark).await;
     });
 }

@@ -19,3 +19,16 @@ fn a_server_whose_vote_journal_is_stalled_is_not_active_and_votes_again_afterwar
         cluster.wait_until("new blocks", 5000, |cluster| cluster.get_height() > height + 3).await;
     });
 }
+
+/// A read of the key directory at the start of an epoch blocks the event loop as a pause does.
+#[test]
+fn a_server_whose_event_loop_is_blocked_is_not_active() {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.set_paused(0, true);
+        cluster.wait_until("the stall is reported", 7000, |it: &Cluster| !it.is_active(0)).await;
+        cluster.set_paused(0, false);
+        cluster.check_convergence().await;
+        assert!(cluster.is_active(0));
+    });
+}

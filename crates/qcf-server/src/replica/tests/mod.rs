@@ -154,11 +154,11 @@ impl KeySource for FixedKeys {
         Ok(None)
     }
 
-    fn load_loss_height(&self) -> Option<u64> {
+    fn load_loss_height(&self) -> Option<super::LossHeight> {
         None
     }
 
-    fn save_loss_height(&self, _height: Option<u64>) -> anyhow::Result<()> {
+    fn save_loss_height(&self, _height: Option<super::LossHeight>) -> anyhow::Result<()> {
         Ok(())
     }
 
