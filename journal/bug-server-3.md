@@ -1,6 +1,6 @@
 # server-3: A full disk that also held the keys never freed itself
 
-Found by a model's reading of the fix of [known-10](bug-known-10.md), and shown by a model-run test with both directories on one tmpfs. The packages put both
+Found by a model's reading of the fix of [known-10](bug-known-10.md), and shown by two model-run tests with both directories on one tmpfs (one as fence-4). The packages put both
 below `/var/lib`.
 
 **How it showed.** Each of 12 starts ended with "the disk of key_directory is full", and the expired periods stayed.
