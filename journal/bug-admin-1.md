@@ -9,3 +9,5 @@
 **Cost.** None measured or expected.
 
 **Test.** `failed_erasure_of_an_expired_reshare_keeps_its_terms_for_the_next`.
+Its first version made a file unwritable by running it. Until its exec, that child held the listener of a concurrent test, whose next `join` then failed once in CI.
+It now uses a path that is too long.

@@ -1,11 +1,6 @@
 //! Damaged key files, and those of a later release.
 
-use std::{
-    fs,
-    os::unix::process::CommandExt,
-    path::PathBuf,
-    process::{Command, Stdio},
-};
+use std::{fs, path::PathBuf};
 
 use qcf_ceremony::Error;
 use qcf_crypto::hash::hash_parts;
@@ -81,15 +76,15 @@ fn failed_erasure_of_an_expired_reshare_keeps_its_terms_for_the_next() {
     });
     let server = &servers[0];
     let terms = server.list_key_files().into_iter().find(|path| path.ends_with("terms")).unwrap();
-    let busy_file = terms.with_file_name("program");
+    let half_path = PathBuf::from_iter(vec!["x".repeat(250); 9]);
     for index in 0..16 {
-        // Nobody can open a running program for writing.
-        let path = busy_file.with_extension(index.to_string());
-        assert!(Command::new("cp").arg("/bin/sh").arg(&path).status().unwrap().success());
-        let mut child = Command::new(&path).arg0("sh").stdin(Stdio::piped()).spawn().unwrap();
+        // Even root cannot name a path of over 4,096 bytes. A failure that needs a child process would
+        // let the child hold the listeners of concurrent tests until its exec.
+        let (path, tail) = (terms.with_file_name(index.to_string()), server.get_path("tail"));
+        [&path, &tail].iter().for_each(|root| fs::create_dir_all(root.join(&half_path)).unwrap());
+        fs::rename(tail, path.join(&half_path)).unwrap();
         let result = server.keys.erase_abandoned_keys(network.get_config(), u64::MAX);
-        child.wait().unwrap();
-        fs::remove_file(path).unwrap();
+        fs::remove_dir_all(path).unwrap();
         assert!(result.is_err() && terms.exists(), "file {index}");
     }
     fs::write(&terms, [0; 85]).unwrap();

@@ -152,12 +152,17 @@ fn create_target(
         previous_due_time_ms: subscription.due_time_ms,
         due_delay_ms: draw_due_delay(mailbox, rng).as_millis() as u64,
     };
-    let period_start_ms =
-        network.get_schedule().get_period_start_ms(subscription.first_open_period);
+    let (schedule, first_period) = (network.get_schedule(), subscription.first_open_period);
+    let period_start_ms = schedule.get_period_start_ms(first_period);
+    // A period that the upgrade from format version 4 has reopened has a check, and no cursor.
+    let checked_end_ms = Some(schedule.get_period_end_ms(first_period))
+        .filter(|end_ms| subscription.checked_time_ms >= Some(*end_ms));
     let fetch_plan = FetchPlan {
-        periods: subscription.first_open_period..=last_period,
+        periods: first_period..=last_period,
         cursors: subscription.cursors,
-        start_time_ms: start_time_ms.filter(|time_ms| *time_ms > period_start_ms),
+        start_time_ms: start_time_ms
+            .filter(|time_ms| *time_ms > period_start_ms)
+            .max(checked_end_ms),
         ..FetchPlan::new(selector)
     };
     Ok(Some(Target { scope, fetch_plan, due_time_ms: None, is_interactive: false }))

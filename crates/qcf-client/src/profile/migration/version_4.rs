@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use crate::{
+    Mailbox,
     profile::{
         Device, Entry, ProfileErrorKind, StorageResult, Transaction, message_store::SummaryKind,
     },
-    read::{QueueCounts, QueuedPage},
+    read::{AgreedTime, QueueCounts, QueuedPage, Subscription},
 };
 
 pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
-    for step in [recount_page_queue, correct_follow_ups, add_own_devices] {
+    for step in [recount_page_queue, correct_follow_ups, add_own_devices, reopen_period] {
         match step(transaction) {
             // A damaged row fails only the calls that read it, as it did before.
             Err(ProfileErrorKind::Damaged(_)) => {}
@@ -49,6 +50,28 @@ fn add_own_devices(transaction: &Transaction) -> StorageResult<()> {
             transaction.get::<Device>(&device.label.id)?.is_none_or(|it| it.is_this_profile);
         if has_id && is_own && device.is_own {
             transaction.record_notice(&notice)?;
+        }
+    }
+    Ok(())
+}
+
+/// Earlier versions closed a period at its last expiry. Servers that are upgraded before its closing
+/// time still add the groups of its last slots.
+fn reopen_period(transaction: &Transaction) -> StorageResult<()> {
+    let Some(AgreedTime { schedule, time_ms }) = transaction.get_agreed_time()? else {
+        return Ok(());
+    };
+    let period = schedule.get_period(time_ms).checked_sub(1);
+    let Some(period) = period.filter(|period| time_ms <= schedule.get_closing_time_ms(*period))
+    else {
+        return Ok(());
+    };
+    for subscription in transaction.list::<Subscription>()? {
+        if subscription.mailbox != Mailbox::NoticeArchive
+            && subscription.first_open_period == period + 1
+            && subscription.first_promised_period <= period
+        {
+            transaction.put(&Subscription { first_open_period: period, ..subscription })?;
         }
     }
     Ok(())

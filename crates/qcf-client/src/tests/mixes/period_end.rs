@@ -1,7 +1,7 @@
 //! A send of a period's last hour that its mixes release after the record's expiry.
 
 use super::*;
-use crate::SearchResult;
+use crate::{Mailbox, SearchResult, read::Subscription, tests::thread_order::downgrade_profile};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -17,6 +17,35 @@ async fn record_that_is_released_after_its_expiry_is_neither_called_refused_nor_
     assert!(reporter.fetch_fresh().await.messages.is_empty());
     let expected = SearchResult::NotExpired { expiry_ms: end_ms + 60 * MINUTE_MS };
     assert_eq!(source.search_unknown_record(&id).await.unwrap(), expected);
+
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    assert!(matches!(resolve_status(&source).await, SendStatus::Saved(_)));
+    assert_eq!(list_notes(&reporter.fetch_fresh().await), ["note"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_reads_the_end_of_a_period_that_release_0_2_has_closed_early() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let (source, reporter) = (User::new(&simulation), User::register(&simulation, &get_ada()));
+    let deleted_id = source.send_saved(&get_ada(), "deleted").await.id.unwrap();
+    simulation.add_invalid_records(simulation.get_log(&get_ada()), 100);
+    reporter.fetch_fresh().await;
+    reporter.get_profile().write(|transaction| transaction.delete_messages(&[deleted_id])).unwrap();
+    let end_ms = simulation.initial_network.get_schedule().get_period_end_ms(0);
+    simulation.lock().ledger.time_ms = end_ms - 19 * MINUTE_MS;
+    assert!(send_without_waiting(&source).await.id.is_some());
+    simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
+    simulation.advance_time(30 * MINUTE_MS);
+    reporter.fetch_fresh().await;
+    let closed = reporter.get_profile().write(|transaction| {
+        let mut own = transaction.get::<Subscription>(&Mailbox::Own)?.unwrap();
+        own.first_open_period = 1;
+        own.cursors.remove(&0);
+        transaction.put(&own)
+    });
+    closed.unwrap();
+    downgrade_profile(&reporter);
+    let reporter = User::open(&simulation, reporter.directory);
 
     simulation.set_mix_behavior(MixBehavior::Honest);
     assert!(matches!(resolve_status(&source).await, SendStatus::Saved(_)));
