@@ -71,6 +71,30 @@ async fn dialer_that_reads_none_of_its_error_responses_is_closed_as_stalled() {
 }
 
 #[tokio::test]
+async fn request_whose_body_stalls_gets_status_408() {
+    let limits = Limits {
+        max_connections: 1,
+        max_request_bytes: 1 << 10,
+        memory_budget_bytes: 1 << 20,
+        stall_timeout: Duration::from_secs(3),
+    };
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let listener = crate::bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let connector = tls::create_connector(&key.get_public_key()).unwrap();
+    tokio::spawn(async move { serve(listener, &key, limits, Arc::new(NoService)).await });
+
+    let mut stream = connector.connect(Ipv4Addr::UNSPECIFIED.into(), stream).await.unwrap();
+    crate::greeting::read_greeting(&mut stream).await.unwrap();
+    let (mut sender, connection) = h2::client::handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    let request = Request::post("https://qcf/request").body(()).unwrap();
+    let (response, mut body) = sender.send_request(request, false).unwrap();
+    body.send_data(Bytes::from_static(b"unfinished"), false).unwrap();
+    assert_eq!(response.await.unwrap().status(), StatusCode::REQUEST_TIMEOUT);
+}
+
+#[tokio::test]
 async fn client_of_version_2_gets_status_426() {
     let limits = Limits {
         max_connections: 1,
