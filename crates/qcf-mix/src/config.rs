@@ -79,10 +79,18 @@ impl MixConfig {
         Ok(network)
     }
 
-    /// Returns whether the mix has verified configurations and no intact copy of them.
+    /// Returns whether the mix has verified configurations and no intact copy of them. It writes
+    /// them before any file of a slot.
     pub fn has_lost_state(&self) -> bool {
         let states = self.load_states();
-        !states.is_empty() && states.iter().all(Option::is_none)
+        let has_files = |role| {
+            self.data_directory
+                .join(role)
+                .read_dir()
+                .is_ok_and(|mut entries| entries.next().is_some())
+        };
+        (!states.is_empty() || has_files("entry") || has_files("exit"))
+            && states.iter().all(Option::is_none)
     }
 
     /// Writes only the copies that differ, so that a mix on a full disk still starts.

@@ -19,7 +19,7 @@ use std::{
     os::unix::fs::DirBuilderExt, sync::Arc, time::Duration,
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use parking_lot::Mutex;
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
 use qcf_gateway::Handler;
@@ -92,8 +92,16 @@ impl Mix {
             .and_then(|()| qcf_files::sync_parent(directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let network = core.get_network();
+        let entry = match Entry::open(&directory.join("entry"), &network, identity_key.clone()) {
+            Err(Error::Rejected(_)) => bail!(
+                "data_directory {} holds slots of another identity key than {}, or of another network",
+                directory.display(),
+                identity_key.get_public_key()
+            ),
+            result => result?,
+        };
         let state = State {
-            entry: Entry::open(&directory.join("entry"), &network, identity_key.clone())?,
+            entry,
             exit: Exit::open(&directory.join("exit"), &network, identity_key.clone())?,
             counts: CountLog::open(directory)?,
             submitter: Submitter::new(core.clone(), identity_key.clone()),
@@ -119,6 +127,7 @@ impl Mix {
         while let Err(error) = core.start_operation().get_fresh_checkpoint().await {
             tracing::warn!("cannot fetch the network's configurations: {error}");
             core.fetch_transitions_from_gateways().await;
+            sleep(core.get_timing().round_trip).await;
         }
         Network::clone(&core.get_network())
     }

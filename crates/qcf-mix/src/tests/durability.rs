@@ -272,3 +272,17 @@ fn restored_exit_repeats_an_uncommitted_release_exactly_and_only_for_the_same_ba
         }
     }
 }
+
+#[test]
+fn start_with_another_identity_key_names_the_cause_and_keeps_the_slots() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let senders = fixture.upload_envelopes(&fixture.open_route(directory.path()).unwrap(), 1);
+    let example = toml::from_str(include_str!("../../../../packaging/mix.example.toml"));
+    let config = crate::MixConfig { data_directory: directory.path().into(), ..example.unwrap() };
+    let result = crate::Mix::open(config, create_mix_key(2), fixture.test.network.clone());
+    let error = result.err().unwrap().to_string();
+    assert!(error.contains("another identity key"), "{error}");
+    let route = fixture.open_route(directory.path()).unwrap();
+    fixture.complete_slot(&route).unwrap();
+    assert!(fixture.collect_receipt(&route, &senders[0]).unwrap());
+}

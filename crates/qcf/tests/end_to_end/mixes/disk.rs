@@ -71,3 +71,26 @@ fn mix_with_damaged_configurations_starts_and_serves_its_answers() {
         assert!(sender.collect_receipt(&upload));
     }
 }
+
+#[test]
+fn mix_without_its_configurations_fetches_them_before_it_reads_its_slots() {
+    // A change applies two periods later.
+    let (cluster, sender) = launch_cluster_with(2, |spec| spec.period_ms = 6000);
+    let keys =
+        Vec::from_iter(sender.core.get_network().get_mixes().iter().map(|it| it.identity_key));
+    let config = cluster.change_parameters(|parameters| parameters.mixes.reverse()).unwrap();
+    let mut uploads =
+        std::iter::repeat_with(|| sender.upload_with_hook(Duration::from_secs(6), |_| true));
+    let upload = uploads.find(|it| it.slot.number >= config.slot_history.first_slot).unwrap();
+    let index = keys.iter().position(|key| *key == upload.slot.entry).unwrap();
+    let directory = cluster.load_mix_config(index).unwrap().data_directory;
+    cluster.list_mixes()[index].kill().unwrap();
+    for name in ["network.toml", "network-copy.toml"] {
+        fs::remove_file(directory.join(name)).unwrap();
+    }
+    cluster.start_mix(index).unwrap();
+    wait_until("the mix is active", || {
+        cluster.list_mixes()[index].ensure_running().unwrap();
+        fetch_mix_status(&cluster, index)["state"] == "active"
+    });
+}
