@@ -7,10 +7,10 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::Context;
 use parking_lot::Mutex;
 use qcf_protocol::envelope::SignedCount;
-use qcf_store::{Result, file::DataFile};
+use qcf_store::Result;
 
 use crate::{
-    files::SlotFiles,
+    files::{SlotFiles, open_existing_file, parse_name},
     table::{Row, Table},
 };
 
@@ -64,7 +64,13 @@ pub fn read_counts(data_directory: &Path) -> anyhow::Result<Vec<SignedCount>> {
     for entry in
         directory.read_dir().with_context(|| format!("cannot read {}", directory.display()))?
     {
-        Table::open(DataFile::open(entry?.path())?)?.scan_rows(|_, count| {
+        let entry = entry?;
+        if entry.file_name().to_str().and_then(|name| parse_name(name, &[DAY])).is_none() {
+            continue;
+        }
+        // A running mix removes the oldest day.
+        let Some(file) = open_existing_file(entry.path())? else { continue };
+        Table::open(file)?.scan_rows(|_, count| {
             counts.push(count);
             Ok(())
         })?;

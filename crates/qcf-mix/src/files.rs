@@ -1,7 +1,10 @@
 //! The files of one role. Each belongs to one slot, and is named `<kind><slot number>`, or
 //! `<kind>late-<slot number>` for its late batch.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::slot::LATE_BATCH_FLAG;
@@ -29,16 +32,14 @@ impl SlotFiles {
     /// Returns the numbers of the slots that have a file of one of `kinds` too.
     pub fn open(path: &Path, kinds: &[&str]) -> Result<(Self, BTreeSet<u64>)> {
         let files = Self(Directory::open(path, &[ANSWERS])?);
-        let parse_name =
-            |name: &str| kinds.iter().find_map(|kind| parse_number(name.strip_prefix(kind)?));
         let names = files.0.list_names()?;
         for name in &names {
             let target_name = name.strip_prefix('.').and_then(|name| name.strip_suffix(".new"));
-            if target_name.and_then(parse_name).is_some() {
+            if target_name.and_then(|name| parse_name(name, kinds)).is_some() {
                 files.erase_file(name)?;
             }
         }
-        Ok((files, names.iter().filter_map(|name| parse_name(name)).collect()))
+        Ok((files, names.iter().filter_map(|name| parse_name(name, kinds)).collect()))
     }
 
     pub fn has_file(&self, kind: &str, slot: u64) -> Result<bool> {
@@ -139,11 +140,21 @@ impl SlotFiles {
     }
 
     fn open_file(&self, kind: &str, slot: u64) -> Result<Option<DataFile>> {
-        match DataFile::open(self.0.get_path(&format_name(kind, slot))) {
-            Err(error) if error.is_corrupt() => Ok(None),
-            result => result.map(Some),
-        }
+        open_existing_file(self.0.get_path(&format_name(kind, slot)))
     }
+}
+
+/// Returns `None` if the file is missing.
+pub(crate) fn open_existing_file(path: PathBuf) -> Result<Option<DataFile>> {
+    match DataFile::open(path) {
+        Err(error) if error.is_corrupt() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the number in `name` if that is a file of one of `kinds`.
+pub(crate) fn parse_name(name: &str, kinds: &[&str]) -> Option<u64> {
+    kinds.iter().find_map(|kind| parse_number(name.strip_prefix(kind)?))
 }
 
 fn format_name(kind: &str, slot: u64) -> String {

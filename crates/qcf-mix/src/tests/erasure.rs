@@ -97,6 +97,18 @@ fn signed_counts_survive_a_restart_and_stay_30_days() {
 }
 
 #[test]
+fn counts_are_read_beside_other_files_and_a_day_that_was_just_removed() {
+    let (directory, Fixture { test, slot, .. }) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let count = SignedCount::sign(&test.network, &slot, Role::Entry, 7, &create_mix_key(0));
+    CountLog::open(directory.path()).unwrap().append(0, &count).unwrap();
+    let path = directory.path().join("counts");
+    std::fs::create_dir(path.join("lost+found")).unwrap();
+    // Like a file that a running mix removes, it is listed and cannot be opened.
+    std::os::unix::fs::symlink("missing", path.join("day-1")).unwrap();
+    assert_eq!(read_counts(directory.path()).unwrap(), [count]);
+}
+
+#[test]
 fn file_of_an_interrupted_write_is_overwritten_before_its_removal() {
     let (directory, fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
     drop(fixture.open_route(directory.path()).unwrap());
