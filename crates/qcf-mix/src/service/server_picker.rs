@@ -25,6 +25,8 @@ pub(super) struct ServerPicker {
     /// The times to the receipts of the latest groups, newest first.
     latencies: VecDeque<Duration>,
     servers: HashMap<PublicKey, ServerState>,
+    /// The server that has a probe. There is one at a time, since a slow link has room for few attempts.
+    probed_key: Option<PublicKey>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,6 +45,8 @@ pub(super) struct Selection {
     pub hedge_delay: Duration,
     /// Whether the server has no other group and no penalty, so that a copy displaces nothing.
     pub is_idle: bool,
+    /// Whether this is the attempt that tests a server after its penalty.
+    pub is_probe: bool,
 }
 
 /// How an attempt at one server has ended.
@@ -58,7 +62,7 @@ pub(super) enum AttemptResult {
 
 impl ServerPicker {
     pub fn new(round_trip: Duration) -> Self {
-        Self { round_trip, latencies: VecDeque::new(), servers: HashMap::new() }
+        Self { round_trip, latencies: VecDeque::new(), servers: HashMap::new(), probed_key: None }
     }
 
     /// Returns how many groups the servers without a penalty take at once.
@@ -78,8 +82,9 @@ impl ServerPicker {
     ) -> Option<Selection> {
         let window = get_group_window(roster.members.len());
         let default_latency = DEFAULT_LATENCY_ROUND_TRIP_COUNT * self.round_trip;
+        let is_probe_due = |end: &Instant| *end <= now && self.probed_key.is_none();
         let rank_server = |(index, key, state): (ServerIndex, PublicKey, ServerState)| {
-            let penalty_end = state.penalty_end.filter(|end| *end > now);
+            let penalty_end = state.penalty_end.filter(|end| !is_probe_due(end));
             let latency = state.latency.unwrap_or(default_latency);
             (state.group_count < window && !excluded.contains(&key))
                 .then(|| (penalty_end, state.group_count, latency, rng.random::<u32>(), index, key))
@@ -87,20 +92,22 @@ impl ServerPicker {
         let (.., index, key) = self.list_servers(roster).filter_map(rank_server).min()?;
         let mut hedge_delay = self.get_hedge_delay();
         let state = self.servers.entry(key).or_default();
+        let is_probe = state.penalty_end.as_ref().is_some_and(is_probe_due);
         let is_idle = state.group_count == 0 && state.penalty_end.is_none();
         state.group_count += 1;
         // No group waits for a probe.
-        if let Some(penalty_end) = state.penalty_end.as_mut().filter(|end| **end <= now) {
-            *penalty_end = now + PENALTY_ROUND_TRIP_COUNT * self.round_trip;
-            hedge_delay = Duration::ZERO;
+        if is_probe {
+            state.penalty_end = Some(now + PENALTY_ROUND_TRIP_COUNT * self.round_trip);
+            (self.probed_key, hedge_delay) = (Some(key), Duration::ZERO);
         }
-        Some(Selection { index, hedge_delay, is_idle })
+        Some(Selection { index, hedge_delay, is_idle, is_probe })
     }
 
     /// Ends a reservation at the server with `key`.
     pub fn release_server(&mut self, now: Instant, key: &PublicKey, result: AttemptResult) {
         let state = self.servers.entry(*key).or_default();
         state.group_count -= 1;
+        self.probed_key.take_if(|probed_key| probed_key == key);
         match result {
             AttemptResult::Saved { latency } => {
                 (state.latency, state.penalty_end) = (Some(latency), None);
@@ -212,6 +219,27 @@ mod tests {
         for selection in selections {
             assert_eq!(selection.hedge_delay.is_zero(), selection.index == failed_index);
         }
+    }
+
+    /// On a slow link, the latency of every working server exceeds the default.
+    #[test]
+    fn failed_servers_get_one_probe_at_a_time_beside_slow_ones() {
+        let roster = TestNetwork::new(40, 0, 1).network.get_config().roster.clone();
+        let mut scenario = Scenario { roster, ..Scenario::new() };
+        let silent_indexes = [AttemptResult::Failed; 13].map(|it| scenario.run_attempt(it));
+        for _ in 0..27 {
+            scenario.run_attempt(AttemptResult::Saved { latency: 25 * ROUND_TRIP });
+        }
+        let mut probed_indexes = std::collections::BTreeSet::new();
+        for _ in 0..200 {
+            scenario.now += PENALTY_ROUND_TRIP_COUNT * ROUND_TRIP;
+            let [probe, other] = [(); 2].map(|()| scenario.reserve_server().unwrap().index);
+            assert!(!silent_indexes.contains(&other), "both attempts wait for silent servers");
+            probed_indexes.insert(probe);
+            scenario.release_server(probe, AttemptResult::Failed);
+            scenario.release_server(other, AttemptResult::Saved { latency: 25 * ROUND_TRIP });
+        }
+        assert_eq!(probed_indexes, silent_indexes.into());
     }
 
     #[test]

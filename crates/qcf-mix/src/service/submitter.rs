@@ -114,7 +114,7 @@ impl Submitter {
                 permit = wait_for_attempt, if may_hedge => {
                     let (start, mut picker) = (Instant::now(), self.picker.lock());
                     let selection = picker.reserve_server(start, roster, &asked_keys, &mut rand::rng());
-                    let Some(Selection { index, hedge_delay, is_idle }) = selection else {
+                    let Some(Selection { index, hedge_delay, is_idle, is_probe }) = selection else {
                         asked_keys.clear();
                         next_attempt_time = start + round_trip;
                         continue;
@@ -129,13 +129,16 @@ impl Submitter {
                     asked_keys.push(key);
                     let reservation =
                         Reservation { picker, index, server, start, is_saved: false, cutoff };
+                    let attempt_timeout = permit.scale_timeout(ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT * round_trip);
+                    // A probe's server is probably silent, so it neither fills nor shrinks the window.
+                    let permit = (!is_probe).then_some(permit);
                     attempts.push(async move {
-                        let attempt_timeout = permit.scale_timeout(ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT * round_trip);
                         let result = self.request_receipts(reservation, group, attempt_timeout).await;
-                        match &result {
-                            Ok(_) => permit.record_success(),
-                            Err(error) if error.is::<Rejection>() => permit.record_rejection(),
-                            Err(_) => permit.record_failure(),
+                        match (permit, &result) {
+                            (None, _) => {}
+                            (Some(permit), Ok(_)) => permit.record_success(),
+                            (Some(permit), Err(error)) if error.is::<Rejection>() => permit.record_rejection(),
+                            (Some(permit), Err(_)) => permit.record_failure(),
                         }
                         (key, result)
                     });
