@@ -18,7 +18,7 @@
 
 **Fix.** The late batch is a slot of its own to both mixes, with one bit more in its number, so it shares their files and recovery. The exit keeps the key for it only when the first batch announces one.
 It stores the hashes of the first batch's envelopes with that key, because a lying entry could otherwise put one envelope in both batches and find its record in both releases.
-The exemption in P6 is gone.
+The exemption in P6 is gone, except for [a low pass limit of release 0.2](bug-slot-2.md).
 
 **Cost.** Only for slots under 20 s. A late envelope doubles the slot's cover, and waits for the slot's other late ones until its own deadline at most. It hides among cover alone, as with an entry that drops all other envelopes.
 The pass limit keeps room for four covers in place of two: the lowest limit for 1 s and 2,049 mailboxes rises from 134 to 252. An unused reservation costs about ten more syncs. `Batch` has one more byte.

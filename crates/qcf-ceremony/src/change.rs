@@ -109,8 +109,13 @@ impl ChangeFile {
         network.get_schedule().check_slot_length(self.proposal.parameters.slot_s)?;
         let (parameters, roster) = (&self.proposal.parameters, &network.get_config().roster);
         let expiry_ms = self.proposal.expiry_ms.unwrap_or(u64::MAX);
-        check_layouts_and_domains(parameters, network.get_schedule().get_period(expiry_ms))?;
-        check_envelope_room(parameters)?;
+        let current = Some(&network.get_config().parameters);
+        check_layouts_and_domains(
+            parameters,
+            current,
+            network.get_schedule().get_period(expiry_ms),
+        )?;
+        check_envelope_room(parameters, current)?;
         check_config_size(parameters, roster)?;
         check_mix_keys(&parameters.mixes, roster.members.iter().map(|member| &member.descriptor))?;
         if let Some(plan) = self.build_plan(&network) {

@@ -67,6 +67,7 @@ impl Founding {
         options: JoinOptions,
     ) -> Result<(Network, Linger), Error> {
         self.validate()?;
+        self.check_usability()?;
         self.check_key_directory(keys)?;
         self.check_start_time()?;
         let (result, linger) = run_ceremony(self.build_plan(), keys, options)?;
@@ -99,6 +100,14 @@ impl Founding {
             )));
         }
         Ok(())
+    }
+
+    /// Refuses what would strand a new network. Loading does not, since a server restores its network
+    /// file by the founding of an earlier release.
+    pub fn check_usability(&self) -> Result<(), Error> {
+        check_layouts_and_domains(&self.parameters, None, 0)?;
+        check_envelope_room(&self.parameters, None)?;
+        check_mix_keys(&self.parameters.mixes, &self.list_descriptors())
     }
 
     /// Checks that a server with `keys` can found the network.
@@ -140,9 +149,6 @@ impl Document for Founding {
         self.parameters.validate(self.max_mailbox_bits)?;
         self.schedule.check_slot_length(self.parameters.slot_s)?;
         validate_members(&self.list_descriptors())?;
-        check_layouts_and_domains(&self.parameters, 0)?;
-        check_envelope_room(&self.parameters)?;
-        check_mix_keys(&self.parameters.mixes, &self.list_descriptors())?;
         self.servers.iter().try_for_each(Document::validate)
     }
 }

@@ -2,14 +2,16 @@
 //! to new foundings and proposals only, so every stored configuration stays valid.
 
 use qcf_protocol::{
-    Descriptor, Layout, MixDescriptor, Parameters, Roster, archive::ARCHIVE_FLAG, codec,
-    constants::MAX_CHANGE_SIZE, parameters::compute_cover_limit, slot::get_max_batch_count,
+    Descriptor, Layout, MixDescriptor, Parameters, Roster,
+    archive::ARCHIVE_FLAG,
+    codec,
+    constants::MAX_CHANGE_SIZE,
+    parameters::compute_cover_limit,
+    slot::{MIN_ENVELOPE_COUNT, compute_min_pass_limit},
 };
 
 use crate::Error;
 
-/// The envelopes of clients that each slot must have room for.
-const MIN_ENVELOPE_COUNT: u64 = 16;
 /// How many periods ahead a layout may start: 10 years by default.
 const MAX_LAYOUT_LEAD: u32 = 120;
 
@@ -29,20 +31,24 @@ pub(crate) fn check_mix_keys<'a>(
     Ok(())
 }
 
-/// Both mixes of a slot keep room for their cover under its pass limit.
-pub(crate) fn check_envelope_room(parameters: &Parameters) -> Result<(), Error> {
-    if parameters.is_legacy() {
+/// Both mixes of a slot keep room for their cover under its pass limit. A proposal may keep the limit
+/// of the `current` parameters, which an earlier release may have accepted, unless it needs more room.
+pub(crate) fn check_envelope_room(
+    parameters: &Parameters,
+    current: Option<&Parameters>,
+) -> Result<(), Error> {
+    let Parameters { slot_s, pass_limit_per_s, .. } = *parameters;
+    let is_no_worse = |current: &Parameters| {
+        current.slot_s == slot_s
+            && current.pass_limit_per_s <= pass_limit_per_s
+            && compute_mean_cover(current) >= compute_mean_cover(parameters)
+    };
+    if parameters.is_legacy() || current.is_some_and(is_no_worse) {
         return Ok(());
     }
-    let Parameters { slot_s, pass_limit_per_s, cover_per_mailbox_per_hour, .. } = *parameters;
-    let mailbox_count = parameters.layouts.iter().map(Layout::get_mailbox_count).max().unwrap_or(0);
-    let mean_count = f64::from(slot_s) / 3600.0
-        * f64::from(cover_per_mailbox_per_hour)
-        * f64::from(mailbox_count);
-    let cover_count =
-        2 * get_max_batch_count(u64::from(slot_s) * 1000) * compute_cover_limit(mean_count);
-    let pass_count = cover_count as u64 + MIN_ENVELOPE_COUNT;
-    let min_limit = pass_count.div_ceil(slot_s.into());
+    let cover_limit = compute_cover_limit(compute_mean_cover(parameters));
+    let min_limit =
+        compute_min_pass_limit(u64::from(slot_s) * 1000, cover_limit).div_ceil(slot_s.into());
     if u64::from(pass_limit_per_s) < min_limit {
         return Err(Error::Invalid(format!(
             "pass_limit_per_s {pass_limit_per_s} leaves a slot of {slot_s} s no room for \
@@ -52,10 +58,19 @@ pub(crate) fn check_envelope_room(parameters: &Parameters) -> Result<(), Error> 
     Ok(())
 }
 
+/// Returns the mean cover of one mix in one batch, for the largest layout.
+fn compute_mean_cover(parameters: &Parameters) -> f64 {
+    let mailbox_count = parameters.layouts.iter().map(Layout::get_mailbox_count).max().unwrap_or(0);
+    f64::from(parameters.slot_s) / 3600.0
+        * f64::from(parameters.cover_per_mailbox_per_hour)
+        * f64::from(mailbox_count)
+}
+
 /// Checks what an edited file can hold and no option writes. `latest_period` is the last in which the
-/// parameters can start to apply.
+/// parameters can start to apply. What a proposal keeps of the `current` parameters is not checked.
 pub(crate) fn check_layouts_and_domains(
     parameters: &Parameters,
+    current: Option<&Parameters>,
     latest_period: u32,
 ) -> Result<(), Error> {
     for (index, Layout { first_period, .. }) in parameters.layouts.iter().enumerate() {
@@ -64,13 +79,18 @@ pub(crate) fn check_layouts_and_domains(
             0 => ARCHIVE_FLAG - 1,
             _ => latest_period.saturating_add(MAX_LAYOUT_LEAD).min(ARCHIVE_FLAG - 1),
         };
-        if *first_period > limit {
+        let is_kept = current.is_some_and(|current| {
+            current.layouts.iter().any(|layout| layout.first_period == *first_period)
+        });
+        if *first_period > limit && !is_kept {
             return Err(Error::Invalid(format!(
                 "a layout starts in period {first_period}, and the limit is {limit}"
             )));
         }
     }
-    match parameters.dkim_domains.iter().find(|it| !it.chars().all(|c| c.is_ascii_graphic())) {
+    let mut new_domains = (parameters.dkim_domains.iter())
+        .filter(|domain| current.is_none_or(|current| !current.dkim_domains.contains(*domain)));
+    match new_domains.find(|it| !it.chars().all(|c| c.is_ascii_graphic())) {
         Some(domain) => Err(Error::Invalid(format!("invalid DKIM domain {domain:?}"))),
         None => Ok(()),
     }

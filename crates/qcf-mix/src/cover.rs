@@ -7,7 +7,9 @@ use std::time::Duration;
 use qcf_crypto::ibe::Ephemeral;
 use qcf_net::retry::draw_poisson_interval;
 use qcf_protocol::{
-    LogId, Record, Slot, parameters::compute_cover_limit, slot::get_max_batch_count,
+    LogId, Record, Slot,
+    parameters::compute_cover_limit,
+    slot::{compute_min_pass_limit, get_max_batch_count},
 };
 use rand::{CryptoRng, Rng, RngExt, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
@@ -25,22 +27,32 @@ pub fn create_cover(slot: &Slot, rng: &mut impl CryptoRng) -> Vec<(LogId, Record
     Vec::from_iter(inputs).into_par_iter().map(create_record).collect()
 }
 
-/// Returns how many envelopes the entry takes from clients.
-pub(crate) fn get_envelope_limit(slot: &Slot) -> usize {
-    get_batch_limit(slot).saturating_sub(sum_cover_limits(slot))
+/// Returns whether `slot` is short and its pass limit holds the cover of a second batch. An earlier
+/// release accepted lower limits. Such a slot waits for its reserved envelopes.
+pub(crate) fn allows_late_batch(slot: &Slot) -> bool {
+    let length_ms = slot.end_ms - slot.start_ms;
+    get_max_batch_count(length_ms) > 1
+        && slot.pass_limit >= compute_min_pass_limit(length_ms, get_cover_limit(slot))
 }
 
-/// Returns how many envelopes the exit takes from the entry, in all batches of `slot`.
+/// Returns how many envelopes the entry takes from clients.
+pub(crate) fn get_envelope_limit(slot: &Slot) -> usize {
+    subtract_covers(slot, 2 * (1 + usize::from(allows_late_batch(slot))))
+}
+
+/// Returns how many envelopes the exit takes from the entry, in the batch `slot` and any before it.
 pub(crate) fn get_batch_limit(slot: &Slot) -> usize {
-    (slot.pass_limit.min(u32::MAX.into()) as usize).saturating_sub(sum_cover_limits(slot))
+    subtract_covers(slot, 1 + usize::from(slot.is_late_batch()))
 }
 
 pub(crate) fn get_cover_limit(slot: &Slot) -> usize {
     compute_cover_limit(compute_mean_count(slot))
 }
 
-fn sum_cover_limits(slot: &Slot) -> usize {
-    get_max_batch_count(slot.end_ms - slot.start_ms) * get_cover_limit(slot)
+/// Returns what `cover_count` covers leave of the pass limit of `slot`.
+fn subtract_covers(slot: &Slot, cover_count: usize) -> usize {
+    (slot.pass_limit.min(u32::MAX.into()) as usize)
+        .saturating_sub(cover_count * get_cover_limit(slot))
 }
 
 fn compute_mean_count(slot: &Slot) -> f64 {

@@ -4,8 +4,8 @@ use std::fs;
 
 use qcf_ceremony::*;
 use qcf_protocol::{
-    Address, MixDescriptor, Network, Parameters, SlotSettings, codec, constants::MAX_CHANGE_SIZE,
-    testing::create_mixes,
+    Address, Config, Layout, MixDescriptor, Network, Parameters, SlotSettings, codec,
+    constants::MAX_CHANGE_SIZE, testing::create_mixes,
 };
 
 use crate::fixture::*;
@@ -22,7 +22,7 @@ fn mix_with_the_key_of_a_server_is_refused() {
     let mixes = vec![MixDescriptor { identity_key, ..create_mixes(1).remove(0) }];
     let parameters = Parameters::new(2).with_mixes(mixes, SlotSettings::LOCAL);
     let founding = Founding { parameters: parameters.clone(), ..assemble_founding(&servers) };
-    assert_error(founding.validate(), "has the identity key of server server-2");
+    assert_error(founding.check_usability(), "has the identity key of server server-2");
     let proposal = propose_parameters(&run_founding(&servers), parameters);
     assert_error(proposal, "has the identity key of server server-2");
 }
@@ -33,10 +33,40 @@ fn pass_limit_without_room_for_sends_is_refused() {
     let validate_limit = |pass_limit_per_s| {
         let settings = SlotSettings { pass_limit_per_s, ..SlotSettings::LOCAL };
         let parameters = Parameters::new(11).with_mixes(create_mixes(2), settings);
-        Founding { parameters, ..assemble_founding(&servers) }.validate()
+        Founding { parameters, ..assemble_founding(&servers) }.check_usability()
     };
     assert_error(validate_limit(118), "it must be at least 252");
     validate_limit(252).unwrap();
+}
+
+#[test]
+fn network_with_the_parameters_of_an_earlier_release_keeps_its_founding_file_and_takes_changes() {
+    let settings = SlotSettings { pass_limit_per_s: 150, ..SlotSettings::LOCAL };
+    let (servers, mut parameters) =
+        (create_servers(4), Parameters::new(11).with_mixes(create_mixes(2), settings));
+    parameters.layouts.push(Layout { first_period: 2027, ..parameters.layouts[0].clone() });
+    parameters.dkim_domains.extend(["b\u{fc}cher.example".into()]);
+    let mut genesis = run_founding(&servers).get_genesis().clone();
+    genesis.max_mailbox_bits = 12;
+    genesis.config = Config::create_genesis(parameters.clone(), genesis.config.roster);
+    let network = Network::new(genesis, Vec::new()).unwrap();
+    let propose_edit = |edit: fn(&mut Parameters)| {
+        let mut parameters = parameters.clone();
+        edit(&mut parameters);
+        propose_parameters(&network, parameters)
+    };
+    propose_edit(|it| it.mixes.truncate(1)).unwrap();
+    propose_roster(&network, &servers).unwrap();
+    assert_error(propose_edit(|it| it.pass_limit_per_s -= 1), "it must be at least 252");
+    assert_error(propose_edit(|it| it.cover_per_mailbox_per_hour += 1), "it must be at least");
+
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("founding.toml");
+    let founding = Founding { parameters, max_mailbox_bits: 12, ..assemble_founding(&servers) };
+    founding.save(&path).unwrap();
+    let founding = Founding::load(&path).unwrap();
+    let options = JoinOptions { timeout: Some(Default::default()), ..servers[0].get_options() };
+    assert_error(founding.join(&servers[0].keys, options), "a layout starts in period 2027");
 }
 
 #[test]
@@ -81,8 +111,7 @@ fn edited_layout_period_or_domain_is_refused() {
     };
     assert_error(propose_edit(|it| it.layouts[0].first_period = 1 << 31), "period 2147483648");
     let add_layout = |parameters: &mut Parameters| {
-        let layout =
-            qcf_protocol::Layout { first_period: 20_270_109, ..parameters.layouts[0].clone() };
+        let layout = Layout { first_period: 20_270_109, ..parameters.layouts[0].clone() };
         parameters.layouts.push(layout);
     };
     assert_error(propose_edit(add_layout), "period 20270109");

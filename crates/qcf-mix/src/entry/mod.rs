@@ -33,7 +33,7 @@ use rand::CryptoRng;
 pub use self::batch::{AnswerDownload, Batch};
 use self::{answers::AnswerStore, batch::BatchItem, open_slot::OpenSlot};
 use crate::{
-    cover::get_envelope_limit,
+    cover::{allows_late_batch, get_envelope_limit},
     error::{Error, Result, require},
     files::{ANSWERS, SlotFiles},
     space::compute_room,
@@ -159,13 +159,13 @@ impl Entry {
         self.slots.lock().contains_key(&number)
     }
 
-    /// Returns whether `slot` has ended and, if it is a late batch, waits for no envelope. Once it has
-    /// ended, this also refuses the reservations that are still being verified.
+    /// Returns whether `slot` has ended and, unless a late batch can follow, waits for no envelope. Once
+    /// it has ended, this also refuses the reservations that are still being verified.
     pub fn poll_batch_due(&self, time: &AgreedTime, slot: &Slot) -> bool {
         let is_waiting = || self.get_open_slot(slot.number).is_ok_and(|it| it.close_reservations());
         time.now_ms >= slot.end_ms
             && (!is_waiting()
-                || !slot.is_late_batch()
+                || (!slot.is_late_batch() && allows_late_batch(slot))
                 || time.now_ms >= slot.get_upload_deadline_ms())
     }
 

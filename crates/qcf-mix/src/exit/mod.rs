@@ -32,14 +32,13 @@ use qcf_protocol::{
         AnswerSecret, EntryCredential, InnerEnvelope, MixRejection, Part, PartItem, Role,
         SealedAnswer, SignedCount, SignedSlotKey, SlotSecret,
     },
-    slot::get_max_batch_count,
 };
 use rand::CryptoRng;
 
 pub use self::release::Release;
 use self::release::ReleaseContent;
 use crate::{
-    cover::get_batch_limit,
+    cover::{allows_late_batch, get_batch_limit},
     error::{Result, require},
     files::{ANSWERS, SlotFiles},
     space::{compute_room, require_space},
@@ -230,10 +229,7 @@ impl Exit {
         };
         let content =
             ReleaseContent::build(network, &slot, &secret, count, &envelopes, is_released, rng);
-        if has_late_batch
-            && !slot.is_late_batch()
-            && get_max_batch_count(slot.end_ms - slot.start_ms) > 1
-        {
+        if has_late_batch && !slot.is_late_batch() && allows_late_batch(&slot) {
             let (late, mut keyed) = (slot.to_late_batch(), self.sign_key(network, &slot, secret));
             keyed.first_batch = FirstBatch {
                 envelope_hashes: envelopes.iter().map(hash_envelope).collect(),

@@ -4,7 +4,7 @@ use qcf_store::fault_injection::{FaultyDisk, PowerLoss};
 use tempfile::tempdir;
 
 use super::{rules::add_reservation, *};
-use crate::cover::get_batch_limit;
+use crate::cover::{get_batch_limit, get_cover_limit};
 
 /// Each batch gets 12 cover records from each mix.
 const SHORT_SETTINGS: SlotSettings = SlotSettings {
@@ -123,4 +123,37 @@ fn unused_reservation_causes_no_release_and_leaves_no_key() {
     route.exit.remove_answers(&fixture.get_time(), &fixture.sign_credential()).unwrap();
     assert_rejected(fixture.collect_receipt(&route, &killed_sender), MixRejection::Absent);
     assert_eq!(list_files(directory.path()), ["entry/answers-0"]);
+}
+
+#[test]
+fn slot_whose_pass_limit_holds_only_two_covers_waits_for_a_reserved_envelope() {
+    let settings = SlotSettings { pass_limit_per_s: 150, ..SHORT_SETTINGS };
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(settings));
+    let (route, slot) = (fixture.open_route(directory.path()).unwrap(), fixture.slot);
+    let [sender, late_sender] = start_slot(&mut fixture, &route);
+    let mut senders = fixture.upload_envelopes(&route, 150 - 2 * get_cover_limit(&slot) - 2);
+    let time = fixture.get_time();
+    let is_due = |now_ms| route.entry.poll_batch_due(&AgreedTime { now_ms, ..time.clone() }, &slot);
+    let deadline_ms = slot.get_upload_deadline_ms();
+    assert!(!is_due(deadline_ms - 1) && is_due(deadline_ms));
+    assert!(route.upload(&late_sender).unwrap() && is_due(slot.end_ms));
+    fixture.complete_slot(&route).unwrap();
+    senders.extend([sender, late_sender]);
+    assert!(senders.iter().all(|sender| fixture.collect_receipt(&route, sender).unwrap()));
+    assert_eq!(list_files(directory.path()), ["entry/answers-0"]);
+}
+
+#[test]
+fn exit_takes_the_full_batch_of_an_entry_that_kept_no_room_for_a_late_one() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SHORT_SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let offer = fixture.get_offer(&route).unwrap();
+    let count = fixture.slot.pass_limit as usize - get_cover_limit(&fixture.slot);
+    let items = Vec::from_iter((0..count).map(|_| {
+        let (log, record) = fixture.create_record();
+        offer.seal_inner(log, &record, &mut fixture.rng).0
+    }));
+    fixture.test.time_ms = fixture.slot.end_ms;
+    let release = fixture.release_items(&route, items).unwrap();
+    assert!((count..=fixture.slot.pass_limit as usize).contains(&release.count_records()));
 }

@@ -24,6 +24,8 @@ const MAX_GRACE_SLOT_DIVISOR: u64 = 2;
 /// Between mixes, a slot's number with this bit stands for its late batch: the envelopes that arrive
 /// after its end and before its upload deadline.
 pub const LATE_BATCH_FLAG: u64 = 1 << 63;
+/// The envelopes of clients that [`compute_min_pass_limit`] leaves room for.
+pub const MIN_ENVELOPE_COUNT: u64 = 16;
 
 /// What an operator publishes about a mix.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -96,6 +98,12 @@ pub enum SlotError {
 /// Returns how many batches a slot of `length_ms` can have. Each has both mixes' whole cover.
 pub fn get_max_batch_count(length_ms: u64) -> usize {
     1 + usize::from(length_ms / MAX_GRACE_SLOT_DIVISOR < UPLOAD_GRACE_MS)
+}
+
+/// Returns the least pass limit of a slot of `length_ms` that holds its clients' envelopes beside
+/// `cover_limit` records of each mix in every batch that it can have.
+pub fn compute_min_pass_limit(length_ms: u64, cover_limit: usize) -> u64 {
+    (2 * get_max_batch_count(length_ms) * cover_limit) as u64 + MIN_ENVELOPE_COUNT
 }
 
 impl MixDescriptor {

@@ -3,7 +3,7 @@
 pub(super) mod member;
 pub(super) mod parameters;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use clap::{Args, Subcommand, value_parser};
@@ -83,9 +83,9 @@ pub struct AssembleArguments {
 pub fn run(command: Command) -> CommandResult {
     match command {
         Command::Assemble(arguments) => assemble_founding(*arguments),
-        Command::Inspect { file } => Ok(describe_founding(&Founding::load(&file).or_bad_input()?)),
+        Command::Inspect { file } => Ok(describe_founding(&load_new_founding(&file)?)),
         Command::Join { file, digest, member } => {
-            let founding = Founding::load(&file).or_bad_input()?;
+            let founding = load_new_founding(&file)?;
             founding.compute_short_digest().confirm(&digest).or_bad_input()?;
             join_founding(&founding, &member)
         }
@@ -108,6 +108,10 @@ pub(super) fn describe_server(descriptor: &Descriptor) -> String {
     )
 }
 
+fn load_new_founding(file: &Path) -> Result<Founding, CommandError> {
+    Founding::load(file).and_then(|it| it.check_usability().map(|()| it)).or_bad_input()
+}
+
 fn assemble_founding(arguments: AssembleArguments) -> CommandResult {
     let servers = arguments.descriptors.iter().map(|path| SignedDescriptor::load(path));
     let mailbox_bits = (arguments.parameters.get_mailbox_bits())
@@ -125,7 +129,7 @@ fn assemble_founding(arguments: AssembleArguments) -> CommandResult {
         relays: arguments.relay,
         servers: servers.collect::<Result<_, _>>().or_bad_input()?,
     };
-    founding.validate().or_bad_input()?;
+    founding.validate().and_then(|()| founding.check_usability()).or_bad_input()?;
     founding.save(&arguments.output)?;
     Ok(describe_founding(&founding))
 }

@@ -213,6 +213,7 @@ fn check_founding(founding_file: &Path, config: &ServerConfig) -> CheckResult {
     }
     founding.check_key_directory(&keys)?;
     founding.check_start_time()?;
+    founding.check_usability()?;
     let identity = keys.load_identity()?.get_public_key();
     let is_member =
         founding.list_descriptors().iter().any(|server| server.identity_key == identity);
