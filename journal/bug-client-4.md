@@ -12,4 +12,4 @@
 
 **Cost.** One more sync for each file. A profile that has lost every signature is refused, and must be removed by hand; see also [inbox-6](bug-inbox-6.md).
 
-**Test.** `profile::wipe::tests`. An older test wiped a file that held only the word "damaged"; it now damages a real profile.
+**Test.** `profile::wipe::tests`. An older test wiped a file that held only the word "damaged", which is this bug. It now requires that file to be kept, and wipes four damaged copies of a real profile.

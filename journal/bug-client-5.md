@@ -18,6 +18,6 @@ A claim whose lock is gone is void, so a kill needs no cleanup. A watch whose ou
 
 A lead of the same test, a watch that restarts after a lock timeout and drops a running commit, has the same fix: the next commit takes over its claims.
 
-**Cost.** A call that lists a message makes one more commit. Where locks of open file descriptions are missing (macOS, iOS), two processes at once may both list a message.
+**Cost.** A call that lists a message makes one more commit, except a `Client::fetch` that returns directly after its last one, which confirms them there. Where locks of open file descriptions are missing (macOS, iOS), two processes at once may both list a message.
 
 **Tests.** `listing::message_of_a_failed_or_killed_output_is_listed_by_the_next_fetch` in the end-to-end tests, and `tests::listing` in `qcf-client`.

@@ -129,6 +129,14 @@ impl Transaction<'_> {
         self.load_messages(&summaries)
     }
 
+    /// After the commit, the caller holds a [`ReportGuard`] until it returns `messages`.
+    pub(crate) fn confirm_messages(&self, messages: &[Message]) -> StorageResult<()> {
+        self.set_report_marks(
+            &Vec::from_iter(messages.iter().map(|it| it.id)),
+            ReportMark::REPORTED,
+        )
+    }
+
     fn set_report_marks(&self, ids: &[Digest], mark: ReportMark) -> StorageResult<()> {
         ids.iter().try_for_each(|id| self.edit_marks(id, |marks| marks.report = mark).map(drop))
     }

@@ -14,7 +14,7 @@ use super::{
     subscription::{DownloadEnd, DownloadScope},
 };
 use crate::{
-    Client, Completeness, Listing, Mailbox, Message, ProfileError, WarningCause,
+    Client, Completeness, Listing, Mailbox, Message, ProfileError, ReportGuard, WarningCause,
     profile::{Entry, StorageResult, Transaction},
 };
 
@@ -42,6 +42,8 @@ pub(super) struct Commit {
     pub summary_mode: SummaryMode,
     /// Claims the messages of the summary, which has none without it.
     pub listing: Option<Listing>,
+    /// Whether the call returns directly after a summary, so that the commit may confirm its messages.
+    pub can_confirm: bool,
 }
 
 /// When a commit returns a [`Summary`].
@@ -68,13 +70,15 @@ pub(super) struct Summary {
     /// The messages that no call has reported yet.
     pub messages: Vec<Message>,
     pub completeness: Completeness,
+    /// Present if the commit has confirmed `messages`, and not only claimed them.
+    pub guard: Option<ReportGuard>,
 }
 
 impl Commit {
     /// Blocks on the disk. A commit that changes nothing costs no sync.
     pub fn run(&self, client: &Client) -> Result<CommitResult, ProfileError> {
         let profile = &client.profile;
-        let (result, needs_shrinking) = profile.write_repeatable(|transaction| {
+        let (mut result, needs_shrinking) = profile.write_repeatable(|transaction| {
             let mut result = self.apply_changes(transaction, client)?;
             let needs_summary = match self.summary_mode {
                 SummaryMode::Never => false,
@@ -85,10 +89,18 @@ impl Commit {
             let needs_shrinking = needs_summary
                 && transaction.count_untried_records()? == 0
                 && transaction.has_many_free_pages()?;
+            // A kill while the file shrinks must leave the messages to the next call.
+            if let Some(summary) =
+                result.summary.as_ref().filter(|_| self.can_confirm && !needs_shrinking)
+            {
+                transaction.confirm_messages(&summary.messages)?;
+            }
             Ok((result, needs_shrinking))
         })?;
         if needs_shrinking {
             profile.release_free_pages()?;
+        } else if let Some(summary) = result.summary.as_mut().filter(|_| self.can_confirm) {
+            summary.guard = Some(ReportGuard::new(profile, &summary.messages));
         }
         Ok(result)
     }
@@ -166,7 +178,7 @@ impl Commit {
             Some(listing) => transaction.claim_messages(listing)?,
             None => Vec::new(),
         };
-        Ok(Summary { messages, completeness: transaction.get_completeness()? })
+        Ok(Summary { messages, completeness: transaction.get_completeness()?, guard: None })
     }
 }
 

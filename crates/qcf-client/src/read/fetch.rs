@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 
@@ -12,8 +13,8 @@ use super::{
     preview::{MessageListener, Preview},
 };
 use crate::{
-    Client, Error, FetchReport, Listing, Mailbox, Message, blocking::run_blocking,
-    core::MAX_CALL_DURATION,
+    Client, Error, FetchReport, Listing, Mailbox, Message, ReportGuard, blocking::run_blocking,
+    client::Reporting, core::MAX_CALL_DURATION,
 };
 
 /// How to fetch or sync. The default downloads for 15 minutes at most, and decrypts all that it has
@@ -98,8 +99,15 @@ impl Client {
     /// stale, and the next call continues it.
     pub async fn fetch(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
         let listing = self.create_listing();
-        let report = self.read_mailboxes(Selection::All, options, listing.clone()).await?;
-        self.return_report(report, listing).await
+        let can_confirm =
+            matches!(self.reporting, Reporting::OnReturn) && options.on_messages.is_none();
+        match self.read_mailboxes(Selection::All, options, listing.clone(), can_confirm).await? {
+            (report, None) => self.return_report(report, listing).await,
+            (report, Some(guard)) => {
+                guard.keep();
+                Ok(report)
+            }
+        }
     }
 
     /// Like [`Self::fetch`] for the own mailbox and the reply mailboxes that are due, each 4 hours
@@ -110,17 +118,20 @@ impl Client {
     /// It also collects the receipts that are due, as [`Self::resolve_outbox`] does.
     pub async fn sync(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
         let listing = self.create_listing();
-        let read = self.read_mailboxes(Selection::Due, options, listing.clone());
+        let read = self.read_mailboxes(Selection::Due, options, listing.clone(), false);
+        let read = read.map_ok(|(report, _)| report);
         let report = self.collect_receipts_during(read, options.time_budget).await?;
         self.return_report(report, listing).await
     }
 
+    /// Also returns a guard if the last commit has confirmed the messages, which needs `can_confirm`.
     async fn read_mailboxes(
         &self,
         selection: Selection,
         options: &FetchOptions,
         listing: Option<Listing>,
-    ) -> Result<FetchReport, Error> {
+        can_confirm: bool,
+    ) -> Result<(FetchReport, Option<ReportGuard>), Error> {
         let start = Instant::now();
         let deadline = options.time_budget.and_then(|budget| start.checked_add(budget));
         let progress = Mutex::new(FetchProgress::default());
@@ -152,7 +163,7 @@ impl Client {
             })
         });
         let process = async {
-            let consumer = Consumer::Fetch { deadline, preview: preview.clone() };
+            let consumer = Consumer::Fetch { deadline, preview: preview.clone(), can_confirm };
             let mut pipeline = Pipeline::start(self, consumer, listing, receiver).await?;
             loop {
                 match pipeline.wait_for_event().await? {
@@ -167,17 +178,18 @@ impl Client {
                 }
             }
         };
-        let (session, summary) = tokio::join!(biased; download, process).1?;
+        let (session, mut summary) = tokio::join!(biased; download, process).1?;
         if let Some(failure) = session.find_failure() {
             return Err(failure.clone().into());
         }
+        let guard = summary.guard.take();
         let report = FetchReport::new(session, summary);
-        let Some(preview) = preview else { return Ok(report) };
+        let Some(preview) = preview else { return Ok((report, guard)) };
         // An earlier call may have decrypted some of the report's messages.
         let show_rest = move || {
             preview.show_messages(&report.messages);
             report
         };
-        Ok(run_blocking(show_rest).await)
+        Ok((run_blocking(show_rest).await, guard))
     }
 }

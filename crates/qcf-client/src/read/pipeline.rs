@@ -27,7 +27,8 @@ use crate::{Client, Decryptor, Error, Listing, Mailbox, ProfileError, blocking::
 /// Whom a pipeline serves.
 pub(super) enum Consumer {
     /// One session, whose only summary comes at the end. No decryption starts after `deadline`.
-    Fetch { deadline: Option<Instant>, preview: Option<Arc<Preview>> },
+    /// `can_confirm` is that of each [`Commit`].
+    Fetch { deadline: Option<Instant>, preview: Option<Arc<Preview>>, can_confirm: bool },
     /// Any number of sessions, with a summary after each commit.
     Watch,
 }
@@ -192,7 +193,8 @@ impl<'a> Pipeline<'a> {
         };
         let (client, keys) = (self.client.clone(), self.keys.clone());
         let listing = self.listing.clone().filter(|_| has_report);
-        let commit = Commit { changes, keys, summary_mode, listing };
+        let can_confirm = matches!(self.consumer, Consumer::Fetch { can_confirm: true, .. });
+        let commit = Commit { changes, keys, summary_mode, listing, can_confirm };
         let run = move || {
             let result = commit.run(&client);
             (commit.changes, result)

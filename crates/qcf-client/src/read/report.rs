@@ -50,7 +50,10 @@ pub struct MailboxRead {
 }
 
 impl FetchReport {
-    pub(super) fn new(session: SessionResult, Summary { messages, completeness }: Summary) -> Self {
+    pub(super) fn new(
+        session: SessionResult,
+        Summary { messages, completeness, .. }: Summary,
+    ) -> Self {
         let freshness = completeness.decide_freshness(session.selection, session.is_fresh());
         let ends = session.downloads.iter().flat_map(|downloaded| &downloaded.end);
         let time_ms = ends.map(|end| end.time_ms).min().or(completeness.latest_time_ms);

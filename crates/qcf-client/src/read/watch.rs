@@ -178,7 +178,7 @@ impl Client {
             let PipelineEvent::Summarized(summary) = pipeline.wait_for_event().await? else {
                 continue;
             };
-            let Summary { messages, completeness } = summary;
+            let Summary { messages, completeness, .. } = summary;
             if let Some(listing) = listing.as_ref().filter(|_| !messages.is_empty()) {
                 listing.record_return(&messages);
                 (watch.on_event)(WatchEvent::Messages(messages));
@@ -197,7 +197,11 @@ impl Client {
                 continue;
             }
             for session in std::mem::take(&mut sessions).into_values() {
-                let summary = Summary { messages: Vec::new(), completeness: completeness.clone() };
+                let summary = Summary {
+                    messages: Vec::new(),
+                    completeness: completeness.clone(),
+                    guard: None,
+                };
                 (watch.on_event)(WatchEvent::Fetched(Box::new(FetchReport::new(session, summary))));
             }
         }

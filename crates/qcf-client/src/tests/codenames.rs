@@ -167,6 +167,12 @@ fn wipe_removes_a_damaged_profile_and_refuses_a_foreign_database_or_link() {
     let directory = tempfile::tempdir().unwrap();
     let [path, other_path] = ["profile.db", "notes"].map(|name| directory.path().join(name));
     fs::write(&other_path, "kept").unwrap();
+    // Nothing tells this from another program's file.
+    fs::write(&path, "damaged").unwrap();
+    assert!(Profile::wipe(&directory).is_err());
+    assert_eq!(fs::read(&path).unwrap(), b"damaged");
+    fs::remove_file(&path).unwrap();
+
     Profile::open(&directory, None).unwrap();
     let damaged = [b"damaged", &fs::read(&path).unwrap()[7..]].concat();
     for size in [damaged.len(), 4096, 100, 0] {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tokio::time::timeout;
+use futures::poll;
+use tokio::time::{sleep, timeout};
 
 use super::{
     pair::Pair,
@@ -24,6 +25,20 @@ async fn sync_that_is_cancelled_during_a_collection_leaves_its_messages_to_the_n
     assert!(pair.ada.get_profile().count_messages().unwrap() > 0);
     assert!(list_notes(&pair.ada.fetch_fresh().await).contains(&"other tip"));
     assert!(pair.ada.fetch_fresh().await.messages.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_that_is_cancelled_after_its_last_commit_leaves_its_messages_to_the_next_call() {
+    let pair = Pair::new();
+    pair.send_to_ada("tip").await;
+    let mut fetch = Box::pin(pair.ada.fetch_fresh());
+    while pair.ada.get_profile().count_messages().unwrap() == 0 {
+        assert!(poll!(&mut fetch).is_pending());
+        // Virtual time advances only once the blocking tasks have ended.
+        sleep(Duration::from_millis(1)).await;
+    }
+    drop(fetch);
+    assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["tip"]);
 }
 
 #[tokio::test(start_paused = true)]

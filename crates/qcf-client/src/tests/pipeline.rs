@@ -38,6 +38,30 @@ async fn fetch_of_a_large_backlog_on_a_phone_link_commits_twice_at_most() {
     pair.send_to_ada("last").await;
     pair.simulation.lock().bytes_per_s = Some(625_000);
     let commit_count = read_commit_count(&pair.ada);
+    assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["last"]);
+    assert!((1..=2).contains(&(read_commit_count(&pair.ada) - commit_count)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn default_fetch_confirms_its_messages_in_its_last_commit() {
+    let pair = Pair::new();
+    pair.send_to_ada("tip").await;
+    let background = pair.ada.reopen().without_message_reports();
+    background.fetch(&FetchOptions::default()).await.unwrap();
+    let commit_count = read_commit_count(&pair.ada);
+    assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["tip"]);
+    assert_eq!(read_commit_count(&pair.ada), commit_count + 1);
+    assert!(pair.ada.fetch_fresh().await.messages.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn caller_that_confirms_its_messages_adds_one_commit() {
+    let pair = Pair::new();
+    pair.ada.fetch_fresh().await;
+    add_records(&pair, 969);
+    pair.send_to_ada("last").await;
+    pair.simulation.lock().bytes_per_s = Some(625_000);
+    let commit_count = read_commit_count(&pair.ada);
     let listing = Listing::new(pair.ada.get_profile());
     let client = pair.ada.clone().with_listing(listing.clone());
     let report = client.fetch(&FetchOptions::default()).await.unwrap();
@@ -46,23 +70,6 @@ async fn fetch_of_a_large_backlog_on_a_phone_link_commits_twice_at_most() {
     assert!((1..=2).contains(&(fetched_count - commit_count)));
     listing.confirm_messages(&[report.messages[0].id]).unwrap();
     assert_eq!(read_commit_count(&pair.ada), fetched_count + 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn default_fetch_makes_a_third_commit_only_to_confirm_messages() {
-    let pair = Pair::new();
-    pair.ada.fetch_fresh().await;
-    for (message_count, max_commit_count) in [(3, 3), (0, 2)] {
-        add_records(&pair, 969);
-        for _ in 0..message_count {
-            pair.send_to_ada("tip").await;
-        }
-        pair.simulation.lock().bytes_per_s = Some(625_000);
-        let initial_count = read_commit_count(&pair.ada);
-        assert_eq!(pair.ada.fetch_fresh().await.messages.len(), message_count);
-        let commit_count = read_commit_count(&pair.ada) - initial_count;
-        assert!((1..=max_commit_count).contains(&commit_count), "{commit_count} commits");
-    }
 }
 
 #[tokio::test(start_paused = true)]

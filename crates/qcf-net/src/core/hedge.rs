@@ -25,6 +25,11 @@ const MAX_DELAY: RoundTrips = RoundTrips(24);
 /// The first and the last ceiling of the backoff from overload. Refused clients end up retrying
 /// every 3 s on average, which leaves room for new ones.
 const OVERLOAD_BACKOFF: [RoundTrips; 2] = [RoundTrips(5), RoundTrips(60)];
+/// The same for the first [`PROBED_REJECTION_COUNT`] rejections. It reaches one more server within
+/// 11 s, so liars that claim overload cannot make a step time out.
+const PROBE_BACKOFF: [RoundTrips; 2] = [RoundTrips(5), RoundTrips(12)];
+/// The faulty servers of a roster of 40.
+const PROBED_REJECTION_COUNT: usize = 13;
 /// This many rejections are replaced at once, since they may be lies. More are rare with a third
 /// lying.
 const IMMEDIATE_REJECTION_COUNT: usize = 4;
@@ -61,6 +66,7 @@ pub(super) struct Hedge {
     schedule: Schedule,
     rejection_count: usize,
     overload_backoff: Backoff,
+    probe_backoff: Backoff,
     rng: StdRng,
     actions: VecDeque<HedgeAction>,
 }
@@ -105,6 +111,7 @@ impl Hedge {
             schedule: Schedule::Retry(conditions.now),
             rejection_count: 0,
             overload_backoff: conditions.create_backoff(OVERLOAD_BACKOFF),
+            probe_backoff: conditions.create_backoff(PROBE_BACKOFF),
             rng,
             actions: VecDeque::new(),
         };
@@ -167,9 +174,11 @@ impl Hedge {
         match fault {
             _ if fault.is_relay_overload() => {
                 self.picker.undo_draw(server);
-                self.back_off(conditions);
+                self.back_off(false, conditions);
             }
-            Fault::Rejected(Rejection::Overloaded) if is_credible => self.back_off(conditions),
+            Fault::Rejected(Rejection::Overloaded) if is_credible => {
+                self.back_off(self.rejection_count <= PROBED_REJECTION_COUNT, conditions)
+            }
             Fault::Rejected(_) if is_credible => {}
             _ => {
                 let is_idle = |server| !self.busy_servers.contains_key(&server);
@@ -200,7 +209,8 @@ impl Hedge {
     }
 
     fn schedule_hedge(&mut self, conditions: &Conditions) {
-        let (start, jitter) = (conditions.start_stopwatch(), self.rng.random_range(0.9..1.1));
+        // A round that came early would add calls for a response that is still on time.
+        let (start, jitter) = (conditions.start_stopwatch(), self.rng.random_range(1.0..1.1));
         self.schedule = Schedule::Hedge { start, delay: self.policy.delay, jitter };
     }
 
@@ -230,10 +240,12 @@ impl Hedge {
         self.actions.push_back(HedgeAction::Call(server));
     }
 
-    fn back_off(&mut self, conditions: &Conditions) {
+    fn back_off(&mut self, is_probe: bool, conditions: &Conditions) {
         self.actions.push_back(HedgeAction::RecordCongestion);
         if !self.is_backing_off() {
-            let delay = self.overload_backoff.draw_delay(&mut self.rng);
+            let backoff =
+                if is_probe { &mut self.probe_backoff } else { &mut self.overload_backoff };
+            let delay = backoff.draw_delay(&mut self.rng);
             self.schedule = Schedule::Backoff(conditions.now + delay);
         }
     }
