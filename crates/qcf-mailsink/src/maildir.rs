@@ -25,8 +25,8 @@ impl MaildirWriter {
     /// power loss, the user asks for a new challenge.
     pub(crate) fn store(&self, recipient: &Address, message: &[u8]) -> io::Result<()> {
         let maildir = get_maildir_path(&self.root, recipient);
-        // `new` comes last, so its presence implies the others.
-        if !maildir.join("new").is_dir() {
+        // `new` comes last, but a reader may have created it alone.
+        if !maildir.join("new").is_dir() || !maildir.join("tmp").is_dir() {
             for subdirectory in ["tmp", "cur", "new"] {
                 create_private_directory(&maildir.join(subdirectory))?;
             }

@@ -45,6 +45,17 @@ async fn each_recipient_gets_its_own_maildir_directly_under_the_root() {
 }
 
 #[tokio::test]
+async fn maildir_that_has_only_its_new_directory_is_completed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (root, address) = (directory.path().to_owned(), parse_address("ada@n.example"));
+    let new_directory = get_maildir_path(&root, &address).join("new");
+    fs::create_dir_all(&new_directory).unwrap();
+    let (client, _) = start_sink(SinkConfig::new(([127, 0, 0, 1], 0).into(), root)).await;
+    client.send(&address, &address, b"A: b\r\n\r\n").await.unwrap();
+    assert_eq!(fs::read_dir(new_directory).unwrap().count(), 1);
+}
+
+#[tokio::test]
 async fn port_in_use_is_named() {
     let directory = tempfile::tempdir().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

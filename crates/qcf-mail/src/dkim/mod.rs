@@ -136,6 +136,7 @@ impl Verifier {
     /// Verifies the only signature of `message`.
     async fn verify_signature(&self, message: &AuthenticatedMessage<'_>) -> Result<(), ProofError> {
         let signature = &message.dkim_headers[0].header;
+        check_tags(message.dkim_headers[0].value, signature)?;
         check_coverage(signature)?;
         check_self_reference(message, signature)?;
         let records = self.0.look_up_text(&signature.domain_key()).await;
@@ -187,8 +188,7 @@ impl ResolverCache<Box<str>, Txt> for SingleKeyCache {
 /// Applies the key record's `t=y`, `h=` and `s=` tags (RFC 6376, 3.6.1), which the library
 /// parses but does not enforce.
 fn check_key_flags(record: &str) -> Result<(), ProofError> {
-    let record = remove_white_space(record);
-    for (tag, values) in record.split(';').filter_map(|entry| entry.split_once('=')) {
+    for (tag, values) in iterate_tags(&remove_white_space(record)) {
         let contains = |expected| values.split(':').any(|value| value == expected);
         match tag {
             "t" if contains("y") => return Err(ProofError::WeakSignature),
@@ -198,6 +198,21 @@ fn check_key_flags(record: &str) -> Result<(), ProofError> {
         }
     }
     Ok(())
+}
+
+/// The library reads an `l=` or `x=` that is zero or malformed as absent.
+fn check_tags(header_value: &[u8], signature: &Signature) -> Result<(), ProofError> {
+    let text = remove_white_space(&String::from_utf8_lossy(header_value)).to_ascii_lowercase();
+    iterate_tags(&text).try_for_each(|(tag, _)| match tag {
+        "l" => Err(ProofError::PartialSignature),
+        "x" if signature.x == 0 => Err(ProofError::ExpiredSignature),
+        _ => Ok(()),
+    })
+}
+
+/// Splits a tag list (RFC 6376, 3.2) that has no white space.
+fn iterate_tags(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    text.split(';').filter_map(|entry| entry.split_once('='))
 }
 
 /// Relaxed canonicalization ignores trailing lines of white space (RFC 6376, 3.4.4), but the
@@ -223,7 +238,6 @@ fn covers_recipients(signature: &Signature) -> bool {
 }
 
 fn check_coverage(signature: &Signature) -> Result<(), ProofError> {
-    // The library reads `l=0` as no limit, and then hashes the whole body, which is safe.
     if signature.l != 0 {
         return Err(ProofError::PartialSignature);
     }

@@ -79,7 +79,15 @@ impl Connector {
         }
         session.read().await?.assert_positive_completion()?;
         on_greeting();
-        let mut capabilities = session.ehlo(&self.hello_domain).await?;
+        let mut capabilities = match session.ehlo(&self.hello_domain).await {
+            // RFC 5321, 3.2.
+            Err(mail_send::Error::UnexpectedReply(reply)) if reply.code / 100 == 5 => {
+                let hello = format!("HELO {}\r\n", self.hello_domain);
+                session.cmd(hello).await?.assert_positive_completion()?;
+                EhloResponse::default()
+            }
+            result => result?,
+        };
         if let Some(tls) = &self.starttls {
             session.cmd("STARTTLS\r\n").await?.assert_code(220).map_err(|_| SendError::Tls)?;
             session = start_tls(session, tls).await?;

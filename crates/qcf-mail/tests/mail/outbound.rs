@@ -30,15 +30,25 @@ async fn send_once(client: &SmtpClient, recipient: &str) -> Result<(), SendError
         .await
 }
 
-/// Sends one mail to a server that offers `extensions`, and then gives each reply of `dialogue`
-/// only when it has read the whole request beside it. It closes the connection after the last.
+/// Like [`send_after_hello`], with a server that offers `extensions`.
 async fn send_to_script(extensions: &str, dialogue: &[(&str, &str)]) -> Result<(), SendError> {
+    send_after_hello(TlsMode::None, &format!("250-relay\r\n{extensions}250 SIZE\r\n"), dialogue)
+        .await
+}
+
+/// Sends one mail to a server that answers `EHLO` with `hello_reply`, and then gives each reply of
+/// `dialogue` only when it has read the whole request beside it. It closes the connection after the last.
+async fn send_after_hello(
+    tls: TlsMode,
+    hello_reply: &str,
+    dialogue: &[(&str, &str)],
+) -> Result<(), SendError> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let config = SmtpConfig::for_plaintext(listener.local_addr().unwrap());
+    let mut config = SmtpConfig::for_plaintext(listener.local_addr().unwrap());
+    config.tls = tls;
     let serve = async {
         let mut stream = listener.accept().await.unwrap().0;
-        let hello_reply = format!("250-relay\r\n{extensions}250 SIZE\r\n");
-        let handshake = [("", "220 relay\r\n"), ("EHLO s.example\r\n", &hello_reply)];
+        let handshake = [("", "220 relay\r\n"), ("EHLO s.example\r\n", hello_reply)];
         for (expected, reply) in handshake.iter().chain(dialogue) {
             let mut request = vec![0; expected.len()];
             stream.read_exact(&mut request).await.unwrap();
@@ -72,6 +82,24 @@ async fn transaction_takes_the_fewest_round_trips_that_the_relay_allows() {
         let extensions = "250-PIPELINING\r\n250-CHUNKING\r\n";
         assert_eq!(send_to_script(extensions, &[(&request, replies)]).await, expected);
     }
+}
+
+#[tokio::test]
+async fn relay_without_ehlo_gets_helo_and_no_mail_that_requires_starttls() {
+    let (unknown, ok) = ("502 Command not implemented\r\n", "250 OK\r\n");
+    let hello = ("HELO s.example\r\n", ok);
+    let dialogue = [
+        hello,
+        ("MAIL FROM:<qcf@s.example>\r\n", ok),
+        ("RCPT TO:<ada@news.example>\r\n", ok),
+        ("DATA\r\n", "354 Go\r\n"),
+        ("A: b\r\n\r\n..\r\n.\r\n", ok),
+    ];
+    assert_eq!(send_after_hello(TlsMode::None, unknown, &dialogue).await, Ok(()));
+    let dialogue = [hello, ("STARTTLS\r\n", unknown)];
+    assert_eq!(send_after_hello(TlsMode::Starttls, unknown, &dialogue).await, Err(SendError::Tls));
+    let result = send_after_hello(TlsMode::None, "421 Closing\r\n", &[]).await;
+    assert_eq!(result, Err(SendError::Deferred(421)));
 }
 
 #[tokio::test]

@@ -42,6 +42,7 @@ fn one_fetch_reads_every_mailbox_and_a_sync_those_that_are_due() {
     assert_eq!((list_notes(&fetch), count_ranges(&fetch)), (vec!["the answer"], 3));
     let text = ada.build_command(&["inbox"]).run_text().stdout;
     assert!(text.contains("Complete up to") && text.contains("Check again before"), "{text}");
+    assert!(text.contains("can be answered for only 30 days"), "{text}");
 
     let sync = ada.run(&["sync"]).expect_json(0);
     assert_eq!((count_ranges(&sync), &sync["is_complete"]), (1, &json!(true)));

@@ -419,6 +419,11 @@ async fn unacceptable_signatures_are_refused_with_their_reason() {
     assert_eq!(fixture.get_refusal(&(partial + "-- \r\nappended")).await, Some(PartialSignature));
     let expired = fixture.sign(&build_proof_message()).replacen("v=1;", "v=1; x=1000;", 1);
     assert_eq!(fixture.get_refusal(&expired).await, Some(ExpiredSignature));
+    for (tag, expected) in [("x=0", ExpiredSignature), ("\r\n l = 00", PartialSignature)] {
+        let message =
+            fixture.sign(&build_proof_message()).replacen("v=1;", &format!("v=1; {tag};"), 1);
+        assert_eq!(fixture.get_refusal(&message).await, Some(expected), "{tag}");
+    }
     assert!(UnalignedSigner.to_string().contains("use the challenge proof"));
 }
 
