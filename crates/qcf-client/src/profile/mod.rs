@@ -1,8 +1,8 @@
 //! A user's keys, cursors, inbox and outbox on disk.
 //!
-//! A profile is one SQLite file that only its owner can read. Every change is one durable
-//! transaction, so a kill at any moment loses nothing, and several processes may use a profile at
-//! once.
+//! A profile is one SQLite file that only its owner can read. Every change is one transaction, so a
+//! kill at any moment loses nothing, and several processes may use a profile at once. A power loss can
+//! undo only a commit that the next fetch repeats.
 
 mod blocks;
 mod cipher;
