@@ -33,10 +33,16 @@ impl Client {
         run_task(async move { Ok(client.get_codename().await?.to_words().to_string()) }).await?
     }
 
-    /// Sends the missing backups, which takes as long as a send. Returns the ids of the requests that the
-    /// codename may still not restore.
+    /// Sends the missing backups and finishes the uploads of their requests, which takes as long as a send.
+    /// Returns the ids of the requests that the codename may still not restore, or that have no receipt.
     pub async fn back_up_requests(&self) -> Result<Vec<String>> {
-        self.run(|client| async move { Ok(encode_ids(&client.back_up_requests().await?)) }).await
+        let mut ids =
+            self.run(|client| async move { Ok(client.back_up_requests().await?) }).await?;
+        let profile = self.inner.get_profile().clone();
+        for entry in run_blocking(move || Ok(profile.list_unconfirmed_requests()?)).await? {
+            ids.extend(Some(entry.get_id()).filter(|id| !ids.contains(id)));
+        }
+        Ok(encode_ids(&ids))
     }
 
     /// Finds the requests that were sent to `address` under `codename`. `fetch` then reads their replies.

@@ -11,6 +11,8 @@ pub const UNADOPTED_CODENAME_TEXT: &str = "These words are not this profile's co
 pub const NO_BACKUP_FOUND_ADVICE: &str = "A request of the last hour may still be on its way, usually for \
     10 minutes: try again then, and do not send it again. Otherwise check the address; the servers keep a \
     backup for 30 days.";
+pub const RESTORED_OUTCOME_TEXT: &str = "A backup does not say whether its request arrived. Only the outcome \
+    of the send, or a reply, shows that.";
 pub const NAMED_REQUEST_WARNING: &str =
     "A named request is signed: its recipient can prove to anyone that your address sent the note.";
 pub const PROOF_EMAIL_WARNING: &str = "The servers that receive it see its headers, in which many \

@@ -9,10 +9,11 @@ use qcf_protocol::{
 };
 
 use super::{
-    BackupStatus, RecordBuilder, SendOptions,
+    BackupStatus, RecordBuilder, SendOptions, SendStatus,
     backup_status::PendingBackup,
     content::SealedDraft,
     delivery::{Delivery, MAX_ENVELOPE_COUNT},
+    outbox::PendingSend,
 };
 use crate::{
     Client, Error, Outcome,
@@ -54,6 +55,10 @@ impl Client {
     /// [`Profile::list_missing_backups`](crate::Profile::list_missing_backups), and returns the
     /// requests that are still on that list. It waits for a backup that a mix has, and sends another if
     /// there is none or that gets no receipt.
+    ///
+    /// It also finishes the uploads of
+    /// [`Profile::list_unconfirmed_requests`](crate::Profile::list_unconfirmed_requests), and waits for
+    /// their receipts. A profile may be wiped once both lists are empty.
     pub async fn back_up_requests(&self) -> Result<Vec<Digest>, Error> {
         Ok(self.back_up_requests_with_report().await?.missing_ids)
     }
@@ -61,14 +66,26 @@ impl Client {
     /// Like [`Self::back_up_requests`], with the cause of a failure.
     pub async fn back_up_requests_with_report(&self) -> Result<BackupReport, Error> {
         let send_all = async {
+            let unconfirmed =
+                self.profile.run_blocking(|it| it.list_unconfirmed_requests()).await?;
+            if unconfirmed.iter().any(|entry| matches!(entry.status, SendStatus::Uploading(..))) {
+                self.resolve_outbox().await?;
+            }
             let mut ids = self.profile.run_blocking(|it| it.list_missing_backups()).await?;
-            let read_pending = self.profile.run_blocking(|it| it.read(|it| it.list()));
-            let mut accepted: Vec<PendingBackup> = read_pending.await?;
-            accepted.retain(|it| it.status.is_accepted() && ids.contains(&it.request_id));
-            let is_accepted = |id: &mut Digest| accepted.iter().any(|it| it.request_id == *id);
+            let read_pending =
+                self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends()));
+            let mut accepted = read_pending.await?;
+            let is_backup = |send: &PendingSend| send.id != send.entry_id;
+            accepted.retain(|send| match is_backup(send) {
+                true => send.status.is_accepted() && ids.contains(&send.entry_id),
+                // The entry may have stored an upload that it has not acknowledged.
+                false => unconfirmed.iter().any(|entry| entry.get_id() == send.id),
+            });
+            let is_accepted =
+                |id: &mut Digest| accepted.iter().any(|it| is_backup(it) && it.entry_id == *id);
             let accepted_ids = Vec::from_iter(ids.extract_if(.., is_accepted));
             let finish_accepted = async {
-                match self.wait_for_accepted_backups(&accepted).await? {
+                match self.wait_for_receipts(&accepted).await? {
                     None => self.send_backups(accepted_ids).await,
                     refusal => Ok(refusal),
                 }
@@ -124,11 +141,8 @@ impl Client {
     }
 
     /// Returns a refusal if there is no fresh checkpoint, which tells when the receipts are due.
-    async fn wait_for_accepted_backups(
-        &self,
-        backups: &[PendingBackup],
-    ) -> Result<Option<Refusal>, Error> {
-        if backups.is_empty() {
+    async fn wait_for_receipts(&self, sends: &[PendingSend]) -> Result<Option<Refusal>, Error> {
+        if sends.is_empty() {
             return Ok(None);
         }
         self.check_proxy().await?;
@@ -137,16 +151,15 @@ impl Client {
             Ok(checkpoint) => checkpoint,
             Err(error) => return Ok(Some(Refusal::NeverSent(error))),
         };
-        let resume_upload = |backup: &PendingBackup| {
-            Some(BackupUpload {
-                id: backup.id,
-                delivery: self.start_backup_delivery(backup.request_id),
-                checkpoint: checkpoint.clone(),
-                pending: backup.status.get_pending_receipt()?.clone(),
-            })
-        };
-        join_all(backups.iter().filter_map(resume_upload).map(BackupUpload::wait_for_receipt))
-            .await;
+        let mut waits = Vec::new();
+        for send in sends {
+            let Some(pending) = send.status.get_pending_receipt() else { continue };
+            let (mut delivery, checkpoint) =
+                (self.start_backup_delivery(send.entry_id), &checkpoint);
+            waits
+                .push(async move { delivery.wait_for_receipt(send.id, checkpoint, pending).await });
+        }
+        join_all(waits).await;
         Ok(None)
     }
 

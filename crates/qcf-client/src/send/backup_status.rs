@@ -59,6 +59,21 @@ impl Profile {
         })
     }
 
+    /// Returns the outbox entries without a receipt whose requests the codename covers. A backup does
+    /// not say whether its request arrived, so a wipe would destroy the only means to find out.
+    pub fn list_unconfirmed_requests(&self) -> Result<Vec<OutboxEntry>, ProfileError> {
+        self.read(|transaction| {
+            let mut entries = Vec::new();
+            for request in transaction.list::<OpenRequest>()? {
+                if transaction.find_backup_inputs(&request.id)?.is_some() {
+                    let entry = transaction.get::<OutboxEntry>(&request.id)?;
+                    entries.extend(entry.filter(|entry| !entry.status.is_resolved()));
+                }
+            }
+            Ok(entries)
+        })
+    }
+
     /// Returns `None` for a record that needs no backup: a reply, a named or closed request, or any of a
     /// profile without a codename.
     pub fn get_backup_status(&self, id: &Digest) -> Result<Option<BackupStatus>, ProfileError> {

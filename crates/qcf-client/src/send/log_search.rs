@@ -157,13 +157,40 @@ impl Client {
 
 impl Profile {
     /// Returns the id of an outbox entry with the recipient and the note of `draft` that may have
-    /// arrived, and gets no receipt without a search. Offer that search before sending `draft`.
+    /// arrived, and has no receipt. Offer a search for it before sending `draft`.
     pub fn find_unknown_copy(&self, draft: &Draft) -> Result<Option<Digest>, ProfileError> {
         self.read(|transaction| {
             for SentDraft { record_id, draft: sent } in transaction.list()? {
                 if (&sent.recipient, &sent.note) == (&draft.recipient, &draft.note)
                     && let Some(OutboxEntry { status, .. }) = transaction.get(&record_id)?
-                    && matches!(status, SendStatus::Unknown | SendStatus::Unresolvable)
+                    && !status.is_resolved()
+                    // A repeat of a pending draft sends nothing.
+                    && (sent.id != draft.id || status.get_pending_receipt().is_none())
+                {
+                    return Ok(Some(record_id));
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    /// If outbox entry `id` is refused, returns a later one with its recipient and note that is not. That
+    /// one has a draft of its own if it was sent before a search refused `id`.
+    pub fn find_resent_copy(&self, id: &Digest) -> Result<Option<Digest>, ProfileError> {
+        self.read(|transaction| {
+            let is_refused = |id: &Digest| {
+                let entry = transaction.get::<OutboxEntry>(id)?;
+                StorageResult::Ok(entry.is_some_and(|it| it.status == SendStatus::Refused))
+            };
+            if !is_refused(id)? {
+                return Ok(None);
+            }
+            let drafts = transaction.list::<SentDraft>()?.into_iter();
+            let mut later_drafts = drafts.skip_while(|sent| sent.record_id != *id);
+            let Some(SentDraft { draft, .. }) = later_drafts.next() else { return Ok(None) };
+            for SentDraft { record_id, draft: sent } in later_drafts {
+                if (&sent.recipient, &sent.note) == (&draft.recipient, &draft.note)
+                    && !is_refused(&record_id)?
                 {
                     return Ok(Some(record_id));
                 }

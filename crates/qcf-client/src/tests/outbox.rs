@@ -209,3 +209,24 @@ async fn outbox_finishes_an_interrupted_upload_without_a_quorum() {
     simulation.set_all(Behavior::Honest);
     assert!(matches!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Saved(_)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_note_is_found_while_it_has_no_receipt_and_after_its_refusal() {
+    let simulation = Simulation::new(4);
+    let (source, draft, copy) = (User::new(&simulation), create_draft("tip"), create_draft("tip"));
+    let (profile, options) = (source.get_profile(), SendOptions::default().without_waiting());
+    simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    let report = source.send_with_options(&draft, &options, pending()).await.unwrap();
+    let id = report.id.unwrap();
+    assert_eq!([&draft, &copy].map(|it| profile.find_unknown_copy(it).unwrap()), [None, Some(id)]);
+
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    let copy_id = source.send_draft(&copy).await.unwrap().id.unwrap();
+    assert_eq!(profile.find_resent_copy(&id).unwrap(), None);
+    simulation.advance_time(2 * 3_600_000);
+    source.search_unknown_records().await.unwrap();
+    assert_eq!(
+        [id, copy_id].map(|it| profile.find_resent_copy(&it).unwrap()),
+        [Some(copy_id), None]
+    );
+}

@@ -115,6 +115,30 @@ fn unknown_send_is_resolved_on_request_and_that_is_offered_before_a_resend() {
 }
 
 #[test]
+fn codename_is_not_ready_while_a_request_has_no_receipt() {
+    let denying = DenyingCluster::launch();
+    let (source, file) =
+        (denying.cluster.create_client("source"), denying.cluster.get_path("codename"));
+    let id = denying.send_without_receipt(&source, "tip");
+    let result = source.run(&["codename"]).expect_json(4);
+    assert_eq!(
+        [&result["missing_backups"], &result["unconfirmed_requests"]],
+        [&json!([]), &json!([id])]
+    );
+    let ui = TestUi::launch(&source);
+    ui.get("codename").expect(200, ">Unconfirmed<");
+
+    fs::write(&file, result["codename"].as_str().unwrap()).unwrap();
+    let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
+    let restore = restore.with_option("--codename-file", &file).run_text();
+    assert!(restore.stdout.contains("does not say whether its request arrived"), "{restore:?}");
+
+    source.run(&["outbox", "--search"]).expect_json(0);
+    assert_eq!(source.run(&["codename"]).expect_json(0)["unconfirmed_requests"], json!([]));
+    ui.get("codename").expect(200, ">Ready<");
+}
+
+#[test]
 fn send_does_not_exit_with_0_unless_its_backup_has_a_receipt_too() {
     let denying = DenyingCluster::launch();
     let source = denying.cluster.create_client("source");
@@ -197,6 +221,8 @@ fn send_that_awaits_its_slot_is_called_neither_unknown_nor_misaddressed() {
     let sent = source.run(&["send", REPORTER, "--note", "tip", "--no-wait"]).expect_json(4);
     let thread = source.build_command(&["thread", sent["id"].as_str().unwrap()]).run_text();
     assert!(thread.stdout.contains("awaiting its receipt"), "{thread:?}");
+    let resend = source.run(&["send", "--draft", sent["id"].as_str().unwrap(), "--yes"]);
+    resend.expect_error(2, "qcf outbox --search");
     let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
     let restore = restore.with_option("--codename-file", &file).run_text();
     assert!(restore.stdout.contains("may still be on its way"), "{restore:?}");

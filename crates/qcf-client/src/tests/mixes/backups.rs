@@ -81,6 +81,31 @@ async fn every_later_call_collects_the_receipt_of_a_backup_and_sends_no_second_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn request_whose_upload_was_interrupted_is_saved_with_its_backup_or_stays_unconfirmed() {
+    for is_slot_open in [true, false] {
+        let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+        let reporter = User::register(&simulation, &get_ada());
+        let (source, _) = create_source(&simulation).await;
+        simulation.set_mix_behavior(MixBehavior::StallUpload);
+        let (draft, options) = (create_draft("tip"), SendOptions::default());
+        let stop = sleep(Duration::from_secs(3));
+        let id = source.send_with_options(&draft, &options, stop).await.unwrap().id.unwrap();
+        let list_unconfirmed_ids = || {
+            let entries = source.get_profile().list_unconfirmed_requests().unwrap();
+            Vec::from_iter(entries.iter().map(|entry| entry.get_id()))
+        };
+        assert_eq!(list_unconfirmed_ids(), [id]);
+        simulation.set_mix_behavior(MixBehavior::Honest);
+        if !is_slot_open {
+            simulation.advance_time(2 * u64::from(SLOT_S) * 1000);
+        }
+        assert_eq!(source.reopen().back_up_requests().await.unwrap(), []);
+        let counts = (reporter.fetch_fresh().await.messages.len(), list_unconfirmed_ids().len());
+        assert_eq!(counts, if is_slot_open { (1, 0) } else { (0, 1) });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn backup_whose_mix_lost_it_is_sent_again_only_on_request() {
     let simulation = Simulation::new(4);
     let (source, _) = create_source(&simulation).await;

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::Args;
-use qcf_client::{Client, Codename, Digest, Error, Freshness, InputError, Profile, ThreadEntry};
+use qcf_client::{
+    Client, Codename, Digest, Error, Freshness, InputError, OutboxEntry, Profile, ThreadEntry,
+};
 use serde_json::json;
 
 use super::{
@@ -16,7 +18,8 @@ use super::{
 use crate::{
     describe::WIPE_CAVEAT,
     describe_send::{
-        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, UNADOPTED_CODENAME_TEXT,
+        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, RESTORED_OUTCOME_TEXT,
+        UNADOPTED_CODENAME_TEXT,
     },
     outcome::{
         CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
@@ -77,18 +80,23 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
         Ok((words, failure.map(|text| format!(" {text}")).unwrap_or_default()))
     })?;
     let missing_ids = client.get_profile().list_missing_backups().map_err(convert_error)?;
-    let json = json!({ "codename": *words, "missing_backups": missing_ids });
-    let text = format!("{}\n\n{CODENAME_ADVICE}", *words);
-    Ok(match missing_ids.len() {
-        0 => Report::new(json, text),
-        count => Report::new(
-            json,
-            format!(
-                "{text}\nIt may not restore {count} of your requests yet.{failure} Run `qcf codename` again."
-            ),
-        )
-        .with_exit(Exit::Unknown),
-    })
+    let unconfirmed = client.get_profile().list_unconfirmed_requests().map_err(convert_error)?;
+    let unconfirmed_ids = Vec::from_iter(unconfirmed.iter().map(OutboxEntry::get_id));
+    let json = json!({ "codename": *words, "missing_backups": missing_ids, "unconfirmed_requests": unconfirmed_ids });
+    let mut text = format!("{}\n\n{CODENAME_ADVICE}", *words);
+    if let count @ 1.. = missing_ids.len() {
+        text += &format!(
+            "\nIt may not restore {count} of your requests yet.{failure} Run `qcf codename` again."
+        );
+    }
+    if let count @ 1.. = unconfirmed_ids.len() {
+        text += &format!(
+            "\nThere is no receipt for {count} of your requests, which may not have arrived. Do not wipe \
+            the profile yet: `qcf outbox` says what to do."
+        );
+    }
+    let is_ready = missing_ids.is_empty() && unconfirmed_ids.is_empty();
+    Ok(Report::new(json, text).with_exit(if is_ready { Exit::Done } else { Exit::Unknown }))
 }
 
 pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
@@ -120,7 +128,9 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
             "More requests or replies may exist. Run the command again to continue.".to_owned()
         }
         (true, 0) => format!("This codename has no request to {address}. {NO_BACKUP_FOUND_ADVICE}"),
-        (true, count) => format!("Found {count} of your requests to {address}."),
+        (true, count) => {
+            format!("Found {count} of your requests to {address}. {RESTORED_OUTCOME_TEXT}")
+        }
     });
     let (freshness, exit) =
         if is_fresh { (Freshness::Fresh, Exit::Done) } else { (Freshness::Stale, Exit::Stale) };

@@ -97,7 +97,7 @@ fn load_details(profile: &Profile, entry: &OutboxEntry) -> Result<EntryDetails, 
     let draft = profile.get_sent_draft(&id)?;
     let resent_id = match draft.as_ref().map(|it| profile.get_draft_status(&it.id)).transpose()? {
         Some(Some(DraftStatus::Sent { record_id })) if record_id != id => Some(record_id),
-        _ => None,
+        _ => profile.find_resent_copy(&id)?,
     };
     let backup_status = profile.get_backup_status(&id)?;
     Ok(EntryDetails { draft, backup_status, resent_id, search_result: None })

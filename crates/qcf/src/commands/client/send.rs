@@ -167,10 +167,20 @@ fn find_draft(profile: &Profile, prefix: &str) -> Result<(Draft, Option<Digest>)
         Some(DraftStatus::Deleted) => return Err(convert_error(InputError::DraftDeleted)),
         None => get_sent_draft(id, InputError::UnknownId)?,
     };
+    if let Some(record_id) = profile.find_resent_copy(&id).map_err(convert_error)? {
+        return Err(convert_error(InputError::DraftAlreadySent { record_id }));
+    }
     let status = profile.get_outbox_entry(&id).map_err(convert_error)?.map(|entry| entry.status);
     match (status, get_status(draft.id)?) {
         (Some(SendStatus::Unresolvable), _) => {
             Ok((Draft::new(draft.recipient, draft.note), Some(id)))
+        }
+        (Some(status), _) if status.get_pending_receipt().is_some() => {
+            let (error, command) =
+                (InputError::DraftAlreadySent { record_id: id }, format_search_command(&id));
+            Err(CommandError::bad_input(anyhow!(
+                "{error}, and awaits its receipt. If that is late, {command}"
+            )))
         }
         (_, Some(DraftStatus::Unsent(edited))) if edited != draft => {
             Err(CommandError::bad_input(anyhow!(

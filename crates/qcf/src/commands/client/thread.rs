@@ -65,6 +65,7 @@ pub fn format_sent_note(sent: &SentNote) -> String {
             Some(SendStatus::Uploading(..) | SendStatus::Accepted(_)) => {
                 "awaiting its receipt: see `qcf outbox`"
             }
+            None => "restored, without its outcome",
             _ => get_outcome_name(sent),
         },
         sent.id,

@@ -10,7 +10,8 @@ use super::{AppState, Query};
 use crate::{
     describe::describe_outage,
     describe_send::{
-        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, UNADOPTED_CODENAME_TEXT,
+        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, RESTORED_OUTCOME_TEXT,
+        UNADOPTED_CODENAME_TEXT,
     },
     ui::{
         form::PostedForm,
@@ -54,21 +55,28 @@ pub async fn show_codename(app: AppState) -> PageResult {
     let read_state = app.use_profile(|profile| {
         let missing_ids = profile.list_missing_backups()?;
         let statuses = missing_ids.iter().map(|id| profile.get_backup_status(id));
-        Ok((profile.has_codename()?, statuses.collect::<Result<Vec<_>, _>>()?))
+        let statuses = statuses.collect::<Result<Vec<_>, _>>()?;
+        Ok((profile.has_codename()?, statuses, profile.list_unconfirmed_requests()?))
     });
-    let (true, missing_statuses) = read_state.await? else {
+    let (true, missing_statuses, unconfirmed) = read_state.await? else {
         return Ok(Redirect::to("profile").into_response());
     };
     let words = app.client.get_codename().await?.to_words();
     let missing_count = missing_statuses.len();
     // The background fetches collect these receipts.
     let is_accepted = missing_statuses.iter().all(|it| *it == Some(BackupStatus::Accepted));
-    let is_waiting = has_sending_draft || ((is_running || is_accepted) && missing_count > 0);
+    let has_pending_request =
+        unconfirmed.iter().any(|it| it.status.get_pending_receipt().is_some());
+    let is_waiting = has_sending_draft
+        || has_pending_request
+        || ((is_running || is_accepted) && missing_count > 0);
     let content = html! {
         .heading { h1 { "Your codename" } }
         p.status role="status" {
-            @if missing_count == 0 && !is_waiting {
+            @if missing_count == 0 && unconfirmed.is_empty() && !is_waiting {
                 (render_badge(Tone::Good, "Ready")) " It restores your anonymous requests. Write it down on paper."
+            } @else if missing_count == 0 && !has_sending_draft {
+                (render_badge(Tone::Caution, "Unconfirmed")) " There is no receipt for " (unconfirmed.len()) " of your requests, which may not have arrived. Do not wipe the profile yet: see " a href="sent" { "Sent" } "."
             } @else if is_running {
                 (render_badge(Tone::Neutral, "Backing up")) " This takes as long as a send. Keep qcf ui running until this says Ready."
             } @else if is_accepted {
@@ -95,6 +103,7 @@ pub async fn show_restore_form(app: AppState, Query(query): Query<RestoreQuery>)
         @if query.request_count == 0 { (render_restore_form("", "")) } @else {
             .heading { h1 { "Restored" } }
             p.status role="status" { "Found " (query.request_count) " of your requests. " a href="./" { "See the replies" } }
+            p.hint { (RESTORED_OUTCOME_TEXT) }
             (render_banner(Tone::Caution, describe_adoption(query.is_codename_adopted)))
         }
     };

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_time},
-    describe_send::NAMED_REQUEST_WARNING,
+    describe_send::{NAMED_REQUEST_WARNING, RESTORED_OUTCOME_TEXT},
     ui::{
         format::{format_short_id, render_address, render_note, render_time},
         layout::{
@@ -104,7 +104,7 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             }
         }
         (pagination.render(""))
-        @if !restored.is_empty() { h2 { "Restored from a codename" } }
+        @if !restored.is_empty() { h2 { "Restored from a codename" } p.hint { (RESTORED_OUTCOME_TEXT) } }
         @for request in &restored {
             article.card {
                 .row {
@@ -154,6 +154,8 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
         _ => None,
     };
+    let resent_id = app.use_profile(move |profile| Ok(profile.find_resent_copy(&id)?)).await?;
+    let resent_status = resent_id.map(|record_id| DraftStatus::Sent { record_id });
     let consequence = match entry.session_key {
         _ if entry.status == SendStatus::Refused => match draft_status {
             Some(DraftStatus::Unsent(_) | DraftStatus::Sending(_)) => {
@@ -195,7 +197,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         article.card {
             @if let Some(draft) = &draft { (render_note(&draft.note)) }
             @if draft.as_ref().is_some_and(|draft| draft.is_named()) { p.hint { (NAMED_REQUEST_WARNING) } }
-            @match &draft_status {
+            @match resent_status.as_ref().or(draft_status.as_ref()) {
                 Some(DraftStatus::Unsent(draft)) => { a.button href=(format_draft_link(&draft.id)) { "Edit and send again" } }
                 Some(DraftStatus::Sent { record_id }) => {
                     p { "You have sent it again already. " a href={ "record?id=" (record_id) } { "See that outcome" } }
