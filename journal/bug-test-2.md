@@ -28,7 +28,8 @@
 - `refusals` failed 11 times on a busy host, where sends missed their slots and left a refused entry beside the saved one. We took the rule for outdated, and began to exempt that.
   The entry was a bug of the client (send-1), and the rule is unchanged.
 
-**One rule became wider.** A fetch that a renewal overtakes could be stale only with its mailbox `due`. Its notice archive may also be `unfinished`, because `qcf register` is reading it.
+**Two rules became wider.** In the lab, a lost send is excused if its fault lasts into the last 5 minutes before its deadline, in which an exit takes no batch. Before, it had to have expired.
+A fetch that a renewal overtakes could be stale only with its mailbox `due`. Its notice archive may also be `unfinished`, because `qcf register` is reading it.
 
 **The late-leader test.** ea24963 had weakened `leaders_whose_blocks_are_notarized_late_lose_their_turns` from both leaders within 20 s each to either within 120 s.
 Since 1b3cd4d it requires both within 45 s together, and no wait for a receipt above 3 s, the limit of every other test of P6. No document promises a time to the exclusion.

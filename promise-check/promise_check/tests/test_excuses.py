@@ -119,3 +119,19 @@ class ExcuseTest(EditedRecordTest):
         self.record.entries.append(search)
         self.assert_failure("search", "unknown, which is in a log")
         self.assert_failure("search", "saved, which is in no log")
+
+    def test_renewal_excuses_only_what_its_keys_make_due(self) -> None:
+        fetches = self.list_commands("fetch", "reporter-0")
+        fetch = next(x for x in fetches if x.is_success_expected and not x.arguments)
+        own = {"request_id": None, "state": "unfinished"}
+        fetch.exit_code = 5
+        fetch.output["checks"] = [own | {"is_notice_archive": True}]
+        self.assert_failure("availability", "exited with 5")
+        renewal = self.find_command("register", fetch.profile)
+        self.record.entries.append(
+            replace(renewal, start_s=fetch.start_s, end_s=fetch.end_s)
+        )
+        self.assert_no_finding("availability")
+        for check in (own, {"request_id": ABSENT_ID, "state": "due"}):
+            fetch.output["checks"] = [check]
+            self.assert_failure("availability", "exited with 5")
