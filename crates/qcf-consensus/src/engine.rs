@@ -45,7 +45,7 @@ use crate::{
 
 const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// The views below its last finalization for which the engine keeps its state.
-const RETAINED_VIEW_COUNT: u64 = 16;
+pub(crate) const RETAINED_VIEW_COUNT: u64 = 16;
 /// Older votes are dropped. After a jump, the engine would allocate state for any view that it
 /// skipped and that a vote names.
 const MAX_VOTE_AGE_VIEWS: u64 = 64;

@@ -25,7 +25,7 @@ use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{Crc32, sha256};
 use qcf_store::is_media_error;
 
-use crate::{scheme::Scheme, synced_sizes::SyncedSizes};
+use crate::{engine::RETAINED_VIEW_COUNT, scheme::Scheme, synced_sizes::SyncedSizes};
 
 /// The size of the header and of each page.
 pub(crate) const PAGE_SIZE: usize = 4096;
@@ -96,7 +96,12 @@ pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
             report_lost_view(damage).map_err(to_io_error(&damage.path))?;
         }
         // An operator who deletes the lost views must not get them back.
-        SyncedSizes::default().save(directory).map_err(to_io_error(directory))?;
+        let mut record = SyncedSizes::load(directory);
+        for (view, size) in &mut record.sizes {
+            let path = directory.join(&record.partition).join(format!("{view:016x}"));
+            *size = measure_file(&path)?.min(*size);
+        }
+        record.save(directory).map_err(to_io_error(directory))?;
     }
     Ok(merge_damage(shortened, damaged.into_iter().map(|(damage, _)| damage)))
 }
@@ -153,7 +158,11 @@ fn find_missing_writes(directory: &Path) -> Result<Vec<Damage>, JournalError> {
     }
     if !shortened.is_empty() {
         // The engine removes its oldest files, which a record from before a power loss still lists.
-        let first_view = list_directory(&partition)?.iter().filter_map(|it| parse_view(it)).min();
+        // The file of the finalization that permits it is newer by more than the retained views.
+        let paths = list_directory(&partition)?;
+        let views = || paths.iter().filter_map(|path| parse_view(path));
+        let first_retained_view = views().max().map(|it| it.saturating_sub(RETAINED_VIEW_COUNT));
+        let first_view = views().min().min(first_retained_view);
         shortened.retain(|damage| Some(damage.view) >= first_view);
     }
     Ok(shortened)

@@ -119,6 +119,31 @@ fn file_that_is_missing_or_lacks_a_synced_write_loses_its_view() {
     });
 }
 
+#[test]
+fn missing_file_loses_its_view_unless_the_engine_can_have_pruned_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
+    run_engine(&directory.path().join("source"), 1).unwrap();
+    let content = fs::read(get_journal_file(&directory.path().join("source"))).unwrap();
+    fs::remove_dir_all(directory.path().join("source")).unwrap();
+    let write_files = async |context: ProcessContext| {
+        for name in (1..=20).map(u64::to_be_bytes) {
+            let (blob, _) = context.open("v1-epoch-0", &name).await.unwrap();
+            blob.write_at(0, content[PAGE_SIZE..].to_vec(), Default::default()).await.unwrap();
+            blob.sync().await.unwrap();
+        }
+    };
+    ProcessContext::run(&lock, write_files).unwrap();
+    // Each repair keeps the record of the other files.
+    for (removed_views, expected) in [(1..=5, vec![4, 5]), (20..=20, vec![20]), (9..=9, vec![9])] {
+        for view in removed_views {
+            fs::remove_file(directory.path().join(format!("v1-epoch-0/{view:016x}"))).unwrap();
+        }
+        let damage = repair_damage(directory.path()).unwrap();
+        assert_eq!(Vec::from_iter(damage.iter().map(|it| it.view)), expected);
+    }
+}
+
 /// The engine leaves a page that has one valid slot as it is.
 #[test]
 fn damage_beside_a_valid_slot_loses_its_view_only_until_the_operator_deletes_it() {

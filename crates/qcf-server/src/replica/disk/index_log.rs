@@ -39,10 +39,12 @@ impl IndexLog {
     }
 
     /// Returns the index after the block of `height` and `time_ms`, if it has `expected_checksum`.
+    /// `cutoff_ms` is the expiry cutoff at `time_ms`.
     pub fn take_index(
         &mut self,
         height: u64,
         time_ms: u64,
+        cutoff_ms: u64,
         expected_checksum: IndexChecksum,
     ) -> Option<RecordIndex> {
         let batches = std::mem::take(&mut self.stored_batches).into_iter();
@@ -50,15 +52,21 @@ impl IndexLog {
         // The blocks of later batches are executed again, which their own entries would prevent.
         let batches = batches.filter(|(batch_height, _)| *batch_height <= height);
         let entries: Vec<_> = batches.flat_map(|(_, entries)| entries).collect();
-        let index = RecordIndex::restore(&entries, time_ms);
-        self.is_discarded = index.compute_checksum() != expected_checksum;
+        let index = RecordIndex::restore(&entries, cutoff_ms);
+        if index.compute_checksum() == expected_checksum {
+            return Some(index);
+        }
+        drop(index);
+        // Release 0.2 had no cutoff.
+        self.is_discarded =
+            RecordIndex::restore(&entries, time_ms).compute_checksum() != expected_checksum;
         if self.is_discarded {
             tracing::error!("the replay index is damaged or incomplete; check the disk");
         }
-        (!self.is_discarded).then_some(index)
+        None
     }
 
-    /// Returns whether [`Self::take_index`] has found a wrong checksum.
+    /// Returns whether [`Self::take_index`] has found damage.
     pub fn is_discarded(&self) -> bool {
         self.is_discarded
     }
@@ -119,7 +127,7 @@ mod tests {
             let disk = FaultyDisk::attach(&directory);
             let mut log = IndexLog::open(directory.path()).unwrap();
             let time_ms = snapshot_height * BLOCK_INTERVAL_MS;
-            let mut index = log.take_index(snapshot_height, time_ms, checksum).unwrap();
+            let mut index = log.take_index(snapshot_height, time_ms, time_ms, checksum).unwrap();
             for (&height, records) in &blocks {
                 for &(key, expiry_s, position) in records {
                     let is_held =
@@ -152,6 +160,21 @@ mod tests {
     }
 
     #[test]
+    fn an_index_of_release_0_2_after_the_cutoff_is_neither_used_nor_damage() {
+        let (directory, mut index) = (tempfile::tempdir().unwrap(), RecordIndex::default());
+        let open_log = || IndexLog::open(directory.path()).unwrap();
+        index.insert([1; 16], 9, 0);
+        index.insert([2; 16], 20, 1);
+        open_log().append_entries(1, &index.take_update().entries).unwrap();
+        index.remove_expired(10_000);
+        for (checksum, is_damaged) in [(index.take_update().checksum, false), (1, true)] {
+            let mut log = open_log();
+            assert!(log.take_index(1, 10_000, 9000, checksum).is_none());
+            assert_eq!(log.is_discarded(), is_damaged);
+        }
+    }
+
+    #[test]
     fn a_missing_additional_or_altered_entry_is_detected() {
         let create_update = |records: &[(u8, u32, u64)]| {
             let mut index = RecordIndex::default();
@@ -174,7 +197,7 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             let open_log = || IndexLog::open(directory.path()).unwrap();
             open_log().append_entries(1, &create_update(records).entries).unwrap();
-            open_log().take_index(1, 0, checksum).is_some()
+            open_log().take_index(1, 0, 0, checksum).is_some()
         });
         assert_eq!(verdicts, [true, false, false, false, false, false]);
     }

@@ -67,7 +67,7 @@ pub fn recover_snapshot(
     let header = &summary.checkpoint.header;
     let cutoff_ms = network.get_schedule().get_expiry_cutoff_ms(header.time_ms);
     let state = if let Some(DerivedState { peaks, index_checksum }) = derived
-        && let Some(index) = index_log.take_index(header.height, cutoff_ms, index_checksum)
+        && let Some(index) = index_log.take_index(header.height, header.time_ms, cutoff_ms, index_checksum)
         // Release 0.2 dropped the records with a period's last expiry before its closing.
         && (cutoff_ms == header.time_ms || index.has_expiry((cutoff_ms / 1000) as u32))
     {
