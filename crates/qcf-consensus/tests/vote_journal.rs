@@ -122,18 +122,12 @@ fn file_that_is_missing_or_lacks_a_synced_write_loses_its_view() {
 #[test]
 fn missing_file_loses_its_view_unless_the_engine_can_have_pruned_it() {
     let directory = tempfile::tempdir().unwrap();
-    let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
-    run_engine(&directory.path().join("source"), 1).unwrap();
-    let content = fs::read(get_journal_file(&directory.path().join("source"))).unwrap();
-    fs::remove_dir_all(directory.path().join("source")).unwrap();
-    let write_files = async |context: ProcessContext| {
-        for name in (1..=20).map(u64::to_be_bytes) {
-            let (blob, _) = context.open("v1-epoch-0", &name).await.unwrap();
-            blob.write_at(0, content[PAGE_SIZE..].to_vec(), Default::default()).await.unwrap();
-            blob.sync().await.unwrap();
-        }
-    };
-    ProcessContext::run(&lock, write_files).unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    write_synced_files(
+        directory.path(),
+        2..=20,
+        &fs::read(get_journal_file(directory.path())).unwrap(),
+    );
     // Each repair keeps the record of the other files.
     for (removed_views, expected) in [(1..=5, vec![4, 5]), (20..=20, vec![20]), (9..=9, vec![9])] {
         for view in removed_views {
@@ -178,6 +172,12 @@ fn page_that_a_power_loss_tore_costs_no_view() {
     let [old_end, new_end] = slot_offsets.map(|offset| {
         PAGE_SIZE + usize::from(u16::from_be_bytes([original[offset], original[offset + 1]]))
     });
+    // The sync of a torn write has not ended, so the record is that of the notarize vote's sync.
+    let (earlier_directory, mut earlier) = (tempfile::tempdir().unwrap(), original.clone());
+    earlier[old_end..new_end].fill(0);
+    earlier[slot_offsets[1]..].fill(0);
+    write_synced_files(earlier_directory.path(), 1..=1, &earlier);
+    let earlier_record = fs::read(earlier_directory.path().join("synced-sizes")).unwrap();
     // The bytes that did not reach the disk, and the later votes.
     let cases = [
         (old_end..new_end, vec![VoteSubject::Nullify]),
@@ -186,8 +186,7 @@ fn page_that_a_power_loss_tore_costs_no_view() {
     for (unwritten, expected) in cases {
         fs::write(&path, &original).unwrap();
         damage_file(&path, |content| content[unwritten.clone()].fill(0));
-        // The sync of a torn write has not ended, so it is not recorded.
-        fs::remove_file(directory.path().join("synced-sizes")).unwrap();
+        fs::write(directory.path().join("synced-sizes"), &earlier_record).unwrap();
         assert_eq!(repair_damage(directory.path()).unwrap(), [], "{unwritten:?}");
         assert_eq!(run_engine(directory.path(), 2), Ok(expected), "{unwritten:?}");
     }
@@ -329,6 +328,19 @@ fn notarize(block: u8) -> VoteSubject {
 
 fn get_journal_file(directory: &Path) -> PathBuf {
     directory.join("v1-epoch-0/0000000000000001")
+}
+
+/// Writes `content`, which includes the header, as the file of each of `views`, and syncs it.
+fn write_synced_files(directory: &Path, views: std::ops::RangeInclusive<u64>, content: &[u8]) {
+    let lock = JournalLock::try_acquire(directory).unwrap().unwrap();
+    let write_files = async |context: ProcessContext| {
+        for name in views.map(u64::to_be_bytes) {
+            let (blob, _) = context.open("v1-epoch-0", &name).await.unwrap();
+            blob.write_at(0, content[PAGE_SIZE..].to_vec(), Default::default()).await.unwrap();
+            blob.sync().await.unwrap();
+        }
+    };
+    ProcessContext::run(&lock, write_files).unwrap();
 }
 
 fn damage_file(path: &Path, damage: impl FnOnce(&mut Vec<u8>)) {
