@@ -57,8 +57,8 @@ pub struct Damage {
 
 #[derive(Debug, thiserror::Error)]
 pub enum JournalError {
-    #[error("I/O error on {path} in the vote journal")]
-    Io { path: PathBuf, source: io::Error },
+    #[error("I/O error on {path} in the vote journal: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
     #[error("{path} is not a file of the vote journal; move it out of that directory")]
     ForeignFile { path: PathBuf },
 }
@@ -76,7 +76,7 @@ impl JournalLock {
         match file.try_lock() {
             Ok(()) => Ok(Some(Self { directory: directory.to_owned(), _file: file })),
             Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(source)) => Err(JournalError::Io { path, source }),
+            Err(TryLockError::Error(cause)) => Err(JournalError::Io { path, cause }),
         }
     }
 }
@@ -406,7 +406,7 @@ fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
 
 fn to_io_error(path: &Path) -> impl FnOnce(io::Error) -> JournalError + use<> {
     let path = path.to_owned();
-    |source| JournalError::Io { path, source }
+    |cause| JournalError::Io { path, cause }
 }
 
 #[cfg(test)]

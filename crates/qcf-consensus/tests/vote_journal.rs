@@ -221,6 +221,14 @@ fn storage_failure_is_reported_and_no_vote_is_sent() {
 }
 
 #[test]
+fn failed_read_is_reported_with_the_error_of_the_system() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir_all(get_journal_file(directory.path())).unwrap();
+    let message = run_engine(directory.path(), 1).unwrap_err();
+    assert!(message.contains("0000000000000001") && message.contains("os error"), "{message}");
+}
+
+#[test]
 fn storage_has_the_results_and_the_files_of_the_library() {
     async fn run_operations(storage: impl Storage) -> Vec<String> {
         let mut results = Vec::new();
