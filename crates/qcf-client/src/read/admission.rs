@@ -33,7 +33,7 @@ const UNCOUNTED_TRANSFER_TIME: Duration = Duration::from_millis(150);
 /// On a slow link, a download starts only while fewer than this many are running.
 const MAX_SLOW_CONNECTION_COUNT: usize = 2;
 /// An older download does not count as running, so that flooded mailboxes starve no other.
-const MAX_COUNTED_AGE: Duration = Duration::from_secs(60);
+pub(super) const MAX_COUNTED_AGE: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Admission {
@@ -59,14 +59,16 @@ struct State {
 
 impl State {
     fn has_free_link(&mut self) -> bool {
-        let mut running_count = 0;
-        for (start, operation) in &self.operations {
-            let Some(operation) = operation.upgrade() else { continue };
-            running_count += usize::from(start.elapsed() < MAX_COUNTED_AGE);
-            self.is_link_slow |=
-                is_slow(operation.get_transfer_time(), operation.get_traffic().bytes_received);
-        }
-        !self.is_link_slow || running_count < MAX_SLOW_CONNECTION_COUNT
+        self.is_link_slow |= self.has_slow_operation();
+        let running = self.operations.iter().filter(|(start, operation)| {
+            operation.strong_count() > 0 && start.elapsed() < MAX_COUNTED_AGE
+        });
+        !self.is_link_slow || running.count() < MAX_SLOW_CONNECTION_COUNT
+    }
+
+    fn has_slow_operation(&self) -> bool {
+        let mut operations = self.operations.iter().filter_map(|(_, it)| it.upgrade());
+        operations.any(|it| is_slow(it.get_transfer_time(), it.get_traffic().bytes_received))
     }
 }
 
@@ -112,6 +114,16 @@ impl Admission {
         let operation = Arc::new(core.start_operation());
         self.state.lock().operations.push((Instant::now(), Arc::downgrade(&operation)));
         Some(operation)
+    }
+
+    /// Returns whether a download has shown a slow link, or a running one shows it now.
+    pub fn is_link_slow(&self) -> bool {
+        let state = self.state.lock();
+        state.is_link_slow || state.has_slow_operation()
+    }
+
+    pub fn has_fresh_checkpoint(&self) -> bool {
+        self.state.lock().last_fresh_time.is_some()
     }
 
     /// Must precede the release of the download's permit.

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 
 use super::{
+    admission::Admission,
     download::DownloadStep,
     pipeline::{Consumer, Pipeline, PipelineEvent},
     plan::Selection,
@@ -156,7 +157,8 @@ impl Client {
 
         let (sender, receiver) = mpsc::unbounded_channel();
         let download_deadline = deadline.unwrap_or(start + MAX_CALL_DURATION);
-        let download = self.run_session(plan, download_deadline, &sender, |step| {
+        let admission = Admission::new();
+        let download = self.run_session(plan, download_deadline, &admission, &sender, |step| {
             update_progress(&|progress| match step {
                 DownloadStep::Announced(count) => progress.total_count += count,
                 DownloadStep::Downloaded(count) => progress.downloaded_count += count,

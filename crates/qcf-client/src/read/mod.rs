@@ -17,6 +17,7 @@ mod keyring;
 mod page_queue;
 mod pipeline;
 mod plan;
+mod poll_admission;
 mod preview;
 mod report;
 mod reporting;

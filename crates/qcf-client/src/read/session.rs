@@ -43,7 +43,7 @@ struct Session<'a, F> {
     deadline: Instant,
     allowance: QueueAllowance,
     shares: Mutex<AllowanceShares>,
-    admission: Admission,
+    admission: &'a Admission,
     /// Whether the call has more than one mailbox, whose downloads can then share the link.
     has_several_targets: bool,
     /// The agreed time of the first download to end.
@@ -93,6 +93,7 @@ impl Client {
         &self,
         ReadPlan { selection, first_mailbox, targets, allowance }: ReadPlan,
         deadline: Instant,
+        admission: &Admission,
         updates: &mpsc::UnboundedSender<Update>,
         on_step: impl Fn(DownloadStep),
     ) -> oneshot::Receiver<()> {
@@ -106,7 +107,7 @@ impl Client {
             deadline,
             allowance,
             shares: Mutex::new(shares),
-            admission: Admission::new(),
+            admission,
             has_several_targets: targets.len() > 1,
             time_ms: watch::Sender::new(None),
             updates,

@@ -17,6 +17,7 @@ use super::{
     commit::{Summary, Update},
     pipeline::{Consumer, Pipeline, PipelineEvent},
     plan::{ReadPlan, Selection},
+    poll_admission::PollAdmission,
 };
 use crate::{
     Client, Error, FetchReport, Listing, Mailbox, Message, OutboxEntry, ProfileError,
@@ -27,6 +28,8 @@ use crate::{
 
 /// How often a watch looks for mailboxes that other commands have added to the profile.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time from a skipped poll to the next of its mailbox, also with a `mean_interval` of zero.
+const MIN_SKIPPED_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What [`Client::watch`] reports.
 #[derive(Debug)]
@@ -49,6 +52,7 @@ struct Watch<F> {
     updates: mpsc::UnboundedSender<Update>,
     /// The decryption time until this instant has been taken off the page queue's backlog.
     credited_until: Mutex<Instant>,
+    poll_admission: Mutex<PollAdmission>,
 }
 
 impl Client {
@@ -56,7 +60,7 @@ impl Client {
     /// It waits for a profile that another process has locked.
     ///
     /// Each mailbox has its own Poisson schedule with a mean of `mean_interval`, and each fetch its
-    /// own connection and nonces. `on_event` must return at once, or messages would delay the
+    /// own connection and nonces. On a slow link, a fetch is skipped while another runs. `on_event` must return at once, or messages would delay the
     /// schedule.
     pub async fn watch(
         &self,
@@ -85,7 +89,12 @@ impl Client {
             .run_blocking(|profile| profile.write(|transaction| transaction.mark_all_due()))
             .await?;
         let (updates, receiver) = mpsc::unbounded_channel();
-        let watch = Watch { on_event, updates, credited_until: Mutex::new(Instant::now()) };
+        let watch = Watch {
+            on_event,
+            updates,
+            credited_until: Mutex::new(Instant::now()),
+            poll_admission: Mutex::default(),
+        };
         let report_entry = |entry| (watch.on_event)(WatchEvent::SendFinished(entry));
         tokio::select! {
             never = self.collect_receipts_on_schedule(report_entry) => match never {},
@@ -143,13 +152,18 @@ impl Client {
                 }
                 sleep_until(poll_time).await;
             }
+            let Some(admission) = watch.poll_admission.lock().admit_poll(mailbox) else {
+                poll_time = Instant::now() + MIN_SKIPPED_INTERVAL;
+                continue;
+            };
             let plan = match self.plan_poll(watch, mailbox).await {
                 Ok(plan) if !plan.targets.is_empty() => plan,
                 Ok(_) | Err(Error::Input(_)) => return Ok(mailbox),
                 Err(error) => return Err(error),
             };
             let deadline = Instant::now() + MAX_CALL_DURATION;
-            let stored = self.run_session(plan, deadline, &watch.updates, drop).await;
+            let stored = self.run_session(plan, deadline, &admission, &watch.updates, drop).await;
+            watch.poll_admission.lock().finish_poll(admission);
             // The next plan needs this download's cursors.
             let _ = stored.await;
         }

@@ -1,15 +1,16 @@
 //! A call with many mailboxes, in an outage and on the slowest link.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::{
     pair::Pair,
     simulation::{Behavior, Simulation},
     user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
 };
-use crate::{Error, FetchOptions, Freshness};
+use crate::{Error, FetchOptions, Freshness, WatchEvent};
 
 /// The timeout, the window in which downloads start, and a round trip.
 const MAX_OUTAGE_TIME: Duration = Duration::from_millis(15_500);
@@ -47,10 +48,13 @@ async fn missing_quorum_costs_one_timeout_for_any_number_of_mailboxes() {
     }
 }
 
-/// Returns a source with 20 unread replies, on a link of 32 kbit/s.
 async fn prepare_slow_source() -> User {
-    let simulation = Simulation::new(4);
-    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    prepare_slow_source_in(&Simulation::new(4)).await
+}
+
+/// Returns a source with 20 unread replies, on a link of 32 kbit/s.
+async fn prepare_slow_source_in(simulation: &Arc<Simulation>) -> User {
+    let (reporter, source) = (User::register(simulation, &get_ada()), User::new(simulation));
     for _ in 0..20 {
         let _ = source.send_saved(&get_ada(), "tip").await;
     }
@@ -81,4 +85,37 @@ async fn fetches_with_a_time_budget_reach_every_mailbox_at_32_kbit_per_s() {
         tokio::time::sleep(Duration::from_secs(1800)).await;
     }
     panic!("only {reply_count} of 20 replies have arrived");
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_reads_every_mailbox_at_32_kbit_per_s_and_speeds_up_with_the_link() {
+    let simulation = Simulation::new(4);
+    let (source, polls) = (prepare_slow_source_in(&simulation).await, Mutex::new(Vec::new()));
+    let watch = source.watch(Duration::from_secs(10), |event| {
+        if let WatchEvent::Fetched(report) = event {
+            polls.lock().push((report.mailbox, report.freshness));
+        }
+    });
+    let take_polls = async |duration_s| {
+        polls.lock().clear();
+        sleep(Duration::from_secs(duration_s)).await;
+        std::mem::take(&mut *polls.lock())
+    };
+    let check_polls = async {
+        take_polls(300).await;
+        assert_eq!(source.get_profile().count_messages().unwrap(), 20);
+        let slow_polls = take_polls(600).await;
+        assert!(slow_polls.iter().all(|(_, it)| *it == Freshness::Fresh), "{slow_polls:?}");
+        // A fixed order would link the mailboxes.
+        let pairs = BTreeSet::from_iter(slow_polls.windows(2).map(|it| (it[0].0, it[1].0)));
+        assert!(pairs.len() > 30, "{} pairs in {} polls", pairs.len(), slow_polls.len());
+
+        simulation.lock().bytes_per_s = None;
+        let poll_count = take_polls(100).await.len();
+        assert!(poll_count > 100, "{poll_count} polls; the schedules have 200");
+    };
+    tokio::select! {
+        Err(error) = watch => panic!("{error}"),
+        () = check_polls => {}
+    }
 }
