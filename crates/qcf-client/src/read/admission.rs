@@ -31,7 +31,7 @@ const SLOW_BYTES_PER_S: u32 = 12_000;
 /// The time for the bytes that an operation does not count: its handshake, and a partial chunk.
 const UNCOUNTED_TRANSFER_TIME: Duration = Duration::from_millis(150);
 /// On a slow link, a download starts only while fewer than this many are running.
-const MAX_SLOW_CONNECTION_COUNT: usize = 2;
+pub(crate) const MAX_SLOW_CONNECTION_COUNT: usize = 2;
 /// An older download does not count as running, so that flooded mailboxes starve no other.
 pub(super) const MAX_COUNTED_AGE: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -67,8 +67,7 @@ impl State {
     }
 
     fn has_slow_operation(&self) -> bool {
-        let mut operations = self.operations.iter().filter_map(|(_, it)| it.upgrade());
-        operations.any(|it| is_slow(it.get_transfer_time(), it.get_traffic().bytes_received))
+        self.operations.iter().filter_map(|(_, it)| it.upgrade()).any(|it| has_slow_link(&it))
     }
 }
 
@@ -143,6 +142,10 @@ impl Admission {
         }
         state.is_in_outage = !is_fresh && state.last_fresh_time <= Some(start);
     }
+}
+
+pub(crate) fn has_slow_link(operation: &Operation) -> bool {
+    is_slow(operation.get_transfer_time(), operation.get_traffic().bytes_received)
 }
 
 fn is_slow(transfer_time: Duration, byte_count: u64) -> bool {

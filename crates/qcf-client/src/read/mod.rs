@@ -26,6 +26,11 @@ mod session;
 mod subscription;
 mod watch;
 
+pub(crate) use self::{
+    admission::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
+    page_queue::{QueueCounts, QueuedPage},
+    subscription::{AgreedTime, Subscription},
+};
 pub use self::{
     coverage::{Completeness, KeyStatus, MailboxState, MailboxStatus},
     fetch::{FetchOptions, FetchProgress},
@@ -33,8 +38,4 @@ pub use self::{
     report::{FetchReport, MailboxRead},
     subscription::Mailbox,
     watch::WatchEvent,
-};
-pub(crate) use self::{
-    page_queue::{QueueCounts, QueuedPage},
-    subscription::{AgreedTime, Subscription},
 };

@@ -18,6 +18,7 @@ use crate::{
     Client, Error, FetchReport,
     core::{FreshCheckpoint, MAX_CALL_DURATION, get_collection_interval},
     profile::{Entry, StorageResult, Transaction},
+    read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
 };
 
 const MAX_CONNECTION_COUNT: usize = 16;
@@ -157,8 +158,11 @@ impl Client {
         let mut deadline = sleep(time_budget).deadline();
         self.check_proxy().await?;
         let run_all = async {
-            let get_checkpoint = async { self.core.start_operation().get_fresh_checkpoint().await };
-            let Ok(checkpoint) = timeout_at(deadline, get_checkpoint).await else {
+            let get_checkpoint = async {
+                let operation = self.core.start_operation();
+                (operation.get_fresh_checkpoint().await, has_slow_link(&operation))
+            };
+            let Ok((checkpoint, is_link_slow)) = timeout_at(deadline, get_checkpoint).await else {
                 return Ok(Vec::new());
             };
             if checkpoint
@@ -168,9 +172,16 @@ impl Client {
                 let time = Instant::now() + OUTAGE_RETRY_INTERVAL;
                 return Ok(entries.iter().map(|it| TurnResult::RetryAt(it.id, time)).collect());
             }
+            // Many collections would share a slow link, and all miss their timeouts.
+            let (connection_count, round_count) = match is_link_slow {
+                true => {
+                    (MAX_SLOW_CONNECTION_COUNT, entries.len().div_ceil(MAX_SLOW_CONNECTION_COUNT))
+                }
+                false => (MAX_CONNECTION_COUNT, 1),
+            };
             if caller == Caller::Sync {
-                deadline =
-                    deadline.min(Instant::now() + SYNC_COLLECTION_TIMEOUT + 2 * start.elapsed());
+                let round_timeout = SYNC_COLLECTION_TIMEOUT + 2 * start.elapsed();
+                deadline = deadline.min(Instant::now() + round_timeout * round_count as u32);
             }
             if let Ok(checkpoint) = &checkpoint
                 && caller != Caller::Outbox
@@ -178,7 +189,7 @@ impl Client {
                 self.count_overdue_requests(&entries, checkpoint.estimate_time_ms()).await?;
             }
             let (checkpoint, connections) =
-                (checkpoint.as_ref().ok(), Semaphore::new(MAX_CONNECTION_COUNT));
+                (checkpoint.as_ref().ok(), Semaphore::new(connection_count));
             let turns =
                 entries.into_iter().map(|entry| self.run_turn(entry, checkpoint, &connections));
             FuturesUnordered::from_iter(turns).take_until(sleep_until(deadline)).try_collect().await

@@ -1,6 +1,6 @@
 //! A call with many mailboxes, in an outage and on the slowest link.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -8,9 +8,9 @@ use tokio::time::{Instant, sleep};
 use super::{
     pair::Pair,
     simulation::{Behavior, Simulation},
-    user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
+    user::{DAY_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
 };
-use crate::{Error, FetchOptions, Freshness, WatchEvent};
+use crate::{Error, FetchOptions, Freshness, SendOptions, WatchEvent};
 
 /// The timeout, the window in which downloads start, and a round trip.
 const MAX_OUTAGE_TIME: Duration = Duration::from_millis(15_500);
@@ -118,4 +118,19 @@ async fn watch_reads_every_mailbox_at_32_kbit_per_s_and_speeds_up_with_the_link(
         Err(error) = watch => panic!("{error}"),
         () = check_polls => {}
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_collects_every_due_receipt_at_32_kbit_per_s() {
+    let simulation = Simulation::new(4);
+    let (source, options) = (User::new(&simulation), SendOptions::default().without_waiting());
+    for _ in 0..12 {
+        let report = source.send_with_options(&create_draft("tip"), &options, pending()).await;
+        assert!(report.unwrap().is_accepted);
+    }
+    source.fetch_fresh().await;
+    simulation.advance_time(60_000);
+    simulation.lock().bytes_per_s = Some(4000);
+    simulation.lock().handshake_size = 2900;
+    assert_eq!(source.sync(&FetchOptions::default()).await.unwrap().finished_sends.len(), 12);
 }

@@ -104,6 +104,12 @@ impl Simulation {
             state.link_delay
         };
         sleep(ROUND_TRIP + link_delay).await;
+        let handshake_size = self.lock().handshake_size;
+        if handshake_size > 0 && matches!(**request, MixRequest::Collect { .. }) {
+            // An answer has about 3 kB.
+            self.cross_downlink(handshake_size + 3000, context.get_meter()).await;
+            context.get_meter().record_response();
+        }
         let behavior = self.lock().mixes.behavior;
         if let MixBehavior::DelayRequests(delay) = behavior {
             sleep(delay).await;
