@@ -7,6 +7,7 @@
 **Cause.** The fix of [client-13](bug-client-13.md) limits the downloads of one call. Each poll of a watch is a call of its own, so nothing limited them together.
 
 **Fix.** `read/poll_admission.rs`: once a poll shows a slow link, one runs at a time and each mailbox has one turn in a round. The first poll on a fast link ends that.
+In the same test, the watch then had all 12 replies after 81 s and the page after 102 s, and the sends were accepted after 5 and 9 s.
 
 | Set aside, on paper | Why |
 |---|---|
