@@ -231,13 +231,23 @@ impl Attempt {
         profile.run_blocking(|profile| profile.write(update_rows)).await
     }
 
-    /// Adds `codes` to the stored attempt, if there is one.
+    /// Adds `codes` to the stored attempts that they belong to, the suspended ones included.
     pub async fn store_codes(
         profile: &Profile,
         network: Arc<Network>,
         codes: BTreeSet<Code>,
     ) -> Result<(), ProfileError> {
-        Self::update(profile, move |it| _ = it.add_codes(&network, codes, drop)).await.map(drop)
+        let add_codes = move |transaction: &Transaction| {
+            for mut suspended in transaction.list::<SuspendedAttempt>()? {
+                if suspended.0.add_codes(&network, codes.iter().copied(), drop) {
+                    transaction.put(&suspended)?;
+                }
+            }
+            let Some(mut attempt) = Self::read_rows(transaction)? else { return Ok(()) };
+            attempt.add_codes(&network, codes, drop);
+            attempt.write_rows(transaction)
+        };
+        profile.run_blocking(|profile| profile.write(add_codes)).await
     }
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {

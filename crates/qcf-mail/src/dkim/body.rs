@@ -1,11 +1,12 @@
 //! Checks that the first text of a message is the proof. Later parts are ignored.
 
+use mail_auth::{common::headers::Writable, dkim::Canonicalization};
 use mail_parser::decoders::html::html_to_text;
 use mailparse::{MailHeader, MailHeaderMap, parse_content_type, parse_headers, parse_mail};
 
 use super::{
     signed_data::extract_signed_content,
-    wording::{has_ticket_number, is_classification_label, is_invisible},
+    wording::{has_ticket_number, is_classification_label, is_invisible, remove_images},
 };
 use crate::proof::{MAX_DECODED_HEADER_BYTES, ProofText};
 
@@ -27,13 +28,25 @@ const CLEARTEXT_SIGNATURE_HEADER: &str = "-----BEGIN PGP SIGNED MESSAGE-----";
 
 /// `domain` is the author's, whose name may be part of a classification label.
 pub(super) fn is_proof_body(raw_message: &[u8], proof: &ProofText, domain: &str) -> bool {
-    let Some(text) = find_first_text(raw_message, true) else { return false };
+    let message = canonicalize_body(raw_message);
+    let Some(text) = message.and_then(|it| find_first_text(&it, true)) else { return false };
     let (visible_text, body) = (remove_invisible(&text), remove_invisible(&proof.get_body()));
     let Some((prefix, suffix)) = visible_text.split_once(&body) else { return false };
-    // The last character of the proof in `text`, where white space still separates the words.
+    // The first and last character of the proof in `text`, which still has its words and lines.
+    let proof_start = text.match_indices(|it| !is_invisible(it)).nth(prefix.chars().count());
     let proof_end = text.rmatch_indices(|it| !is_invisible(it)).nth(suffix.chars().count());
-    is_classification_label(prefix, domain)
+    let label = proof_start.map(|(offset, _)| remove_invisible(&remove_images(&text[..offset])));
+    label.is_some_and(|label| is_classification_label(&label, domain))
         && proof_end.is_some_and(|(offset, last)| !has_ticket_number(&text[offset + last.len()..]))
+}
+
+/// Returns the message with the body that a relaxed signature covers. Whoever presents it can add white
+/// space, which could turn the line after a part's headers into one more header.
+fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
+    let offset = raw_message.windows(4).position(|bytes| bytes == b"\r\n\r\n")? + 4;
+    let mut message = raw_message[..offset].to_vec();
+    Canonicalization::Relaxed.canonical_body(&raw_message[offset..], 0).write(&mut message);
+    Some(message)
 }
 
 /// Returns the first part of `entity`, if that is text.

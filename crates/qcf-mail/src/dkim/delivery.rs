@@ -21,17 +21,23 @@ impl Verifier {
     ) -> Result<(), ProofError> {
         let (domain, peer_ip) = (author.get_domain(), peer_ip.to_canonical());
         // Bounces and many automatic responses have no envelope sender.
-        let envelope_domain = envelope_sender.ok_or(ProofError::NotOriginal)?.get_domain();
+        let envelope_sender = envelope_sender.ok_or(ProofError::NotOriginal)?;
         match self.0.evaluate_spf(domain, peer_ip).await {
             // A provider's customers share its IP addresses. When it forwards for one of them, it
-            // puts that customer's domain in the envelope.
-            Ok(Some(true)) if envelope_domain == domain => Ok(()),
+            // puts that customer's domain in the envelope, which is the author's for a colleague.
+            Ok(Some(true)) if is_author(envelope_sender, author) => Ok(()),
             // A local cluster. A private address would not do: another server may have one.
             Ok(None) if peer_ip.is_loopback() => Ok(()),
             Ok(_) => Err(ProofError::IndirectDelivery),
             Err(_) => Err(ProofError::DnsFailure),
         }
     }
+}
+
+/// Allows the tag `prvs=TAG=` with which a gateway recognizes true bounces (BATV).
+fn is_author(envelope_sender: &Address, author: &Address) -> bool {
+    let tagged = envelope_sender.as_str().strip_prefix("prvs=").and_then(|it| it.split_once('='));
+    envelope_sender == author || tagged.is_some_and(|(_, address)| address == author.as_str())
 }
 
 impl VerifiedProof {

@@ -35,8 +35,11 @@ pub(super) struct Headers<'a>(Vec<(String, &'a [u8])>);
 
 impl<'a> Headers<'a> {
     /// Accepts only strictly formed header lines, on which the MIME parser and the DKIM parser cannot
-    /// disagree.
+    /// disagree, in a message that has CR only before LF. The DKIM library hashes no other.
     pub fn parse(raw_message: &'a [u8]) -> Result<Self, ProofError> {
+        if raw_message.split(|&byte| byte == b'\r').skip(1).any(|rest| !rest.starts_with(b"\n")) {
+            return Err(ProofError::MalformedMessage);
+        }
         let headers = Self::split_section(raw_message).filter(Self::is_within_limits);
         headers.ok_or(ProofError::MalformedMessage)
     }
@@ -60,7 +63,8 @@ impl<'a> Headers<'a> {
         for line in raw_message.split_inclusive(|&byte| byte == b'\n') {
             let line_offset = end_offset;
             end_offset += line.len();
-            match line.strip_suffix(b"\r\n").filter(|line| !line.contains(&b'\r'))? {
+            // The library leaves a form feed out of the signed bytes.
+            match line.strip_suffix(b"\r\n").filter(|line| !line.contains(&b'\x0c'))? {
                 [] => return Some(Self(headers)),
                 line @ [b' ' | b'\t', ..] if !line.trim_ascii().is_empty() => {}
                 _ if headers.len() == MAX_HEADER_COUNT => return None,

@@ -23,8 +23,21 @@ pub(super) fn is_invisible(character: char) -> bool {
             | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
-/// Returns whether `text`, which has no white space, holds only images, classification words and the
-/// labels of `domain`.
+/// Removes each image that is within one line. A stranger's `[image:` could otherwise hide what a
+/// responder writes after it.
+pub(super) fn remove_images(text: &str) -> String {
+    let mut output = String::new();
+    for piece in text.split_inclusive([']', '\n']) {
+        let (before, bracket) = piece.split_at(piece.rfind('[').unwrap_or(piece.len()));
+        let is_image =
+            bracket.ends_with(']') && IMAGE_PREFIXES.iter().any(|it| bracket.starts_with(it));
+        output.push_str(if is_image { before } else { piece });
+    }
+    output
+}
+
+/// Returns whether `text`, which has no white space, holds only classification words and the labels of
+/// `domain`.
 pub(super) fn is_classification_label(text: &str, domain: &str) -> bool {
     let text = text.to_lowercase();
     if text.len() > MAX_LABEL_SIZE {
@@ -41,8 +54,7 @@ pub(super) fn is_classification_label(text: &str, domain: &str) -> bool {
         let words = LABEL_WORDS.split(' ').chain(domain.split('.'));
         let word_sizes = words.filter(|word| rest.starts_with(word)).map(str::len);
         let mark_size = LABEL_PUNCTUATION.contains(character).then(|| character.len_utf8());
-        let is_image = IMAGE_PREFIXES.iter().any(|prefix| rest.starts_with(prefix));
-        for size in word_sizes.chain(mark_size).chain(rest.find(']').filter(|_| is_image)) {
+        for size in word_sizes.chain(mark_size) {
             is_token_end[offset + size] = true;
         }
     }

@@ -1,6 +1,11 @@
 //! Receives the emails of one-email proofs over SMTP, and holds them in memory for their clients.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    cmp::{Reverse, max_by_key},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use qcf_mail::{
@@ -115,13 +120,15 @@ impl ProofStore {
     }
 
     /// Displaces the sender's proof with the earliest date, because every server has seen her earlier
-    /// ones and can mail them again.
+    /// ones and can mail them again. Of two for one claim and date, the larger may be a padded copy.
     fn insert_proof(&self, proof: VerifiedProof) {
         let (address, digest) = (proof.address.clone(), proof.digest);
         let mut proofs = self.proofs.lock();
         self.verdicts.lock().insert(digest, Verdict::Accepted(address.clone()), 0);
         let mut kept = proofs.remove(&address).unwrap_or_default();
-        kept.retain(|stored| stored.digest != digest);
+        let copies = kept.extract_if(.., |stored| stored.digest == digest);
+        let rank = |it: &VerifiedProof| (it.date_s, Reverse(it.message.len()));
+        let proof = copies.fold(proof, |first, second| max_by_key(second, first, rank));
         if kept.len() == MAX_SENDER_PROOF_COUNT {
             kept.sort_by_key(|stored| stored.date_s);
             kept.remove(0);

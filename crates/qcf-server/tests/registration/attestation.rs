@@ -184,6 +184,22 @@ async fn replayed_earlier_proof_does_not_displace_the_current_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn padded_copy_neither_replaces_a_proof_nor_outlasts_it() {
+    let (fixture, signer) = start_network(LOOPBACK_POLICY).await;
+    let (claim, _) = fixture.create_claim(1);
+    let digest = claim.compute_digest(&fixture.get_network()).0;
+    let proof = build_signed_message(&signer, ProofText { digest }, "");
+    let padded = proof.clone() + &"\r\n".repeat(50_000);
+    for (index, messages) in [[&proof, &padded], [&padded, &proof]].into_iter().enumerate() {
+        for message in messages {
+            deliver_message(&fixture, index, message).await.unwrap();
+        }
+        let response = fixture.call_registrar(index as _, &claim, Step::CollectEmail).await;
+        assert!(matches!(response, Email(Some(email)) if email.len() < 5000), "intake {index}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn attestations_of_the_faulty_servers_earn_no_token() {
     for (server_count, fault_limit, spf_record) in
         [(4, 1, NO_POLICY), (7, 2, OTHER_HOST_POLICY), (10, 3, OTHER_HOST_POLICY)]

@@ -323,6 +323,17 @@ async fn mailed_codes_work_after_calls_with_mistyped_addresses() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn codes_that_are_stored_offline_after_a_mistyped_address_are_kept() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    get_code_counts(resume(&fixture, [], options.clone()).await);
+    let (client, mut source) = (open_client(&fixture), FixedCodes::default());
+    let address = parse_address("aad@news.example");
+    get_code_counts(client.register(&address, Proof::Challenge(&mut source), &options, drop).await);
+    client.store_codes(fixture.read_codes(3).await).await.unwrap();
+    fixture.assert_keys(&resume(&fixture, [], options).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn work_is_repeated_for_servers_that_return_after_it_has_expired() {
     let fixture = Fixture::start(4).await;
     for index in [2, 3] {

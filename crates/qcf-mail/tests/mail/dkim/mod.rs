@@ -1,5 +1,6 @@
 mod address_headers;
 mod costs;
+mod malleability;
 mod mutations;
 
 use data_encoding::{BASE64, BASE64_MIME};
@@ -278,6 +279,10 @@ async fn signed_replies_and_list_copies_prove_nothing() {
         (replace_body("", &format!("-----\r\n[Public]\r\n{body}")), AlteredText),
         (message.replace("\r\nDate: ", " [#7]\r\nDate: "), AlteredText),
         (message.replace("Subject: ", "Subject: [internal] "), AlteredText),
+        (message.replace("\r\nDate: ", " [image: - received [#7]\r\nDate: "), AlteredText),
+        (message.replace("\r\nDate: ", " [cid: - received]\r\nDate: "), AlteredText),
+        (replace_body("", &format!("[image: wrote [#7]\r\n{body}")), AlteredText),
+        (replace_body("", &format!("[image: wrote:\r\n]{body}")), AlteredText),
         (respond_with("Your ticket is number 7.\r\n"), WrongRecipient),
         (respond_with("-- \r\nYour ticket is number 7.\r\n"), WrongRecipient),
         (respond_with("").replace("To: ", &format!("To: {INTAKE}, ")), WrongRecipient),
@@ -341,6 +346,10 @@ async fn only_a_delivery_by_the_senders_mail_service_is_attested() {
         (author, author, "198.51.100.1", Err(IndirectDelivery)),
         (author, author, "127.0.0.1", Err(IndirectDelivery)),
         (author, "srs0=ada@tenant.example", "192.0.2.1", Err(IndirectDelivery)),
+        (author, "eve+srs=1=2=news.example=ada@news.example", "192.0.2.1", Err(IndirectDelivery)),
+        (author, "srs0=1=2=news.example=ada@news.example", "192.0.2.1", Err(IndirectDelivery)),
+        (author, "prvs=1=eve+srs=ada@news.example", "192.0.2.1", Err(IndirectDelivery)),
+        (author, "eve@news.example", "192.0.2.1", Err(IndirectDelivery)),
         (author, "", "192.0.2.1", Err(NotOriginal)),
         (without_spf, without_spf, "192.0.2.1", Err(IndirectDelivery)),
         (without_spf, without_spf, "127.0.0.1", Ok(())),
