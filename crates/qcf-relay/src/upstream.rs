@@ -42,6 +42,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(400);
 /// The reads that waited for a server go before the padding that warms its connections.
 const WARM_UP_DELAY: Duration = Duration::from_secs(1);
+/// A link that takes longer for one connection's padding gains nothing from it, and needs its bandwidth.
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Picks up a rotated key.
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// While no client uses the relay, probes measure the lowest round trip and detect a silent server.
@@ -241,7 +243,8 @@ impl Session {
             _ = select_all(closes) => Err(anyhow!("the connection closed")),
             result = self.poll_key(server) => result,
             result = self.send_probes() => result,
-            Err(error) = self.warm_connections() => Err(error.into()),
+            // A mix serves no read.
+            Err(error) = self.warm_connections(), if !server.is_mix => Err(error.into()),
         }
     }
 
@@ -249,7 +252,10 @@ impl Session {
     async fn warm_connections(&self) -> Result<(), ChannelError> {
         sleep(WARM_UP_DELAY).await;
         for connection in &self.connections {
-            connection.post(PADDING_PATH, Bytes::new()).await?;
+            match timeout(WARM_UP_TIMEOUT, connection.post(PADDING_PATH, Bytes::new())).await {
+                Ok(response) => drop(response?),
+                Err(_) => break,
+            }
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod mixes;
 mod node;
 mod overload;
 mod roster;
+mod slow_upstream;
 mod socks5;
 mod stalling;
 mod streams;
