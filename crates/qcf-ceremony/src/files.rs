@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Error,
-    key_file::{read_private, write_private},
+    key_file::{read_required, write_private},
 };
 
 /// A TOML file that operators exchange. It holds no secret.
@@ -81,8 +81,7 @@ pub(crate) fn create_signing_key(path: &Path) -> Result<(), Error> {
 }
 
 pub(crate) fn load_signing_key(path: &Path) -> Result<ed25519::SigningKey, Error> {
-    let missing = || io::Error::new(io::ErrorKind::NotFound, "no such key file");
-    let seed = read_private(path)?.ok_or_else(|| Error::wrap_io(path)(missing()))?;
+    let seed = read_required(path)?;
     Ok(ed25519::SigningKey::from_bytes(&Zeroizing::new(seed)))
 }
 

@@ -34,15 +34,30 @@ pub(crate) fn write_private(path: &Path, value: &impl BorshSerialize) -> Result<
 /// Reads a file of [`write_private`], and corrects one flipped bit in memory. Returns `None` only if
 /// the file does not exist.
 pub(crate) fn read_private<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Error> {
-    let Some(mut bytes) = read_file(path)? else { return Ok(None) };
+    read_file(path)?.map(|bytes| decode_private(path, bytes)).transpose()
+}
+
+/// Like [`read_private`], for a file that nothing replaces. A missing or unreadable one is [`Error::Io`].
+pub(crate) fn read_required<T: BorshDeserialize>(path: &Path) -> Result<T, Error> {
+    let content = read_content(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => io::Error::new(error.kind(), "no such key file"),
+        _ => error,
+    });
+    decode_private(path, content.map_err(Error::wrap_io(path))?)
+}
+
+fn decode_private<T: BorshDeserialize>(
+    path: &Path,
+    mut bytes: Zeroizing<Vec<u8>>,
+) -> Result<T, Error> {
     let invalid = |reason: &str| Error::InvalidFile { path: path.into(), reason: reason.into() };
     if !is_intact(&bytes) && !correct_bit(&mut bytes) {
         return Err(invalid("the checksum does not match, or the disk cannot read it"));
     }
     match bytes[..bytes.len() - CHECKSUM_BYTES].strip_prefix(MAGIC) {
-        Some([FORMAT_VERSION, encoded @ ..]) => borsh::from_slice(encoded)
-            .map(Some)
-            .map_err(|_| invalid("it holds another kind of key")),
+        Some([FORMAT_VERSION, encoded @ ..]) => {
+            borsh::from_slice(encoded).map_err(|_| invalid("it holds another kind of key"))
+        }
         Some(&[version, ..]) => Err(Error::UnsupportedVersion { path: path.into(), version }),
         _ => Err(invalid("it is not a key file")),
     }
@@ -64,7 +79,7 @@ pub(crate) fn repair_file(path: &Path) -> Result<bool, Error> {
 
 /// A file on a bad sector reads as empty, and so as damaged.
 fn read_file(path: &Path) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
-    match File::open(path).and_then(|file| read_bytes(file, MAX_SETTINGS_FILE_SIZE)) {
+    match read_content(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) if is_media_error(&error) => {
             tracing::debug!(path = %path.display(), %error, "a key file is unreadable");
@@ -72,6 +87,10 @@ fn read_file(path: &Path) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
         }
         result => result.map(Some).map_err(Error::wrap_io(path)),
     }
+}
+
+fn read_content(path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {
+    read_bytes(File::open(path)?, MAX_SETTINGS_FILE_SIZE)
 }
 
 fn is_intact(bytes: &[u8]) -> bool {

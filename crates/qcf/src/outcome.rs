@@ -118,11 +118,31 @@ impl<E: Into<anyhow::Error>> From<E> for CommandError {
 pub trait OrBadInput<T> {
     /// Maps the error to [`Exit::BadInput`].
     fn or_bad_input(self) -> Result<T, CommandError>;
+
+    /// The same for a service's files, unless the system failed to read one. A service manager does not
+    /// restart a process after [`Exit::BadInput`].
+    fn or_bad_file(self) -> Result<T, CommandError>;
 }
 
 impl<T, E: Into<anyhow::Error>> OrBadInput<T> for Result<T, E> {
     fn or_bad_input(self) -> Result<T, CommandError> {
         self.map_err(CommandError::bad_input)
+    }
+
+    fn or_bad_file(self) -> Result<T, CommandError> {
+        use io::ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied};
+        let is_system_failure = |error: &io::Error| {
+            error.raw_os_error().is_some()
+                && !matches!(
+                    error.kind(),
+                    NotFound | PermissionDenied | IsADirectory | NotADirectory
+                )
+        };
+        self.map_err(Into::into).map_err(|error: anyhow::Error| {
+            let has_failed =
+                error.chain().filter_map(|cause| cause.downcast_ref()).any(is_system_failure);
+            CommandError::new(if has_failed { Exit::Failed } else { Exit::BadInput }, error)
+        })
     }
 }
 

@@ -29,7 +29,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let config = MixConfig::load(&arguments.config).or_bad_input()?;
+    let config = MixConfig::load(&arguments.config).or_bad_file()?;
     if arguments.init {
         let descriptor = config.create_descriptor().or_bad_input()?;
         return Ok(Report::new(&descriptor, toml::to_string(&descriptor)?.trim_end()));
@@ -40,8 +40,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
     }
     daemon::exit_on_panic();
     daemon::start_thread_pool()?;
-    let identity_key = config.load_identity_key().or_bad_input()?;
-    let mut network = config.load_network().or_bad_input()?;
+    let identity_key = config.load_identity_key().or_bad_file()?;
+    let mut network = config.load_network().or_bad_file()?;
     if config.has_lost_state() {
         network = block_on(async { Ok(Mix::fetch_network(&config, network).await) })?;
     }

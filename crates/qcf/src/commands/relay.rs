@@ -23,13 +23,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let config = RelayConfig::load(&arguments.config).or_bad_input()?;
+    let config = RelayConfig::load(&arguments.config).or_bad_file()?;
     if arguments.init {
         return initialize_key(&config);
     }
     initialize_logging(Level::INFO);
     daemon::exit_on_panic();
-    Relay::open(config).or_bad_input()?.run()?;
+    Relay::open(config).or_bad_file()?.run()?;
     Ok(Report::new(json!({ "state": "stopped" }), "The relay stopped."))
 }
 

@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub fn run(config_file: &Path) -> CommandResult {
-    let config = ServerConfig::load_for_production(config_file).or_bad_input()?;
+    let config = ServerConfig::load_for_production(config_file).or_bad_file()?;
     prepare_server(&config)?;
     qcf_server::run(config)?;
     Ok(Report::new(json!({ "state": "stopped" }), "The server stopped."))

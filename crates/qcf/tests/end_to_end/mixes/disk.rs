@@ -94,3 +94,27 @@ fn mix_without_its_configurations_fetches_them_before_it_reads_its_slots() {
         fetch_mix_status(&cluster, index)["state"] == "active"
     });
 }
+
+#[test]
+fn read_error_at_a_start_exits_with_1_so_that_the_unit_restarts_the_service() {
+    let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
+    cluster.start_all();
+    cluster.stop().unwrap();
+    let (mix, config) = (cluster.list_mixes().remove(0), cluster.load_mix_config(0).unwrap());
+    let (relay, server) = (cluster.list_relays().remove(0), cluster.get_server(0).unwrap());
+    for (process, arguments, path) in [
+        (&mix, &["mix"][..], config.network_file.clone()),
+        (&relay, &["relay"], config.network_file),
+        (&mix, &["mix"], config.key_directory.join("identity.key")),
+        (&server, &["server", "run"], server.get_config_file()),
+    ] {
+        let run = || {
+            QcfCommand::new(arguments).with_option("--config", process.get_config_file()).run_json()
+        };
+        let _ = fs::remove_file(&path);
+        run().expect_error(2, path.file_name().unwrap().to_str().unwrap());
+        // Address 0 is not mapped, so a read fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        run().expect_error(1, "Input/output error");
+    }
+}
