@@ -17,6 +17,11 @@ pub fn check_period_files(directory: &Path) -> Result<usize> {
     compare_with_snapshot(directory).or_else(|_| compare_with_snapshot(directory))
 }
 
+/// Returns the metadata of the last snapshot in `directory`. It takes no lock and changes nothing.
+pub fn read_snapshot_metadata(directory: &Path) -> Result<Option<Vec<u8>>> {
+    Ok(Snapshot::read_unlocked(directory)?.metadata)
+}
+
 fn compare_with_snapshot(directory: &Path) -> Result<usize> {
     match fs::read_dir(directory).map(|mut entries| entries.next()) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(0),

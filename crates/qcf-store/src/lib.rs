@@ -23,7 +23,7 @@ mod store;
 pub use block_log::BlockLog;
 pub use damage::{DamageCounts, ExtentId};
 pub use error::{Error, Result};
-pub use inspect::check_period_files;
+pub use inspect::{check_period_files, read_snapshot_metadata};
 pub use os::is_media_error;
 pub use period::MAX_COPY_SIZE;
 pub use scrubber::{ScrubProgress, Scrubber};

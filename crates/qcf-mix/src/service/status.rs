@@ -73,12 +73,9 @@ impl Service {
     fn is_drained(&self, time: &crate::AgreedTime) -> bool {
         let (network, own_key) = (&time.network, self.identity_key.get_public_key());
         let config = network.get_config();
-        let first = network.get_slot_at(time.checkpoint_ms).map_or(u64::MAX, |slot| slot.number);
-        let mut earlier_slots = (first..config.slot_history.first_slot)
-            .filter_map(|number| network.get_slot(number).ok());
         time.require_recent_checkpoint().is_ok()
             && config.parameters.mixes.iter().all(|mix| mix.identity_key != own_key)
-            && earlier_slots.all(|slot| ![slot.entry, slot.exit].contains(&own_key))
+            && !network.has_remaining_slot(&own_key, time.checkpoint_ms)
             && self.exit.is_empty()
             && self.entry.list_unanswered_slots().is_empty()
             && self.entry.count_answered_slots() == 0

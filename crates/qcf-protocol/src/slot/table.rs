@@ -51,6 +51,15 @@ impl Network {
         })
     }
 
+    /// Returns whether `mix` is on the route of a slot that ends after `time_ms`, and before the latest
+    /// change of the slots applies.
+    pub fn has_remaining_slot(&self, mix: &qcf_crypto::ed25519::PublicKey, time_ms: u64) -> bool {
+        let first = self.get_slot_at(time_ms).map_or(u64::MAX, |slot| slot.number);
+        (first..self.get_config().slot_history.first_slot)
+            .filter_map(|number| self.get_slot(number).ok())
+            .any(|slot| [slot.entry, slot.exit].contains(mix))
+    }
+
     /// Like [`Self::get_slot`], for a `number` that may have [`LATE_BATCH_FLAG`].
     pub fn get_batch_slot(&self, number: u64) -> Result<Slot, SlotError> {
         Ok(Slot { number, ..self.get_slot(number & !LATE_BATCH_FLAG)? })

@@ -65,7 +65,7 @@ use std::{
 pub use admission::{Lane, LaneLimits, MessageKind};
 use anyhow::Context;
 use commonware_runtime::reschedule;
-pub use disk::{StorageStatus, check_period_files};
+pub use disk::{StorageStatus, check_period_files, find_network_id};
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,

@@ -61,8 +61,11 @@ pub fn run(arguments: Arguments) -> CommandResult {
         describe_health(&health)
     );
     text += &format!("\n\n{}", describe_mixes(&health.mixes));
-    text += &format!("\n\n{}", describe_relays(&relays));
     let has_quorum = health.tolerated_failures.is_some();
+    if has_quorum {
+        text += &block_on(async { Ok(describe_removed_mixes(&core, &health.mixes).await) })?;
+    }
+    text += &format!("\n\n{}", describe_relays(&relays));
     let routes = (arguments.probe_mixes && has_quorum)
         .then(|| block_on(async { Ok(probe_routes(&core, &progress).await?) }))
         .transpose()?;
@@ -110,6 +113,32 @@ fn describe_mixes(mixes: &[MixHealth]) -> String {
         }
     };
     if mixes.is_empty() { summary } else { format!("{}\n\n{summary}", format_table(&rows)) }
+}
+
+/// Returns the sentence that the mixes' summary needs if a removed mix still has slots and is not active.
+async fn describe_removed_mixes(core: &Core, mixes: &[MixHealth]) -> String {
+    let inactive =
+        Vec::from_iter(mixes.iter().filter(|mix| mix.is_draining && mix.state != MixState::Active));
+    if inactive.is_empty() {
+        return String::new();
+    }
+    let Ok(checkpoint) = core.start_operation().get_fresh_checkpoint().await else {
+        return String::new();
+    };
+    let network = checkpoint.get_network();
+    let has_slot = |mix: &&MixHealth| {
+        (network.get_mixes().get(mix.index)).is_some_and(|it| {
+            network.has_remaining_slot(&it.identity_key, checkpoint.get_time_ms())
+        })
+    };
+    let names = Vec::from_iter(inactive.into_iter().filter(has_slot).map(|mix| mix.name.as_str()));
+    if names.is_empty() {
+        return String::new();
+    }
+    format!(
+        " Some requests wait longer or are refused, because removed mixes still have slots and are not active: {}.",
+        names.join(", ")
+    )
 }
 
 fn describe_relays(relays: &[RelayHealth]) -> String {

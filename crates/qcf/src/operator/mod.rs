@@ -53,20 +53,24 @@ pub fn connect_with_extra_relays(
     Ok(Core::new(network, transport, Timing { timeout: TIMEOUT, ..Timing::default() }))
 }
 
-/// Fails unless each of the `proposed` relays that the network does not list yet answers with its key.
+/// Fails unless each of the `proposed` relays that the network does not list yet answers with its key,
+/// and one relay of a changed list does.
 /// Clients and mixes that moved to a dead list could not see the change that corrects it.
 pub async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
     let network = core.get_network();
     let new_relays = proposed.iter().filter(|relay| !network.get_relays().contains(relay));
     let new_addresses = Vec::from_iter(new_relays.map(|relay| &relay.address));
-    if new_addresses.is_empty() {
+    if proposed.is_empty() || proposed == network.get_relays() {
         return Ok(());
     }
+    let mut has_answer = false;
     for RelayHealth { address, cause, .. } in core.check_relays().await {
+        has_answer |= cause.is_none() && proposed.iter().any(|relay| relay.address == address);
         if let Some(cause) = cause.filter(|_| new_addresses.contains(&&address)) {
             bail!("the new relay {address} does not answer, so nothing was submitted: {cause}");
         }
     }
+    ensure!(has_answer, "no relay of the proposed list answers, so nothing was submitted");
     Ok(())
 }
 

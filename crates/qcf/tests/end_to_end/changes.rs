@@ -315,6 +315,20 @@ fn clients_mixes_and_cover_follow_the_replacement_of_the_only_relay() {
 }
 
 #[test]
+fn removal_of_the_only_running_relay_is_not_submitted() {
+    let cluster = TestCluster::launch(4);
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let address = &network.get_relays()[0].address;
+    let propose = format!("change propose --output proposal.toml --remove-relay {address}");
+    approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
+    cluster.list_relays()[1].kill().unwrap();
+    let submit = || run_in_cluster(&cluster, "change submit proposal.toml");
+    submit().expect_error(1, "no relay of the proposed list answers");
+    cluster.start_all();
+    assert_eq!(submit().expect_json(0)["epoch"], 1);
+}
+
+#[test]
 fn interrupted_replacement_leaves_a_working_roster() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");

@@ -273,6 +273,15 @@ fn removed_mix_serves_its_offered_slots_and_keeps_its_answers() {
     assert_eq!(list_fields(&status["mixes"], "is_draining"), json!([false, true]));
 }
 
+#[test]
+fn status_names_a_stopped_mix_that_is_removed_and_still_has_slots() {
+    let (cluster, _) = launch_cluster_with(2, |spec| spec.slot_settings.slot_s = 600);
+    cluster.change_parameters(|parameters| parameters.mixes.truncate(1)).unwrap();
+    cluster.list_mixes()[1].stop().unwrap();
+    let text = cluster.create_client("operator").build_command(&["status"]).run_text().stdout;
+    assert!(text.contains("still have slots and are not active: mix-1."), "{text}");
+}
+
 fn fetch_mix_status(cluster: &TestCluster, index: usize) -> Value {
     let text = qcf::admin_client::fetch_text(cluster.get_topology().mixes[index].admin, "/status");
     serde_json::from_str(&text.unwrap_or_default()).unwrap_or_default()

@@ -230,6 +230,12 @@ pub fn check_period_files(directory: &Path) -> qcf_store::Result<usize> {
     qcf_store::check_period_files(&directory.join(STORE_NAME))
 }
 
+/// Returns the network of the data `directory`, if it has a readable snapshot. It may run beside the server.
+pub fn find_network_id(directory: &Path) -> Option<qcf_crypto::Digest> {
+    let metadata = qcf_store::read_snapshot_metadata(&directory.join(STORE_NAME)).ok()??;
+    snapshot::decode_network_id(&metadata).ok()
+}
+
 pub fn is_corrupt(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(qcf_store::Error::is_corrupt)
 }

@@ -93,6 +93,10 @@ pub fn recover_snapshot(
     Ok(recovered)
 }
 
+pub(super) fn decode_network_id(metadata: &[u8]) -> anyhow::Result<qcf_crypto::Digest> {
+    Ok(decode_snapshot(metadata)?.0.network_id)
+}
+
 fn decode_snapshot(metadata: &[u8]) -> anyhow::Result<(Snapshot, Option<DerivedState>)> {
     Ok(match split_version(metadata, VERSION)? {
         (1, content) => (borsh::from_slice(content)?, None),

@@ -10,7 +10,11 @@ use qcf_server::config::ServerConfig;
 use serde_json::json;
 
 use super::ConfigArguments;
-use crate::outcome::{CommandResult, OrBadInput, Report};
+use crate::{
+    operator::connect_to_network,
+    outcome::{CommandResult, OrBadInput, Report},
+    runtime::block_on,
+};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -24,10 +28,25 @@ pub struct Arguments {
 pub fn run(Arguments { server, output }: Arguments) -> CommandResult {
     let config = ServerConfig::load_for_production(&server.config).or_bad_input()?;
     let network = load_latest_network(&config)?;
+    let network = block_on(async { Ok(add_later_changes(network).await) })?;
     save_network(&output, &network).or_bad_input()?;
     let epoch = network.get_config().epoch;
     let text = format!("Wrote the network file of epoch {epoch} to {}.", output.display());
     Ok(Report::new(json!({ "network_id": network.get_id(), "epoch": epoch }), text))
+}
+
+/// The server may be stopped or lag, and writes a change only after a snapshot. That change may have
+/// replaced every relay, so this asks the gateways.
+async fn add_later_changes(mut network: Network) -> Network {
+    let Ok(core) = connect_to_network(network.clone(), None) else { return network };
+    loop {
+        core.fetch_transitions_from_gateways().await;
+        let latest = core.get_network();
+        if latest.get_config().epoch == network.get_config().epoch {
+            return network;
+        }
+        network = Network::clone(&latest);
+    }
 }
 
 /// Adds the changes that the server has seen to its network file.

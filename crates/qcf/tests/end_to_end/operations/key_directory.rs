@@ -4,7 +4,7 @@ use std::fs;
 
 use qcf::cluster::ServerState;
 
-use crate::harness::{QcfCommand, TestCluster};
+use crate::harness::{QcfCommand, TestCluster, wait_until};
 
 #[test]
 fn check_names_a_flipped_bit_of_the_share_and_a_restart_corrects_it() {
@@ -38,4 +38,42 @@ fn export_fails_without_the_key_directory_that_holds_the_changes() {
         .with_option("--output", cluster.get_path("exported.toml"));
     command.run_json().expect_error(1, "cannot open key_directory");
     assert!(!cluster.get_path("exported.toml").exists());
+}
+
+#[test]
+fn export_includes_a_change_that_the_server_has_not_written() {
+    let cluster = TestCluster::launch(4);
+    cluster.get_server(0).unwrap().stop().unwrap();
+    cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
+    (1..4).for_each(|index| wait_for_change(&cluster, index));
+    let command = QcfCommand::new(&["server", "export-network"])
+        .with_option("--config", cluster.get_server(0).unwrap().get_config_file())
+        .with_option("--output", cluster.get_path("exported.toml"));
+    assert_eq!(command.run_json().expect_json(0)["epoch"], 1);
+}
+
+/// Returns once server `index` has written epoch 1, which follows a snapshot.
+fn wait_for_change(cluster: &TestCluster, index: usize) {
+    let path = cluster.load_server_config(index).unwrap().key_directory.join("network.toml");
+    wait_until("the server has written the change", || {
+        qcf_ceremony::load_network(&path).is_ok_and(|it| it.get_config().epoch == 1)
+    });
+}
+
+#[test]
+fn check_names_a_data_directory_of_another_network() {
+    let cluster = TestCluster::launch(4);
+    cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
+    let config = cluster.load_server_config(0).unwrap();
+    wait_for_change(&cluster, 0);
+    cluster.stop().unwrap();
+    let mut genesis =
+        qcf_ceremony::load_network(&config.network_file).unwrap().get_genesis().clone();
+    genesis.schedule.start_ms += 1;
+    let other = qcf_protocol::Network::new(genesis, Vec::new()).unwrap();
+    qcf_ceremony::save_network(&config.network_file, &other).unwrap();
+    fs::remove_file(config.key_directory.join("network.toml")).unwrap();
+    let command = QcfCommand::new(&["server", "check"]);
+    let command = command.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
+    command.run_json().expect_error(1, "data_directory belongs to network");
 }

@@ -8,13 +8,13 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use indicatif::DecimalBytes;
-use qcf_ceremony::{Document, Founding, KeyDirectory};
+use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
 use qcf_client::Core;
 use qcf_consensus::vote_journal::find_damage;
 use qcf_protocol::Network;
 use qcf_server::{
     config::ServerConfig,
-    replica::check_period_files,
+    replica::{check_period_files, find_network_id},
     resources::{self, ConnectionLimits},
 };
 use serde::Serialize;
@@ -87,7 +87,7 @@ async fn run_checks(arguments: &Arguments, config: &ServerConfig) -> Vec<Check> 
     let mut results = vec![
         ("permissions", check_permissions(&arguments.server.config, config)),
         ("disk", check_disk(&config.data_directory)),
-        ("logs", check_logs(&config.data_directory)),
+        ("logs", check_logs(config)),
         ("key_disk", check_key_disk(&config.key_directory)),
         ("vote_journal", check_vote_journal(&config.key_directory)),
         ("open_files", check_open_files(config)),
@@ -169,7 +169,13 @@ fn check_disk(data_directory: &Path) -> CheckResult {
     Ok((status, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
 }
 
-fn check_logs(data_directory: &Path) -> CheckResult {
+fn check_logs(config: &ServerConfig) -> CheckResult {
+    let data_directory = &config.data_directory;
+    if let Some(id) = find_network_id(data_directory)
+        && load_network(&config.network_file).is_ok_and(|network| *network.get_id() != id)
+    {
+        bail!("data_directory belongs to network {id}, and network_file to another");
+    }
     let file_count = check_period_files(data_directory).context(
         "the mailbox logs need a repair, so do not stop a running server before it has made that",
     )?;
