@@ -17,6 +17,8 @@ pub(crate) struct CastVotes {
     views: Arc<Mutex<BTreeMap<u64, Vec<VoteSubject>>>>,
     /// [`crate::JournalState::opened_view`], as the first engine found it.
     pub(crate) opened_view: Arc<OnceLock<u64>>,
+    /// Likewise [`crate::JournalState::previous_opened_view`].
+    pub(crate) previous_opened_view: Arc<OnceLock<u64>>,
 }
 
 impl CastVotes {

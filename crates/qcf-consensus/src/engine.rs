@@ -121,6 +121,8 @@ pub enum EngineEvent {
 pub struct JournalState {
     /// The highest view in which an earlier run may have voted if the journal is intact, or 0.
     pub opened_view: u64,
+    /// The same for the epoch before. Only a fenced engine without a certificate of its own epoch reads it.
+    pub previous_opened_view: Option<u64>,
     /// The highest view in which damage may have taken a vote, or 0.
     pub last_lost_view: u64,
     /// Whether [`Engine::has_forgotten`] is final.
@@ -276,6 +278,13 @@ impl Engine {
                 predecessor.stop().await;
             }
             let last_view = check_journal_files(&context, &config.partition).await;
+            if epoch > 0 && config.scheme.is_fenced() && matches!(config.floor, Floor::Genesis(_)) {
+                let partition = get_partition(epoch - 1, true);
+                let voted_view = check_journal_files(&context, &partition).await;
+                let lost_names = context.scan(&get_lost_views_partition(&partition)).await;
+                let view = voted_view.max(parse_views(&lost_names.unwrap_or_default()).pop_last());
+                let _ = config.scheme.get_cast_votes().previous_opened_view.set(view.unwrap_or(0));
+            }
             // The journal of the epoch before stays until this epoch's start is certainly on disk.
             for old_epoch in epoch.saturating_sub(8)..epoch.saturating_sub(1) {
                 for has_signer in [true, false] {
@@ -451,6 +460,7 @@ impl Engine {
         Some(JournalState {
             last_lost_view: self.scheme.get_lost_views()?.last().copied().unwrap_or(0),
             opened_view: *self.scheme.get_cast_votes().opened_view.get()?,
+            previous_opened_view: self.scheme.get_cast_votes().previous_opened_view.get().copied(),
             is_replayed: self.scheme.get_finalize_bound().get_view().is_some(),
         })
     }

@@ -35,6 +35,7 @@ const SLOT_SIZE: usize = 6;
 pub(crate) const PAGE_PAYLOAD_SIZE: usize = PAGE_SIZE - 2 * SLOT_SIZE;
 /// The magic, the layout version and the blob version. Their checksum and zeros follow.
 const HEADER_PREFIX: &[u8; 8] = b"CWIK\x00\x01\x00\x00";
+const PARTITION_PREFIX: &str = "v1-epoch-";
 /// Names the directory beside a partition that has an empty file for each view with lost votes.
 const LOST_VIEWS_SUFFIX: &str = "-lost";
 /// Every release locks this file of the journal's directory.
@@ -130,7 +131,7 @@ pub(crate) fn repair_file(path: &Path) -> Result<(), JournalError> {
 /// A server that has lost its keys follows on a journal of its own, because the engine panics when
 /// it replays a vote and has no signer.
 pub(crate) fn get_partition(epoch: u64, has_signer: bool) -> String {
-    format!("v1-epoch-{epoch}{}", if has_signer { "" } else { "-follower" })
+    format!("{PARTITION_PREFIX}{epoch}{}", if has_signer { "" } else { "-follower" })
 }
 
 /// Returns the partition whose file names are the views of `partition` with lost votes.
@@ -148,7 +149,12 @@ pub(crate) fn create_header() -> Vec<u8> {
 /// Returns the files that are missing, or hold less than was synced.
 fn find_missing_writes(directory: &Path) -> Result<Vec<Damage>, JournalError> {
     let SyncedSizes { partition, sizes } = SyncedSizes::load(directory);
+    // A record from before a power loss may name an epoch whose journal the engine has removed.
     let (partition, mut shortened) = (directory.join(partition), Vec::new());
+    let is_later = |path: &PathBuf| parse_epoch(path) > parse_epoch(&partition);
+    if !partition.exists() && list_directory(directory)?.iter().any(is_later) {
+        return Ok(shortened);
+    }
     // The engine reports a partition that is no directory.
     for (view, size) in sizes.into_iter().filter(|_| !partition.is_file()) {
         let path = partition.join(format!("{view:016x}"));
@@ -365,6 +371,10 @@ fn record_lost_view(path: &Path) -> io::Result<bool> {
 pub(crate) fn parse_view(path: &Path) -> Option<u64> {
     let name = path.file_name()?.to_str()?;
     u64::from_str_radix(name, 16).ok().filter(|view| format!("{view:016x}") == name)
+}
+
+fn parse_epoch(partition: &Path) -> Option<u64> {
+    partition.file_name()?.to_str()?.strip_prefix(PARTITION_PREFIX)?.split('-').next()?.parse().ok()
 }
 
 /// A missing directory is empty.

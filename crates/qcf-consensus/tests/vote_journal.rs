@@ -138,6 +138,15 @@ fn missing_file_loses_its_view_unless_the_engine_can_have_pruned_it() {
     }
 }
 
+/// A power loss can leave the record as it was two changes ago.
+#[test]
+fn record_of_a_removed_epoch_loses_no_view() {
+    let directory = tempfile::tempdir().unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    fs::rename(directory.path().join("v1-epoch-0"), directory.path().join("v1-epoch-1")).unwrap();
+    assert_eq!(repair_damage(directory.path()).unwrap(), []);
+}
+
 /// The engine leaves a page that has one valid slot as it is.
 #[test]
 fn damage_beside_a_valid_slot_loses_its_view_only_until_the_operator_deletes_it() {

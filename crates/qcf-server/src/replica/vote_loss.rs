@@ -14,7 +14,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use qcf_ceremony::RestoreMark;
 use qcf_consensus::{JournalState, Runtime};
-use qcf_protocol::Nonce;
+use qcf_protocol::{Checkpoint, Nonce};
 use rand::RngExt;
 
 use super::{
@@ -118,6 +118,7 @@ impl<E: Runtime> Replica<E> {
         let (peer, view) = match shown_vote {
             Some((peer, vote)) => (Some(peer), vote.view),
             None if signed_view > journal.opened_view => (None, signed_view),
+            None if let Some(view) = self.find_lost_view_of_previous_epoch(journal) => (None, view),
             None => return,
         };
         tracing::error!(
@@ -128,6 +129,18 @@ impl<E: Runtime> Replica<E> {
         );
         self.fence.mark_restored();
         self.vote_loss.waived_height = None;
+    }
+
+    /// Returns the view of the certificate that ended the epoch before, if that has a vote of this
+    /// server which the journal of that epoch lacks.
+    fn find_lost_view_of_previous_epoch(&self, journal: &JournalState) -> Option<u64> {
+        let opened_view = journal.previous_opened_view?;
+        let Checkpoint { header, certificate } = self.finalizer.get_checkpoint()?;
+        let roster = &self.epoch.network.get_config_at(header.epoch).ok()?.roster;
+        let is_lost = header.epoch + 1 == self.epoch.number
+            && certificate.signers.contains(roster.find_index(&self.identity_key)?)
+            && certificate.view > opened_view;
+        is_lost.then_some(certificate.view)
     }
 
     fn try_lift_fence(&mut self, is_waived: bool) {

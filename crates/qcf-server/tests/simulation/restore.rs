@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 
 use commonware_runtime::Storage;
+use futures::FutureExt;
 use qcf_ceremony::RestoreMark;
 use qcf_consensus::{
     Channel, Dissemination, Tuning,
@@ -107,6 +108,41 @@ fn a_start_without_peers_does_not_mark_an_intact_journal_in_any_later_outage() {
             assert_eq!(cluster.servers[1].disk.keys.lock().restore_mark, None);
         }
     });
+}
+
+#[test]
+fn a_deleted_journal_is_detected_before_an_epoch_has_a_certificate() {
+    for is_deleted in [false, true] {
+        Setup::new(4).run(async |cluster| {
+            cluster.check_convergence().await;
+            // Every later certificate then holds a vote of server 1.
+            cluster.crash_server(0).await;
+            cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+                let vote =
+                    decode_vote(&message.bytes).filter(|_| message.channel == Channel::Votes);
+                vote.is_none_or(|vote| vote.epoch == 0).then_some(message)
+            }));
+            let (change, replica) = (cluster.create_change(None), cluster.get_replica(1).unwrap());
+            assert!(replica.submit_change(Box::new(change)).now_or_never().is_none());
+            let have_entered = |it: &Cluster| (1..4).all(|server| it.get_status(server).epoch == 1);
+            cluster.wait_until("the change", 10_000, have_entered).await;
+            cluster.run_for(1000).await;
+            for server in 1..4 {
+                cluster.crash_server(server).await;
+            }
+            cluster.peers.lock().conditions.filter = None;
+            if is_deleted {
+                cluster.servers[1].disk.votes = Default::default();
+            }
+            for server in 1..4 {
+                cluster.start_server(server).await;
+            }
+            cluster.run_for(4000).await;
+            let mark = cluster.servers[1].disk.keys.lock().restore_mark;
+            assert_eq!(mark, is_deleted.then_some(RestoreMark::Pending));
+            assert!(cluster.is_active(2) && cluster.is_active(1) != is_deleted);
+        });
+    }
 }
 
 /// Shows that the second proposal is one that the server would vote for. With no trace of the first
