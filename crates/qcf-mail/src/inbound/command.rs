@@ -55,7 +55,7 @@ fn parse_mail(argument: &str) -> Result<Command, Refusal> {
             _ => return Err(Refusal::new(555, "Unknown MAIL parameter")),
         }
     }
-    Ok(Command::Mail { sender: Address::parse(mailbox).ok(), declared_bytes })
+    Ok(Command::Mail { sender: Address::from_header(mailbox).ok(), declared_bytes })
 }
 
 fn parse_recipient(argument: &str) -> Result<Command, Refusal> {

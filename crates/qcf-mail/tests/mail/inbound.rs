@@ -66,6 +66,19 @@ async fn commands_get_the_replies_of_rfc_5321() {
 }
 
 #[tokio::test]
+async fn envelope_sender_is_not_read_as_pasted_text() {
+    let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
+    let mut client = RawClient::connect(address, 220).await;
+    for sender in ["A@c.example", "mailto:a%40c.example?@tenant.example", "b@tenant <a@c.example>"]
+    {
+        client.exchange(&ENVELOPE.replace("a@c.example", sender), &[250, 250, 250, 354]).await;
+        client.exchange(".\r\n", &[250]).await;
+    }
+    let senders = Vec::from_iter(recorder.mails.lock().iter().map(|mail| mail.sender.clone()));
+    assert_eq!(senders, [Some(parse_address("a@c.example")), None, None]);
+}
+
+#[tokio::test]
 async fn only_crlf_dot_crlf_ends_a_message() {
     let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
     let mut client = RawClient::connect(address, 220).await;
