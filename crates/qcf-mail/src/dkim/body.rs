@@ -49,9 +49,18 @@ fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
     Some(message)
 }
 
-/// Returns the first part of `entity`, if that is text.
+/// Returns the first part of `entity`, if that is text and hides no ticket number.
 fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
-    let part = parse_mail(find_first_leaf(entity)?).ok()?;
+    let leaf = find_first_leaf(entity)?;
+    let part = parse_mail(leaf).ok()?;
+    let encoded_body = &leaf[parse_headers(leaf).ok()?.1..];
+    let is_text = part.ctype.mimetype.starts_with("text/");
+    if is_text
+        && (has_hidden_ticket_number(encoded_body)
+            || has_hidden_ticket_number(&part.get_body_raw().ok()?))
+    {
+        return None;
+    }
     match part.ctype.mimetype.as_str() {
         "text/plain" => Some(skip_cleartext_header(&part.get_body().ok()?).to_owned()),
         "text/html" => Some(remove_markup(&part.get_body().ok()?)),
@@ -86,6 +95,14 @@ fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
         };
     }
     None
+}
+
+/// The MIME headers may be unsigned. Another type, charset or encoding could then move a responder's
+/// words into a tag, a comment or an epilogue. So this reads `bytes` as plain text, with and without tags.
+fn has_hidden_ticket_number(bytes: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(bytes).replace("=\r\n", "");
+    let pieces = text.split('<').map(|piece| piece.split_once('>').map_or(piece, |(_, rest)| rest));
+    has_ticket_number(&text) || has_ticket_number(&Vec::from_iter(pieces).join(" "))
 }
 
 fn remove_invisible(text: &str) -> String {
@@ -124,6 +141,7 @@ fn find_first_part<'a>(body: &'a [u8], boundary: &str) -> Option<&'a [u8]> {
     let (preamble, rest) = split_at_line(body, b"--");
     let (delimiter, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'\n')? + 1);
     let (part, _) = split_at_line(rest, delimiter.trim_ascii_end());
+    let (_, epilogue) = split_at_line(rest, &[delimiter.trim_ascii_end(), b"--"].concat());
     let letters: Vec<u8> = preamble
         .iter()
         .filter(|byte| !byte.is_ascii_whitespace() && !byte.is_ascii_punctuation())
@@ -134,6 +152,9 @@ fn find_first_part<'a>(body: &'a [u8], boundary: &str) -> Option<&'a [u8]> {
         || PREAMBLE_PREFIXES.iter().any(|prefix| letters.starts_with(prefix.as_bytes()));
     let first_header = parse_headers(part).ok()?.0.first().map(|it| it.get_key().to_lowercase());
     let is_standard = has_standard_preamble
+        // Without the closing delimiter, a responder's words could be the rest of a stranger's last part.
+        && !epilogue.is_empty()
+        && ![preamble, epilogue].into_iter().any(has_hidden_ticket_number)
         && delimiter.trim_ascii_end().strip_prefix(b"--") == Some(boundary.as_bytes())
         // A boundary with a space could be a separator such as "-----Original Message-----".
         // Those of HCL Notes begin with "=_".

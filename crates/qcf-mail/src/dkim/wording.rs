@@ -9,7 +9,7 @@ const LABEL_WORDS: &str = "as business c0 c1 c2 c3 c4 classification classified 
     général öffentlich público";
 const LABEL_PUNCTUATION: &str = "[]()*:=/|-–—,.";
 /// How Outlook and Gmail begin the text that stands for an image, which ends with `]`.
-const IMAGE_PREFIXES: [&str; 2] = ["[cid:", "[image:"];
+const IMAGE_PREFIXES: [&str; 2] = ["[cid:", "[image: "];
 const MAX_LABEL_SIZE: usize = 200;
 const TICKET_NOUNS: [&str; 4] = ["ticket", "case", "request", "incident"];
 /// The letters before the digits of a ticket number, as in "HELP-7".
@@ -23,14 +23,15 @@ pub(super) fn is_invisible(character: char) -> bool {
             | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
-/// Removes each image that is within one line. A stranger's `[image:` could otherwise hide what a
-/// responder writes after it.
+/// Removes each image that has only a file name or an id. A stranger's `[image:` could otherwise hide
+/// what a responder writes after it.
 pub(super) fn remove_images(text: &str) -> String {
     let mut output = String::new();
     for piece in text.split_inclusive([']', '\n']) {
         let (before, bracket) = piece.split_at(piece.rfind('[').unwrap_or(piece.len()));
-        let is_image =
-            bracket.ends_with(']') && IMAGE_PREFIXES.iter().any(|it| bracket.starts_with(it));
+        let name = IMAGE_PREFIXES.iter().find_map(|it| bracket.strip_prefix(it)?.strip_suffix(']'));
+        let is_name_character = |it: char| it.is_ascii_alphanumeric() || ".-_@$".contains(it);
+        let is_image = name.is_some_and(|name| name.chars().all(is_name_character));
         output.push_str(if is_image { before } else { piece });
     }
     output

@@ -57,7 +57,7 @@ pub enum ProofError {
     #[error("the message belongs to another registration; send the prefilled message of this one")]
     OtherRegistration,
     #[error(
-        "the DKIM signature does not cover To, and the message did not come directly from a mail server in the SPF record of the sender's domain; use the challenge proof"
+        "the DKIM signature does not cover To, and the message did not come directly from a mail server in the SPF record of the sender's domain, with the From address as its envelope sender; use the challenge proof"
     )]
     IndirectDelivery,
     #[error(

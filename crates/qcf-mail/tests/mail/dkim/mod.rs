@@ -199,6 +199,8 @@ async fn proof_verifies_with_what_programs_providers_and_employers_add() {
         format!("Message-ID: <1.2@y.example>\r\nReferences: <1.2.ref@y.example>\r\n{plain}"),
         format!("Message-ID: <replaced@provider>\r\nReferences: <1@d>\r\n{plain}"),
         text(format!("[News Official Use Only - Internal Distribution Only]\r\n\r\n{body}")),
+        format!("X-RequestId: 4711\r\n{plain}"),
+        text(format!("[image: image.png]\r\n{body}")),
         text(format!("[cid:image001.png@01DA0000.00000000]\r\n{body}In case of error, call 112.")),
         html(format!("<p align=center>Classification: Confidential</p>{lines}Company No. 7")),
         text(format!("{body}Staircase No. 3, Case postale 12\r\nRef: 7, Tel. no. 555 0100")),
@@ -283,6 +285,14 @@ async fn signed_replies_and_list_copies_prove_nothing() {
         (message.replace("\r\nDate: ", " [cid: - received]\r\nDate: "), AlteredText),
         (replace_body("", &format!("[image: wrote [#7]\r\n{body}")), AlteredText),
         (replace_body("", &format!("[image: wrote:\r\n]{body}")), AlteredText),
+        (replace_body("", &format!("[image: wrote: ]{body}")), AlteredText),
+        (
+            replace_entity(&build_part(
+                "text/html",
+                &format!("<p>[image:,</p>\r\n<p>Thanks</p><blockquote>]{body}"),
+            )),
+            AlteredText,
+        ),
         (respond_with("Your ticket is number 7.\r\n"), WrongRecipient),
         (respond_with("-- \r\nYour ticket is number 7.\r\n"), WrongRecipient),
         (respond_with("").replace("To: ", &format!("To: {INTAKE}, ")), WrongRecipient),
@@ -300,6 +310,44 @@ async fn signed_replies_and_list_copies_prove_nothing() {
             assert_eq!(fixture.get_refusal(&signed).await, Some(expected), "{signed}");
         }
     }
+}
+
+/// Returns the refusal of a response with `body`, to which its presenter has added the unsigned `header`.
+async fn present_response(header: &str, body: &str) -> Option<ProofError> {
+    let fixture = Fixture::start().await;
+    let signed = fixture.sign(&replace_body("", body));
+    assert_eq!(fixture.get_refusal(&signed).await, Some(AlteredText), "{body}");
+    fixture.get_refusal(&format!("{header}\r\n{signed}")).await
+}
+
+#[tokio::test]
+async fn unsigned_mime_headers_hide_no_ticket_number() {
+    let (body, ticket) = (PROOF.get_body(), "\r\nYour ticket number is 4711.\r\n");
+    let (html, multipart) =
+        ("Content-Type: text/html", "Content-Type: multipart/mixed; boundary=b");
+    let quoted_html = format!("{html}\r\nContent-Transfer-Encoding: quoted-printable");
+    let encoded_html = format!("{html}\r\nContent-Transfer-Encoding: base64");
+    for (header, response) in [
+        (html, format!("{body}<{ticket}")),
+        (html, format!("<!--,{ticket}> -->{body}")),
+        (&encoded_html, BASE64_MIME.encode(format!("{body}<{ticket}").as_bytes())),
+        (multipart, format!("--b\r\n\r\n{body}--b--{ticket}")),
+        (multipart, format!("--b\r\n\r\n{body}--b\r\n{ticket}")),
+        (multipart, format!("This is a MIME,{ticket}--b\r\n\r\n{body}--b--\r\n")),
+        ("Content-Type: text/plain; charset=iso-2022-jp", format!("{body}\x1b$B{ticket}")),
+        (&quoted_html, format!("<p>{body}=3C!--</p><p>Ticket <b>4711</b></p>\r\n")),
+    ] {
+        assert_eq!(present_response(header, &response).await, Some(AlteredText), "{response}");
+    }
+}
+
+/// journal/bug-echo-1.md
+#[tokio::test]
+#[should_panic(expected = "the responder's words count as a comment")]
+async fn unsigned_content_type_hides_no_words_after_a_strangers_name() {
+    let response = format!("<!--, thank you. You wrote:\r\n> -->{}", PROOF.get_body());
+    let refusal = present_response("Content-Type: text/html", &response).await;
+    assert!(refusal.is_some(), "the responder's words count as a comment");
 }
 
 /// Each response fails one condition only, and its presenter changes an unsigned header to meet it.
@@ -511,4 +559,9 @@ async fn refuses_deeply_nested_messages() {
     for entity in [message, multiparts] {
         assert_eq!(fixture.get_refusal(&replace_entity(&entity)).await, Some(AlteredText));
     }
+}
+
+#[test]
+fn refusal_of_a_delivery_names_the_envelope_sender() {
+    assert!(IndirectDelivery.to_string().contains("envelope sender"));
 }
