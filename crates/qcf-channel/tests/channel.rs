@@ -21,8 +21,8 @@ use qcf_crypto::ed25519::SigningKey;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split},
-    net::TcpStream,
-    time::{sleep, timeout},
+    net::{TcpSocket, TcpStream},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 const LIMITS: Limits = Limits {
@@ -360,4 +360,42 @@ async fn uploads_that_make_progress_on_a_slow_link_finish_and_count_as_transfer_
         assert!(meter.get_transfer_time() > Duration::from_secs(8), "{meter:?}");
     }))
     .await;
+}
+
+/// Carries the first `slow_bytes` from the listener at `bytes_per_s`, and the rest without a limit.
+async fn connect_over_slow_downlink(
+    address: SocketAddr,
+    bytes_per_s: u32,
+    slow_bytes: u64,
+) -> Connection {
+    let (near_end, far_end) = duplex(1 << 16);
+    let (mut from_dialer, mut to_dialer) = split(far_end);
+    let socket = TcpSocket::new_v4().unwrap();
+    // A fixed size, so that the kernel cannot grow the buffer to hold the whole response.
+    socket.set_recv_buffer_size(32 << 10).unwrap();
+    let (mut from_listener, mut to_listener) = socket.connect(address).await.unwrap().into_split();
+    tokio::spawn(async move { copy(&mut from_dialer, &mut to_listener).await });
+    tokio::spawn(async move {
+        let (start, mut read_bytes, mut buffer) = (Instant::now(), 0, [0; 1400]);
+        while let Ok(byte_count @ 1..) = from_listener.read(&mut buffer).await {
+            to_dialer.write_all(&buffer[..byte_count]).await?;
+            read_bytes = slow_bytes.min(read_bytes + byte_count as u64);
+            sleep_until(start + Duration::from_secs(read_bytes) / bytes_per_s).await;
+        }
+        to_dialer.shutdown().await
+    });
+    Connection::establish(near_end, &get_key().get_public_key(), OPTIONS).await.unwrap()
+}
+
+/// The default stall timeout and 32 kbit/s, at five times the speed.
+#[tokio::test]
+async fn downloads_larger_than_the_socket_buffers_finish_on_a_slow_link() {
+    let (address, _) =
+        start_listener(Limits { stall_timeout: Limits::DEFAULT_STALL_TIMEOUT / 5, ..LIMITS });
+    let connect = || connect_over_slow_downlink(address, 5 * 4000, 300_000);
+    let read_response = async { connect().await.post("/large", Bytes::new()).await };
+    let read_stream = async { count_segments(open_stream(&connect().await, 70).await).await };
+    let results = tokio::join!(read_response, read_stream);
+    let results = (results.0.map(|response| response.body.len()), results.1);
+    assert!(matches!(results, (Ok(0x10_0000), (70, None))), "{results:?}");
 }

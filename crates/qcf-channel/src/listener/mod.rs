@@ -3,6 +3,7 @@
 mod accept;
 mod accept_pacer;
 mod batched_stream;
+mod read_progress;
 mod repoll;
 mod responder;
 mod send_queue;
@@ -29,7 +30,7 @@ use serde::Serialize;
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 use tokio_rustls::{
     LazyConfigAcceptor,
@@ -37,7 +38,9 @@ use tokio_rustls::{
 };
 
 pub use self::responder::{Responder, Segment};
-use self::{batched_stream::BatchedStream, send_queue::SendQueue};
+use self::{
+    batched_stream::BatchedStream, read_progress::wait_until_stalled, send_queue::SendQueue,
+};
 use crate::{
     ChannelError, HttpResponse, MAX_HEADER_LIST_BYTES, MAX_ROUND_TRIP, MAX_STREAMS_PER_CONNECTION,
     REQUEST_TIMEOUT, Reservation,
@@ -52,10 +55,9 @@ use crate::{
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 /// 10 MB/s of requests at a 100 ms round trip, which is 10,000 sends a second on one connection.
 const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
-/// A connection with queued responses must read this much in each stall timeout.
-const MIN_PROGRESS_BYTES: u64 = 16 << 10;
-/// Progress is checked this many times per stall timeout. Under contention one failure suffices.
-const CHECKS_PER_STALL_TIMEOUT: u32 = 5;
+/// A dialer's earlier reads extend its stall timeout by this many at most. By default the sum is 60 s,
+/// in which the lowest bandwidth drains 240 kB of socket buffers.
+const STALL_TIMEOUTS_PER_MAX_EXTENSION: u32 = 5;
 /// A connection with no request for this many stall timeouts is closed.
 const STALL_TIMEOUTS_PER_IDLE_TIMEOUT: u32 = 12;
 /// Behind an anonymity network, a handshake takes two round trips of up to 6 s after the accept.
@@ -108,8 +110,8 @@ pub struct Limits {
     pub max_request_bytes: usize,
     /// The memory of all requests in progress. Requests beyond it get status 429.
     pub memory_budget_bytes: usize,
-    /// The time allowed on a fast link for each 8 kB of a request body, and between reads of queued
-    /// responses. A handshake gets twice as long.
+    /// The time allowed on a fast link for each 8 kB of a request body, and on average for each 16 kB
+    /// of queued responses. A handshake gets twice as long.
     pub stall_timeout: Duration,
 }
 
@@ -191,7 +193,9 @@ impl Listener {
         let stall_timeout = self.limits.stall_timeout
             + HANDSHAKES_PER_STALL_TIMEOUT * start.elapsed().min(MAX_ROUND_TRIP);
         let idle_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT;
-        let mut stalled = pin!(self.wait_until_stalled(&account, stall_timeout));
+        let max_extension = self.limits.stall_timeout * STALL_TIMEOUTS_PER_MAX_EXTENSION;
+        let mut stalled =
+            pin!(wait_until_stalled(&account, &self.budget, stall_timeout, max_extension));
         let queue = Arc::new(SendQueue::default());
         loop {
             let accept_request = poll_fn(|context| {
@@ -269,23 +273,6 @@ impl Listener {
             .handshake(stream)
             .await?;
         Ok((connection, is_outdated))
-    }
-
-    /// Returns when the dialer reads its responses too slowly.
-    async fn wait_until_stalled(&self, account: &Account, stall_timeout: Duration) {
-        loop {
-            let target_bytes =
-                account.get_enqueued_bytes().min(account.get_dequeued_bytes() + MIN_PROGRESS_BYTES);
-            for check_count in 1.. {
-                sleep(stall_timeout / CHECKS_PER_STALL_TIMEOUT).await;
-                if account.get_dequeued_bytes() >= target_bytes {
-                    break;
-                }
-                if check_count == CHECKS_PER_STALL_TIMEOUT || self.budget.is_contended() {
-                    return;
-                }
-            }
-        }
     }
 
     async fn serve_request(

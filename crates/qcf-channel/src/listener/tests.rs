@@ -3,6 +3,7 @@ use std::net::Ipv4Addr;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpSocket,
+    time::sleep,
 };
 use tokio_rustls::TlsAcceptor;
 
