@@ -12,6 +12,7 @@ bytes in steps of about 64 KiB, which are 16 s apart at that rate. Relays, gatew
 
 | Real processes, one run each | Before | After |
 |---|---|---|
+| SOCKS5 proxy at 32 kbit/s each way, proof of 200 kB | 11 connections; unfinished after 9 minutes | 4 connections; registered in 421 s |
 | Only the client shaped, proof of 100 kB | Closed at 22 s; registered in 61 s | Not closed; 135 s |
 | The same with 220 kB | Closed at 19 s; 257 s | Not closed; 245 s |
 | The same, fetch of about 800 records | Closed at 26 s; 89 s | Not closed; 82 s |
