@@ -57,6 +57,10 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | `synced-sizes` is cleared; missing files before the oldest are ignored | Bugs: server-7 |
 | a server vanished without a log line after a pause | Not reproduced: 102 pauses of 0.05 to 20 s and random restarts on 7 servers with 8 s periods, with exit codes recorded. None exited or logged an error |
 | after the last resort, an adopted finalize vote keeps the server from nullifying that view | Only read. It needs over f faults, a lost journal, and a notarization that no running peer has. The server is then right not to contradict its vote. Adopted and held votes are only in memory, so restarting the peers that show the vote, and then the server, would end it |
+| a stale `synced-sizes` of a removed epoch | A false error, fixed with server-7. It named only an ended epoch, so it cost no current view |
+| `erase_abandoned_keys` with unreadable terms | Read: it erases only a directory in which the damaged terms are the last file. A read error is returned |
+| an index rebuild after `deleted-before-N` needs a peer | True, by reading, and in core-5. To stop a network it takes a full disk and a damaged replay index on every server. Not tried |
+| f servers dead and one more on 200 kbit/s stall the network | Not tried. That link is far below docs/capacity.md, so it is a fault beyond f. See cluster-1 |
 | A user quota on a disk that holds both directories | Not tried. `statvfs` does not show one, so by reading the vote journal can fail before the expired periods are deleted (server-3). The server exits with the cause |
 
 ## Mixes
@@ -84,3 +88,6 @@ All are from reading, or were seen once.
 - A block of 0.2.0 that drops pass counts, and is notarized but not final at the upgrade.
 - A relay with 128 kbit/s to the servers keeps its clients, whose commands took 10 to 15 s.
 - One of 3,578 sends was refused for want of a fresh checkpoint, with two relays and up to two of 7 servers faulty, at a host load of 76.
+- A start rewrites the vote journal's files, which may fail on a full copy-on-write file system before any period is deleted.
+- Eight `Message-Instance` headers with 6,300 tags each cost 0.1 s of CPU for one mail.
+- A paused exit may use up a slow sync's timeout. A refused resend whose original was saved may say "safe to send again".

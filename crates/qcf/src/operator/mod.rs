@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Result, bail, ensure};
 use qcf_client::{
     core::{Core, FreshCheckpoint, TimeoutError, Timing},
-    transport::{Pooling, RelayHealth, RelayTransport},
+    transport::{Pooling, RelayHealth, RelayState, RelayTransport},
 };
 use qcf_protocol::{Change, ChangeError, Config, Network, RelayEntry, VerifyError};
 use tokio::time::sleep;
@@ -54,7 +54,7 @@ pub fn connect_with_extra_relays(
 }
 
 /// Fails unless each of the `proposed` relays that the network does not list yet answers with its key,
-/// and one relay of a changed list does.
+/// and one relay of a changed list reaches a quorum of the servers.
 /// Clients and mixes that moved to a dead list could not see the change that corrects it.
 pub async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
     let network = core.get_network();
@@ -63,14 +63,18 @@ pub async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()
     if proposed.is_empty() || proposed == network.get_relays() {
         return Ok(());
     }
-    let mut has_answer = false;
-    for RelayHealth { address, cause, .. } in core.check_relays().await {
-        has_answer |= cause.is_none() && proposed.iter().any(|relay| relay.address == address);
+    let mut has_active_relay = false;
+    for RelayHealth { address, state, cause, .. } in core.check_relays().await {
+        has_active_relay |=
+            state == RelayState::Active && proposed.iter().any(|relay| relay.address == address);
         if let Some(cause) = cause.filter(|_| new_addresses.contains(&&address)) {
             bail!("the new relay {address} does not answer, so nothing was submitted: {cause}");
         }
     }
-    ensure!(has_answer, "no relay of the proposed list answers, so nothing was submitted");
+    ensure!(
+        has_active_relay,
+        "no relay of the proposed list answers and reaches a quorum of the servers, so nothing was submitted"
+    );
     Ok(())
 }
 

@@ -315,6 +315,26 @@ fn clients_mixes_and_cover_follow_the_replacement_of_the_only_relay() {
 }
 
 #[test]
+fn list_whose_only_relay_reaches_no_server_is_not_submitted() {
+    let (cluster, other) = (TestCluster::launch(4), TestCluster::launch(4));
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let address = &network.get_relays()[0].address;
+    let propose = format!("change propose --output proposal.toml --remove-relay {address}");
+    approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
+    let relay = &cluster.list_relays()[1];
+    relay.kill().unwrap();
+    let mut config: toml::Table =
+        std::fs::read_to_string(relay.get_config_file()).unwrap().parse().unwrap();
+    config["network_file"] = other.get_layout().get_network_file().to_str().unwrap().into();
+    std::fs::write(relay.get_config_file(), config.to_string()).unwrap();
+    cluster.start_relay(1).unwrap();
+    wait_until("the relay is isolated", || {
+        run_in_cluster(&cluster, "status").stdout.contains("isolated")
+    });
+    run_in_cluster(&cluster, "change submit proposal.toml").expect_error(1, "reaches a quorum");
+}
+
+#[test]
 fn removal_of_the_only_running_relay_is_not_submitted() {
     let cluster = TestCluster::launch(4);
     let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
