@@ -15,7 +15,7 @@ The same search found that a *paused* relay held every failed call for the 12 s 
 only the servers that hedging adds, and could miss the few that were left. Now one call at a time waits for such a relay.
 Skipping the relay altogether was rejected on paper: a slow, honest relay would never replace one that falsely reports an outage.
 
-**Cost.** None. With a paused relay a stale fetch takes 15 s: 3 s of connecting, and the 12 s.
+**Cost.** None. With a paused relay a stale fetch still took 15 s: see [network-9](bug-network-9.md).
 
 **Tests.** `combined_faults::fetch_in_an_outage_ends_in_time_and_blames_the_servers_although_a_relay_is_dead` and
 `paused_relay_holds_one_call_at_most_in_an_outage` in qcf-relay.

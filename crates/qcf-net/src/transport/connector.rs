@@ -53,13 +53,17 @@ impl<'a> Connector<'a> {
                 true => REPLACEMENT_TIMEOUT + REPLACEMENT_ROUND_TRIP_COUNT * round_trip,
                 false => CONNECT_TIMEOUT,
             };
+            let start = Instant::now();
             let result = timeout(duration, self.dial_candidates(excluded)).await;
             let describe_timeout =
                 |_| Err(ErrorKind::RelayUnavailable(format!("no connection within {duration:?}")));
             let connection = match result.unwrap_or_else(describe_timeout) {
                 Ok(connection) => connection,
                 Err(_) if is_replacement => {
-                    selection.lock().accept_outage();
+                    let mut selection = selection.lock();
+                    // The round trips of a slow link remain link time.
+                    selection.failed_replacement_time = start.elapsed().min(REPLACEMENT_TIMEOUT);
+                    selection.accept_outage();
                     continue;
                 }
                 Err(error) => return Err(error),

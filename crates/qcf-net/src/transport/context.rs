@@ -87,6 +87,11 @@ impl OperationContext {
         self.meter.get_transfer_time() + self.get_queue_time()
     }
 
+    /// Returns the time spent on a replacement relay that did not connect, and resets it.
+    pub(crate) fn take_failed_replacement_time(&self) -> Duration {
+        std::mem::take(&mut self.selection.lock().failed_replacement_time)
+    }
+
     pub(crate) fn get_queue_time(&self) -> Duration {
         self.queue_timer.get_total_time()
     }

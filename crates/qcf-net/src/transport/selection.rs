@@ -3,7 +3,7 @@
 //! A relay that reports servers as unreachable steers the operation to the others, which may
 //! collude with it. Up to f reports can be true. Beyond that, the operation leaves the relay.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use qcf_crypto::ed25519;
 use qcf_protocol::Roster;
@@ -26,6 +26,8 @@ pub struct RelaySelection {
     /// By relay index.
     claimed_epochs: HashMap<usize, u64>,
     pub admission: Admission,
+    /// The time spent on a replacement relay that did not connect.
+    pub failed_replacement_time: Duration,
 }
 
 /// A relay's unverified word that an epoch has started.

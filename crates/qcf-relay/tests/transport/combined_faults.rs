@@ -67,3 +67,17 @@ async fn paused_relay_holds_one_call_at_most_in_an_outage() {
     let results = timeout(Duration::from_secs(10), calls.take(SERVER_COUNT - 1).count()).await;
     results.expect("several calls wait for the paused relay");
 }
+
+/// The search for a relay that reaches a quorum takes 3 s, which are part of the timeout of 12 s.
+#[tokio::test]
+async fn paused_relay_does_not_extend_the_timeout_of_a_fetch_in_an_outage() {
+    let mut cluster = Cluster::prepare(2);
+    (0..2).for_each(|index| cluster.start_relay(index));
+    let _pause = cluster.relays[1].pause().await;
+    let network = cluster.keys.network.clone();
+    let plan = FetchPlan::new(network.select_mailbox(&Address::parse("a@news.example").unwrap()));
+    let transport = Arc::new(cluster.create_transport(Pooling::PerOperation));
+    let operation = Core::new(network, transport, Timing::default()).start_operation();
+    let result = timeout(Duration::from_millis(14_900), operation.fetch(&plan, drop)).await;
+    result.expect("the wait for the paused relay extends the timeout").unwrap_err();
+}
