@@ -59,15 +59,18 @@ impl Profile {
         })
     }
 
-    /// Returns the outbox entries without a receipt whose requests the codename covers. A backup does
-    /// not say whether its request arrived, so a wipe would destroy the only means to find out.
+    /// Returns the outbox entries without a receipt that await one or whose request is open, with named
+    /// requests and replies. A wipe would destroy the only means to finish them or to find out whether
+    /// they arrived, which no backup says.
     pub fn list_unconfirmed_requests(&self) -> Result<Vec<OutboxEntry>, ProfileError> {
         self.read(|transaction| {
             let mut entries = Vec::new();
-            for request in transaction.list::<OpenRequest>()? {
-                if transaction.find_backup_inputs(&request.id)?.is_some() {
-                    let entry = transaction.get::<OutboxEntry>(&request.id)?;
-                    entries.extend(entry.filter(|entry| !entry.status.is_resolved()));
+            for entry in transaction.list::<OutboxEntry>()? {
+                if entry.status.get_pending_receipt().is_some()
+                    || (!entry.status.is_resolved()
+                        && transaction.get::<OpenRequest>(&entry.get_id())?.is_some())
+                {
+                    entries.push(entry);
                 }
             }
             Ok(entries)

@@ -127,6 +127,7 @@ fn codename_is_not_ready_while_a_request_has_no_receipt() {
     );
     let ui = TestUi::launch(&source);
     ui.get("codename").expect(200, ">Unconfirmed<");
+    ui.get("profile").expect(200, "There is no receipt for 1 note");
 
     fs::write(&file, result["codename"].as_str().unwrap()).unwrap();
     let restore = source.build_command(&["restore", REPORTER, "--temporary"]);

@@ -8,11 +8,11 @@ use tokio::time::{sleep, timeout};
 
 use super::{SLOT_S, send_without_waiting, take_mix_requests};
 use crate::{
-    Codename, FetchOptions, Outcome, SendOptions, SendProgress,
+    Codename, FetchOptions, Outcome, Recipient, SendOptions, SendProgress,
     tests::{
         simulated_mixes::MixBehavior,
         simulation::{Behavior, Simulation},
-        user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada, list_notes},
+        user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
     },
 };
 
@@ -78,6 +78,24 @@ async fn every_later_call_collects_the_receipt_of_a_backup_and_sends_no_second_o
         assert_eq!(client.get_profile().list_missing_backups().unwrap(), [], "{caller}");
         assert_eq!(take_upload_count(&simulation), 2, "{caller}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_upload_without_a_backup_is_unconfirmed_until_it_is_finished() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let reporter = User::register(&simulation, &get_ada());
+    let source = User::register(&simulation, &get_bob());
+    source.get_codename().await.unwrap();
+    simulation.set_mix_behavior(MixBehavior::StallUpload);
+    let (mut draft, options) = (create_draft("tip"), SendOptions::default());
+    draft.recipient = Recipient::Address { address: get_ada().as_str().into(), is_named: true };
+    let stop = sleep(Duration::from_secs(3));
+    let _ = source.send_with_options(&draft, &options, stop).await.unwrap();
+    assert_eq!(source.get_profile().list_unconfirmed_requests().unwrap().len(), 1);
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    assert_eq!(source.reopen().back_up_requests().await.unwrap(), []);
+    assert!(source.get_profile().list_unconfirmed_requests().unwrap().is_empty());
+    assert_eq!(list_notes(&reporter.fetch_fresh().await), ["tip"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,6 +18,8 @@ struct PendingText {
     draft_ids: Vec<Digest>,
     /// The drafts of the notes that no mix has accepted yet.
     undelivered_ids: Vec<Digest>,
+    /// The other records that have no receipt.
+    unconfirmed_ids: Vec<Digest>,
     missing_backup_ids: Vec<Digest>,
 }
 
@@ -68,6 +70,9 @@ pub async fn render_wipe_form(app: &AppState, is_open: bool) -> Result<Markup, P
             @if !pending.undelivered_ids.is_empty() {
                 p { strong { "This device is still sending " (count_notes(&pending.undelivered_ids, "note")) ". If you wipe now, that is lost and may never arrive: wait until Sent says Accepted." } }
             }
+            @if !pending.unconfirmed_ids.is_empty() {
+                p { strong { "There is no receipt for " (count_notes(&pending.unconfirmed_ids, "note")) ", which may not have arrived. After a wipe you cannot find out: see Sent first." } }
+            }
             p {
                 "Every key, note and message of this profile is destroyed, and qcf ui stops. "
                 @if !pending.draft_ids.is_empty() { strong { "That includes " (count_notes(&pending.draft_ids, "unsent draft")) ". " } }
@@ -100,7 +105,11 @@ impl PendingText {
                 undelivered_ids.push(draft.map_or(entry.get_id(), |draft| draft.id));
             }
         }
-        Ok(Self { draft_ids, undelivered_ids, missing_backup_ids: profile.list_missing_backups()? })
+        let mut unconfirmed = profile.list_unconfirmed_requests()?;
+        unconfirmed.retain(|entry| !matches!(entry.status, SendStatus::Uploading(..)));
+        let unconfirmed_ids = unconfirmed.iter().map(|entry| entry.get_id()).collect();
+        let missing_backup_ids = profile.list_missing_backups()?;
+        Ok(Self { draft_ids, undelivered_ids, unconfirmed_ids, missing_backup_ids })
     }
 
     /// Returns one name of a form field for each fact that the warning covers.
@@ -108,6 +117,7 @@ impl PendingText {
         let groups = [
             ("draft", &self.draft_ids),
             ("undelivered", &self.undelivered_ids),
+            ("unconfirmed", &self.unconfirmed_ids),
             ("backup", &self.missing_backup_ids),
         ];
         groups.into_iter().flat_map(|(kind, ids)| ids.iter().map(move |id| format!("{kind}_{id}")))
