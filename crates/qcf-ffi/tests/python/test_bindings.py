@@ -19,6 +19,7 @@ NETWORK_TOML = (CLUSTER_DIRECTORY / "network.toml").read_text()
 NOTE = "Grüße \0 \U0001f5de\nsecond line"
 # Only a failing test waits this long.
 TIMEOUT_S = 120
+UNIFFI_POLL_READY = 0
 
 
 class RegisterRecorder(qcf.RegisterListener):
@@ -229,6 +230,27 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             pass  # The budget ended before the first checkpoint.
         self.assertTrue((await reporter.fetch()).is_fresh)
         self.assertEqual((await reporter.list_inbox()).total_count, 1)
+
+    @unittest.expectedFailure  # journal/bug-source-4.md
+    async def test_fetch_that_is_cancelled_at_its_last_await_loses_no_listing(
+        self,
+    ) -> None:
+        address = "last-await@news.example"
+        reporter = await self.register_client(address)
+        await reporter.fetch()
+        await reporter.send_named(address, "Named")
+        # Steps the coroutine like a task, and cancels it once its result is ready.
+        call = reporter.fetch().__await__()
+        while True:
+            future = next(call)
+            await asyncio.wait([future])
+            if future.result() == UNIFFI_POLL_READY:
+                break
+        with self.assertRaises(asyncio.CancelledError):
+            call.throw(asyncio.CancelledError())
+        async with asyncio.timeout(3):
+            while not (await reporter.fetch()).messages:
+                await asyncio.sleep(0.1)
 
     async def test_watch_delivers_until_it_is_cancelled(self) -> None:
         reporter, queue = await self.register_client("cy@news.example"), WatchQueue()
