@@ -27,6 +27,9 @@ const MAX_DUE_WAIT: Duration = Duration::from_secs(2);
 /// A sync waits for its collections this long, plus twice the duration of its checkpoint's call. It
 /// cannot end them with its reads, whose duration depends on what they decrypt.
 const SYNC_COLLECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// What a sync adds for each further concurrent collection on a fast link: a handshake and a receipt, about
+/// 5 kB, at the lowest rate that counts as fast.
+const COLLECTION_TRANSFER_TIME: Duration = Duration::from_millis(450);
 /// How often a watch looks for entries that other commands have left, in whole seconds.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a watch waits after it got no fresh checkpoint, or could not write the profile.
@@ -181,7 +184,11 @@ impl Client {
             };
             if caller == Caller::Sync {
                 let round_timeout = SYNC_COLLECTION_TIMEOUT + 2 * start.elapsed();
-                deadline = deadline.min(Instant::now() + round_timeout * round_count as u32);
+                let other_count =
+                    if is_link_slow { 0 } else { entries.len().min(connection_count) - 1 };
+                let timeout = round_timeout * round_count as u32
+                    + COLLECTION_TRANSFER_TIME * other_count as u32;
+                deadline = deadline.min(Instant::now() + timeout);
             }
             if let Ok(checkpoint) = &checkpoint
                 && caller != Caller::Outbox

@@ -122,15 +122,27 @@ async fn watch_reads_every_mailbox_at_32_kbit_per_s_and_speeds_up_with_the_link(
 
 #[tokio::test(start_paused = true)]
 async fn sync_collects_every_due_receipt_at_32_kbit_per_s() {
+    check_receipt_collection(12, 4000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_collects_every_due_receipt_on_a_link_that_just_counts_as_fast() {
+    for bytes_per_s in [13_000, 16_000] {
+        check_receipt_collection(16, bytes_per_s).await;
+    }
+}
+
+async fn check_receipt_collection(request_count: usize, bytes_per_s: u64) {
     let simulation = Simulation::new(4);
     let (source, options) = (User::new(&simulation), SendOptions::default().without_waiting());
-    for _ in 0..12 {
+    for _ in 0..request_count {
         let report = source.send_with_options(&create_draft("tip"), &options, pending()).await;
         assert!(report.unwrap().is_accepted);
     }
     source.fetch_fresh().await;
     simulation.advance_time(60_000);
-    simulation.lock().bytes_per_s = Some(4000);
+    simulation.lock().bytes_per_s = Some(bytes_per_s);
     simulation.lock().handshake_size = 2900;
-    assert_eq!(source.sync(&FetchOptions::default()).await.unwrap().finished_sends.len(), 12);
+    let report = source.sync(&FetchOptions::default()).await.unwrap();
+    assert_eq!(report.finished_sends.len(), request_count, "{bytes_per_s} bytes/s");
 }
