@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::download::Downloaded;
-use crate::{Core, core::Operation};
+use crate::{Core, core::Operation, transport::FirstRelay};
 
 /// Further downloads of a call wait for one of these to end.
 pub(super) const MAX_CONNECTION_COUNT: usize = 16;
@@ -53,6 +53,8 @@ struct State {
     is_in_outage: bool,
     failed_repeat_count: usize,
     is_link_slow: bool,
+    /// That of the download that has ended last.
+    first_relay: Option<FirstRelay>,
     /// Each with its start.
     operations: Vec<(Instant, Weak<Operation>)>,
 }
@@ -121,6 +123,13 @@ impl Admission {
         state.is_link_slow || state.has_slow_operation()
     }
 
+    /// Returns the first relay of the running download, or else of the one that has ended last.
+    pub fn get_first_relay(&self) -> Option<FirstRelay> {
+        let state = self.state.lock();
+        let running = state.operations.iter().find_map(|(_, it)| it.upgrade()?.get_first_relay());
+        running.or(state.first_relay)
+    }
+
     pub fn has_fresh_checkpoint(&self) -> bool {
         self.state.lock().last_fresh_time.is_some()
     }
@@ -130,6 +139,7 @@ impl Admission {
         self.record_checkpoint(downloaded.has_fresh_checkpoint, start);
         let mut state = self.state.lock();
         state.transfer_time += downloaded.transfer_time;
+        state.first_relay = downloaded.first_relay;
         state.is_link_slow |= is_slow(downloaded.transfer_time, downloaded.traffic.bytes_received);
         state.failed_repeat_count += usize::from(is_repeat && downloaded.is_interrupted());
     }

@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Mailbox,
     core::{FetchEvent, Freshness, Operation, TimeoutError, Traffic},
+    transport::FirstRelay,
 };
 
 /// The result of [`download_mailbox`].
@@ -20,6 +21,7 @@ pub(super) struct Downloaded {
     pub end: Result<DownloadEnd, TimeoutError>,
     pub traffic: Traffic,
     pub transfer_time: Duration,
+    pub first_relay: Option<FirstRelay>,
     pub has_fresh_checkpoint: bool,
     /// The records that were announced and did not arrive.
     pub missing_count: u64,
@@ -111,6 +113,7 @@ pub(super) async fn download_mailbox(
     let (traffic, transfer_time) = (operation.get_traffic(), operation.get_transfer_time());
     let is_cut_short =
         fetched.is_err() && deadline <= Instant::now() && !operation.has_seen_failure();
+    let first_relay = operation.get_first_relay();
     drop(operation);
     let has_fresh_checkpoint = fetched.as_ref().is_ok_and(|it| it.mailbox_heads.nonce.is_some());
     let ranges = fetched.iter().flat_map(|fetched| &fetched.logs);
@@ -127,6 +130,7 @@ pub(super) async fn download_mailbox(
         end,
         traffic,
         transfer_time,
+        first_relay,
         has_fresh_checkpoint,
         missing_count,
         is_cut_short,

@@ -16,8 +16,8 @@ use crate::Mailbox;
 
 #[derive(Default)]
 pub(super) struct PollAdmission {
-    /// The result of the last poll that has shown the link's speed.
-    is_link_slow: bool,
+    /// Those of the polls that have ended since the last fast one.
+    slow_relays: SlowRelays,
     /// Each with its start.
     running_polls: Vec<(Instant, Weak<Admission>)>,
     /// Those that have had their poll in this round.
@@ -26,22 +26,37 @@ pub(super) struct PollAdmission {
     waiting_mailboxes: BTreeSet<Mailbox>,
 }
 
+/// The relays through which polls were slow.
+#[derive(Clone, Default)]
+struct SlowRelays {
+    relay_indexes: BTreeSet<usize>,
+    /// Whether a slow poll had no other relay to choose.
+    has_single_route: bool,
+}
+
 impl PollAdmission {
-    /// Returns `None` if the poll is skipped. Otherwise it counts as running until the result is dropped.
-    pub fn admit_poll(&mut self, mailbox: Mailbox) -> Option<Arc<Admission>> {
-        let (mut is_link_slow, mut is_link_busy) = (self.is_link_slow, false);
+    /// Returns whether the poll may start now. If not, `mailbox` waits for its turn in this round.
+    pub fn check_poll(&mut self, mailbox: Mailbox) -> bool {
+        let (mut slow_relays, mut is_link_busy) = (self.slow_relays.clone(), false);
         self.running_polls.retain(|(start, admission)| {
             let Some(admission) = admission.upgrade() else { return false };
-            is_link_slow |= admission.is_link_slow();
+            slow_relays.record_poll(&admission);
             is_link_busy |= start.elapsed() < MAX_COUNTED_AGE;
             true
         });
         let is_polled = self.polled_mailboxes.contains(&mailbox);
-        if is_link_slow && (is_link_busy || (is_polled && !self.waiting_mailboxes.is_empty())) {
-            self.waiting_mailboxes.extend((!is_polled).then_some(mailbox));
+        let is_skipped = slow_relays.is_link_slow()
+            && (is_link_busy || (is_polled && !self.waiting_mailboxes.is_empty()));
+        self.waiting_mailboxes.extend((is_skipped && !is_polled).then_some(mailbox));
+        !is_skipped
+    }
+
+    /// Returns `None` if the poll is skipped. Otherwise it counts as running until the result is dropped.
+    pub fn admit_poll(&mut self, mailbox: Mailbox) -> Option<Arc<Admission>> {
+        if !self.check_poll(mailbox) {
             return None;
         }
-        if is_polled {
+        if self.polled_mailboxes.contains(&mailbox) {
             self.polled_mailboxes.clear();
         }
         self.polled_mailboxes.insert(mailbox);
@@ -52,7 +67,31 @@ impl PollAdmission {
     }
 
     pub fn finish_poll(&mut self, admission: Arc<Admission>) {
-        self.is_link_slow =
-            admission.is_link_slow() || (self.is_link_slow && !admission.has_fresh_checkpoint());
+        if !admission.is_link_slow() && admission.has_fresh_checkpoint() {
+            self.slow_relays = SlowRelays::default();
+        }
+        self.slow_relays.record_poll(&admission);
+    }
+
+    /// Keeps a round from waiting for a mailbox that the profile no longer reads.
+    pub fn remove_mailbox(&mut self, mailbox: Mailbox) {
+        self.waiting_mailboxes.remove(&mailbox);
+    }
+}
+
+impl SlowRelays {
+    /// A poll counts for its first relay, since leaving a slow relay must not blame the next one.
+    fn record_poll(&mut self, admission: &Admission) {
+        if admission.is_link_slow() {
+            match admission.get_first_relay().filter(|relay| relay.relay_count > 1) {
+                Some(relay) => drop(self.relay_indexes.insert(relay.relay_index)),
+                None => self.has_single_route = true,
+            }
+        }
+    }
+
+    /// One relay among several must not control the polls that use the others.
+    fn is_link_slow(&self) -> bool {
+        self.has_single_route || self.relay_indexes.len() > 1
     }
 }

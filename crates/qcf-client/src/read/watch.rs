@@ -152,14 +152,23 @@ impl Client {
                 }
                 sleep_until(poll_time).await;
             }
-            let Some(admission) = watch.poll_admission.lock().admit_poll(mailbox) else {
+            if !watch.poll_admission.lock().check_poll(mailbox) {
                 poll_time = Instant::now() + MIN_SKIPPED_INTERVAL;
                 continue;
-            };
+            }
             let plan = match self.plan_poll(watch, mailbox).await {
                 Ok(plan) if !plan.targets.is_empty() => plan,
-                Ok(_) | Err(Error::Input(_)) => return Ok(mailbox),
+                Ok(_) | Err(Error::Input(_)) => {
+                    watch.poll_admission.lock().remove_mailbox(mailbox);
+                    return Ok(mailbox);
+                }
                 Err(error) => return Err(error),
+            };
+            // Planning waits for the profile's lock and so for decryption, and must hold up no other poll.
+            let Some(admission) = watch.poll_admission.lock().admit_poll(mailbox) else {
+                let _ = watch.updates.send(Update::Credit(plan.allowance));
+                poll_time = Instant::now() + MIN_SKIPPED_INTERVAL;
+                continue;
             };
             let deadline = Instant::now() + MAX_CALL_DURATION;
             let stored = self.run_session(plan, deadline, &admission, &watch.updates, drop).await;

@@ -121,6 +121,23 @@ async fn watch_reads_every_mailbox_at_32_kbit_per_s_and_speeds_up_with_the_link(
 }
 
 #[tokio::test(start_paused = true)]
+async fn watch_keeps_its_schedules_although_one_relay_is_slow() {
+    let simulation = Simulation::new(4);
+    let (source, poll_count) = (prepare_slow_source_in(&simulation).await, Mutex::new(0));
+    simulation.lock().bytes_per_s = None;
+    simulation.lock().slow_relay_index = Some(0);
+    let watch = source.watch(Duration::from_secs(10), |event| {
+        *poll_count.lock() += usize::from(matches!(event, WatchEvent::Fetched(_)));
+    });
+    tokio::select! {
+        Err(error) = watch => panic!("{error}"),
+        () = sleep(Duration::from_secs(100)) => {}
+    }
+    let poll_count = *poll_count.lock();
+    assert!(poll_count > 120, "{poll_count} polls; the schedules have about 165");
+}
+
+#[tokio::test(start_paused = true)]
 async fn sync_collects_every_due_receipt_at_32_kbit_per_s() {
     check_receipt_collection(12, 4000).await;
 }

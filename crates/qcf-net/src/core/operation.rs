@@ -18,7 +18,7 @@ use super::{
     Core, Timing, device_sleep::SleepMeter, epochs::EpochWitnesses, suspension::SuspensionMeter,
 };
 use crate::transport::{
-    ErrorKind, OperationContext, TransportError, TransportResponse, TransportStream,
+    ErrorKind, FirstRelay, OperationContext, TransportError, TransportResponse, TransportStream,
 };
 
 /// [`Traffic::faults`] keeps this many.
@@ -167,6 +167,11 @@ impl Operation {
     /// See [`OperationContext::set_interactive`].
     pub fn set_interactive(&self) {
         self.get_context().set_interactive();
+    }
+
+    /// Returns `None` before the first connection attempt, and for a transport without relays.
+    pub fn get_first_relay(&self) -> Option<FirstRelay> {
+        self.get_context().get_first_relay()
     }
 
     pub fn get_timing(&self) -> &Timing {

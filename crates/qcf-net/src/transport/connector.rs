@@ -10,7 +10,7 @@ use qcf_channel::MAX_ROUND_TRIP;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    ErrorKind, OperationContext,
+    ErrorKind, FirstRelay, OperationContext,
     pool::{CONNECT_TIMEOUT, Pool, Pooling, RelayConnection},
     selection::EpochClaim,
 };
@@ -35,7 +35,13 @@ pub struct Connector<'a> {
 
 impl<'a> Connector<'a> {
     pub fn new(pool: &'a Pool, context: &'a OperationContext) -> Self {
-        context.selection.lock().initialize_order(|| pool.order_relays(context));
+        context.selection.lock().initialize_order(|| {
+            let order = pool.order_relays(context);
+            if let Some(&relay_index) = order.first() {
+                context.record_first_relay(FirstRelay { relay_index, relay_count: order.len() });
+            }
+            order
+        });
         Self { pool, context }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -24,6 +24,14 @@ use super::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId(pub(super) u64);
 
+/// The relay that an operation has tried first.
+#[derive(Clone, Copy, Debug)]
+pub struct FirstRelay {
+    pub relay_index: usize,
+    /// The number of relays from which it was chosen.
+    pub relay_count: usize,
+}
+
 /// The connections of one operation, its choice of relay and the measurement of its link. Dropping
 /// it closes the connections.
 ///
@@ -34,6 +42,7 @@ pub struct OperationContext {
     network: watch::Receiver<Arc<Network>>,
     meter: Arc<LinkMeter>,
     needs_padding: AtomicBool,
+    first_relay: OnceLock<FirstRelay>,
     /// Whether a relay's greeting has reported congestion.
     pub(super) is_congested: AtomicBool,
     pub(super) queue_timer: QueueTimer,
@@ -54,6 +63,7 @@ impl OperationContext {
             network,
             meter: Arc::default(),
             needs_padding: AtomicBool::new(false),
+            first_relay: OnceLock::new(),
             is_congested: AtomicBool::new(false),
             queue_timer: QueueTimer::default(),
             selection: Mutex::default(),
@@ -80,6 +90,15 @@ impl OperationContext {
     /// Returns the measurement from which the operation's timeouts derive. The transport feeds it.
     pub fn get_meter(&self) -> &Arc<LinkMeter> {
         &self.meter
+    }
+
+    /// Only the first call has an effect.
+    pub fn record_first_relay(&self, relay: FirstRelay) {
+        let _ = self.first_relay.set(relay);
+    }
+
+    pub fn get_first_relay(&self) -> Option<FirstRelay> {
+        self.first_relay.get().copied()
     }
 
     /// Returns the time spent receiving responses and waiting in relays' queues.

@@ -18,7 +18,7 @@ mod socks5;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-pub use context::{OperationContext, OperationId};
+pub use context::{FirstRelay, OperationContext, OperationId};
 pub use dial_policy::{DialPolicy, DialRefusal};
 use futures::stream::BoxStream;
 pub use health::{RelayHealth, RelayState};
