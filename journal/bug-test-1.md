@@ -9,3 +9,10 @@
 | The promise check ended as `unproven` on a busy host | It shared the cores with three test lanes | It has a phase of its own in `.ci/run` | None: it is the order of the checks |
 
 **Cost.** CI takes longer by the promise check's time.
+
+**Two more tests that failed now and then,** each once in CI:
+
+| Test | Cause | Change |
+|---|---|---|
+| `metrics_follow_requests_and_servers_...` | At a relay that had just started, the first read also waited in the queue, which is a request. It failed 33 of 300 runs on 4 busy cores | It counts exactly two requests after a first read |
+| `slots_of_5_s_cross_the_end_of_a_period_...` | Every receipt came before it was due, so the checker saw no gap and called P6 not exercised | Ten successes without a gap exercise it. No limit changed |

@@ -44,6 +44,9 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(400);
 const WARM_UP_DELAY: Duration = Duration::from_secs(1);
 /// A link that takes longer for one connection's padding gains nothing from it, and needs its bandwidth.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// After that timeout, new sessions fetch no padding for this long. A canceled one still arrives in
+/// part, which can close its session.
+const WARM_UP_BACKOFF: Duration = Duration::from_secs(600);
 /// Picks up a rotated key.
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// While no client uses the relay, probes measure the lowest round trip and detect a silent server.
@@ -117,12 +120,14 @@ impl Upstream {
     pub async fn maintain_session(self: Arc<Self>, connection_count: usize) -> Infallible {
         let name = &self.destination.name;
         let kind = if self.destination.is_mix { "mix" } else { "server" };
+        let mut warm_up_time = Instant::now();
         loop {
             let error = match Session::open(&self.destination, connection_count).await {
                 Ok(session) => {
                     tracing::info!(name, "connected to a {kind}");
                     self.state.send_replace(State::Connected(session.clone()));
-                    let Err(error) = session.monitor_server(&self.destination).await;
+                    let Err(error) =
+                        session.monitor_server(&self.destination, &mut warm_up_time).await;
                     error
                 }
                 Err(error) => error,
@@ -235,26 +240,35 @@ impl Session {
         }))
     }
 
-    /// Follows the server's key and load until a connection fails.
-    async fn monitor_server(&self, server: &Destination) -> anyhow::Result<Infallible> {
+    /// Follows the server's key and load until a connection fails. Before `warm_up_time` it fetches no
+    /// padding.
+    async fn monitor_server(
+        &self,
+        server: &Destination,
+        warm_up_time: &mut Instant,
+    ) -> anyhow::Result<Infallible> {
         let closes =
             self.connections.iter().map(|connection| Box::pin(connection.wait_until_closed()));
+        // A mix serves no read.
+        let needs_warm_up = !server.is_mix && Instant::now() >= *warm_up_time;
         tokio::select! {
             _ = select_all(closes) => Err(anyhow!("the connection closed")),
             result = self.poll_key(server) => result,
             result = self.send_probes() => result,
-            // A mix serves no read.
-            Err(error) = self.warm_connections(), if !server.is_mix => Err(error.into()),
+            Err(error) = self.warm_connections(warm_up_time), if needs_warm_up => Err(error.into()),
         }
     }
 
     /// Takes each connection through TCP's slow start, so that no client's read has to.
-    async fn warm_connections(&self) -> Result<(), ChannelError> {
+    async fn warm_connections(&self, warm_up_time: &mut Instant) -> Result<(), ChannelError> {
         sleep(WARM_UP_DELAY).await;
         for connection in &self.connections {
             match timeout(WARM_UP_TIMEOUT, connection.post(PADDING_PATH, Bytes::new())).await {
                 Ok(response) => drop(response?),
-                Err(_) => break,
+                Err(_) => {
+                    *warm_up_time = Instant::now() + WARM_UP_BACKOFF;
+                    break;
+                }
             }
         }
         Ok(())

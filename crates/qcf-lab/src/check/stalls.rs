@@ -173,7 +173,15 @@ impl StallMeter<'_> {
                 || count_pending(&spans, gap) >= MIN_OPERATION_COUNT
                 || self.has_stalled_chain(gap)
         };
-        gaps.filter(is_stall).max_by_key(|gap| gap.end - gap.start)
+        // Operations that all succeed before they are due leave no gap.
+        let success_count =
+            spans.iter().filter(|it| it.is_success && times.contains(&it.end_us)).count();
+        let empty_gap = (success_count >= MIN_OPERATION_COUNT).then_some(times.start..times.start);
+        let gaps = Vec::from_iter(gaps);
+        if gaps.is_empty() {
+            return empty_gap;
+        }
+        gaps.into_iter().filter(is_stall).max_by_key(|gap| gap.end - gap.start)
     }
 
     /// Returns whether no server committed a block for longer than the limit within `gap`.

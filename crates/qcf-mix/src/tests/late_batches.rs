@@ -157,3 +157,19 @@ fn exit_takes_the_full_batch_of_an_entry_that_kept_no_room_for_a_late_one() {
     let release = fixture.release_items(&route, items).unwrap();
     assert!((count..=fixture.slot.pass_limit as usize).contains(&release.count_records()));
 }
+
+#[test]
+fn restarted_entry_accepts_the_work_of_an_envelope_for_its_late_batch() {
+    let settings = SlotSettings { record_difficulty: 64, ..SHORT_SETTINGS };
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(settings));
+    let offer = fixture.get_offer(&fixture.open_route(directory.path()).unwrap()).unwrap();
+    let (ticket, (log, record)) = (Ticket::generate(&mut fixture.rng), fixture.create_record());
+    let challenge = offer.compute_challenge(&ticket);
+    let work = Work::solve(&challenge, 64, || std::ops::ControlFlow::Continue(())).unwrap();
+    let (envelope, key) = offer.seal(&ticket, work, log, &record, &mut fixture.rng);
+    let sender = Sender { ticket, envelope, key };
+
+    let route = fixture.open_route(directory.path()).unwrap();
+    run_batches(&mut fixture, &route, &mut Some(&sender), &mut Vec::new()).unwrap();
+    assert!(fixture.collect_receipt(&route, &sender).unwrap());
+}

@@ -121,7 +121,7 @@ impl VerifiedOffer {
         let keys = (self.offer.entry_key.key, self.offer.exit_key.key);
         hash_labeled(
             "qcf-v1-envelope-work",
-            &(self.network_id, self.slot.number, keys, ticket_hash),
+            &(self.network_id, self.slot.get_base_number(), keys, ticket_hash),
         )
     }
 }

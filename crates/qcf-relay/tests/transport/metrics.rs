@@ -31,13 +31,19 @@ async fn metrics_follow_requests_and_servers_and_cover_the_example_alerts() {
     cluster.wait_for_complete_greeting().await;
     let (transport, context) =
         (cluster.create_transport(Pooling::PerOperation), cluster.create_context());
+    // At a relay that has just started, the first read may also wait in the queue.
+    read_records(&transport, &cluster.get_server(0), &context, 100).await.unwrap();
+    let metrics = fetch_metrics(address).await;
+    let has_count =
+        |count: &u32| metrics.contains(&format!("\nqcf_relay_requests_total {count}\n"));
+    let initial_count = (1..=2).find(has_count).expect(&metrics);
     read_records(&transport, &cluster.get_server(0), &context, 100).await.unwrap();
     cluster.gateways[0].kill();
     read_records(&transport, &cluster.get_server(0), &context, 100).await.unwrap_err();
 
     for expected in [
         "servers_reachable 3",
-        "requests_total 2",
+        &format!("requests_total {}", initial_count + 2),
         "failed_requests_total 1",
         "connection_count 1",
         "memory_used_bytes 0",

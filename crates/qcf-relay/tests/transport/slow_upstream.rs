@@ -75,7 +75,14 @@ async fn relay_fetches_no_padding_from_a_mix_and_stops_fetching_it_over_a_slow_l
     wait_until("the padding has begun", async || server_byte_count.load(SeqCst) > 20_000).await;
     // The padding of one connection has 256 KiB, and that of both would take 11 s. Polls add about 70 kB.
     sleep(Duration::from_secs(12)).await;
-    let [server_size, mix_size] = [server_byte_count, mix_byte_count].map(|size| size.load(SeqCst));
+    let [server_size, mix_size] =
+        [&server_byte_count, &mix_byte_count].map(|size| size.load(SeqCst));
     assert!(server_size < 2 * (256 << 10), "the server has sent {server_size} bytes");
     assert!((1..40_000).contains(&mix_size), "the mix has sent {mix_size} bytes");
+
+    cluster.gateways[0].kill();
+    cluster.start_gateway(0);
+    sleep(Duration::from_secs(8)).await;
+    let size = server_byte_count.load(SeqCst);
+    assert!((server_size + 1..2 * (256 << 10)).contains(&size), "{size} bytes in two sessions");
 }

@@ -58,6 +58,17 @@ fn stall_of_over_3_s_under_any_one_fault_violates_p6() {
 }
 
 #[test]
+fn receipts_that_all_come_before_they_are_due_exercise_p6() {
+    let mut history = History::create_valid();
+    history.add_fault(0, Action::Kill, &[3], false);
+    history.advance_time(4000);
+    add_slow_sends(&mut history, 10, 0);
+    history.sends.iter_mut().for_each(|send| send.call.start_us = send.call.end_us);
+    history.registrations.iter_mut().for_each(|it| it.call.start_us = it.call.end_us);
+    assert_eq!(get_status(&history.check(), Promise::P6), Status::Holds);
+}
+
+#[test]
 fn both_steps_of_a_send_can_stall_and_the_wait_for_its_slot_is_no_stall() {
     let upload_until = |upload_ms: i64, slot_end_ms: i64| {
         move |history: &mut History| {
