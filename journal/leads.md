@@ -91,3 +91,6 @@ All are from reading, or were seen once.
 - A start rewrites the vote journal's files, which may fail on a full copy-on-write file system before any period is deleted.
 - Eight `Message-Instance` headers with 6,300 tags each cost 0.1 s of CPU for one mail.
 - A paused exit may use up a slow sync's timeout. A refused resend whose original was saved may say "safe to send again".
+- A watch's wait for the profile's lock can change which poll is skipped on a slow link.
+- A full listener may evict a connection as idle while its response is still buffered. The client downloads each intake's copy of a proof, and at about 17 kbit/s then gets no checkpoint in time.
+- A `release-N` file of another identity key fills an exit's window until it expires.
