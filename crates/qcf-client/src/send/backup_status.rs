@@ -59,8 +59,8 @@ impl Profile {
         })
     }
 
-    /// Returns the outbox entries without a receipt that await one or whose request is open, with named
-    /// requests and replies. A wipe would destroy the only means to finish them or to find out whether
+    /// Returns the outbox entries without a receipt that await one, are replies, or whose request is
+    /// open. A wipe would destroy the only means to finish them or to find out whether
     /// they arrived, which no backup says.
     pub fn list_unconfirmed_requests(&self) -> Result<Vec<OutboxEntry>, ProfileError> {
         self.read(|transaction| {
@@ -68,7 +68,8 @@ impl Profile {
             for entry in transaction.list::<OutboxEntry>()? {
                 if entry.status.get_pending_receipt().is_some()
                     || (!entry.status.is_resolved()
-                        && transaction.get::<OpenRequest>(&entry.get_id())?.is_some())
+                        && (entry.is_reply()
+                            || transaction.get::<OpenRequest>(&entry.get_id())?.is_some()))
                 {
                     entries.push(entry);
                 }

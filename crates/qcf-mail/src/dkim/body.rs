@@ -154,7 +154,8 @@ fn find_first_part<'a>(body: &'a [u8], boundary: &str) -> Option<&'a [u8]> {
     let is_standard = has_standard_preamble
         // Without the closing delimiter, a responder's words could be the rest of a stranger's last part.
         && !epilogue.is_empty()
-        && ![preamble, epilogue].into_iter().any(has_hidden_ticket_number)
+        // A responder may close it all the same, with a line of dashes or a stranger's name.
+        && !has_hidden_ticket_number(body)
         && delimiter.trim_ascii_end().strip_prefix(b"--") == Some(boundary.as_bytes())
         // A boundary with a space could be a separator such as "-----Original Message-----".
         // Those of HCL Notes begin with "=_".

@@ -36,9 +36,9 @@ pub struct Connector<'a> {
 impl<'a> Connector<'a> {
     pub fn new(pool: &'a Pool, context: &'a OperationContext) -> Self {
         context.selection.lock().initialize_order(|| {
-            let order = pool.order_relays(context);
+            let (order, relay_count) = pool.order_relays(context);
             if let Some(&relay_index) = order.first() {
-                context.record_first_relay(FirstRelay { relay_index, relay_count: order.len() });
+                context.record_first_relay(FirstRelay { relay_index, relay_count });
             }
             order
         });

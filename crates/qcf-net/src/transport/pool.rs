@@ -155,8 +155,8 @@ impl Pool {
     }
 
     /// Returns the relay indexes in the order in which an operation tries them, with failed relays
-    /// last.
-    pub fn order_relays(&self, context: &OperationContext) -> Vec<usize> {
+    /// last, and the number of relays from which the first was drawn.
+    pub fn order_relays(&self, context: &OperationContext) -> (Vec<usize>, usize) {
         let (mut order, mut failed): (Vec<_>, Vec<_>) = self
             .list_relay_indexes()
             .into_iter()
@@ -164,8 +164,9 @@ impl Pool {
         for indexes in [&mut order, &mut failed] {
             indexes.shuffle(&mut rand::rng());
         }
+        let choice_count = if order.is_empty() { failed.len() } else { order.len() };
         order.extend(failed);
-        order
+        (order, choice_count)
     }
 
     pub fn get_relay_address(&self, relay_index: usize) -> String {

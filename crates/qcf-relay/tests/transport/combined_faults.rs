@@ -23,6 +23,19 @@ fn start_with_dead_relay() -> Cluster {
     cluster
 }
 
+/// A watch takes its link for slow if the only relay that it can choose is.
+#[tokio::test]
+async fn failed_relay_is_not_counted_among_an_operations_choices() {
+    let cluster = start_with_dead_relay();
+    let (transport, mut counts) = (cluster.create_transport(Pooling::PerOperation), Vec::new());
+    for _ in 0..2 * OPERATION_COUNT {
+        let context = cluster.create_context();
+        transport.connect(&context).await.unwrap();
+        counts.push(context.get_first_relay().unwrap().relay_count);
+    }
+    assert!(counts[0] == 3 && counts.contains(&2), "{counts:?}");
+}
+
 #[tokio::test]
 async fn dead_relay_is_not_blamed_for_an_unreachable_mix_or_server() {
     let cluster = start_with_dead_relay();

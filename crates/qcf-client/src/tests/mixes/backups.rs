@@ -167,3 +167,21 @@ async fn request_that_another_codename_restored_is_backed_up_under_the_own_one()
         assert_eq!(last_device.get_profile().list_missing_backups().unwrap(), []);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reply_that_ends_unknown_stays_unconfirmed() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let (source, reporter) = (User::new(&simulation), User::register(&simulation, &get_ada()));
+    let request_id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+    reporter.fetch_fresh().await;
+    let id = reporter.reply(&request_id, &create_note("answer")).await.unwrap().id.unwrap();
+    let profile = reporter.get_profile();
+    assert!(profile.list_unconfirmed_requests().unwrap().is_empty());
+    let stored = profile.write(|transaction| {
+        let mut entry = transaction.get::<crate::OutboxEntry>(&id)?.unwrap();
+        entry.status = crate::SendStatus::Unknown;
+        transaction.put(&entry)
+    });
+    stored.unwrap();
+    assert_eq!(profile.list_unconfirmed_requests().unwrap().len(), 1);
+}

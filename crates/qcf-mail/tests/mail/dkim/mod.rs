@@ -333,6 +333,11 @@ async fn unsigned_mime_headers_hide_no_ticket_number() {
         (&encoded_html, BASE64_MIME.encode(format!("{body}<{ticket}").as_bytes())),
         (multipart, format!("--b\r\n\r\n{body}--b--{ticket}")),
         (multipart, format!("--b\r\n\r\n{body}--b\r\n{ticket}")),
+        (multipart, format!("--b\r\n\r\n{body}--b\r\n{ticket}--b--\r\n")),
+        (
+            "Content-Type: multipart/mixed; boundary=\"-\"",
+            format!("---\r\n\r\n{body}---\r\n{ticket}----------\r\nHelp desk\r\n"),
+        ),
         (multipart, format!("This is a MIME,{ticket}--b\r\n\r\n{body}--b--\r\n")),
         ("Content-Type: text/plain; charset=iso-2022-jp", format!("{body}\x1b$B{ticket}")),
         (&quoted_html, format!("<p>{body}=3C!--</p><p>Ticket <b>4711</b></p>\r\n")),
