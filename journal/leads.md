@@ -94,3 +94,6 @@ All are from reading, or were seen once.
 - A watch's wait for the profile's lock can change which poll is skipped on a slow link.
 - A full listener may evict a connection as idle while its response is still buffered. The client downloads each intake's copy of a proof, and at about 17 kbit/s then gets no checkpoint in time.
 - A `release-N` file of another identity key fills an exit's window until it expires.
+- In an outage, a fetch at 32 kbit/s took about 90 s and 285 kB, against 6 s and 22 kB without one. With a round trip of 6 s it had not ended after 240 s. The host's load was 65 to 94.
+- Repeating a `change submit` that changed both relays and servers may say that nothing was submitted, although it has applied.
+- After a catch-up, a server may log final views as lost.
