@@ -10,9 +10,10 @@
 
 **Cost.** CI takes longer by the promise check's time.
 
-**Two more tests that failed now and then,** each once in CI:
+**Three more tests that failed now and then,** each once in CI:
 
 | Test | Cause | Change |
 |---|---|---|
 | `metrics_follow_requests_and_servers_...` | At a relay that had just started, the first read also waited in the queue, which is a request. It failed 33 of 300 runs on 4 busy cores | It counts exactly two requests after a first read |
 | `slots_of_5_s_cross_the_end_of_a_period_...` | Every receipt came before it was due, so the checker saw no gap and called P6 not exercised | Ten successes without a gap exercise it. No limit changed |
+| `wrong_clock_fails_nothing_...` | The program `faketime` found the semaphore of a killed process with its id, and printed no path | The test names the library itself, and still checks its effect |

@@ -8,16 +8,17 @@ use serde_json::Value;
 use crate::harness::{TestClient, TestCluster};
 
 const DAY_S: i64 = 86_400;
+/// Debian's, in which the loader expands `$LIB`. The program `faketime` fails if a killed process with
+/// its id has left a semaphore.
+const LIBRARY_PATH: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 
 /// The environment of a process whose wall clock is off by a fixed time.
 pub struct WrongClock(pub [(&'static str, String); 3]);
 
 impl WrongClock {
     pub fn new(offset_s: i64) -> Self {
-        let library =
-            read_output(Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]));
         let variables = [
-            ("LD_PRELOAD", library),
+            ("LD_PRELOAD", LIBRARY_PATH.to_owned()),
             ("FAKETIME", format!("{offset_s:+}")),
             ("FAKETIME_DONT_FAKE_MONOTONIC", "1".to_owned()),
         ];
