@@ -19,4 +19,4 @@ a peer whose blocks are late is asked for no more. A first test at 20 kB/s could
 **Tests.** `a_transfer_on_a_slow_link_takes_about_the_time_of_its_bytes` in the simulation, and
 `peer_is_transferring_while_a_slow_message_arrives_and_not_while_it_is_idle` on real sockets.
 
-**Open again.** The script that first showed it passed at 0246b73, in 13 s. At 807ea24, at a host load of about 20, the wiped server received 30 MB in 120 s and stored nothing. The cause is not traced.
+**Open again.** The script that first showed it passed at 0246b73, in 13 s. At 807ea24, in two of five runs, the wiped server received 30 MB in 120 s and stored nothing. The others took 12 to 27 s. The cause is not traced.
