@@ -9,4 +9,6 @@
 **Fix.** The text format writes them to standard output before the send, and to standard error too unless both are the terminal. With `--json` they go to
 standard error before it, and into the result. If that first write fails, nothing is sent.
 
+**Cost.** The words are on standard output, so a script must keep that out of its logs. A send whose first write fails is not made.
+
 **Tests.** `sending::failing_output_loses_no_codename_and_makes_no_saved_send_a_failure`.

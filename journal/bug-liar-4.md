@@ -8,4 +8,6 @@
 
 **Fix.** That of mail-3.
 
+**Cost.** That of mail-3.
+
 **Test.** Those of mail-3 and mail-11.

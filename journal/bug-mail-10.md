@@ -13,4 +13,6 @@ has new credentials. A junk folder's quoted name is unescaped.
 **Other options and wrong guesses.** Responses that imap-proto cannot parse still fail the connection: a keyword with `%`, which RFC 3501
 forbids, extended `LIST` data that qcf does not ask for, and a server without IMAP4rev1.
 
+**Cost.** None measured or expected.
+
 **Test.** The server of `qcf-mail/tests/mail/imap.rs` sends the warning. `periodic_login_stops_after_a_refusal`.

@@ -11,4 +11,6 @@
 **Other options and wrong guesses.** Refusing them would change which addresses are valid. Without the ASCII letter, Japanese and Hebrew
 names would get the hint.
 
+**Cost.** A send to a real address with such a character needs a confirmation.
+
 **Test.** `imitations_of_punctuation_get_a_hint`.

@@ -7,4 +7,6 @@ skips its collections after a link failure, so it left a waiting receipt uncolle
 
 **Cause and fix.** Those of [network-7](bug-network-7.md): a call is a link failure only if no relay answered it.
 
+**Cost.** That of network-7.
+
 **Tests.** Both tests of a dead relay in qcf-relay's `combined_faults` check the blame. On real processes, 0 of 24 sends and outboxes failed.

@@ -8,4 +8,6 @@
 
 **Fix.** New changes with such a key are refused. For a configuration that has one already, the relay keeps the server and omits the mix, which then counts as a dead one.
 
+**Cost.** Such a mix gets no sends until a change gives it its own key.
+
 **Tests.** `mix_with_the_key_of_a_server_does_not_replace_that_server` in qcf-relay.

@@ -10,4 +10,6 @@ showed no word until its backups had receipts.
 **Fix.** The thread says that the note awaits its receipt. A restore that finds nothing says, also on the page, that a recent request may still be on its way. On a
 terminal, `qcf codename` shows the words before it waits, and says that they are not ready. The JSON is unchanged.
 
+**Cost.** None measured or expected.
+
 **Tests.** `sending::send_that_awaits_its_slot_is_called_neither_unknown_nor_misaddressed`.

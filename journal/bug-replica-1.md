@@ -12,4 +12,6 @@ catches a panic, which then ends only it.
 **Other options and wrong guesses.** Overflow checks for yasna would turn its [endless loop](bug-replica-2.md) into this panic, and catching
 panics alone would leave the loop.
 
+**Cost.** qcf maintains a small BER reader of its own. No time was measured.
+
 **Test.** `qcf-mail/tests/mail/dkim/mutations.rs`, and `qcf-tasks/src/panics.rs`.

@@ -8,4 +8,6 @@
 
 **Fix.** That of [replica-1](bug-replica-1.md). Every step of the new reader consumes input.
 
+**Cost.** That of replica-1.
+
 **Test.** `lengths_that_overflow_in_signed_data_are_refused`.

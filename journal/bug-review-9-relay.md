@@ -8,4 +8,6 @@
 
 **Fix.** `qcf_files::create_atomically` syncs a temporary file, gives it its name unless that exists, and syncs the directory.
 
+**Cost.** A file sync and a directory sync, once.
+
 **Tests.** `transport::init_that_is_killed_while_it_writes_the_key_can_be_repeated`. No test cuts the power.
