@@ -82,7 +82,7 @@ impl Client {
     pub async fn set_profile_key(&self, profile_key: Vec<u8>) -> Result<()> {
         let (profile, key) = (self.inner.get_profile().clone(), Zeroizing::new(profile_key));
         let change = run_undoable(move || Ok(profile.change_secret(Some(parse_key(&key)?))?));
-        change.await.map(SecretChange::keep)
+        change.await.map(keep_secret)
     }
 
     /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
@@ -92,7 +92,7 @@ impl Client {
         let change = run_undoable(move || {
             Ok(profile.change_secret(passphrase.as_deref().map(ProfileSecret::Passphrase))?)
         });
-        change.await.map(SecretChange::keep)
+        change.await.map(keep_secret)
     }
 }
 
@@ -146,6 +146,11 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     let client =
         qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
     Ok(client.with_thread_count(config.thread_count.into()))
+}
+
+/// The app may cancel a call until it has taken the result.
+fn keep_secret(change: SecretChange) {
+    uniffi::set_completion_hook(|| change.keep());
 }
 
 fn parse_key(key: &[u8]) -> Result<ProfileSecret<'_>> {

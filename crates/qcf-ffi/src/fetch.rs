@@ -161,7 +161,7 @@ impl Drop for ListenerGuard {
     }
 }
 
-/// The app may cancel a call whose report is on its way from the library's thread.
+/// The app may cancel a call until it has taken the report.
 fn guard_report(
     client: &qcf_client::Client,
     report: qcf_client::FetchReport,
@@ -170,7 +170,7 @@ fn guard_report(
 }
 
 fn keep_report((guard, report): (ReportGuard, FetchReport)) -> FetchReport {
-    guard.keep();
+    uniffi::set_completion_hook(|| guard.keep());
     report
 }
 

@@ -2,7 +2,13 @@
 
 import java.io.File
 import java.util.concurrent.atomic.AtomicReference
+import kotlin.concurrent.thread
+import kotlin.coroutines.AbstractCoroutineContextElement
+import kotlin.coroutines.Continuation
+import kotlin.coroutines.ContinuationInterceptor
 import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.cancel
 import kotlinx.coroutines.cancelAndJoin
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.launch
@@ -50,6 +56,14 @@ fun main(arguments: Array<String>) = runBlocking {
         checkEqual(replied.sessionKey!!.toList(), reply.sessionKey.toList())
         watch.cancelAndJoin()
         check(source.fetch().isFresh)
+
+        // A fetch that is cancelled when its result is ready leaves its messages to the next.
+        checkEqual(Outcome.SAVED, source.send(ADDRESS, "Second").outcome)
+        launch(CancellingInterceptor, CoroutineStart.UNDISPATCHED) {
+            reporter.fetch()
+            error("the cancelled fetch has returned")
+        }.join()
+        checkEqual(listOf("Second"), reporter.fetch().messages.map { it.note })
     }
 }
 
@@ -67,6 +81,17 @@ suspend fun registerWithPastedCodes(client: Client, mailDirectory: File) {
     val text = mailDirectory.listFiles()!!.joinToString("\n") { it.readText() }
     val registration = client.registerAddress(ADDRESS, Proof.PastedCodes(text), listener)
     check(registration.validShareCount >= quorum)
+}
+
+/** Cancels a coroutine between the library's wake-up and the last poll of its call. */
+object CancellingInterceptor : AbstractCoroutineContextElement(ContinuationInterceptor), ContinuationInterceptor {
+    override fun <T> interceptContinuation(continuation: Continuation<T>) =
+        Continuation<T>(continuation.context) { result ->
+            thread {
+                continuation.context.cancel()
+                continuation.resumeWith(result)
+            }
+        }
 }
 
 class FirstMessage : WatchListener {

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from collections.abc import Awaitable
 from pathlib import Path
 
 import qcf
@@ -97,6 +98,17 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         )
         self.assertEqual(await client.get_address(), address)
         return client
+
+    async def cancel_at_last_await(self, call: Awaitable[object]) -> None:
+        """Steps `call` like a task, and cancels it once its result is ready."""
+        steps = call.__await__()
+        while True:
+            future = next(steps)
+            await asyncio.wait([future])
+            if future.result() == UNIFFI_POLL_READY:
+                break
+        with self.assertRaises(asyncio.CancelledError):
+            steps.throw(asyncio.CancelledError())
 
     async def test_shared_files_register(self) -> None:
         address, recorder = "fay@news.example", RegisterRecorder()
@@ -231,7 +243,6 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         self.assertTrue((await reporter.fetch()).is_fresh)
         self.assertEqual((await reporter.list_inbox()).total_count, 1)
 
-    @unittest.expectedFailure  # journal/bug-source-4.md
     async def test_fetch_that_is_cancelled_at_its_last_await_loses_no_listing(
         self,
     ) -> None:
@@ -239,18 +250,20 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         reporter = await self.register_client(address)
         await reporter.fetch()
         await reporter.send_named(address, "Named")
-        # Steps the coroutine like a task, and cancels it once its result is ready.
-        call = reporter.fetch().__await__()
-        while True:
-            future = next(call)
-            await asyncio.wait([future])
-            if future.result() == UNIFFI_POLL_READY:
-                break
-        with self.assertRaises(asyncio.CancelledError):
-            call.throw(asyncio.CancelledError())
-        async with asyncio.timeout(3):
-            while not (await reporter.fetch()).messages:
-                await asyncio.sleep(0.1)
+        await self.cancel_at_last_await(reporter.fetch())
+        await self.cancel_at_last_await(reporter.sync())
+        other_client = await self.open_client(address)
+        messages = (await other_client.fetch()).messages
+        self.assertEqual([message.note for message in messages], ["Named"])
+        self.assertEqual((await reporter.fetch()).messages, [])
+
+    async def test_secret_change_that_is_cancelled_at_its_last_await_is_undone(
+        self,
+    ) -> None:
+        client = await self.open_client("encrypted", passphrase="first")
+        await self.cancel_at_last_await(client.set_passphrase("second"))
+        await self.cancel_at_last_await(client.set_profile_key(bytes(32)))
+        await self.open_client("encrypted", passphrase="first")
 
     async def test_watch_delivers_until_it_is_cancelled(self) -> None:
         reporter, queue = await self.register_client("cy@news.example"), WatchQueue()
