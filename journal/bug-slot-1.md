@@ -11,6 +11,6 @@ The source got a receipt, and the recipient's fetches were fresh and complete wi
 
 **Set aside.** Servers cannot keep such a period closed, since no block says which release built it. An exit could give up the slots that 0.2.0 opened, which loses accepted sends.
 
-**Cost.** Only such a profile reads the period's last hour again, once. A message that she has deleted returns if it is from that hour, or from up to 32 records before it ([vote-1](bug-vote-1.md)).
+**Cost.** Only such a profile reads the period's last hour again, once. A message that she has deleted returns if it is from that hour ([vote-1](bug-vote-1.md)).
 
 **Test.** `upgrade_reads_the_end_of_a_period_that_release_0_2_has_closed_early` in `qcf-client`.

@@ -73,7 +73,7 @@ impl Downloaded {
 /// Leaves `target` where a repeat would start. `announced_count` is what an earlier download has missed.
 pub(super) async fn download_mailbox(
     operation: Arc<Operation>,
-    Target { scope, fetch_plan, is_interactive, .. }: &mut Target,
+    Target { scope, fetch_plan, downloaded_time_ms, is_interactive, .. }: &mut Target,
     announced_count: u64,
     allowance: QueueAllowance,
     deadline: Instant,
@@ -82,6 +82,7 @@ pub(super) async fn download_mailbox(
 ) -> Downloaded {
     fetch_plan.time_budget = Some(deadline.saturating_duration_since(Instant::now()));
     let (mailbox, mut cursors) = (scope.mailbox, fetch_plan.cursors.clone());
+    let first_period = *fetch_plan.periods.start();
     let (mut total_count, mut downloaded_count) = (0, 0);
     let on_event = |event| match event {
         FetchEvent::Total(count) => {
@@ -98,7 +99,16 @@ pub(super) async fn download_mailbox(
             let (log, positions) = (page.get_head().get_log(), page.get_positions());
             on_step(DownloadStep::Downloaded(positions.end - positions.start));
             downloaded_count += positions.end - positions.start;
-            let start = cursors.get(&log.period).map_or(0, |cursor| *cursor).max(positions.start);
+            let mut start =
+                cursors.get(&log.period).map_or(0, |cursor| *cursor).max(positions.start);
+            // The user may have deleted the messages of records that were downloaded before.
+            if let Some(time_ms) = downloaded_time_ms.filter(|_| log.period == first_period)
+                && let Some(index) =
+                    page.get_records().iter().rposition(|it| it.is_expired(time_ms))
+            {
+                start = start.max(positions.start + index as u64 + 1);
+                on_update(Update::Start { mailbox, period: log.period, position: start });
+            }
             if start < positions.end {
                 let records = page.get_records()[(start - positions.start) as usize..].to_vec();
                 let page = QueuedPage { mailbox, log, start, records };

@@ -36,6 +36,9 @@ pub(super) struct Target {
     pub fetch_plan: FetchPlan,
     /// If present, the mailbox is read only if the call finds that this agreed time has passed.
     pub due_time_ms: Option<u64>,
+    /// A record of the first period that had expired at this time has been downloaded before, and so
+    /// has every record that precedes it.
+    pub downloaded_time_ms: Option<u64>,
     /// Whether a person waits for it, which is worth the relay's padding.
     pub is_interactive: bool,
 }
@@ -157,6 +160,9 @@ fn create_target(
     // A period that the upgrade from format version 4 has reopened has a check, and no cursor.
     let checked_end_ms = Some(schedule.get_period_end_ms(first_period))
         .filter(|end_ms| subscription.checked_time_ms >= Some(*end_ms));
+    // Only a record with the period's last expiry can be agreed after its expiry.
+    let downloaded_time_ms = (checked_end_ms.and(subscription.checked_time_ms))
+        .map(|time_ms| time_ms.min(schedule.get_last_expiry_ms(first_period) / 1000 * 1000));
     let fetch_plan = FetchPlan {
         periods: first_period..=last_period,
         cursors: subscription.cursors,
@@ -165,7 +171,13 @@ fn create_target(
             .max(checked_end_ms),
         ..FetchPlan::new(selector)
     };
-    Ok(Some(Target { scope, fetch_plan, due_time_ms: None, is_interactive: false }))
+    Ok(Some(Target {
+        scope,
+        fetch_plan,
+        due_time_ms: None,
+        downloaded_time_ms,
+        is_interactive: false,
+    }))
 }
 
 /// Returns a mailbox whose polling has ended, and whose records or messages no call has reported.

@@ -228,7 +228,8 @@ impl Transaction<'_> {
         subscriptions.try_for_each(|it| self.put(&Subscription { due_time_ms: None, ..it }))
     }
 
-    /// Skips the records before `position`, which were agreed before a reply could be.
+    /// Skips the records before `position`, which were agreed before a reply could be or have been
+    /// downloaded before.
     pub(crate) fn store_start(
         &self,
         mailbox: Mailbox,
