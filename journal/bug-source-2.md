@@ -10,8 +10,8 @@
 In the same test, the watch then made 71 to 112 polls in six runs, and kept polling during slow connections.
 
 A poll also held its admission while it waited for the profile's lock, so decryption could lengthen the time in which others were skipped. It is now admitted after that wait.
-This part was found by reading and has no test. The wait still delays the poll's own start, as on a fast link.
+This part was found by reading. The wait still delays the poll's own start, as on a fast link.
 
 **Cost.** A slow link is recognized a poll or two later. Whoever slows the link or two relays can still pause all polls together.
 
-**Test.** `tests::shared_link::watch_keeps_its_schedules_although_one_relay_is_slow` in `qcf-client`.
+**Tests.** `watch_keeps_its_schedules_although_one_relay_is_slow` and `poll_that_waits_for_the_profile_does_not_count_as_running_on_a_slow_link` in `tests::shared_link` of `qcf-client`.

@@ -3,14 +3,18 @@
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::oneshot,
+    task::spawn_blocking,
+    time::{Instant, advance, sleep},
+};
 
 use super::{
     pair::Pair,
     simulation::{Behavior, Simulation},
     user::{DAY_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
 };
-use crate::{Error, FetchOptions, Freshness, SendOptions, WatchEvent};
+use crate::{Error, FetchOptions, Freshness, SendOptions, WatchEvent, profile::Transaction};
 
 /// The timeout, the window in which downloads start, and a round trip.
 const MAX_OUTAGE_TIME: Duration = Duration::from_millis(15_500);
@@ -135,6 +139,45 @@ async fn watch_keeps_its_schedules_although_one_relay_is_slow() {
     }
     let poll_count = *poll_count.lock();
     assert!(poll_count > 120, "{poll_count} polls; the schedules have about 165");
+}
+
+/// A poll that was admitted before its wait would stop counting as running after a minute of it.
+#[tokio::test(start_paused = true)]
+async fn poll_that_waits_for_the_profile_does_not_count_as_running_on_a_slow_link() {
+    let simulation = Simulation::new(4);
+    let source = prepare_slow_source_in(&simulation).await;
+    let watch = source.watch(Duration::from_secs(10), |_| {});
+    let find_overlap = async {
+        sleep(Duration::from_secs(300)).await;
+        let (locked_sender, locked_receiver) = oneshot::channel();
+        let (release_sender, release_receiver) = oneshot::channel::<()>();
+        let profile = source.get_profile().clone();
+        let hold_lock = |_: &Transaction| {
+            locked_sender.send(()).unwrap();
+            Ok(release_receiver.blocking_recv())
+        };
+        let holder = spawn_blocking(move || profile.read(hold_lock));
+        locked_receiver.await.unwrap();
+        // The paused clock does not advance by itself while a blocking task runs.
+        for _ in 0..2000 {
+            advance(Duration::from_millis(100)).await;
+        }
+        simulation.take_calls();
+        drop(release_sender);
+        assert!(holder.await.unwrap().is_ok());
+        let mut calls = Vec::new();
+        while calls.is_empty() {
+            sleep(Duration::from_millis(100)).await;
+            calls = simulation.take_calls();
+        }
+        sleep(Duration::from_secs(1)).await;
+        calls.extend(simulation.take_calls());
+        calls.iter().any(|call| call.operation != calls[0].operation)
+    };
+    tokio::select! {
+        Err(error) = watch => panic!("{error}"),
+        has_overlap = find_overlap => assert!(!has_overlap, "several polls run at once"),
+    }
 }
 
 #[tokio::test(start_paused = true)]
