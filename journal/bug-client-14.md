@@ -15,4 +15,4 @@ replaced a later edit of its note; it now exits with 2 and names the draft.
 **Cost.** A mistyped address with a note now creates the profile, to hold the draft.
 
 **Tests.** `failing_output_loses_no_codename_and_makes_no_saved_send_a_failure`, `draft_is_kept_for_an_invalid_address_and_signed_only_with_the_named_option`,
-`edit_of_a_draft_that_was_sent_is_kept_as_a_new_draft` and `profile_directory_that_others_can_list_gets_a_warning` in `sending`.
+`edit_of_a_draft_that_was_sent_is_kept_as_a_new_draft` in `sending`. [mode-1](bug-mode-1.md) has replaced the warning and its test.

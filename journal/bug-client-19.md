@@ -9,7 +9,7 @@
 **Fix.** After any finding of SQLite, the profile checks the whole file, or is opened again. If that passes, the error is one of I/O.
 
 **Set aside, and wrong guesses.** The first guess was that only SQLite's `errno`, an unsafe call, tells the two apart. Reading the file through a second descriptor would release the process's locks on it.
-A read that fails twice still counts as damage, as a bad sector is.
+A read that failed twice still counted as damage, until [store-1](bug-store-1.md).
 
 **Cost.** One read of the file after such an error.
 

@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use super::{
     ProfileErrorKind,
     cipher::{Cipher, Header, ProfileSecret},
+    disk_error::attribute_error,
     error::NotDurable,
     manifest::{Manifest, RowIndex},
     message_store::InboxIndex,
@@ -24,6 +25,7 @@ use super::{
 };
 
 pub(super) const FILE_NAME: &str = "profile.db";
+const TEMPORARY_FILE_PREFIX: &str = ".profile-";
 /// "qcfp" in ASCII.
 pub(super) const APPLICATION_ID: u32 = 0x7163_6670;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
@@ -97,9 +99,12 @@ impl Database {
             create_file(directory, new_cipher.insert(Cipher::generate(secret)?))?;
         }
         restrict_to_owner(&path)?;
+        // A restored copy may be in a directory of any mode. It must open even if that mode stays.
+        let _ = restrict_directory(directory);
         let (file_id, connection) = (read_file_id(&path)?, connect(&path)?);
-        let version = read_format_version(&connection)?;
-        let header = read_header(&connection)?;
+        let (version, header) = read_format_version(&connection)
+            .and_then(|version| Ok((version, read_header(&connection)?)))
+            .map_err(|kind| attribute_error(&connection, kind))?;
         // The header differs if a concurrent command created the file first.
         let cipher = match new_cipher.filter(|cipher| cipher.header == header) {
             Some(cipher) => cipher,
@@ -112,7 +117,7 @@ impl Database {
                 ProfileErrorKind::Io(error) => add_context(error, format_args!(
                     "its upgrade from format version {version} needs a writable disk with free space"
                 )).into(),
-                kind => kind,
+                kind => attribute_error(&database.connection, kind),
             })?;
             database.normalize_layout();
         }
@@ -183,7 +188,8 @@ impl Database {
         Ok(result)
     }
 
-    /// Returns `kind`, or an I/O error in place of damage that a check of the whole file does not find.
+    /// Returns `kind`, or an I/O error in place of damage that a check of the whole file does not find,
+    /// or that a failure of the disk can explain.
     pub fn confirm_damage(&mut self, kind: ProfileErrorKind) -> ProfileErrorKind {
         if kind.is_sqlite_finding()
             && self.run_transaction(TransactionBehavior::Deferred, |it| it.check_rows()).is_ok()
@@ -193,7 +199,7 @@ impl Database {
             )
             .into();
         }
-        kind
+        attribute_error(&self.connection, kind)
     }
 
     /// Makes the last commit durable by another. A sync alone could succeed without a write.
@@ -509,11 +515,9 @@ fn create_file(directory: &Path, cipher: &Cipher) -> StorageResult<()> {
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
     builder.recursive(true).create(directory)?;
-    if fs::read_dir(directory)?.next().is_none() {
-        restrict_to_owner(directory)?;
-    }
+    restrict_directory(directory)?;
 
-    let file = tempfile::Builder::new().prefix(".profile-").tempfile_in(directory)?;
+    let file = tempfile::Builder::new().prefix(TEMPORARY_FILE_PREFIX).tempfile_in(directory)?;
     create_schema(&connect(file.path())?, cipher)?;
     randomize_change_counter(file.as_file())?;
     match file.persist_noclobber(directory.join(FILE_NAME)) {
@@ -561,6 +565,35 @@ fn randomize_change_counter(mut file: &fs::File) -> io::Result<()> {
     file.sync_data()
 }
 
+/// Keeps other users out of `directory`, or fails if they may need it: it holds anything but its
+/// owner's profile, or is sticky like `/tmp`.
+fn restrict_directory(directory: &Path) -> StorageResult<()> {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::MetadataExt;
+        const STICKY_BIT: u32 = 0o1000;
+        let metadata = fs::metadata(directory)?;
+        if metadata.mode() & 0o077 == 0 {
+            return Ok(());
+        }
+        let mut is_shared = metadata.mode() & STICKY_BIT != 0;
+        let mut entries = fs::read_dir(directory)?;
+        while !is_shared && let Some(entry) = entries.next().transpose()? {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_profile_file = name.trim_end_matches("-journal") == FILE_NAME
+                || name.starts_with(TEMPORARY_FILE_PREFIX);
+            is_shared =
+                !is_profile_file || entry.metadata().is_ok_and(|it| it.uid() != metadata.uid());
+        }
+        // A concurrent command may have restricted the directory before it added its files.
+        let mode = fs::metadata(directory)?.mode() & 0o7777;
+        if is_shared && mode & 0o077 != 0 {
+            return Err(ProfileErrorKind::SharedDirectory { mode });
+        }
+    }
+    Ok(restrict_to_owner(directory)?)
+}
+
 fn restrict_to_owner(path: &Path) -> io::Result<()> {
     #[cfg(unix)]
     {
@@ -605,7 +638,9 @@ fn connect(path: &Path) -> StorageResult<Connection> {
         OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX,
     )?;
     connection.busy_timeout(LOCK_TIMEOUT)?;
-    connection.execute_batch(SETTINGS)?;
+    connection
+        .execute_batch(SETTINGS)
+        .map_err(|error| attribute_error(&connection, error.into()))?;
     Ok(connection)
 }
 

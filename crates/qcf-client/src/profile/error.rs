@@ -22,6 +22,11 @@ pub enum ProfileErrorKind {
     Damaged(String),
     #[error("format version {found} is not supported; this release reads 1 to {supported}")]
     UnsupportedVersion { found: u32, supported: u32 },
+    #[error(
+        "a new profile needs a directory with mode 0700, and this one has mode {mode:04o} and other \
+         files or users; name a new directory, which may be inside it"
+    )]
+    SharedDirectory { mode: u32 },
     #[error("it is encrypted, and no passphrase was given")]
     PassphraseRequired,
     #[error("the passphrase is wrong")]

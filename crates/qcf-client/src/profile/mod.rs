@@ -10,6 +10,7 @@ mod credential;
 mod database;
 mod devices;
 mod directory_lock;
+mod disk_error;
 mod error;
 mod follow_ups;
 mod ids;
@@ -84,7 +85,8 @@ pub struct Profile {
 impl Profile {
     /// Opens the profile in `directory`, or creates it, encrypted if there is a `passphrase`.
     ///
-    /// A profile that was created without a passphrase ignores `passphrase`.
+    /// A profile that was created without a passphrase ignores `passphrase`. A new profile needs a
+    /// `directory` that is missing or empty, or has mode 0700.
     pub fn open(
         directory: impl AsRef<Path>,
         passphrase: Option<&str>,

@@ -65,6 +65,34 @@ fn only_the_owner_can_read_a_profile() {
     assert_eq!(get_mode(&file), 0o600);
 }
 
+#[cfg(unix)]
+#[test]
+fn shared_directory_keeps_its_mode_and_gets_no_new_profile() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, other_file) = (directory.path(), directory.path().join("notes"));
+    let open_with_mode = |mode| {
+        fs::set_permissions(directory, fs::Permissions::from_mode(mode)).unwrap();
+        let result = read_rows(directory, None).map(|rows| rows.len());
+        (result, fs::metadata(directory).unwrap().permissions().mode() & 0o7777)
+    };
+    let check_refusal = |mode| {
+        let (result, new_mode) = open_with_mode(mode);
+        assert!(matches!(result, Err(ProfileErrorKind::SharedDirectory { .. })), "{result:?}");
+        assert_eq!((new_mode, Profile::exists(directory)), (mode, false));
+    };
+    check_refusal(0o1777);
+    fs::write(&other_file, "").unwrap();
+    [0o755, 0o750, 0o711].into_iter().for_each(check_refusal);
+    assert!(matches!(open_with_mode(0o700), (Ok(0), 0o700)));
+
+    create_profile(directory, None, 1);
+    assert!(matches!(open_with_mode(0o755), (Ok(1), 0o755)));
+    fs::remove_file(other_file).unwrap();
+    assert!(matches!(open_with_mode(0o1777), (Ok(1), 0o1777)));
+    assert!(matches!(open_with_mode(0o755), (Ok(1), 0o700)));
+}
+
 #[test]
 fn failed_transaction_changes_nothing() {
     let directory = tempfile::tempdir().unwrap();

@@ -165,6 +165,7 @@ fn wipe_leaves_other_files_that_are_named_like_those_of_a_profile() {
 #[test]
 fn wipe_removes_a_damaged_profile_and_refuses_a_foreign_database_or_link() {
     let directory = tempfile::tempdir().unwrap();
+    fs::set_permissions(&directory, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
     let [path, other_path] = ["profile.db", "notes"].map(|name| directory.path().join(name));
     fs::write(&other_path, "kept").unwrap();
     // Nothing tells this from another program's file.

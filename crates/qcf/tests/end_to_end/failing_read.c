@@ -1,4 +1,4 @@
-// Fails the positioned read with the index FAILED_READ.
+// Fails the positioned read with the index FAILED_READ, and every FAILURE_INTERVAL-th one after it.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -9,7 +9,8 @@
 static int read_count;
 
 ssize_t pread64(int descriptor, void *buffer, size_t size, off64_t offset) {
-    if (__sync_fetch_and_add(&read_count, 1) == atoi(getenv("FAILED_READ"))) {
+    int distance = __sync_fetch_and_add(&read_count, 1) - atoi(getenv("FAILED_READ"));
+    if (distance >= 0 && distance % atoi(getenv("FAILURE_INTERVAL")) == 0) {
         fputs("injected EIO\n", stderr);
         errno = EIO;
         return -1;

@@ -1,4 +1,4 @@
-//! A command whose disk fails one read does not call the profile damaged, and omits nothing.
+//! A command whose disk fails reads does not call the profile damaged, and omits nothing.
 
 use std::process::Command;
 
@@ -8,14 +8,26 @@ const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/fail
 
 #[test]
 fn one_failed_read_is_not_reported_as_damage() {
+    check_failed_reads(&[i32::MAX]);
+}
+
+#[test]
+fn repeated_failed_reads_are_not_reported_as_damage() {
+    check_failed_reads(&[1, 7]);
+}
+
+/// Fails each read in turn, and from there on the reads at each of `failure_intervals`.
+fn check_failed_reads(failure_intervals: &[i32]) {
     let cluster = TestCluster::launch(4);
     let (client, library) = (cluster.create_client("source"), cluster.get_path("failing_read.so"));
     run_program(Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(&library));
     client.send("ada@news.example", "tip");
-    for name in ["inbox", "outbox"] {
+    for (name, interval) in failure_intervals.iter().flat_map(|it| [("inbox", it), ("outbox", it)])
+    {
         let expected = client.run(&[name]).expect_json(0);
         for index in 0.. {
             let command = client.build_command(&[name]).with_variable("LD_PRELOAD", &library);
+            let command = command.with_variable("FAILURE_INTERVAL", interval.to_string());
             let output = command.with_variable("FAILED_READ", index.to_string()).run_json();
             match output.exit_code {
                 Some(0) => assert_eq!(output.expect_json(0), expected),

@@ -230,17 +230,23 @@ fn send_that_awaits_its_slot_is_called_neither_unknown_nor_misaddressed() {
 }
 
 #[test]
-fn profile_directory_that_others_can_list_gets_a_warning() {
+fn directory_that_others_can_list_gets_no_new_profile_and_an_existing_one_gets_a_warning() {
     let cluster = TestCluster::create(4, |_| {});
-    for (name, has_other_file) in [("empty", false), ("shared", true)] {
-        let source = cluster.create_client(name);
-        fs::create_dir_all(&source.profile).unwrap();
-        fs::set_permissions(&source.profile, Permissions::from_mode(0o755)).unwrap();
-        if has_other_file {
-            fs::write(source.profile.join("notes"), "").unwrap();
-        }
+    let source = cluster.create_client("source");
+    let share_directory =
+        || fs::set_permissions(&source.profile, Permissions::from_mode(0o755)).unwrap();
+    let has_warning = || {
         let output = source.run(&["inbox"]);
         output.expect_json(0);
-        assert_eq!(output.stderr.contains("give it mode 0700"), has_other_file, "{output:?}");
-    }
+        output.stderr.contains("give it mode 0700")
+    };
+    fs::create_dir_all(&source.profile).unwrap();
+    share_directory();
+    assert!(!has_warning());
+    fs::write(source.profile.join("notes"), "").unwrap();
+    share_directory();
+    assert!(has_warning());
+    fs::remove_file(source.profile.join("profile.db")).unwrap();
+    source.run(&["inbox"]).expect_error(2, "has mode 0755 and other files");
+    assert_eq!(fs::read_dir(&source.profile).unwrap().count(), 1);
 }
