@@ -5,18 +5,24 @@
 //! and those that fail are repeated one at a time.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use parking_lot::Mutex;
+use qcf_protocol::{Rejection, ServerIndex};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::{Instant, sleep},
 };
 
 use super::download::Downloaded;
-use crate::{Core, core::Operation, transport::FirstRelay};
+use crate::{
+    Core,
+    core::{Fault, Operation},
+    transport::FirstRelay,
+};
 
 /// Further downloads of a call wait for one of these to end.
 pub(super) const MAX_CONNECTION_COUNT: usize = 16;
@@ -51,6 +57,8 @@ struct State {
     last_fresh_time: Option<Instant>,
     /// Whether the latest download has ended without one, and so have all others since it started.
     is_in_outage: bool,
+    /// The servers that have reported a missing quorum since the last fresh checkpoint.
+    outage_witnesses: BTreeSet<ServerIndex>,
     failed_repeat_count: usize,
     is_link_slow: bool,
     /// That of the download that has ended last.
@@ -130,6 +138,13 @@ impl Admission {
         running.or(state.first_relay)
     }
 
+    /// Returns whether an honest server has reported a missing quorum, so that the link is not why
+    /// the downloads get no fresh checkpoint.
+    pub fn is_outage_confirmed(&self, core: &Core) -> bool {
+        let fault_limit = core.get_network().get_config().roster.get_fault_limit();
+        self.state.lock().outage_witnesses.len() > fault_limit
+    }
+
     pub fn has_fresh_checkpoint(&self) -> bool {
         self.state.lock().last_fresh_time.is_some()
     }
@@ -139,6 +154,12 @@ impl Admission {
         self.record_checkpoint(downloaded.has_fresh_checkpoint, start);
         let mut state = self.state.lock();
         state.transfer_time += downloaded.transfer_time;
+        if state.is_in_outage {
+            let faults = downloaded.traffic.faults.iter();
+            let reports =
+                faults.filter(|(_, it)| matches!(it, Fault::Rejected(Rejection::NoQuorum)));
+            state.outage_witnesses.extend(reports.map(|(server, _)| *server));
+        }
         state.first_relay = downloaded.first_relay;
         state.is_link_slow |= is_slow(downloaded.transfer_time, downloaded.traffic.bytes_received);
         state.failed_repeat_count += usize::from(is_repeat && downloaded.is_interrupted());
@@ -149,6 +170,7 @@ impl Admission {
         let mut state = self.state.lock();
         if is_fresh {
             state.last_fresh_time = Some(Instant::now());
+            state.outage_witnesses.clear();
         }
         state.is_in_outage = !is_fresh && state.last_fresh_time <= Some(start);
     }

@@ -204,6 +204,13 @@ impl<F: Fn(DownloadStep)> Session<'_, F> {
         while self.has_several_targets && result.as_ref().is_none_or(Downloaded::is_interrupted) {
             let permit = self.admission.admit_repeat().await;
             let missing_count = result.as_ref().map_or(0, |last| last.missing_count);
+            let has_failed = result.as_ref().is_some_and(|last| last.end.is_err());
+            if missing_count == 0
+                && !has_failed
+                && self.admission.is_outage_confirmed(&self.client.core)
+            {
+                break;
+            }
             let Some(repeat) = self.run_attempt(&mut target, permit, Some(missing_count)).await
             else {
                 break;

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     fetch::{create_simulation, fetch_records},
+    pair::Pair,
     simulated_mixes::MixBehavior,
     simulation::{Behavior, LIES, ROUND_TRIP, Simulation},
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, list_notes},
@@ -17,6 +18,21 @@ const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(6);
 /// What a phone gives a background task.
 const SLICE: Duration = Duration::from_secs(30);
 const STEP_TIMEOUT: Duration = Duration::from_secs(12);
+
+#[tokio::test(start_paused = true)]
+async fn outage_on_a_slow_link_repeats_no_download() {
+    let pair = Pair::new();
+    pair.send_requests(6).await;
+    pair.ada.fetch_fresh().await;
+    pair.simulation.set_all(Behavior::CommitTimeout);
+    pair.simulation.lock().bytes_per_s = Some(8000);
+    pair.simulation.lock().handshake_size = 2900;
+    let start = Instant::now();
+    let report = pair.ada.fetch(&FetchOptions::default()).await.unwrap();
+    assert_eq!(report.freshness, Freshness::Stale);
+    // One timeout and the link time take about 28 s, and two repeats 90 s more.
+    assert!(start.elapsed() < 4 * STEP_TIMEOUT, "{:?}", start.elapsed());
+}
 
 fn add_epochs(simulation: &Simulation, count: u32) {
     for difficulty in 1..=count {

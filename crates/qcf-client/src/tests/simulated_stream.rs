@@ -103,8 +103,13 @@ impl SimulatedStream {
             None => std::future::pending().await,
         }
         let mut state = self.simulation.lock();
-        let Response::Fresh(heads, proof, _) = state.answer(self.behavior, &fresh_request)? else {
-            return None;
+        let (heads, proof) = match state.answer(self.behavior, &fresh_request)? {
+            Response::Fresh(heads, proof, _) => (heads, proof),
+            Response::Rejected(rejection) => {
+                self.ready_chunks.push_back(ReadChunk::Rejected(rejection));
+                return Some(());
+            }
+            _ => return None,
         };
         let ranges = state.create_ranges(self.behavior, &request, &heads, &mut progress);
         let proof = state.create_attestation.map_or(FreshnessProof::Block(proof), |create_proof| {

@@ -3,7 +3,10 @@
 //!
 //! Overload has the opposite effect: one server is asked at a time, after a jittered backoff.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use qcf_protocol::{Rejection, ServerIndex};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -77,13 +80,26 @@ enum Schedule {
     /// A hedge round follows `delay` times `jitter` after `start`, link time aside. The estimate of a
     /// round trip may change meanwhile.
     Hedge { start: Stopwatch, delay: RoundTrips, jitter: f64 },
-    /// A hedge round follows at this time, of servers that have been asked before.
-    Retry(Instant),
+    /// A hedge round of servers that have been asked before follows at `time`, plus what
+    /// [`Conditions::get_busy_time`] has gained over `busy_time`. The responses to earlier rounds stop
+    /// the timeout, so rounds that ignored them would keep a slow link busy and the timeout stopped.
+    Retry { time: Instant, busy_time: Duration },
     /// One server is asked at this time.
     Backoff(Instant),
 }
 
+impl Schedule {
+    fn create_retry(delay: Duration, conditions: &Conditions) -> Self {
+        Self::Retry { time: conditions.now + delay, busy_time: conditions.get_busy_time() }
+    }
+}
+
 impl Conditions {
+    /// Returns the link time without that in relays' queues, where a round costs no bytes.
+    fn get_busy_time(&self) -> Duration {
+        self.link_time.saturating_sub(self.queue_time)
+    }
+
     /// Returns the width of a round that follows a failure. With 13 of 40 servers faulty, three
     /// servers all are once in 35 draws, and two once in 10.
     pub fn get_wide_hedge_width(&self) -> usize {
@@ -108,7 +124,7 @@ impl Hedge {
             last_attempt: conditions.start_stopwatch(),
             picker,
             round_count: 0,
-            schedule: Schedule::Retry(conditions.now),
+            schedule: Schedule::create_retry(Duration::ZERO, conditions),
             rejection_count: 0,
             overload_backoff: conditions.create_backoff(OVERLOAD_BACKOFF),
             probe_backoff: conditions.create_backoff(PROBE_BACKOFF),
@@ -132,7 +148,10 @@ impl Hedge {
                 let delay = conditions.get_hedge_delay(delay).mul_f64(jitter);
                 conditions.get_expiry(start, delay.min(max_delay))
             }
-            Schedule::Retry(time) | Schedule::Backoff(time) => time,
+            Schedule::Retry { time, busy_time } => {
+                time + conditions.get_busy_time().saturating_sub(busy_time)
+            }
+            Schedule::Backoff(time) => time,
         };
         let silence_timeout = conditions.get_hedge_delay(SILENCE_TIMEOUT);
         match self.is_relay_saturated(conditions) {
@@ -149,9 +168,10 @@ impl Hedge {
         if self.is_relay_saturated(conditions) {
             // The round follows at once, under the next relay's generation.
             self.actions.push_back(HedgeAction::ExcludeRelay);
-            let create_schedule =
-                if self.is_backing_off() { Schedule::Backoff } else { Schedule::Retry };
-            self.schedule = create_schedule(conditions.now);
+            self.schedule = match self.is_backing_off() {
+                true => Schedule::Backoff(conditions.now),
+                false => Schedule::create_retry(Duration::ZERO, conditions),
+            };
         } else if self.is_backing_off() {
             self.start_attempts(1, conditions);
             self.schedule_hedge(conditions);
@@ -202,7 +222,7 @@ impl Hedge {
         }
         match self.picker.draw_retry_delay() {
             Some(delay) if !conditions.is_congested => {
-                self.schedule = Schedule::Retry(conditions.now + delay);
+                self.schedule = Schedule::create_retry(delay, conditions);
             }
             _ => self.schedule_hedge(conditions),
         }

@@ -308,6 +308,30 @@ fn fetch_without_a_quorum_asks_14_servers_for_their_heads_and_ends_stale() {
 }
 
 #[test]
+fn fetch_without_a_quorum_makes_no_more_calls_on_a_slow_link_than_on_a_fast_one() {
+    // The 6 kB of a stream without records take 1.5 s at 32 kbit/s.
+    let [fast_count, slow_count] = [0, 1500].map(|transfer_ms| {
+        let mut fixture = Fixture::new(0);
+        (fixture.conditions.server_count, fixture.conditions.fault_limit) = (7, 2);
+        fixture.conditions.relay_generation = None;
+        while !fixture.is_finished {
+            let Some(&index) = fixture.list_open_calls().first() else {
+                fixture.wait_until(fixture.get_time_ms() as u64 + 10);
+                continue;
+            };
+            fixture.conditions.link_time += Duration::from_millis(transfer_ms);
+            fixture.wait_until(fixture.get_time_ms() as u64 + transfer_ms);
+            fixture.answer_call(index, 1);
+            if !fixture.calls[index].is_canceled {
+                fixture.add_item(index, Err(Rejection::NoQuorum));
+            }
+        }
+        fixture.calls.len()
+    });
+    assert!(slow_count <= fast_count, "{slow_count} calls against {fast_count}");
+}
+
+#[test]
 fn wait_for_admission_extends_the_deadline_and_wait_for_the_servers_does_not() {
     for (has_seen_outage, expected_time_ms) in [(false, 11_000 + 18_000), (true, 12_000)] {
         let mut fixture = Fixture::new(0);
