@@ -389,6 +389,10 @@ impl Entry {
         } else if files.has_file(BATCH, number)? {
             files.erase(&[OFFER, ENVELOPES], number)?;
             if let Some(items) = files.read::<Vec<BatchItem>>(BATCH, number)? {
+                require(
+                    slot.entry == self.identity_key.get_public_key(),
+                    MixRejection::UnknownSlot,
+                )?;
                 return Ok(Some(Stage::Batched { envelope_count: items.len() }));
             }
         } else if let Some(open_slot) = self.read_open_slot(network, slot)? {

@@ -461,6 +461,8 @@ impl Exit {
         }
         files.erase(&[KEY], number)?;
         if !is_answered && let Some(content) = files.read(RELEASE, number)? {
+            // The servers would refuse its groups, which would hold up those of later slots.
+            require(slot.exit == self.identity_key.get_public_key(), MixRejection::UnknownSlot)?;
             return Ok(Some(Stage::Releasing(self.start_release(slot, content)?)));
         }
         files.erase(&[RELEASE], number)?;

@@ -102,6 +102,7 @@ impl Service {
 
     /// Returns the offer of slot `number`, after its exit has confirmed its key.
     pub(super) async fn open_slot(&self, number: u64) -> Result<Offer> {
+        self.require_responsive_disk()?;
         self.wait_for_recent_checkpoint().await?;
         let time = self.get_time().await?;
         let slot = self.entry.check_offer(&time, number)?;
@@ -126,6 +127,7 @@ impl Service {
     async fn dispatch_request(&self, request: MixRequest) -> Result<MixResponse> {
         Ok(match request {
             MixRequest::Status => {
+                self.require_responsive_disk()?;
                 let time = self.get_time().await?;
                 time.require_recent_checkpoint()?;
                 self.require_space_for_new_slot(&time).map(|()| MixResponse::Done)?
@@ -140,6 +142,7 @@ impl Service {
                 MixResponse::Done
             }
             MixRequest::Reserve(reservation) => {
+                self.require_responsive_disk()?;
                 let time = self.get_time().await?;
                 if self.entry.is_short_of_room(reservation.slot) {
                     // If this fails, the remaining room decides.
@@ -166,6 +169,7 @@ impl Service {
                 MixResponse::Answer { epoch, answer: Box::new(answer) }
             }
             MixRequest::ExitKey { credential, room } => {
+                self.require_responsive_disk()?;
                 self.wait_for_recent_checkpoint().await?;
                 let (time, lane) = self.authenticate(&credential).await?;
                 let issue = move |service: &Self| {
@@ -198,6 +202,10 @@ impl Service {
                 MixResponse::Done
             }
         })
+    }
+
+    fn require_responsive_disk(&self) -> Result<()> {
+        require(!self.stall_detector.is_stalled(), MixRejection::Overloaded)
     }
 
     /// Fails unless the disk holds the room of both roles and `added_room`, and has space to spare.
@@ -263,9 +271,14 @@ impl Service {
             Ok(())
         };
         self.run_in_lane(&self.limits.uploads, append).await?;
+        // The sender repeats her upload, and each repeat would block a further thread.
+        self.require_responsive_disk()?;
         let service = self.clone();
-        let sync =
-            async move { service.run_step(|service| service.entry.sync_envelopes()).await.is_ok() };
+        let sync_envelopes = |service: &Self| {
+            let _guard = service.stall_detector.track_step();
+            service.entry.sync_envelopes()
+        };
+        let sync = async move { service.run_step(sync_envelopes).await.is_ok() };
         require(self.limits.syncs.join_call(sync).await, MixRejection::Overloaded)
     }
 
@@ -305,16 +318,25 @@ impl Service {
         step: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let service = self.clone();
-        lane.run_job(move || service.watch_storage(step)).await?
+        let job = move || {
+            let _guard = service.stall_detector.track_step();
+            service.watch_storage(step)
+        };
+        lane.run_job(job).await?
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use qcf_protocol::testing::{TestNetwork, create_mix_key};
+    use qcf_crypto::{Digest, work::Work};
+    use qcf_protocol::{
+        envelope::Reservation,
+        testing::{TestNetwork, create_mix_key},
+    };
+    use tokio::{sync::oneshot, time::advance};
 
     use super::*;
-    use crate::{Mix, MixConfig};
+    use crate::{Mix, MixConfig, service::stall::STALL_TIMEOUT};
 
     /// Returns mix 2, the exit of slot 1, whose entry is mix 1, and of slot 4, whose entry is mix 0.
     fn open_service() -> (Service, AgreedTime, tempfile::TempDir) {
@@ -336,6 +358,41 @@ mod tests {
         assert_eq!((&mut request).now_or_never(), None);
         service.clock.set_time(time);
         assert!(matches!(request.await, MixResponse::ExitKey(_)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn mix_takes_no_new_work_and_is_not_active_while_a_step_is_blocked() {
+        let (service, time, _directory) = open_service();
+        service.clock.set_time(time.clone());
+        let ((start_sender, start), (unblock_sender, unblock)) =
+            (oneshot::channel(), oneshot::channel::<()>());
+        let block = |_: &Service| Ok((start_sender.send(()), unblock.blocking_recv()));
+        let mut step = service.run_in_lane(&service.limits.new_slots, block).boxed();
+        assert!(step.as_mut().now_or_never().is_none());
+        start.await.unwrap();
+        assert_eq!(service.get_status()["state"], "active");
+
+        advance(STALL_TIMEOUT).await;
+        assert_eq!(service.get_status()["state"], "stalled");
+        let slot = time.network.get_slot(97).unwrap();
+        let credential = EntryCredential::sign(&time.network, &slot, &create_mix_key(1));
+        let key_request = MixRequest::ExitKey { credential, room: 0 };
+        let reservation =
+            Reservation { slot: 98, ticket_hash: Digest([0; 32]), work: Work([0, 1, 2, 3]) };
+        for request in [
+            MixRequest::Status,
+            MixRequest::Offer { slot: 98 },
+            MixRequest::Reserve(reservation),
+            key_request.clone(),
+        ] {
+            let response = service.answer_request(request).await;
+            assert_eq!(response, MixResponse::Rejected(MixRejection::Overloaded));
+        }
+
+        drop(unblock_sender);
+        assert!(step.await.is_ok());
+        assert_eq!(service.get_status()["state"], "active");
+        assert!(matches!(service.answer_request(key_request).await, MixResponse::ExitKey(_)));
     }
 
     #[test]

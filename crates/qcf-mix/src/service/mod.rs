@@ -10,6 +10,7 @@ mod link_window;
 mod recovered_keys;
 mod releases;
 mod server_picker;
+mod stall;
 mod status;
 mod submitter;
 mod transfer;
@@ -40,7 +41,8 @@ use tokio::{
 
 pub use self::submitter::Submitter;
 use self::{
-    clock::Clock, gateways::Gateways, handler::ClientLimits, status::Counters, transfer::ExitLink,
+    clock::Clock, gateways::Gateways, handler::ClientLimits, stall::StallDetector,
+    status::Counters, transfer::ExitLink,
 };
 use crate::{Entry, Error, Exit, MixConfig, Result, counts::CountLog};
 
@@ -71,6 +73,7 @@ struct State {
     /// By exit.
     deliveries: Mutex<HashMap<PublicKey, Arc<ExitLink>>>,
     limits: ClientLimits,
+    stall_detector: StallDetector,
     counters: Counters,
     new_slot: Notify,
     new_release: Notify,
@@ -92,7 +95,11 @@ impl Mix {
             .and_then(|()| qcf_files::sync_parent(directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let network = core.get_network();
-        let entry = match Entry::open(&directory.join("entry"), &network, identity_key.clone()) {
+        let open_roles = || {
+            let entry = Entry::open(&directory.join("entry"), &network, identity_key.clone())?;
+            Ok((entry, Exit::open(&directory.join("exit"), &network, identity_key.clone())?))
+        };
+        let (entry, exit) = match open_roles() {
             Err(Error::Rejected(_)) => bail!(
                 "data_directory {} holds slots of another identity key than {}, or of another network",
                 directory.display(),
@@ -102,7 +109,7 @@ impl Mix {
         };
         let state = State {
             entry,
-            exit: Exit::open(&directory.join("exit"), &network, identity_key.clone())?,
+            exit,
             counts: CountLog::open(directory)?,
             submitter: Submitter::new(core.clone(), identity_key.clone()),
             identity_key,
@@ -111,6 +118,7 @@ impl Mix {
             exits: Gateways::default(),
             deliveries: Mutex::default(),
             limits: ClientLimits::default(),
+            stall_detector: StallDetector::default(),
             counters: Counters::default(),
             new_slot: Notify::new(),
             new_release: Notify::new(),

@@ -85,6 +85,7 @@ impl Service {
         let (time, network) = (self.clock.get_time(), self.core.get_network());
         let (config, own_key) = (network.get_config(), self.identity_key.get_public_key());
         let state = match &time {
+            _ if self.stall_detector.is_stalled() => "stalled",
             Some(time) if time.require_recent_checkpoint().is_ok() => {
                 if self.require_space_for_new_slot(time).is_ok() { "active" } else { "full" }
             }

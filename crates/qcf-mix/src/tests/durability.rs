@@ -274,6 +274,29 @@ fn restored_exit_repeats_an_uncommitted_release_exactly_and_only_for_the_same_ba
 }
 
 #[test]
+fn start_with_another_identity_key_keeps_a_batch_and_a_release_for_the_right_one() {
+    let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let senders = fixture.upload_envelopes(&route, 1);
+    let batch = fixture.fix_batch(&route).unwrap();
+    fixture.send_batch(&route, &batch).unwrap();
+    drop(route);
+    // Mix 0 holds the batch, and mix 1 the release.
+    for key_index in [0, 1] {
+        let example = toml::from_str(include_str!("../../../../packaging/mix.example.toml"));
+        let config =
+            crate::MixConfig { data_directory: directory.path().into(), ..example.unwrap() };
+        let result =
+            crate::Mix::open(config, create_mix_key(key_index), fixture.test.network.clone());
+        let error = result.err().expect("the mix started").to_string();
+        assert!(error.contains("another identity key"), "{error}");
+    }
+    let route = fixture.open_route(directory.path()).unwrap();
+    fixture.complete_slot(&route).unwrap();
+    assert!(fixture.collect_receipt(&route, &senders[0]).unwrap());
+}
+
+#[test]
 fn start_with_another_identity_key_names_the_cause_and_keeps_the_slots() {
     let (directory, mut fixture) = (tempdir().unwrap(), Fixture::new(SETTINGS));
     let senders = fixture.upload_envelopes(&fixture.open_route(directory.path()).unwrap(), 1);
