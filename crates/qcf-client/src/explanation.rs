@@ -5,7 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use qcf_protocol::version::WIRE_VERSION;
 
 use crate::{
-    BackupStatus, Outcome, SearchResult, SendReport, SendStatus,
+    BackupStatus, OutboxEntry, Outcome, Profile, ProfileError, SearchResult, SendReport,
+    SendStatus,
     core::{LastFault, OfferError, Refusal, TimeoutError},
     transport::ErrorKind,
 };
@@ -22,6 +23,9 @@ pub const NO_RECEIPT_TEXT: &str = "No mix will give a receipt, so it may or may 
 pub const SEARCH_TEXT: &str = "Before you send it again, you can search the recipient's mailbox for it, \
     for 30 days. That finds its receipt, or proves after about an hour that it will never arrive. It can \
     show a server or an observer whom you wrote to.";
+/// For a draft of which [`Profile::has_saved_copy`] is true.
+pub const SAVED_COPY_TEXT: &str = "Another send of this note to this recipient is saved, so sending it again \
+    would deliver it twice.";
 const MISSING_BACKUP_TEXT: &str = "The note may arrive, but the network has not confirmed the backup \
     from which your codename restores it. Stay online while it is being sent. If the send has ended, \
     back up your requests again. Do not send the note again.";
@@ -47,6 +51,22 @@ pub fn describe_status(
             ("Unknown", format!("An earlier release sent it and got no receipt. {SEARCH_TEXT}"))
         }
     }
+}
+
+/// Returns what `entry` means for the sender. Unlike [`describe_status`], it does not advise sending a
+/// refused note again that another entry holds.
+pub fn describe_entry(profile: &Profile, entry: &OutboxEntry) -> Result<String, ProfileError> {
+    let id = entry.get_id();
+    if entry.status == SendStatus::Refused
+        && let Some(draft) = profile.get_sent_draft(&id)?
+    {
+        if profile.find_resent_copy(&id)?.is_some() {
+            return Ok("Nothing of this send will arrive. Its note was sent again.".into());
+        } else if profile.has_saved_copy(&draft)? {
+            return Ok(format!("Nothing of this send will arrive. {SAVED_COPY_TEXT}"));
+        }
+    }
+    Ok(describe_status(&entry.status, profile.get_backup_status(&id)?).1)
 }
 
 /// Returns what the outcome of `report` means for the sender.

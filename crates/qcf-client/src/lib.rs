@@ -58,6 +58,6 @@ pub use self::{
     send::{
         AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftStatus, Note,
         OutboxEntry, PrivacyWarning, Recipient, RecordBuilder, SearchResult, SendOptions,
-        SendProgress, SendReport, SendStatus,
+        SendProgress, SendReport, SendStatus, UnfinishedSends,
     },
 };

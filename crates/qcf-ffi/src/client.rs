@@ -4,11 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_client::{Network, NetworkFile, Profile, ProfileSecret, SecretChange};
 use qcf_protocol::endpoint::is_endpoint;
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard},
+    task::block_in_place,
+};
 use zeroize::Zeroizing;
 
 use crate::{
     error::{QcfError, Result},
-    tasks::{Tasks, run_blocking, run_undoable},
+    tasks::{Tasks, run_blocking, run_task},
 };
 
 /// Sends, fetches and replies for one user. Calls may run concurrently, from any thread.
@@ -19,6 +23,14 @@ use crate::{
 pub struct Client {
     pub(crate) inner: qcf_client::Client,
     tasks: Tasks,
+    /// Held until a change of secret is kept or undone, so that no undo overwrites a later change.
+    secret_lock: Arc<Mutex<()>>,
+}
+
+/// A change of secret whose result the app has not taken. A drop undoes it, and then releases the lock.
+struct PendingSecret {
+    change: SecretChange,
+    _lock: OwnedMutexGuard<()>,
 }
 
 /// The arguments of `Client.open`.
@@ -52,7 +64,7 @@ impl Client {
     #[uniffi::constructor]
     pub async fn open(config: ClientConfig) -> Result<Arc<Self>> {
         let inner = run_blocking(|| open_client(config)).await?;
-        Ok(Arc::new(Self { inner, tasks: Tasks::default() }))
+        Ok(Arc::new(Self { inner, tasks: Tasks::default(), secret_lock: Arc::default() }))
     }
 
     /// Ends every pending call of this client that uses the network with `Cancelled`. The others
@@ -80,19 +92,18 @@ impl Client {
     /// Encrypts the profile under a key of 32 random bytes, in place of any passphrase or key.
     /// Cancelling its task or coroutine keeps the old one.
     pub async fn set_profile_key(&self, profile_key: Vec<u8>) -> Result<()> {
-        let (profile, key) = (self.inner.get_profile().clone(), Zeroizing::new(profile_key));
-        let change = run_undoable(move || Ok(profile.change_secret(Some(parse_key(&key)?))?));
-        change.await.map(keep_secret)
+        let key = Zeroizing::new(profile_key);
+        self.change_secret(move |profile| Ok(profile.change_secret(Some(parse_key(&key)?))?)).await
     }
 
     /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
     /// Cancelling its task or coroutine keeps the old one.
     pub async fn set_passphrase(&self, passphrase: Option<String>) -> Result<()> {
-        let (profile, passphrase) = (self.inner.get_profile().clone(), Zeroizing::new(passphrase));
-        let change = run_undoable(move || {
+        let passphrase = Zeroizing::new(passphrase);
+        let change = self.change_secret(move |profile| {
             Ok(profile.change_secret(passphrase.as_deref().map(ProfileSecret::Passphrase))?)
         });
-        change.await.map(keep_secret)
+        change.await
     }
 }
 
@@ -115,6 +126,27 @@ impl Client {
 
     pub(crate) fn get_network(&self) -> Arc<Network> {
         self.inner.get_core().get_network()
+    }
+
+    /// Dropping the future blocks until `call` has ended and its change has been undone.
+    async fn change_secret(
+        &self,
+        call: impl FnOnce(&Profile) -> Result<SecretChange> + Send + 'static,
+    ) -> Result<()> {
+        let (profile, lock) = (self.inner.get_profile().clone(), self.secret_lock.clone());
+        let pending = run_task(async move {
+            let _lock = lock.lock_owned().await;
+            block_in_place(|| call(&profile)).map(|change| PendingSecret { change, _lock })
+        });
+        let pending = pending.await??;
+        uniffi::set_completion_hook(|| pending.keep());
+        Ok(())
+    }
+}
+
+impl PendingSecret {
+    fn keep(self) {
+        self.change.keep();
     }
 }
 
@@ -146,11 +178,6 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     let client =
         qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
     Ok(client.with_thread_count(config.thread_count.into()))
-}
-
-/// The app may cancel a call until it has taken the result.
-fn keep_secret(change: SecretChange) {
-    uniffi::set_completion_hook(|| change.keep());
 }
 
 fn parse_key(key: &[u8]) -> Result<ProfileSecret<'_>> {

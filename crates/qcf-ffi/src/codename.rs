@@ -34,13 +34,14 @@ impl Client {
     }
 
     /// Sends the missing backups and finishes the uploads of their requests, which takes as long as a send.
-    /// Returns the ids of the requests that the codename may still not restore, or that have no receipt.
+    /// Returns the ids of the requests that the codename may still not restore, or that have no receipt,
+    /// and those of the drafts that are being sent.
     pub async fn back_up_requests(&self) -> Result<Vec<String>> {
-        let mut ids =
-            self.run(|client| async move { Ok(client.back_up_requests().await?) }).await?;
-        let profile = self.inner.get_profile().clone();
-        for entry in run_blocking(move || Ok(profile.list_unconfirmed_requests()?)).await? {
-            ids.extend(Some(entry.get_id()).filter(|id| !ids.contains(id)));
+        self.run(|client| async move { Ok(client.back_up_requests().await?) }).await?;
+        let unfinished = self.run_offline(|profile| Ok(profile.list_unfinished_sends()?)).await?;
+        let mut ids = unfinished.missing_backup_ids.clone();
+        for id in unfinished.list_unconfirmed_ids() {
+            ids.extend(Some(id).filter(|id| !ids.contains(id)));
         }
         Ok(encode_ids(&ids))
     }

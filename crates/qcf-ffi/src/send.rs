@@ -4,7 +4,7 @@ use std::{future::pending, sync::Arc};
 
 use qcf_client::{
     BackupStatus, Digest, Network, Note, Profile, Recipient, SendOptions, SendStatus,
-    explanation::{describe_outcome, describe_search_result, describe_status},
+    explanation::{describe_entry, describe_outcome, describe_search_result},
 };
 
 use crate::{
@@ -270,7 +270,7 @@ fn list_entries(profile: &Profile) -> Result<Vec<OutboxEntry>> {
             is_named: draft.as_ref().map(qcf_client::Draft::is_named),
             note: draft.map(|draft| draft.note),
             outcome: (&entry.status).into(),
-            explanation: describe_status(&entry.status, backup_status).1,
+            explanation: describe_entry(profile, &entry)?,
             is_accepted: entry.status.is_accepted_with(backup_status),
             is_backed_up: backup_status.map(|status| status == BackupStatus::Saved),
             receipt_due_ms: entry.status.get_pending_receipt().map(|pending| pending.due_ms),

@@ -65,14 +65,6 @@ pub async fn run_blocking<T: Send + 'static>(
     run_task(async { tokio::task::spawn_blocking(call).await.map_err(describe_panic)? }).await?
 }
 
-/// Like [`run_blocking`], and dropping the future blocks until `call` has ended and its result has
-/// been dropped.
-pub async fn run_undoable<T: Send + 'static>(
-    call: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    run_task(async { tokio::task::block_in_place(call) }).await?
-}
-
 /// Runs `call` until it ends or the returned future is dropped.
 pub async fn run_task<T: Send + 'static>(
     call: impl Future<Output = T> + Send + 'static,

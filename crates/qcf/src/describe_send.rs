@@ -1,6 +1,9 @@
 //! What the command line and the local page say about a send.
 
-use qcf_client::{Address, Client, Draft, Recipient, explanation::SEARCH_TEXT};
+use qcf_client::{
+    Address, Client, Draft, Recipient,
+    explanation::{SAVED_COPY_TEXT, SEARCH_TEXT},
+};
 
 pub const CODENAME_ADVICE: &str = "With these words and the recipient's address, anyone can read \
     your anonymous requests and their replies, and write as you. Use them within 30 days of a request.";
@@ -33,7 +36,7 @@ pub fn describe_resend(instruction: &str) -> String {
     format!("You have sent this note before, and it may have arrived. {SEARCH_TEXT} {instruction}")
 }
 
-/// Returns what looks mistyped in `draft`.
+/// Returns what looks mistyped in `draft`, and whether it would deliver a saved note twice.
 pub fn describe_input_doubts(
     client: &Client,
     draft: &Draft,
@@ -44,6 +47,10 @@ pub fn describe_input_doubts(
         && let Ok(address) = Address::parse(address)
     {
         sentences.extend(client.find_address_hint(&address).map(|hint| hint.to_string()));
+    }
+    // A profile that cannot be read fails the send itself.
+    if client.get_profile().has_saved_copy(draft).unwrap_or_default() {
+        sentences.push(SAVED_COPY_TEXT.to_owned());
     }
     if draft.note.trim().is_empty() && !allows_empty_note {
         sentences.push("The note is empty.".to_owned());

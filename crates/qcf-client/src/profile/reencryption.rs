@@ -20,6 +20,7 @@ pub struct SecretChange {
 
 impl Profile {
     /// Like [`Self::set_secret`], for a result that can be cancelled on its way to the caller.
+    /// Keep or drop the result before the next change, which its drop would undo too.
     pub fn change_secret(
         &self,
         secret: Option<ProfileSecret>,

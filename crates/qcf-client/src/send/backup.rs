@@ -58,7 +58,8 @@ impl Client {
     ///
     /// It also finishes the uploads of
     /// [`Profile::list_unconfirmed_requests`](crate::Profile::list_unconfirmed_requests), and waits for
-    /// their receipts. A profile may be wiped once both lists are empty.
+    /// their receipts. [`Profile::list_unfinished_sends`](crate::Profile::list_unfinished_sends) then tells
+    /// whether the profile may be wiped.
     pub async fn back_up_requests(&self) -> Result<Vec<Digest>, Error> {
         Ok(self.back_up_requests_with_report().await?.missing_ids)
     }
@@ -98,7 +99,8 @@ impl Client {
         Ok(BackupReport { missing_ids, refusal })
     }
 
-    /// Seals envelopes until a mix acknowledges one. Fails if none has left the device.
+    /// Seals envelopes until a mix acknowledges one. Fails if none has left the device, with
+    /// [`Refusal::Interrupted`] if the request has been deleted or closed meanwhile.
     pub(super) async fn upload_backup(
         &self,
         backup: &(BackupKey, RequestBackup),
@@ -125,11 +127,16 @@ impl Client {
             self.check_proxy().await?;
             let network = self.core.get_network();
             let backup = self.profile.run_blocking(move |profile| {
-                profile.read(|transaction| transaction.find_missing_backup(&id, &network))
+                profile.read(|transaction| match transaction.is_revertible(&id)? {
+                    // The backup would hold a note that may yet be refused or cancelled as never sent.
+                    true => Ok(None),
+                    false => transaction.find_missing_backup(&id, &network),
+                })
             });
             let Some(backup) = backup.await? else { continue };
             match self.upload_backup(&backup).await {
                 Ok(upload) => uploads.push(upload),
+                Err(Refusal::Interrupted) => {}
                 Err(cause) => {
                     refusal = Some(cause);
                     break;
@@ -177,16 +184,18 @@ impl Client {
         let prepared = prepared.expect("a backup has no input that can be invalid")?;
         let id = prepared.sealed_draft.submission.compute_id();
         let stored = PendingBackup { id, request_id: backup.id, status: prepared.to_status() };
-        // After an error the backup still leaves, and a later call only sends it again.
-        let stored = self.profile.run_blocking(move |profile| {
+        let is_open = self.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 match transaction.get::<OpenRequest>(&stored.request_id)? {
-                    Some(_) => transaction.put(&stored),
-                    None => Ok(()),
+                    Some(_) => transaction.put(&stored).map(|()| true),
+                    None => Ok(false),
                 }
             })
         });
-        let _ = stored.await;
+        // After an error the backup still leaves, and a later call only sends it again.
+        if let Ok(false) = is_open.await {
+            return Err(Refusal::Interrupted);
+        }
         if let Err(error) = delivery.upload_envelope(operation, id, &prepared).await
             && !error.was_sent
         {

@@ -8,7 +8,7 @@ use qcf_protocol::{
     reply::ReplyKey,
 };
 
-use super::{OutboxEntry, SendStatus, collection::OverdueRequests, outbox::SendEvent};
+use super::{Draft, OutboxEntry, SendStatus, collection::OverdueRequests, outbox::SendEvent};
 use crate::{
     Mailbox, Profile, ProfileError, ProfileErrorKind,
     codename::{RestoredRequest, SavedBackup},
@@ -24,6 +24,18 @@ pub enum BackupStatus {
     /// A mix has it on disk. Its receipt is collected like that of a request.
     Accepted,
     Saved,
+}
+
+/// What a wipe would lose. A profile may be wiped once every list is empty.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct UnfinishedSends {
+    /// The drafts that a call of any process is sending, and that have no outbox entry yet.
+    pub sending_draft_ids: Vec<Digest>,
+    /// See [`Profile::list_unconfirmed_requests`].
+    pub unconfirmed_entries: Vec<OutboxEntry>,
+    /// See [`Profile::list_missing_backups`].
+    pub missing_backup_ids: Vec<Digest>,
 }
 
 /// A backup record that may have left the device, until its receipt has come or cannot come.
@@ -45,37 +57,41 @@ impl Entry for PendingBackup {
     }
 }
 
+impl UnfinishedSends {
+    /// Returns the ids of the drafts and the entries that have no receipt.
+    pub fn list_unconfirmed_ids(&self) -> Vec<Digest> {
+        let entry_ids = self.unconfirmed_entries.iter().map(OutboxEntry::get_id);
+        entry_ids.chain(self.sending_draft_ids.iter().copied()).collect()
+    }
+}
+
 impl Profile {
+    /// Reads all lists in one transaction, so that a send which advances meanwhile is on one of them.
+    pub fn list_unfinished_sends(&self) -> Result<UnfinishedSends, ProfileError> {
+        self.read(|transaction| {
+            let mut sending_draft_ids = Vec::new();
+            for Draft { id, .. } in transaction.list()? {
+                sending_draft_ids.extend(transaction.has_running_attempt(&id)?.then_some(id));
+            }
+            Ok(UnfinishedSends {
+                sending_draft_ids,
+                unconfirmed_entries: transaction.list_unconfirmed_requests()?,
+                missing_backup_ids: transaction.list_missing_backups()?,
+            })
+        })
+    }
+
     /// Returns the open anonymous requests for whose backup the profile has no receipt, with those that
     /// another codename has restored. There are none without a codename.
     pub fn list_missing_backups(&self) -> Result<Vec<Digest>, ProfileError> {
-        self.read(|transaction| {
-            let mut ids = Vec::new();
-            for request in transaction.list::<OpenRequest>()? {
-                let status = transaction.get_backup_status(&request.id)?;
-                ids.extend(status.filter(|it| *it != BackupStatus::Saved).map(|_| request.id));
-            }
-            Ok(ids)
-        })
+        self.read(|transaction| transaction.list_missing_backups())
     }
 
     /// Returns the outbox entries without a receipt that await one, are replies, or whose request is
     /// open. A wipe would destroy the only means to finish them or to find out whether
     /// they arrived, which no backup says.
     pub fn list_unconfirmed_requests(&self) -> Result<Vec<OutboxEntry>, ProfileError> {
-        self.read(|transaction| {
-            let mut entries = Vec::new();
-            for entry in transaction.list::<OutboxEntry>()? {
-                if entry.status.get_pending_receipt().is_some()
-                    || (!entry.status.is_resolved()
-                        && (entry.is_reply()
-                            || transaction.get::<OpenRequest>(&entry.get_id())?.is_some()))
-                {
-                    entries.push(entry);
-                }
-            }
-            Ok(entries)
-        })
+        self.read(|transaction| transaction.list_unconfirmed_requests())
     }
 
     /// Returns `None` for a record that needs no backup: a reply, a named or closed request, or any of a
@@ -137,6 +153,28 @@ impl Transaction<'_> {
         } else {
             BackupStatus::Missing
         }))
+    }
+
+    fn list_missing_backups(&self) -> StorageResult<Vec<Digest>> {
+        let mut ids = Vec::new();
+        for request in self.list::<OpenRequest>()? {
+            let status = self.get_backup_status(&request.id)?;
+            ids.extend(status.filter(|it| *it != BackupStatus::Saved).map(|_| request.id));
+        }
+        Ok(ids)
+    }
+
+    fn list_unconfirmed_requests(&self) -> StorageResult<Vec<OutboxEntry>> {
+        let mut entries = Vec::new();
+        for entry in self.list::<OutboxEntry>()? {
+            if entry.status.get_pending_receipt().is_some()
+                || (!entry.status.is_resolved()
+                    && (entry.is_reply() || self.get::<OpenRequest>(&entry.get_id())?.is_some()))
+            {
+                entries.push(entry);
+            }
+        }
+        Ok(entries)
     }
 
     /// The replies to a named request arrive in the own mailbox, which no codename reads.

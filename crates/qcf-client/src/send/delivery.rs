@@ -1,6 +1,9 @@
 //! One call that sends a draft: the offer, the work, the upload and the wait for the receipt.
 
-use std::pin::{Pin, pin};
+use std::{
+    io,
+    pin::{Pin, pin},
+};
 
 use futures::future::OptionFuture;
 use qcf_protocol::{
@@ -8,7 +11,10 @@ use qcf_protocol::{
     backup::{BackupKey, RequestBackup},
     envelope::{Envelope, Ticket},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until},
+};
 
 use super::{
     BackupStatus, Draft, OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress,
@@ -178,11 +184,33 @@ impl<'a> Delivery<'a> {
                     break;
                 }
             };
-            let (id, backup) = match self.store_envelope(draft.clone(), &prepared).await {
+            let (start_sender, mut start_receiver) = oneshot::channel();
+            let (stored, is_stopped) = {
+                let mut store = pin!(self.store_envelope(draft.clone(), &prepared, start_sender));
+                tokio::select! {
+                    biased;
+                    stored = &mut store => (Some(stored), false),
+                    () = &mut stop => {
+                        // A transaction that still waits for the profile's lock will store nothing.
+                        start_receiver.close();
+                        (OptionFuture::from(start_receiver.try_recv().ok().map(|()| store)).await, true)
+                    }
+                }
+            };
+            let Some(stored) = stored else {
+                self.report.outcome = Outcome::Refused(Refusal::Interrupted);
+                self.report.traffic += operation.get_traffic();
+                break;
+            };
+            let (id, backup) = match stored {
                 // The entry stands, so a later call may upload it. This one must not: it is not durable.
                 Err(_) if self.report.id.is_some() => break,
                 stored => stored?,
             };
+            if is_stopped {
+                self.report.traffic += operation.get_traffic();
+                break;
+            }
             let deliver = self.deliver_envelope(operation, id, &prepared, backup);
             match run_until_interrupted(deliver, stop.as_mut(), attempt).await {
                 Ok(Delivered::MissedSlot) => continue,
@@ -296,11 +324,13 @@ impl<'a> Delivery<'a> {
     }
 
     /// Returns the id of the outbox entry, once it is on disk, and the backup that it needs. After an
-    /// error, the report has an id only if the entry stands.
+    /// error, the report has an id only if the entry stands. The transaction signals `start_sender` once
+    /// it has the profile's lock, and stores nothing if the receiver is closed by then.
     async fn store_envelope(
         &mut self,
         draft: Draft,
         prepared: &PreparedSend,
+        start_sender: oneshot::Sender<()>,
     ) -> Result<(Digest, Option<(BackupKey, RequestBackup)>), Error> {
         let PreparedSend { sealed_draft, pending, .. } = prepared;
         let entry = OutboxEntry {
@@ -314,6 +344,9 @@ impl<'a> Delivery<'a> {
         let (network, request) = (self.client.core.get_network(), sealed_draft.request.clone());
         let stored = self.client.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
+                if start_sender.send(()).is_err() {
+                    return Err(io::Error::from(io::ErrorKind::Interrupted).into());
+                }
                 if let Err(error) = transaction.attach_draft(draft, id)? {
                     return Ok(Err(error));
                 }

@@ -174,6 +174,25 @@ impl Profile {
         })
     }
 
+    /// Returns whether a send of `draft` has failed, and a saved entry has its recipient and note. A search
+    /// can find the original of a resend at any time. Ask before sending such a draft.
+    pub fn has_saved_copy(&self, draft: &Draft) -> Result<bool, ProfileError> {
+        self.read(|transaction| {
+            if !transaction.has_failed_send(&draft.id)? {
+                return Ok(false);
+            }
+            for SentDraft { record_id, draft: sent } in transaction.list()? {
+                if (&sent.recipient, &sent.note) == (&draft.recipient, &draft.note)
+                    && let Some(OutboxEntry { status: SendStatus::Saved(_), .. }) =
+                        transaction.get(&record_id)?
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+
     /// If outbox entry `id` is refused, returns a later one with its recipient and note that is not. That
     /// one has a draft of its own if it was sent before a search refused `id`.
     pub fn find_resent_copy(&self, id: &Digest) -> Result<Option<Digest>, ProfileError> {

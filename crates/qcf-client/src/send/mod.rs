@@ -25,7 +25,7 @@ pub(crate) use self::drafts::SentDraft;
 pub use self::{
     address_hint::AddressHint,
     backup::BackupReport,
-    backup_status::BackupStatus,
+    backup_status::{BackupStatus, UnfinishedSends},
     deletion::Deletion,
     delivery::ClaimedDraft,
     drafts::{Draft, DraftStatus, Recipient},

@@ -270,6 +270,13 @@ impl Transaction<'_> {
         self.put(entry)
     }
 
+    /// Returns whether the original send of entry `id` is running, and may still find that no byte of it
+    /// has left the device.
+    pub(super) fn is_revertible(&self, id: &Digest) -> StorageResult<bool> {
+        let Some(entry) = self.get::<OutboxEntry>(id)? else { return Ok(false) };
+        Ok(!entry.is_resubmitted && !entry.status.is_accepted() && self.has_running_attempt(id)?)
+    }
+
     /// Returns the ids of the outbox entries and of the restored requests.
     pub(crate) fn list_sent_ids(&self) -> StorageResult<Vec<Digest>> {
         let restored_ids = self.list::<RestoredRequest>()?.into_iter().map(|request| request.id);

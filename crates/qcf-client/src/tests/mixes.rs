@@ -165,6 +165,43 @@ async fn interrupted_send_reports_what_is_true_and_a_later_call_finishes_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn send_that_is_interrupted_during_a_wait_for_the_lock_stores_no_envelope() {
+    for is_dropped in [false, true] {
+        let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+        let (user, draft) = (User::new(&simulation), create_draft("note"));
+        let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
+        let interruption = async {
+            let is_reservation = |request: &MixRequest| matches!(request, MixRequest::Reserve(_));
+            while !take_mix_requests(&simulation).iter().any(is_reservation) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            std::thread::spawn(move || {
+                other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
+            });
+            lock_sender.send(()).unwrap();
+            for _ in 0..100 {
+                advance(Duration::from_millis(10)).await;
+            }
+        };
+        if is_dropped {
+            tokio::select! {
+                result = user.send_draft(&draft) => panic!("{result:?}"),
+                () = interruption => {}
+            }
+        } else {
+            let options = SendOptions::default();
+            let report = user.send_with_options(&draft, &options, interruption).await.unwrap();
+            assert!(matches!(report.outcome, Outcome::Refused(_)), "{report:?}");
+        }
+        drop(lock_sender);
+        // The paused clock advances only after every blocking task has ended.
+        sleep(Duration::from_secs(1)).await;
+        let status = user.get_profile().get_draft_status(&draft.id).unwrap();
+        assert_eq!(status, Some(DraftStatus::Unsent(draft)), "dropped: {is_dropped}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_disk_failure_is_an_error() {
     for write_count in 0..4 {
         let simulation = Simulation::new(4);

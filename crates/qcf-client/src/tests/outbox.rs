@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Draft, DraftStatus, Error, InputError, OutboxEntry, Outcome, Recipient, SendOptions,
-    SendReport, SendStatus,
+    SendReport, SendStatus, explanation::describe_entry,
 };
 
 /// Sends a request while the mixes have `behavior`.
@@ -229,4 +229,7 @@ async fn copy_of_a_note_is_found_while_it_has_no_receipt_and_after_its_refusal()
         [id, copy_id].map(|it| profile.find_resent_copy(&it).unwrap()),
         [Some(copy_id), None]
     );
+    assert!(profile.has_saved_copy(&draft).unwrap());
+    let explanation = describe_entry(profile, &profile.get_outbox_entry(&id).unwrap().unwrap());
+    assert!(explanation.unwrap().ends_with("was sent again."));
 }

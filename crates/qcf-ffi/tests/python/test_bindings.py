@@ -4,13 +4,14 @@
 # mypy: disable-error-code="attr-defined"
 
 import asyncio
+import contextlib
 import os
 import socket
 import subprocess
 import sys
 import tempfile
 import unittest
-from collections.abc import Awaitable
+from collections.abc import AsyncIterator, Awaitable
 from pathlib import Path
 
 import qcf
@@ -99,16 +100,24 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await client.get_address(), address)
         return client
 
-    async def cancel_at_last_await(self, call: Awaitable[object]) -> None:
-        """Steps `call` like a task, and cancels it once its result is ready."""
+    @contextlib.asynccontextmanager
+    async def suspend_at_last_await(
+        self, call: Awaitable[object]
+    ) -> AsyncIterator[None]:
+        """Steps `call` like a task until its result is ready, and cancels it on exit."""
         steps = call.__await__()
         while True:
             future = next(steps)
             await asyncio.wait([future])
             if future.result() == UNIFFI_POLL_READY:
                 break
+        yield
         with self.assertRaises(asyncio.CancelledError):
             steps.throw(asyncio.CancelledError())
+
+    async def cancel_at_last_await(self, call: Awaitable[object]) -> None:
+        async with self.suspend_at_last_await(call):
+            pass
 
     async def test_shared_files_register(self) -> None:
         address, recorder = "fay@news.example", RegisterRecorder()
@@ -265,6 +274,14 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await self.cancel_at_last_await(client.set_profile_key(bytes(32)))
         await self.open_client("encrypted", passphrase="first")
 
+    async def test_cancelled_secret_change_does_not_undo_a_later_one(self) -> None:
+        client = await self.open_client("encrypted", passphrase="first")
+        async with self.suspend_at_last_await(client.set_passphrase("second")):
+            change = asyncio.create_task(client.set_passphrase("third"))
+            await asyncio.wait([change], timeout=3)
+        await change
+        await self.open_client("encrypted", passphrase="third")
+
     async def test_watch_delivers_until_it_is_cancelled(self) -> None:
         reporter, queue = await self.register_client("cy@news.example"), WatchQueue()
         watch = asyncio.create_task(reporter.watch(queue, mean_interval_ms=100))
@@ -308,6 +325,7 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         async with asyncio.timeout(TIMEOUT_S):
             while not (await source.list_drafts())[0].is_sending:
                 pass
+        self.assertEqual(await source.back_up_requests(), [draft.id])
         self.assertEqual((await source.delete(draft.id)).cancelled_ids, [draft.id])
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "has been deleted"):
             await send

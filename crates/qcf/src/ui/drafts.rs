@@ -34,6 +34,8 @@ pub enum Feedback {
     Doubt(String),
     /// It ends with the next edit.
     InvalidInput(String),
+    /// It says that the draft can be sent again.
+    Refused(String),
     Problem(String),
 }
 
@@ -235,7 +237,7 @@ impl App {
         self.drafts.progress_by_id.lock().remove(&id);
         match result {
             Ok(report) if matches!(report.outcome, Outcome::Refused(_)) => {
-                Err(Feedback::Problem(format!("Not sent. {}", describe_outcome(&report))))
+                Err(Feedback::Refused(format!("Not sent. {}", describe_outcome(&report))))
             }
             Ok(_)
             | Err(Error::Input(

@@ -10,6 +10,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use qcf_client::{ClaimedDraft, Digest, Draft, Recipient};
 use qcf_gateway::Handler;
 use qcf_mix::Mix;
 use qcf_protocol::{
@@ -81,6 +82,12 @@ impl DenyingCluster {
     }
 }
 
+/// Starts a send that stays before its first network call until the result is dropped.
+fn claim_draft(source: &TestClient, note: &str) -> (Digest, ClaimedDraft) {
+    let draft = Draft::new(Recipient::Address { address: REPORTER.into(), is_named: false }, note);
+    (draft.id, source.open_client().claim_draft(draft).unwrap())
+}
+
 fn list_outcomes(outbox: &Value) -> Value {
     outbox["entries"].as_array().unwrap().iter().map(|entry| entry["outcome"].clone()).collect()
 }
@@ -112,6 +119,30 @@ fn unknown_send_is_resolved_on_request_and_that_is_offered_before_a_resend() {
     source.run(&["send", "--draft", &ids[2], "--yes"]).expect_json(0);
     let outbox = source.run(&["outbox", "--search"]).expect_json(0);
     assert_eq!(list_outcomes(&outbox), json!(vec!["saved"; 4]));
+}
+
+#[test]
+fn failed_resend_whose_original_is_found_saved_needs_a_confirmation() {
+    let denying = DenyingCluster::launch();
+    let source = denying.cluster.create_client("source");
+    denying.send_without_receipt(&source, "tip");
+    let id = claim_draft(&source, "tip").0.to_string();
+    let outbox = source.build_command(&["outbox", "--search"]).run_text();
+    assert!(outbox.stdout.contains("deliver it twice"), "{outbox:?}");
+    source.run(&["send", "--draft", &id]).expect_error(2, "deliver it twice");
+    TestUi::launch(&source).get(&format!("write?draft={id}")).expect(200, "deliver it twice");
+    source.run(&["send", "--draft", &id, "--yes"]).expect_json(0);
+    source.run(&["send", REPORTER, "--note", "tip"]).expect_json(0);
+}
+
+#[test]
+fn codename_is_not_ready_while_a_draft_is_being_sent() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let (id, _claimed) = claim_draft(&source, "tip");
+    assert_eq!(source.run(&["codename"]).expect_json(4)["unconfirmed_requests"], json!([id]));
+    source.run(&["delete", &id.to_string()]).expect_json(0);
+    source.run(&["codename"]).expect_json(0);
 }
 
 #[test]

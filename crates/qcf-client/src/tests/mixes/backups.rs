@@ -1,10 +1,10 @@
 //! A request with a codename counts as accepted only together with its backup.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_protocol::envelope::MixRequest;
-use tokio::time::{sleep, timeout};
+use tokio::time::{advance, sleep, timeout};
 
 use super::{SLOT_S, send_without_waiting, take_mix_requests};
 use crate::{
@@ -184,4 +184,35 @@ async fn reply_that_ends_unknown_stays_unconfirmed() {
     });
     stored.unwrap();
     assert_eq!(profile.list_unconfirmed_requests().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_that_is_being_prepared_does_not_leave_after_the_deletion_of_its_request() {
+    let simulation = Simulation::new(4);
+    let source = User::new(&simulation);
+    let deleted_id = source.send_saved(&get_ada(), "deleted").await.id.unwrap();
+    let kept_id = source.send_saved(&get_ada(), "kept").await.id.unwrap();
+    let codename = source.get_codename().await.unwrap();
+    let mut backup = pin!(source.back_up_requests());
+    timeout(Duration::from_millis(5), &mut backup).await.unwrap_err();
+    source.get_profile().delete(&deleted_id).unwrap();
+    assert_eq!(backup.await.unwrap(), []);
+    let report = User::new(&simulation).restore_requests(&get_ada(), &codename).await.unwrap();
+    assert_eq!(report.request_ids, [kept_id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_a_suspended_send_turns_into_a_draft_again_gets_no_backup() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let ((source, codename), draft) = (create_source(&simulation).await, create_draft("note"));
+    simulation.set_mix_behavior(MixBehavior::OfflineUpload);
+    let mut send = pin!(source.send_draft(&draft));
+    timeout(Duration::from_secs(10), &mut send).await.unwrap_err();
+    simulation.advance_time(2 * u64::from(SLOT_S) * 1000);
+    advance(Duration::from_secs(2 * u64::from(SLOT_S))).await;
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    source.reopen().back_up_requests().await.unwrap();
+    let id = send.await.unwrap().id.unwrap();
+    let report = User::new(&simulation).restore_requests(&get_ada(), &codename).await.unwrap();
+    assert_eq!(report.request_ids, [id]);
 }

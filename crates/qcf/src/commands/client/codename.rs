@@ -4,9 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::Args;
-use qcf_client::{
-    Client, Codename, Digest, Error, Freshness, InputError, OutboxEntry, Profile, ThreadEntry,
-};
+use qcf_client::{Client, Codename, Digest, Error, Freshness, InputError, Profile, ThreadEntry};
 use serde_json::json;
 
 use super::{
@@ -79,9 +77,9 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
         };
         Ok((words, failure.map(|text| format!(" {text}")).unwrap_or_default()))
     })?;
-    let missing_ids = client.get_profile().list_missing_backups().map_err(convert_error)?;
-    let unconfirmed = client.get_profile().list_unconfirmed_requests().map_err(convert_error)?;
-    let unconfirmed_ids = Vec::from_iter(unconfirmed.iter().map(OutboxEntry::get_id));
+    let unfinished = client.get_profile().list_unfinished_sends().map_err(convert_error)?;
+    let (missing_ids, unconfirmed_ids) =
+        (&unfinished.missing_backup_ids, unfinished.list_unconfirmed_ids());
     let json = json!({ "codename": *words, "missing_backups": missing_ids, "unconfirmed_requests": unconfirmed_ids });
     let mut text = format!("{}\n\n{CODENAME_ADVICE}", *words);
     if let count @ 1.. = missing_ids.len() {

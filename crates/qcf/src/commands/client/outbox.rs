@@ -4,7 +4,7 @@ use clap::Args;
 use qcf_client::{
     Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, OutboxEntry, Profile,
     Recipient, SearchResult, SendStatus,
-    explanation::{describe_search_result, describe_status},
+    explanation::{SAVED_COPY_TEXT, describe_entry, describe_search_result, describe_status},
 };
 use serde_json::{Value, json};
 
@@ -36,8 +36,8 @@ pub struct Arguments {
 struct EntryDetails {
     draft: Option<Draft>,
     backup_status: Option<BackupStatus>,
-    /// The entry in which the note of this refused one was sent again.
-    resent_id: Option<Digest>,
+    /// Replaces the explanation of the status.
+    explanation: Option<String>,
     search_result: Option<SearchResult>,
 }
 
@@ -64,8 +64,12 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let lines = String::from_iter(restored.iter().map(|it| format_sent_note(it) + "\n")) + &lines;
     let text = if lines.is_empty() { "The outbox is empty.\n".to_owned() } else { lines };
     let drafts = client.get_profile().list_drafts_with_sending_flag().map_err(convert_error)?;
+    let render_with_copy = |(draft, is_sending): &(Draft, bool)| {
+        let has_saved_copy = client.get_profile().has_saved_copy(draft).map_err(convert_error)?;
+        Ok(render_draft(draft, *is_sending, has_saved_copy))
+    };
     let (drafts_json, draft_lines): (Vec<_>, String) =
-        drafts.iter().map(|(draft, is_sending)| render_draft(draft, *is_sending)).collect();
+        drafts.iter().map(render_with_copy).collect::<Result<_, CommandError>>()?;
     let mut json = json!({ "entries": json, "drafts": drafts_json });
     if !restored.is_empty() {
         json["restored"] = restored.iter().map(encode_sent_note).collect();
@@ -100,10 +104,14 @@ fn load_details(profile: &Profile, entry: &OutboxEntry) -> Result<EntryDetails, 
         _ => profile.find_resent_copy(&id)?,
     };
     let backup_status = profile.get_backup_status(&id)?;
-    Ok(EntryDetails { draft, backup_status, resent_id, search_result: None })
+    let explanation = match resent_id {
+        Some(id) => format!("Its note was sent again, as {}.", format_short_id(&id)),
+        None => describe_entry(profile, entry)?,
+    };
+    Ok(EntryDetails { draft, backup_status, explanation: Some(explanation), search_result: None })
 }
 
-fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
+fn render_draft(draft: &Draft, is_sending: bool, has_saved_copy: bool) -> (Value, String) {
     let (title, address, request_id) = match &draft.recipient {
         Recipient::Address { address, is_named } => {
             let kind = if *is_named { "draft of a named request" } else { "draft" };
@@ -116,6 +124,9 @@ fn render_draft(draft: &Draft, is_sending: bool) -> (Value, String) {
     let short_id = format_short_id(&draft.id);
     let status = match is_sending {
         true => format!("being sent (`qcf delete {short_id}` cancels it)"),
+        false if has_saved_copy => {
+            format!("not sent (`qcf delete {short_id}` erases it)\n  {SAVED_COPY_TEXT}")
+        }
         false => {
             format!("not sent (`qcf send --draft {short_id}{}` sends it)", get_named_option(draft))
         }
@@ -140,10 +151,8 @@ pub fn format_entry(entry: &OutboxEntry) -> String {
 fn render_entry(entry: &OutboxEntry, details: &EntryDetails) -> (Value, String) {
     let (id, log, draft) = (entry.get_id(), entry.get_log(), details.draft.as_ref());
     let (note, is_named) = (draft.map(|draft| draft.note.as_str()), draft.map(Draft::is_named));
-    let (name, mut explanation) = describe_status(&entry.status, details.backup_status);
-    if let Some(id) = &details.resent_id {
-        explanation = format!("Its note was sent again, as {}.", format_short_id(id));
-    }
+    let (name, explanation) = describe_status(&entry.status, details.backup_status);
+    let explanation = details.explanation.as_ref().unwrap_or(&explanation);
     let (outcome, position, mut detail) = match &entry.status {
         SendStatus::Saved(proof) => {
             let (period, mailbox, position) = (log.period, log.mailbox, proof.position);

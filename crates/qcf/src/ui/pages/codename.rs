@@ -47,20 +47,20 @@ pub async fn start_backups(app: AppState) -> PageResult {
 }
 
 pub async fn show_codename(app: AppState) -> PageResult {
-    // A note that has no record yet is not among the missing backups.
-    let drafts = app.use_profile(|profile| Ok(profile.list_drafts_with_sending_flag()?)).await?;
-    let has_sending_draft = drafts.iter().any(|(_, is_sending)| *is_sending);
     let failure = app.backup_lock.try_lock().map(|failure| failure.clone());
-    let is_running = has_sending_draft || failure.is_err() || app.drafts.has_running_send();
+    let has_running_call = failure.is_err() || app.drafts.has_running_send();
     let read_state = app.use_profile(|profile| {
-        let missing_ids = profile.list_missing_backups()?;
-        let statuses = missing_ids.iter().map(|id| profile.get_backup_status(id));
+        let unfinished = profile.list_unfinished_sends()?;
+        let statuses = unfinished.missing_backup_ids.iter().map(|id| profile.get_backup_status(id));
         let statuses = statuses.collect::<Result<Vec<_>, _>>()?;
-        Ok((profile.has_codename()?, statuses, profile.list_unconfirmed_requests()?))
+        Ok((profile.has_codename()?, statuses, unfinished))
     });
-    let (true, missing_statuses, unconfirmed) = read_state.await? else {
+    let (true, missing_statuses, unfinished) = read_state.await? else {
         return Ok(Redirect::to("profile").into_response());
     };
+    let has_sending_draft = !unfinished.sending_draft_ids.is_empty();
+    let (is_running, unconfirmed) =
+        (has_sending_draft || has_running_call, unfinished.unconfirmed_entries);
     let words = app.client.get_codename().await?.to_words();
     let missing_count = missing_statuses.len();
     // The background fetches collect these receipts.

@@ -10,7 +10,7 @@ use maud::{Markup, html};
 use qcf_client::{
     BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
     SearchResult, SendStatus, SessionKey,
-    explanation::{SEARCH_TEXT, describe_search_result, describe_status},
+    explanation::{SEARCH_TEXT, describe_entry, describe_search_result, describe_status},
 };
 use serde::Deserialize;
 
@@ -155,6 +155,8 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         _ => None,
     };
     let resent_id = app.use_profile(move |profile| Ok(profile.find_resent_copy(&id)?)).await?;
+    let explained_entry = entry.clone();
+    let explanation = app.use_profile(move |it| Ok(describe_entry(it, &explained_entry)?)).await?;
     let resent_status = resent_id.map(|record_id| DraftStatus::Sent { record_id });
     let consequence = match entry.session_key {
         _ if entry.status == SendStatus::Refused => match draft_status {
@@ -191,7 +193,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
             (render_status_badge(&entry.status, backup_status)) " "
             @match entry.status.get_pending_receipt().filter(|_| is_overdue) {
                 Some(pending) => { "Its receipt is late: it was due at " (format_time(pending.due_ms)) ". The note is not known to be saved, and may still arrive. Do not send it again yet." }
-                None => (describe_status(&entry.status, backup_status).1),
+                None => (explanation),
             }
         }
         article.card {

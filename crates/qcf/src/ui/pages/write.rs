@@ -6,7 +6,9 @@ use axum::{
     response::{IntoResponse, Redirect, Response},
 };
 use maud::{Markup, html};
-use qcf_client::{Address, Digest, Draft, DraftStatus, Message, Recipient};
+use qcf_client::{
+    Address, Digest, Draft, DraftStatus, Message, Recipient, explanation::SAVED_COPY_TEXT,
+};
 use qcf_protocol::{constants::MAX_NOTE_SIZE, thread::MAX_FOLLOW_UP_NOTE_SIZE};
 use serde::Deserialize;
 
@@ -225,7 +227,16 @@ async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageErro
 /// Says why the latest post or send of the draft has sent nothing.
 pub async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, PageError> {
     let failed_drafts = app.use_profile(|profile| Ok(profile.list_failed_drafts()?)).await?;
+    let has_saved_copy = match app.load_draft_status(draft_id).await? {
+        Some(DraftStatus::Unsent(draft)) => {
+            app.use_profile(move |it| Ok(it.has_saved_copy(&draft)?)).await?
+        }
+        _ => false,
+    };
     Ok(match &app.drafts.get_feedback(&draft_id) {
+        None | Some(Feedback::Refused(_)) if has_saved_copy => {
+            render_banner(Tone::Caution, &format!("Not sent. {SAVED_COPY_TEXT}"))
+        }
         None if failed_drafts.iter().any(|draft| draft.id == draft_id) => render_banner(
             Tone::Caution,
             "Not sent. The last send was refused or interrupted before the note left this device, so it is safe to send again.",
@@ -241,7 +252,9 @@ pub async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup,
         Some(Feedback::InvalidInput(text)) => {
             html! { #invalid { (render_banner(Tone::Caution, text)) } }
         }
-        Some(Feedback::Problem(text)) => render_banner(Tone::Caution, text),
+        Some(Feedback::Refused(text) | Feedback::Problem(text)) => {
+            render_banner(Tone::Caution, text)
+        }
     })
 }
 

@@ -10,6 +10,7 @@ use std::{
 use qcf::cluster::{
     Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, ServerState, Topology, kill_processes,
 };
+use qcf_client::{Client, Network, Profile};
 use qcf_protocol::Parameters;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -176,6 +177,12 @@ impl TestClient {
     /// Makes every command use the SOCKS5 proxy at `address`.
     pub fn with_proxy(self, address: String) -> Self {
         Self { proxy_address: Some(address), ..self }
+    }
+
+    /// Opens this profile through the library.
+    pub fn open_client(&self) -> Client {
+        let network = Network::parse(&fs::read_to_string(&self.network_file).unwrap()).unwrap();
+        Client::open(network, Profile::open(&self.profile, None).unwrap()).unwrap()
     }
 
     pub fn build_command(&self, arguments: &[&str]) -> QcfCommand {

@@ -3,7 +3,7 @@
 use std::{net::TcpListener, time::Duration};
 
 use qcf_client::{
-    Address, Client, Network, Profile,
+    Address, Profile,
     register::{
         Event, ImapCodes, ImapConfig, ImapCredential, MaildirCodes, Proof, RegisterOptions, TlsMode,
     },
@@ -18,11 +18,6 @@ use crate::harness::{QcfCommand, SlowProxy, TestClient, TestCluster};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-fn open_client(files: &TestClient) -> Client {
-    let network = Network::parse(&std::fs::read_to_string(&files.network_file).unwrap()).unwrap();
-    Client::open(network, Profile::open(&files.profile, None).unwrap()).unwrap()
-}
-
 fn set_proxy(files: &TestClient) {
     let profile = Profile::open(&files.profile, None).unwrap();
     profile.set_proxy_address(Some("127.0.0.1:9")).unwrap();
@@ -32,7 +27,7 @@ fn set_proxy(files: &TestClient) {
 fn no_path_connects_directly_once_the_profile_has_a_proxy() {
     let cluster = TestCluster::launch(4);
     let files = cluster.create_client("owner");
-    let client = open_client(&files);
+    let client = files.open_client();
     Runtime::new().unwrap().block_on(async {
         let operation = client.get_core().start_operation();
         operation.get_fresh_checkpoint().await.unwrap();
