@@ -194,7 +194,7 @@ impl<E: Runtime> Replica<E> {
         match (&pending.query, &pending.requester) {
             (_, Requester::Task(reply)) if reply.is_closed() => None,
             (_, Requester::Task(_)) => Some(Job::DecodeResponse(pending, bytes)),
-            (&Query::Status { epoch }, &Requester::EventLoop { sent_ms }) => {
+            (&Query::Status { epoch }, &Requester::EventLoop { sent_ms, .. }) => {
                 let known_height = self.get_known_height();
                 (epoch == self.epoch.number).then_some(Job::VerifyStatus {
                     bytes,

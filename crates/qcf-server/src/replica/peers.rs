@@ -24,6 +24,8 @@ use super::{
 
 /// After this long, the response to a query of the event loop counts as unsolicited.
 const QUERY_TIMEOUT: RoundTrips = RoundTrips(20.0);
+/// The `above_height` of a query for one block without its ancestors.
+const NO_ANCESTORS: u64 = u64::MAX;
 /// A response with blocks that takes longer is too late for any view.
 const BLOCKS_RESPONSE_TIME: RoundTrips = RoundTrips(5.0);
 /// Bounds how long a peer that is transferring extends a timeout, since it may be faulty. One batch of
@@ -39,6 +41,9 @@ pub struct Peers {
     counters: [(AtomicU64, AtomicU64); Channel::ALL.len()],
     next_query_id: AtomicU64,
     queries: Mutex<HashMap<(PeerKey, u64), PendingQuery>>,
+    /// The `sent_ms` of the first query of the event loop that each peer has answered since
+    /// [`Self::remove_expired_queries`].
+    answered_times: Mutex<HashMap<PeerKey, u64>>,
     unsent_budgets: Mutex<HashMap<PeerKey, Arc<Semaphore>>>,
     /// The peers that were blocked since [`Self::take_blocked_peers`].
     blocked_peers: Mutex<Vec<PeerKey>>,
@@ -51,7 +56,11 @@ pub struct PendingQuery {
 
 /// Who takes the response to a query.
 pub enum Requester {
-    EventLoop { sent_ms: u64 },
+    /// [`QUERY_TIMEOUT`] counts from `timeout_start_ms`.
+    EventLoop {
+        sent_ms: u64,
+        timeout_start_ms: u64,
+    },
     Task(oneshot::Sender<Option<QueryResponse>>),
 }
 
@@ -76,6 +85,7 @@ impl Peers {
             counters: Default::default(),
             next_query_id: first_query_id.into(),
             queries: Mutex::default(),
+            answered_times: Mutex::default(),
             unsent_budgets: Mutex::default(),
             blocked_peers: Mutex::default(),
         }
@@ -103,8 +113,17 @@ impl Peers {
     }
 
     /// Sends a query whose response the event loop handles.
-    pub fn send_loop_query(&self, peer: PeerKey, query: Query, time: &Time) {
-        self.register_query(peer, query, Requester::EventLoop { sent_ms: time.now_ms });
+    ///
+    /// A peer is asked for the ancestors of one block at a time. The missing blocks are mostly of one
+    /// chain, so each response would hold the same ancestors again.
+    pub fn send_loop_query(&self, peer: PeerKey, mut query: Query, time: &Time) {
+        if let Query::Blocks { above_height, .. } = &mut query
+            && self.has_ancestor_query(&peer)
+        {
+            *above_height = NO_ANCESTORS;
+        }
+        let (sent_ms, timeout_start_ms) = (time.now_ms, time.now_ms);
+        self.register_query(peer, query, Requester::EventLoop { sent_ms, timeout_start_ms });
     }
 
     /// Removes the query `id` to `peer`, and returns it unless its response has another `kind`.
@@ -115,19 +134,31 @@ impl Peers {
         kind: Option<QueryKind>,
     ) -> Option<PendingQuery> {
         let pending = self.queries.lock().remove(&(peer, id))?;
+        if let Requester::EventLoop { sent_ms, .. } = pending.requester {
+            self.answered_times.lock().entry(peer).or_insert(sent_ms);
+        }
         kind.is_none_or(|kind| kind == pending.query.get_kind()).then_some(pending)
     }
 
+    /// A server that is catching up on a slow link needs statuses and blocks, however late. Their
+    /// timeout restarts while the response may be queued behind others: the peer is transferring, or
+    /// has just answered an earlier query.
     pub fn remove_expired_queries(&self, time: &Time) {
         let oldest_ms = time.subtract(QUERY_TIMEOUT);
         let oldest_transfer_ms = time.now_ms.saturating_sub(to_ms(MAX_TRANSFERRING_WAIT));
-        self.queries.lock().retain(|(peer, _), pending| match &pending.requester {
-            Requester::EventLoop { sent_ms } => {
-                // A server that is catching up on a slow link needs these two, however late.
+        let answered_times = std::mem::take(&mut *self.answered_times.lock());
+        self.queries.lock().retain(|(peer, _), pending| match &mut pending.requester {
+            Requester::EventLoop { sent_ms, timeout_start_ms } => {
                 let is_needed =
                     matches!(pending.query.get_kind(), QueryKind::Blocks | QueryKind::Status);
-                *sent_ms >= oldest_ms
-                    || (is_needed && *sent_ms >= oldest_transfer_ms && self.is_transferring(peer))
+                if is_needed
+                    && *sent_ms >= oldest_transfer_ms
+                    && (answered_times.get(peer).is_some_and(|answered_ms| answered_ms <= sent_ms)
+                        || self.is_transferring(peer))
+                {
+                    *timeout_start_ms = time.now_ms;
+                }
+                *timeout_start_ms >= oldest_ms
             }
             Requester::Task(reply) => !reply.is_closed(),
         });
@@ -139,7 +170,7 @@ impl Peers {
         let is_late = |pending: &PendingQuery| {
             let late_ms = time.subtract(BLOCKS_RESPONSE_TIME);
             pending.query.get_kind() == QueryKind::Blocks
-                && matches!(pending.requester, Requester::EventLoop { sent_ms } if sent_ms < late_ms)
+                && matches!(pending.requester, Requester::EventLoop { sent_ms, .. } if sent_ms < late_ms)
         };
         let queries = self.queries.lock();
         queries.iter().filter(|(_, it)| is_late(it)).map(|((peer, _), _)| *peer).collect()
@@ -174,6 +205,13 @@ impl Peers {
         (status.peer_messages_total, status.peer_bytes_total) = add_up(&Channel::ALL);
         (status.agreement_messages_total, status.agreement_bytes_total) =
             add_up(&[Channel::Votes, Channel::Certificates, Channel::Resolver]);
+    }
+
+    fn has_ancestor_query(&self, peer: &PeerKey) -> bool {
+        self.queries.lock().iter().any(|((recipient, _), pending)| {
+            recipient == peer
+                && matches!(pending.query, Query::Blocks { above_height, .. } if above_height != NO_ANCESTORS)
+        })
     }
 
     fn register_query(&self, peer: PeerKey, query: Query, requester: Requester) {
@@ -211,5 +249,51 @@ impl PeerSender for Peers {
     fn block_peer(&self, peer: &PeerKey) {
         self.blocked_peers.lock().push(*peer);
         self.peer_sender.block_peer(peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::testing::{Fixture, RecordingSender};
+
+    const STATUS: Query = Query::Status { epoch: 0 };
+
+    #[test]
+    fn a_status_query_outlasts_a_backlog_of_small_responses_and_a_lost_one_expires() {
+        let (mut fixture, peers) =
+            (Fixture::new(4), Peers::new(Arc::<RecordingSender>::default(), 0));
+        let peer = fixture.get_key(1);
+        for _ in 0..10 {
+            peers.send_loop_query(peer, STATUS, &fixture.time);
+            fixture.advance_time(10);
+        }
+        // The response to query 0 is lost.
+        for id in 1..10 {
+            fixture.advance_time(1500);
+            peers.remove_expired_queries(&fixture.time);
+            assert!(peers.claim_query(peer, id, None).is_some(), "query {id} has expired");
+            peers.remove_expired_queries(&fixture.time);
+        }
+        assert!(peers.claim_query(peer, 0, None).is_none());
+    }
+
+    #[test]
+    fn a_status_query_has_its_whole_timeout_after_the_peer_was_transferring() {
+        let (mut fixture, sender) = (Fixture::new(4), Arc::<RecordingSender>::default());
+        let peers = Peers::new(sender.clone(), 0);
+        let [first, second] = [1, 2].map(|index| fixture.get_key(index));
+        peers.send_loop_query(first, STATUS, &fixture.time);
+        peers.send_loop_query(second, STATUS, &fixture.time);
+        let mut advance_time = |duration_ms, is_transferring| {
+            fixture.advance_time(duration_ms);
+            sender.is_transferring.store(is_transferring, Ordering::Relaxed);
+            peers.remove_expired_queries(&fixture.time);
+        };
+        advance_time(10_000, true);
+        advance_time(2000, false);
+        assert!(peers.claim_query(first, 0, None).is_some());
+        advance_time(1, false);
+        assert!(peers.claim_query(second, 1, None).is_none());
     }
 }

@@ -1,6 +1,12 @@
 //! The state that the components' unit tests share: one server of a test network.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -213,6 +219,7 @@ pub fn create_roster_keys(test: &TestNetwork) -> RosterKeys {
 pub struct RecordingSender {
     pub messages: Mutex<Vec<(Channel, PeerKey, Bytes)>>,
     pub blocked_peers: Mutex<Vec<PeerKey>>,
+    pub is_transferring: AtomicBool,
 }
 
 impl PeerSender for RecordingSender {
@@ -221,6 +228,10 @@ impl PeerSender for RecordingSender {
     }
 
     fn track_roster(&self, _roster: &Roster) {}
+
+    fn is_transferring(&self, _peer: &PeerKey) -> bool {
+        self.is_transferring.load(Relaxed)
+    }
 
     fn block_peer(&self, peer: &PeerKey) {
         self.blocked_peers.lock().push(*peer);

@@ -1,10 +1,14 @@
 //! State transfer from peers that lie or fall silent.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
+use parking_lot::Mutex;
 use qcf_consensus::Channel;
 use qcf_protocol::{Digest, LogId, Page, PageRequest, Record, constants::MAX_MAILBOX_BITS};
 use qcf_server::replica::messages::{
@@ -98,6 +102,36 @@ fn a_transfer_on_a_slow_link_takes_about_the_time_of_its_bytes() {
             assert!(cluster.audit_server(0));
         });
     }
+}
+
+/// The vote journal names many blocks that the wiped server lacks, and the peers still hold them with
+/// their ancestors.
+#[test]
+fn a_wiped_server_on_a_slow_link_gets_the_same_ancestors_at_most_once_from_each_peer() {
+    Setup::new(4).run(async |cluster| {
+        preload_records(cluster, 0).await;
+        for _ in 0..40 {
+            cluster.send_bulk_records(20);
+            cluster.run_for(250).await;
+        }
+        cluster.crash_server(0).await;
+        let copy_counts = Arc::new(Mutex::new(BTreeMap::<_, usize>::new()));
+        let counts = copy_counts.clone();
+        alter_answers(cluster, move |sender, answer| {
+            if let QueryResponse::Blocks(blocks) = &answer {
+                for block in blocks.iter().skip(1) {
+                    *counts.lock().entry((sender, block.header.height)).or_default() += 1;
+                }
+            }
+            Some(answer)
+        });
+        cluster.peers.lock().conditions.slow_recipients.insert(0, 50_000);
+        cluster.servers[0].disk.data = DiskImage::create_empty().data;
+        cluster.start_server(0).await;
+        cluster.wait_until("server 0 votes", 20_000, |it| it.is_active(0)).await;
+        assert_eq!(copy_counts.lock().values().max(), Some(&1));
+        assert!(cluster.audit_server(0));
+    });
 }
 
 #[test]
