@@ -10,5 +10,5 @@ the last snapshot, which follows a successful sync.
 
 **Cost.** A start writes about 8 kB for each view in the journal.
 
-**Tests.** `writes_an_unsynced_tail_again_before_it_counts_as_synced` in `qcf-store`, and `start_writes_each_file_again` in `qcf-consensus`. Both check for
+**Tests.** `writes_an_unsynced_tail_again_before_it_counts_as_synced` in `qcf-store`, and `first_open_writes_each_file_again_and_a_start_with_a_scan_writes_none` in `qcf-consensus`. Both check for
 the write. Neither makes a real fsync fail.

@@ -275,16 +275,21 @@ fn storage_has_the_results_and_the_files_of_the_library() {
     );
 }
 
-/// A failed fsync leaves a vote readable and unwritten, and a later fsync alone would skip it.
+/// A failed fsync leaves a vote readable and unwritten, and a later fsync alone would skip it. A
+/// server on a full disk runs no engine, and on a copy-on-write file system cannot overwrite a file.
 #[test]
-fn start_writes_each_file_again() {
+fn first_open_writes_each_file_again_and_a_start_with_a_scan_writes_none() {
     let directory = tempfile::tempdir().unwrap();
     run_engine(directory.path(), 1).unwrap();
     let path = get_journal_file(directory.path());
     let (file, original) = (fs::File::open(&path).unwrap(), fs::read(&path).unwrap());
     file.set_modified(UNIX_EPOCH).unwrap();
     let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
-    ProcessContext::run(&lock, async |_| ()).unwrap();
+    ProcessContext::run(&lock, async |context| context.scan("v1-epoch-0").await).unwrap().unwrap();
+    assert_eq!(file.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
+    ProcessContext::run(&lock, async |context| context.open("other", &[1]).await.map(drop))
+        .unwrap()
+        .unwrap();
     assert!(file.metadata().unwrap().modified().unwrap() > UNIX_EPOCH);
     assert!(fs::read(&path).unwrap() == original);
 }

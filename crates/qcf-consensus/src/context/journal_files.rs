@@ -31,6 +31,7 @@ pub(super) struct JournalFiles {
     /// The least recently used comes first.
     descriptors: VecDeque<Descriptor>,
     synced_sizes: SyncedSizes,
+    has_synced_earlier_writes: bool,
 }
 
 /// Its offsets and sizes do not count the header.
@@ -53,18 +54,16 @@ pub(super) struct OpenedFile {
 }
 
 impl JournalFiles {
-    /// Syncs what an earlier process left in the page cache. The engine sends the votes that it
-    /// replays, so they must be durable.
-    pub fn open(directory: &Path) -> io::Result<Self> {
-        sync_tree(directory)?;
-        sync_path(&directory.join(".."))?;
-        let (leases, descriptors) = Default::default();
-        let synced_sizes = SyncedSizes::load(directory);
-        Ok(Self { directory: directory.to_owned(), leases, descriptors, synced_sizes })
+    /// Writes nothing, so that a server can start on a full disk to delete its expired periods.
+    pub fn new(directory: &Path) -> Self {
+        let (leases, descriptors, has_synced_earlier_writes) = Default::default();
+        let (directory, synced_sizes) = (directory.to_owned(), SyncedSizes::load(directory));
+        Self { directory, leases, descriptors, synced_sizes, has_synced_earlier_writes }
     }
 
     /// Creates the file if needed, and repairs damage that it got since the server started. It is durable with all its content on return.
     pub fn open_file(&mut self, partition: &str, name: &[u8]) -> Result<OpenedFile, Error> {
+        self.sync_earlier_writes()?;
         let path = self.directory.join(partition).join(hex(name));
         if self.leases.get(&path).is_some_and(|lease| lease.strong_count() > 0) {
             return Err(Error::BlobAlreadyOpen(partition.into(), hex(name)));
@@ -80,6 +79,7 @@ impl JournalFiles {
 
     /// Removes the whole partition if `name` is `None`.
     pub fn remove_files(&mut self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.sync_earlier_writes()?;
         let parent = self.directory.join(partition);
         if !parent.try_exists()? {
             return Err(Error::PartitionMissing(partition.into()));
@@ -143,6 +143,17 @@ impl JournalFiles {
 
     pub fn sync_file(&mut self, file: &JournalFile) -> io::Result<()> {
         self.sync_descriptor(&file.path)
+    }
+
+    /// Syncs, once, what an earlier process left in the page cache. The engine sends the votes that it
+    /// replays, so they must be durable.
+    fn sync_earlier_writes(&mut self) -> io::Result<()> {
+        if !self.has_synced_earlier_writes {
+            sync_tree(&self.directory)?;
+            sync_path(&self.directory.join(".."))?;
+            self.has_synced_earlier_writes = true;
+        }
+        Ok(())
     }
 
     fn get_descriptor(

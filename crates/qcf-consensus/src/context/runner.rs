@@ -30,7 +30,7 @@ impl ProcessContext {
         let config = Config::new()
             .with_storage_directory(unused_directory.path())
             .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
-        let (journal, run_jobs) = JournalQueue::new(JournalFiles::open(lock.get_directory())?);
+        let (journal, run_jobs) = JournalQueue::new(JournalFiles::new(lock.get_directory()));
         let (result_sender, journal_result) = oneshot::channel();
         let builder = thread::Builder::new().name("qcf-votes".into());
         let thread = builder.spawn(|| _ = result_sender.send(run_jobs()))?;

@@ -3,6 +3,7 @@
 use qcf_consensus::Channel;
 use qcf_protocol::archive::{self, is_archive};
 use qcf_server::replica::messages::QueryResponse;
+use qcf_store::BlockLog;
 
 use crate::{
     cluster::{Cluster, Setup},
@@ -115,8 +116,23 @@ fn a_lagging_server_deletes_its_expired_periods_before_it_copies_new_ones() {
 
 #[test]
 fn a_server_that_starts_on_a_full_disk_deletes_its_expired_periods_before_it_exits() {
+    check_start_on_full_disk(false);
+}
+
+#[test]
+fn a_server_that_starts_on_a_full_copy_on_write_disk_deletes_its_expired_periods() {
+    check_start_on_full_disk(true);
+}
+
+fn check_start_on_full_disk(is_copy_on_write: bool) {
     Setup { period_ms: 6000, ..Setup::new(4) }.run(async |cluster| {
         stop_until_first_period_expires(cluster).await;
+        if is_copy_on_write {
+            let data = &cluster.servers[FOLLOWER].disk.data;
+            let (log, entries) = BlockLog::open(data.path().join("blocks")).unwrap();
+            log.append(0, entries.last().unwrap()).unwrap();
+            data.device.enable_copy_on_write();
+        }
         cluster.servers[FOLLOWER].disk.data.device.set_full(true);
         cluster.start_server(FOLLOWER).await;
         let has_exited = |cluster: &Cluster| !cluster.servers[FOLLOWER].errors.is_empty();

@@ -2,12 +2,18 @@
 
 mod segment;
 
-use std::path::Path;
+use std::{
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
 
 use parking_lot::Mutex;
 
 use self::segment::{SEGMENT_HEADER_SIZE, SEGMENT_PREFIX, Segment, format_name, sync_segment};
-use crate::{error::Result, file::Directory};
+use crate::{
+    error::{Result, WithPath},
+    file::Directory,
+};
 
 /// An append-only log of opaque entries, each labeled with a block height.
 pub struct BlockLog {
@@ -18,6 +24,8 @@ pub struct BlockLog {
     /// How much of the active segment is synced. The lock serializes syncs.
     synced_size: Mutex<u64>,
     damage_count: u64,
+    /// A segment whose tail a full disk kept [`Self::open`] from syncing.
+    unsynced_path: Option<PathBuf>,
 }
 
 impl BlockLog {
@@ -25,12 +33,17 @@ impl BlockLog {
     ///
     /// A torn tail is dropped. An entry with one flipped bit is corrected, and one with more damage
     /// is left out. See [`Self::get_damage_count`].
+    ///
+    /// If the disk is too full to make the last entries durable, the log still opens, so that the caller
+    /// can free space. Every change and sync then fails with [`crate::Error::DiskFull`].
     pub fn open(directory: impl AsRef<Path>) -> Result<(Self, Vec<Vec<u8>>)> {
         let directory = Directory::open(directory.as_ref(), &[SEGMENT_PREFIX])?;
         let (mut entries, mut segments) = (Vec::new(), Vec::new());
         for number in directory.list_numbers(SEGMENT_PREFIX)? {
             segments.push(Segment::open(&directory, number, &mut entries)?);
         }
+        let unsynced = segments.iter().find(|segment| segment.has_unsynced_tail);
+        let unsynced_path = unsynced.map(|segment| segment.file.get_path().to_owned());
         let next_number = segments.last().map_or(0, |segment| segment.number + 1);
         let active = segments.pop_if(|segment| segment.damage_count == 0);
         let active = active.map_or_else(|| Segment::create(&directory, next_number), Ok)?;
@@ -41,6 +54,7 @@ impl BlockLog {
             synced_size: active.size.into(),
             active: active.into(),
             damage_count: segments.iter().map(|segment| segment.damage_count).sum(),
+            unsynced_path,
         };
         Ok((log, entries))
     }
@@ -55,6 +69,7 @@ impl BlockLog {
     /// Appends an entry, which is durable after the next [`Self::sync`]. Heights may repeat or
     /// decrease.
     pub fn append(&self, height: u64, payload: &[u8]) -> Result<()> {
+        self.check_writable()?;
         self.active.lock().append(height, payload)
     }
 
@@ -65,6 +80,7 @@ impl BlockLog {
 
     /// Makes every append that finished before the call durable. Concurrent calls share an fsync.
     pub fn sync(&self) -> Result<()> {
+        self.check_writable()?;
         let mut synced_size = self.synced_size.lock();
         let (file, size) = {
             let active = self.active.lock();
@@ -80,6 +96,7 @@ impl BlockLog {
     /// Seals the active segment, and deletes each segment whose entries are all at or below
     /// `height`.
     pub fn prune(&self, height: u64) -> Result<()> {
+        self.check_writable()?;
         let mut sealed = self.sealed.lock();
         if self.get_active_size() > 0 {
             let Segment { number, highest_height, .. } = self.start_segment()?;
@@ -87,6 +104,11 @@ impl BlockLog {
         }
         let mut pruned = sealed.extract_if(.., |&mut (_, highest)| highest <= height);
         pruned.try_for_each(|(number, _)| self.directory.remove_file(&format_name(number)))
+    }
+
+    fn check_writable(&self) -> Result<()> {
+        let Some(path) = &self.unsynced_path else { return Ok(()) };
+        Err(std::io::Error::from(ErrorKind::StorageFull)).with_path(path)
     }
 
     /// Replaces the active segment and returns it. Appends and syncs wait for one fsync at most,

@@ -4,7 +4,7 @@ use std::{borrow::Cow, io, sync::Arc};
 
 use crate::{
     checksum::{CHECKSUM_SIZE, Format, correct_frame, verify_frame, write_frame},
-    error::{Result, WithPath},
+    error::{Error, Result, WithPath},
     file::{DataFile, Directory},
 };
 
@@ -30,6 +30,8 @@ pub(super) struct Segment {
     pub highest_height: u64,
     /// The damaged headers, entries and runs of entries that [`Self::open`] found.
     pub damage_count: u64,
+    /// Whether a full disk kept [`Self::open`] from making the entries durable.
+    pub has_unsynced_tail: bool,
 }
 
 impl Segment {
@@ -37,7 +39,14 @@ impl Segment {
         let name = format_name(number);
         directory.replace_files(&[&name], &FORMAT.encode(&SEGMENT_HEADER_SIZE))?;
         let file = DataFile::open(directory.get_path(&name))?.into();
-        Ok(Self { file, number, size: SEGMENT_HEADER_SIZE, highest_height: 0, damage_count: 0 })
+        Ok(Self {
+            file,
+            number,
+            size: SEGMENT_HEADER_SIZE,
+            highest_height: 0,
+            damage_count: 0,
+            has_unsynced_tail: false,
+        })
     }
 
     /// Opens a segment, drops its torn tail, and appends its payloads to `payloads`.
@@ -69,15 +78,21 @@ impl Segment {
             }
         }
         let size = offset as u64;
-        if bytes.len() > synced_size {
-            // After a process crash the tail may exist only in the page cache. After a failed fsync
-            // its pages also count as clean there, so that only a new write reaches the disk.
+        // After a process crash the tail may exist only in the page cache. After a failed fsync its
+        // pages also count as clean there, so that only a new write reaches the disk.
+        let sync_tail = || {
             file.set_size(size)?;
             if offset > synced_size {
                 file.write(synced_size as u64, &bytes[synced_size..offset])?;
             }
-            sync_segment(&file, size)?;
-        }
+            sync_segment(&file, size)
+        };
+        let has_unsynced_tail = bytes.len() > synced_size
+            && match sync_tail() {
+                // A copy-on-write file system needs space to overwrite.
+                Err(Error::DiskFull { .. }) => true,
+                result => result.map(|()| false)?,
+            };
         let mut highest_height = heights.iter().copied().max().unwrap_or(0);
         if damage_count > 0 {
             tracing::error!(path = %file.get_path().display(), damage_count, "the block log is damaged; keeping its other entries");
@@ -85,7 +100,14 @@ impl Segment {
             highest_height =
                 highest_height.min(lowest_height.saturating_add(MAX_DAMAGED_HEIGHT_SPAN));
         }
-        Ok(Self { file: file.into(), number, size, highest_height, damage_count })
+        Ok(Self {
+            file: file.into(),
+            number,
+            size,
+            highest_height,
+            damage_count,
+            has_unsynced_tail,
+        })
     }
 
     pub fn append(&mut self, height: u64, payload: &[u8]) -> Result<()> {

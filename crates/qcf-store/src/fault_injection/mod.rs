@@ -62,6 +62,7 @@ struct Device {
     remaining_call_count: Option<u64>,
     has_failed: bool,
     is_full: bool,
+    is_copy_on_write: bool,
     are_reads_failing: bool,
     /// The path and block index of each unreadable block.
     bad_blocks: BTreeSet<(PathBuf, u64)>,
@@ -107,6 +108,11 @@ impl FaultyDisk {
     /// While `is_full`, creating or extending a file fails with `ENOSPC`.
     pub fn set_full(&self, is_full: bool) {
         self.device.lock().is_full = is_full;
+    }
+
+    /// Makes overwriting need space too, as on btrfs and ZFS.
+    pub fn enable_copy_on_write(&self) {
+        self.device.lock().is_copy_on_write = true;
     }
 
     /// While `are_reads_failing`, reads fail with `ENXIO`, which is not a sign of damage.
@@ -173,7 +179,7 @@ impl Device {
     }
 
     fn admit_write(&mut self, path: &Path, offsets: &Range<u64>, file_size: u64) -> io::Result<()> {
-        self.admit_call(offsets.end > file_size)?;
+        self.admit_call(offsets.end > file_size || self.is_copy_on_write)?;
         for block in list_blocks(offsets) {
             if offsets.start <= block * BLOCK_SIZE && (block + 1) * BLOCK_SIZE <= offsets.end {
                 self.bad_blocks.remove(&(path.to_owned(), block));

@@ -254,3 +254,23 @@ fn writes_an_unsynced_tail_again_before_it_counts_as_synced() {
     let written_size = disk.get_counters().written_size - earlier_size;
     assert!((10_000..11_000).contains(&written_size), "{written_size} bytes were written");
 }
+
+#[test]
+fn opens_on_a_full_copy_on_write_disk_and_confirms_nothing_until_its_tail_is_synced() {
+    let directory = tempdir().unwrap();
+    let disk = FaultyDisk::attach(&directory);
+    BlockLog::open(&directory).unwrap().0.append(1, b"unsynced").unwrap();
+    disk.enable_copy_on_write();
+    disk.set_full(true);
+    let (log, entries) = BlockLog::open(&directory).unwrap();
+    assert_eq!(entries, [b"unsynced"]);
+    disk.set_full(false);
+    for result in [log.append(2, b"later"), log.sync(), log.prune(0)] {
+        assert!(matches!(result, Err(qcf_store::Error::DiskFull { .. })), "{result:?}");
+    }
+    drop(log);
+    BlockLog::open(&directory).unwrap().0.sync().unwrap();
+    let image = tempdir().unwrap();
+    disk.write_image(&image, PowerLoss::DropAll);
+    assert_eq!(BlockLog::open(&image).unwrap().1, [b"unsynced"]);
+}
