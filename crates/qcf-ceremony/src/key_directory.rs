@@ -99,10 +99,19 @@ impl KeyDirectory {
 
     /// Overwrites and removes the keys of the rosters before `current` and of other ceremonies for
     /// its version. Keeps those of later versions, whose handover may be pending, and damaged keys of
-    /// its version, which may be the share.
+    /// its version while they may be the share.
     pub fn erase_retired_keys(&self, current: &Roster) -> Result<(), Error> {
-        for (version, attempt) in self.list_attempts(|version| version <= current.version)? {
+        let attempts = self.list_attempts(|version| version <= current.version)?;
+        let has_intact_share = attempts.iter().any(|(_, attempt)| {
+            matches!(attempt.has_damaged_keys(), Ok(false))
+                && matches!(attempt.load_keys(), Ok(Some((roster, _))) if roster == *current)
+        });
+        for (version, attempt) in attempts {
             if version == current.version && attempt.has_damaged_keys()? {
+                // An interrupted erasure leaves zeros.
+                if has_intact_share {
+                    attempt.erase()?;
+                }
                 continue;
             }
             let stored = if version == current.version { attempt.load_keys() } else { Ok(None) };

@@ -89,6 +89,26 @@ fn replacing_13_of_40_keeps_the_master_key_and_makes_old_shares_useless() {
 }
 
 #[test]
+fn interrupted_erasure_of_an_abandoned_attempt_is_completed() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let [abandoned, current] = [(); 2].map(|()| {
+        let mut file = propose_roster(&network, &servers).unwrap();
+        add_approvals(&mut file, &network, &servers[..3]);
+        run_reshare(&network, &file, &servers)
+    });
+    let server = &servers[0];
+    let share = server.keys.load_roster_keys(&abandoned).unwrap().unwrap().share;
+    let has_share = |path: &_| fs::read(path).unwrap().windows(32).any(|part| part == *share);
+    let path = server.list_key_files().into_iter().find(has_share).unwrap();
+    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+
+    server.keys.erase_retired_keys(&current).unwrap();
+    assert!(!path.parent().unwrap().exists());
+    assert!(server.keys.load_roster_keys(&current).unwrap().is_some());
+}
+
+#[test]
 fn handover_erases_retired_keys_and_abandoned_attempts() {
     let servers = create_servers(4);
     let network = run_founding(&servers);
