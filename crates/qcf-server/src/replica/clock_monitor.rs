@@ -1,5 +1,5 @@
 //! Compares this server's wall clock with those of its peers, to name a wrong clock as the cause
-//! of its missing votes or refused blocks. Nothing but the log and the status depends on it.
+//! of its missing votes or refused blocks. Only the log, the status and readiness depend on it.
 
 use std::collections::BTreeMap;
 
@@ -50,7 +50,19 @@ impl ClockMonitor {
         self.is_wrong || self.samples.len() < 2 * fault_limit
     }
 
+    /// Returns whether enough samples show that the clock is right. A server that has just started
+    /// has none.
+    pub fn is_clock_confirmed(&self, fault_limit: usize, time: &Time) -> bool {
+        !self.needs_samples(fault_limit) && !self.create_report(fault_limit, time).is_wrong
+    }
+
     pub fn compare_clocks(&mut self, fault_limit: usize, time: &Time) -> ClockReport {
+        let report = self.create_report(fault_limit, time);
+        self.is_wrong = report.is_wrong;
+        report
+    }
+
+    fn create_report(&self, fault_limit: usize, time: &Time) -> ClockReport {
         let own_sample = i128::from(time.wall_ms) - i128::from(time.now_ms);
         let mut offsets: Vec<_> = self.samples.values().map(|sample| own_sample - sample).collect();
         offsets.sort_unstable();
@@ -61,7 +73,7 @@ impl ClockMonitor {
         ClockReport {
             offset_ms: offset.clamp(i64::MIN.into(), i64::MAX.into()) as i64,
             is_wrong,
-            has_changed: std::mem::replace(&mut self.is_wrong, is_wrong) != is_wrong,
+            has_changed: self.is_wrong != is_wrong,
         }
     }
 }

@@ -10,7 +10,7 @@ use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::Network;
 
 use super::{
-    Completion, Replica,
+    Completion, Mode, Replica,
     disk::spawn_blocking_task,
     handover::{CopyConditions, Report},
     messages::{RecoveryMessage, encode_message},
@@ -53,6 +53,10 @@ impl<E: Runtime> Replica<E> {
         let report = identity.and_then(|key| self.handover.create_report(&key, conditions));
         self.status.has_handover_error = has_error;
         self.status.is_handover_pending = report.is_some();
+        // A server that casts no vote syncs no block, and so would not notice a stalled data disk.
+        if report.is_some() && self.get_mode() != Mode::Voting {
+            self.block_writer.probe_disk();
+        }
         if let Some(Report { recipients, proposal_digest, readiness }) = report {
             let message = RecoveryMessage::Readiness(proposal_digest, readiness);
             self.peers.send(Channel::Recovery, &recipients, encode_message(&message));
@@ -131,7 +135,9 @@ impl<E: Runtime> Replica<E> {
         let stored_height = tip.as_ref().map_or(0, |tip| tip.ledger.height);
         let (copied_record_count, total_record_count) = self.transfer.get_record_counts();
         // Such a server follows the chain, and would cast no vote after the handover.
-        let can_vote = !self.status.is_clock_wrong && !self.is_disk_stalled();
+        let can_vote =
+            self.clock_monitor.is_clock_confirmed(self.epoch.get_fault_limit(), &self.time)
+                && !self.is_disk_stalled();
         CopyConditions {
             stored_time_ms: tip.filter(|_| can_vote).map(|tip| tip.ledger.time_ms),
             missing_block_count: self.get_known_height() - stored_height,

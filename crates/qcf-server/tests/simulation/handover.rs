@@ -11,7 +11,7 @@ use qcf_protocol::{
     change::readiness::{MemberState, ReadinessMap, ReadinessSubject, check_coverage},
 };
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
-use qcf_store::BlockLog;
+use qcf_store::{BlockLog, fault_injection::PowerLoss};
 
 use crate::{
     cluster::{Cluster, Setup},
@@ -218,16 +218,55 @@ fn a_new_server_with_a_wrong_clock_is_not_ready() {
         for (offset_ms, expected) in [(-60_000, false), (60_000, false), (0, true)] {
             cluster.set_clock_offset(4, offset_ms);
             cluster.run_for(3000).await;
-            let replica = cluster.get_replica(1).unwrap().clone();
-            let statements = replica.list_readiness(change.proposal.compute_digest()).await;
-            let roster = &cluster.network.get_config().roster;
-            assert_eq!(
-                set_readiness(&mut change, roster, statements.unwrap()),
-                expected,
-                "{offset_ms} ms"
-            );
+            assert_eq!(is_change_ready(cluster, &mut change).await, expected, "{offset_ms} ms");
         }
     });
+}
+
+/// No status arrives after the restart, so the server has no sample of a peer's clock.
+#[test]
+fn a_new_server_with_a_wrong_clock_is_not_ready_after_a_restart() {
+    Setup::new(4).run(async |cluster| {
+        let mut change = start_pending_member(cluster).await;
+        cluster.set_clock_offset(4, -60_000);
+        cluster.stop_server(4, PowerLoss::KeepAll).await;
+        alter_answers(cluster, |_, it| (!matches!(it, QueryResponse::Status(_))).then_some(it));
+        cluster.start_server(4).await;
+        cluster.run_for(1500).await;
+        assert!(cluster.get_status(4).is_handover_pending);
+        assert!(!is_change_ready(cluster, &mut change).await);
+    });
+}
+
+/// The block writer reports a stalled disk only while one of its syncs is running.
+#[test]
+fn a_new_server_syncs_its_data_disk_while_it_is_ready() {
+    Setup::new(4).run(async |cluster| {
+        start_pending_member(cluster).await;
+        let device = cluster.servers[4].disk.data.device.clone();
+        for _ in 0..10 {
+            let sync_count = device.get_counters().sync_count;
+            cluster.run_for(1500).await;
+            assert!(device.get_counters().sync_count > sync_count);
+        }
+    });
+}
+
+/// Returns a change that adds server 4, once that is ready.
+async fn start_pending_member(cluster: &mut Cluster) -> Change {
+    cluster.check_convergence().await;
+    cluster.start_server(4).await;
+    let mut change = cluster.create_change(Some(vec![4, 1, 2, 3]));
+    cluster.give_consents(&change);
+    cluster.run_for(12_000).await;
+    assert!(is_change_ready(cluster, &mut change).await);
+    change
+}
+
+async fn is_change_ready(cluster: &Cluster, change: &mut Change) -> bool {
+    let replica = cluster.get_replica(1).unwrap().clone();
+    let statements = replica.list_readiness(change.proposal.compute_digest()).await;
+    set_readiness(change, &cluster.network.get_config().roster, statements.unwrap())
 }
 
 fn remove_saved_block(cluster: &Cluster, server: usize, height: u64) {

@@ -16,8 +16,8 @@ use crate::replica::time::{Time, to_unix_ms};
 /// One block arrives in each view, so this is about 5 s of them.
 const QUEUE_CAPACITY: usize = 32;
 
-/// A block, and what follows its sync.
-type Job = (Arc<Block>, Box<dyn FnOnce() + Send>);
+/// A block, unless the job is a probe, and what follows its sync.
+type Job = (Option<Arc<Block>>, Box<dyn FnOnce() + Send>);
 
 pub struct BlockWriter {
     jobs: mpsc::Sender<Job>,
@@ -39,7 +39,7 @@ impl BlockWriter {
             // With a sync for each, a slow disk would always be busy with the blocks of past views.
             while receiver.recv_many(&mut batch, QUEUE_CAPACITY).await > 0 {
                 *write_start_ms.lock() = Some(to_unix_ms(context.current()));
-                for (block, _) in &batch {
+                for block in batch.iter().flat_map(|(block, _)| block) {
                     disk.append_entry(&LogEntry::Block(block.clone()))?;
                 }
                 disk.block_log.sync()?;
@@ -55,6 +55,12 @@ impl BlockWriter {
         self.write_start_ms.lock().is_some_and(|start_ms| time.now_ms > start_ms + STALL_TIMEOUT_MS)
     }
 
+    /// Syncs what the committer has appended to the block log, so that [`Self::is_stalled`] applies
+    /// without a vote.
+    pub fn probe_disk(&self) {
+        let _ = self.jobs.try_send((None, Box::new(|| ())));
+    }
+
     /// Calls `on_saved` once `block` would survive a power loss. Drops it, and yields `None`, if the
     /// queue is full or the thread has ended.
     pub fn save_block<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
@@ -63,7 +69,7 @@ impl BlockWriter {
         on_saved: F,
     ) -> impl Future<Output = Option<T>> + Send + use<T, F> {
         let (reply, receiver) = oneshot::channel();
-        let _ = self.jobs.try_send((block, Box::new(move || _ = reply.send(on_saved()))));
+        let _ = self.jobs.try_send((Some(block), Box::new(move || _ = reply.send(on_saved()))));
         async { receiver.await.ok() }
     }
 }
