@@ -57,7 +57,7 @@ pub enum AddressError {
     InvalidLink,
     #[error("the link has a slash after mailto:; remove it")]
     SlashAfterScheme,
-    #[error("a punctuation mark follows the address; remove it")]
+    #[error("a punctuation mark or a symbol follows the address; remove it")]
     TrailingPunctuation,
     #[error("the address has no @ sign")]
     MissingAtSign,
@@ -189,7 +189,7 @@ fn split_display_name(input: &str) -> Result<(&str, &str), AddressError> {
 fn parse_link_or_bare(text: &str) -> Result<Address, AddressError> {
     let link = match text.split_once(':') {
         Some((scheme, link)) if scheme.eq_ignore_ascii_case("mailto") => link,
-        _ => return parse_bare(text),
+        _ => return parse_typed(text),
     };
     // A slash is valid in a local part, but `mailto://ada@news.example` is a common mistake.
     if link.starts_with('/') {
@@ -206,7 +206,21 @@ fn parse_link_or_bare(text: &str) -> Result<Address, AddressError> {
     if path.chars().any(char::is_control) {
         return Err(AddressError::ControlCharacter);
     }
-    parse_bare(trim_invisible(&path))
+    parse_typed(trim_invisible(&path))
+}
+
+/// UTS 46 allows punctuation and symbols, and maps some to letters, but no top-level domain has one.
+/// [`parse_bare`] accepts them, because stored addresses must still decode.
+fn parse_typed(text: &str) -> Result<Address, AddressError> {
+    let address = parse_bare(text)?;
+    let (domain, _) = idna::domain_to_unicode(address.get_domain());
+    let top_level = domain.chars().rev().take_while(|c| *c != '.');
+    let signs = GeneralCategoryGroup::Punctuation.union(GeneralCategoryGroup::Symbol);
+    let is_sign = |c: char| !c.is_ascii() && signs.contains(get_category(c));
+    if top_level.chain(text.chars().next_back()).any(is_sign) {
+        return Err(AddressError::TrailingPunctuation);
+    }
+    Ok(address)
 }
 
 fn parse_bare(text: &str) -> Result<Address, AddressError> {

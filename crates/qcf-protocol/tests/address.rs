@@ -61,6 +61,13 @@ fn refusal_names_the_cause() {
         ("kim@daily", DomainWithoutDot),
         ("kim@daily.example.", TrailingPunctuation),
         ("Kim <kim@daily.example>;", TrailingPunctuation),
+        ("kim@daily.example\u{201d}", TrailingPunctuation),
+        ("kim@daily.example\u{2019}s", TrailingPunctuation),
+        ("kim@daily.example\u{2014}and", TrailingPunctuation),
+        ("kim@daily.example\u{300d}", TrailingPunctuation),
+        ("kim@daily.example\u{2122}", TrailingPunctuation),
+        ("mailto:kim@daily.example%F0%9F%93%A7", TrailingPunctuation),
+        ("kim@paper.xn--com-9o0a", TrailingPunctuation),
         ("mailto://kim@daily.example", SlashAfterScheme),
         ("Kim <MAILTO:/kim@daily.example>", SlashAfterScheme),
         ("kim@-daily.example", InvalidDomain),
@@ -97,5 +104,14 @@ proptest! {
             prop_assert_eq!(Address::from_canonical(address.as_str()), Ok(address.clone()));
             prop_assert_eq!(Address::parse(address.as_str()), Ok(address));
         }
+    }
+}
+
+/// A profile may hold a request to such an address, and some registries sell names with symbols.
+#[test]
+fn only_typed_top_level_domains_are_refused_for_a_symbol() {
+    assert!(Address::from_canonical("kim@paper.xn--com-9o0a").is_ok());
+    for input in ["kim@i\u{2764}.example", "kim@\u{4f8b}\u{3002}\u{92d}\u{93e}\u{930}\u{924}"] {
+        assert!(Address::parse(input).is_ok(), "{input}");
     }
 }

@@ -31,6 +31,13 @@ pub enum AddressHint {
         u32::from(*character)
     )]
     LookAlikeLetter { character: char },
+    #[error("Text or a sign that does not belong to the address may have been pasted with it.")]
+    AdjoiningText,
+    #[error(
+        "The address contains the capital \"{character}\". Only A to Z count as their small letters, so \
+         write it as its owner does."
+    )]
+    CapitalLetter { character: char },
 }
 
 impl AddressHint {
@@ -64,11 +71,28 @@ fn find_hint(address: &Address, parameters: &Parameters) -> Option<AddressHint> 
         .iter()
         .map(String::as_str)
         .chain(desks.map(Address::get_domain))
+        .map(|domain| idna::domain_to_unicode(domain).0)
         .collect();
-    AddressHint::find_look_alike(address).or_else(|| {
-        let suggested_domain = suggest_domain(address.get_domain(), &listed_domains)?;
-        Some(AddressHint::DomainTypo { suggested_domain })
-    })
+    let local_part = address.as_str().rsplit_once('@')?.0;
+    let (domain, _) = idna::domain_to_unicode(address.get_domain());
+    AddressHint::find_look_alike(address)
+        .or_else(|| has_adjoining_text(local_part, &domain).then_some(AddressHint::AdjoiningText))
+        .or_else(|| {
+            let character = local_part.chars().find(|it| it.is_uppercase())?;
+            Some(AddressHint::CapitalLetter { character })
+        })
+        .or_else(|| {
+            let suggested_domain = suggest_domain(&domain, &listed_domains)?;
+            Some(AddressHint::DomainTypo { suggested_domain })
+        })
+}
+
+/// Chinese and Japanese put no space around an address, and a quote or a list mark is valid at its start.
+fn has_adjoining_text(local_part: &str, domain: &str) -> bool {
+    let top_level = domain.rsplit('.').next().unwrap_or_default();
+    !top_level.is_single_script()
+        || !local_part.is_single_script()
+        || local_part.starts_with(|it: char| it.is_ascii_punctuation() && !"+_".contains(it))
 }
 
 /// Finds a letter that imitates ASCII in a part that mixes scripts, or in a part of another script
@@ -100,9 +124,10 @@ fn find_look_alike_sign(local_part: &str) -> Option<char> {
     local_part.chars().find(imitates_sign).filter(|_| has_ascii_letter)
 }
 
-fn suggest_domain(domain: &str, listed_domains: &[&str]) -> Option<String> {
+fn suggest_domain(domain: &str, listed_domains: &[String]) -> Option<String> {
     let providers = PROVIDER_DOMAINS.split_whitespace();
-    if providers.clone().any(|known| known == domain) || listed_domains.contains(&domain) {
+    let listed_domains = listed_domains.iter().map(String::as_str);
+    if providers.clone().chain(listed_domains.clone()).any(|known| known == domain) {
         return None;
     }
     let is_one_edit = |left: &str, right: &str| strsim::osa_distance(left, right) == 1;
@@ -113,7 +138,7 @@ fn suggest_domain(domain: &str, listed_domains: &[&str]) -> Option<String> {
             top_level.len() == 2 && known.strip_prefix(name).is_some_and(|it| it.len() == 3);
         known.find('.') >= Some(MIN_PROVIDER_NAME_LENGTH) && !is_other_country
     };
-    let mut candidates = listed_domains.iter().copied().chain(providers.filter(is_provider_typo));
+    let mut candidates = listed_domains.chain(providers.filter(is_provider_typo));
     if let Some(known) = candidates.find(|known| is_one_edit(known, domain)) {
         return Some(known.to_owned());
     }
@@ -175,9 +200,24 @@ mod tests {
     }
 
     #[test]
+    fn pasted_text_and_capitals_that_are_kept_get_a_hint() {
+        for address in ["ada@news.example请联系", "邮箱ada@news.example", "'ada@news.example"]
+        {
+            assert_eq!(find_hint_for(address), Some(AddressHint::AdjoiningText), "{address}");
+        }
+        for (address, character) in [("Иван@почта.рф", 'И'), ("JOSÉ@news.example", 'É')]
+        {
+            assert_eq!(find_hint_for(address), Some(AddressHint::CapitalLetter { character }));
+        }
+        let expected = AddressHint::DomainTypo { suggested_domain: "firm.com".to_owned() };
+        assert_eq!(find_hint_for("ada@firm.cóm"), Some(expected));
+    }
+
+    #[test]
     fn real_addresses_get_no_hint() {
         let addresses = "ada@news.example ada@ymail.com ada@mail.com ada@hotmail.be ada@love.com ada@firm.co \
-            ada@clinic.vet josé@news.example mıra@news.example ada@bücher.example иван@почта.рф 田中@例え.jp o'brien@news.example ノリコ@例え.jp";
+            ada@clinic.vet josé@news.example mıra@news.example ada@bücher.example иван@почта.рф 田中@例え.jp o'brien@news.example ノリコ@例え.jp \
+            ada@firm.vermögensberatung ada@例え.みんな +15550100@fax.example _ada@news.example 田中123@例え.jp ADA@news.example";
         for address in addresses.split_whitespace() {
             assert_eq!(find_hint_for(address), None, "{address}");
         }
