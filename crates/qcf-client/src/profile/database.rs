@@ -191,6 +191,12 @@ impl Database {
     /// Returns `kind`, or an I/O error in place of damage that a check of the whole file does not find,
     /// or that a failure of the disk can explain.
     pub fn confirm_damage(&mut self, kind: ProfileErrorKind) -> ProfileErrorKind {
+        // A transaction that has waited for a wipe finds zeros.
+        if let ProfileErrorKind::Damaged(_) = kind
+            && let Err(removed @ ProfileErrorKind::Removed) = self.check_file()
+        {
+            return removed;
+        }
         if kind.is_sqlite_finding()
             && self.run_transaction(TransactionBehavior::Deferred, |it| it.check_rows()).is_ok()
         {

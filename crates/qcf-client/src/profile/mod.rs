@@ -101,6 +101,10 @@ impl Profile {
     ) -> Result<Self, ProfileError> {
         let directory = directory.as_ref().to_path_buf();
         let database = match Database::open(&directory, secret) {
+            // It has waited for a wipe. A second attempt would create a new profile.
+            Err(ProfileErrorKind::Damaged(_)) if !Self::exists(&directory) => {
+                Err(ProfileErrorKind::Removed)
+            }
             Err(kind) if kind.is_sqlite_finding() => Database::open(&directory, secret),
             result => result,
         };

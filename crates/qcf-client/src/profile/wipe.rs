@@ -1,5 +1,8 @@
 //! Destroying a profile.
 
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod database_lock;
+
 use std::{
     collections::BTreeSet,
     fs::{self, File},
@@ -48,6 +51,9 @@ impl Profile {
 fn wipe_directory(directory: &Path) -> io::Result<()> {
     let real_directory = directory.canonicalize()?;
     let link = real_directory.join(FILE_NAME);
+    // A concurrent commit would write its pages over the zeros.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let _lock = database_lock::lock_database(&link);
     let database = link.try_exists()?.then(|| link.canonicalize()).transpose()?;
     let mut paths = BTreeSet::from_iter(list_auxiliary_files(&link)?);
     if let Some(database) = &database {
@@ -63,8 +69,7 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     // The database comes last, so that an interrupted wipe leaves a profile to wipe again.
     paths.retain(|path| Some(path) != database.as_ref());
     for path in paths.iter().chain(&database) {
-        overwrite_file(path)?;
-        fs::remove_file(path)?;
+        ignore_missing_file(overwrite_file(path).and_then(|()| fs::remove_file(path)))?;
     }
     if database.is_some_and(|database| database != link) {
         fs::remove_file(link)?;
@@ -75,6 +80,14 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
         let _ = fs::remove_file(directory);
     }
     Ok(())
+}
+
+/// A concurrent command may remove its journal or temporary file at any time.
+fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
 }
 
 /// Overwrites the first page last, since it identifies the file after an interruption.
@@ -168,10 +181,11 @@ fn list_auxiliary_files(database: &Path) -> io::Result<Vec<PathBuf>> {
         };
         let is_journal = path == journal
             || name.strip_suffix("-journal").is_some_and(|it| is_temporary(it, ".profile-"));
-        if (is_journal && has_journal_header(&read_start(&path)?))
+        let read_header = || ignore_missing_file(read_start(&path));
+        if (is_journal && has_journal_header(&read_header()?))
             || (is_temporary(&name, ".send-") && metadata.len() == 0)
             || (is_temporary(&name, ".profile-")
-                && (metadata.len() == 0 || has_application_id(&read_start(&path)?)))
+                && (metadata.len() == 0 || has_application_id(&read_header()?)))
         {
             paths.push(path);
         }
@@ -299,6 +313,35 @@ mod tests {
             assert!(path.exists() && journal.exists());
             assert!(result.unwrap_err().to_string().contains("wiped"));
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn wipe_waits_for_a_running_commit_and_zeroes_its_pages() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, hard_link) = (root.path().join("profile"), root.path().join("link"));
+        let (path, _) = create_profile(&directory);
+        fs::hard_link(&path, &hard_link).unwrap();
+        let writer = rusqlite::Connection::open(&path).unwrap();
+        writer.execute_batch("PRAGMA synchronous = OFF; BEGIN; CREATE TABLE t (c)").unwrap();
+        std::thread::scope(|scope| {
+            let wipe = scope.spawn(|| Profile::wipe(&directory));
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            let committed = writer.execute_batch("COMMIT");
+            wipe.join().unwrap().unwrap();
+            assert!(has_only_zeros(&hard_link).unwrap() && !directory.exists());
+            committed.unwrap();
+        });
+    }
+
+    #[test]
+    fn transaction_that_never_ends_does_not_prevent_a_wipe() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, _) = create_profile(directory.path());
+        let writer = rusqlite::Connection::open(&path).unwrap();
+        writer.execute_batch("BEGIN EXCLUSIVE; CREATE TABLE t (c)").unwrap();
+        Profile::wipe(&directory).unwrap();
+        assert!(!directory.path().exists());
     }
 
     #[test]

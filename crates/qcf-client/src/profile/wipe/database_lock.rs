@@ -1,0 +1,39 @@
+//! SQLite's exclusive lock, taken without SQLite, which would delete a journal without overwriting
+//! it and would refuse a damaged file.
+
+use std::{
+    fs::File,
+    path::Path,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use nix::{
+    errno::Errno,
+    fcntl::{FcntlArg, fcntl},
+    libc::{F_WRLCK, SEEK_SET, flock, off_t},
+};
+
+/// A process that is stopped in a transaction must not prevent a wipe.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// The offsets and sizes of SQLite's reserved, pending and shared locks. In another order, the wait
+/// could keep a writer from finishing.
+const LOCK_RANGES: [(off_t, off_t); 3] = [(0x4000_0001, 1), (0x4000_0000, 1), (0x4000_0002, 510)];
+
+/// Waits for the running transactions on `path`, also those of this process, and keeps others from
+/// starting until the result is dropped. After an error or a timeout, it holds the locks that it got.
+pub(super) fn lock_database(path: &Path) -> Option<File> {
+    let file = path.is_file().then(|| File::options().write(true).open(path))?.ok()?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    for (l_start, l_len) in LOCK_RANGES {
+        let lock =
+            flock { l_type: F_WRLCK as _, l_whence: SEEK_SET as _, l_start, l_len, l_pid: 0 };
+        while let Err(Errno::EAGAIN | Errno::EACCES) = fcntl(&file, FcntlArg::F_OFD_SETLK(&lock))
+            && Instant::now() < deadline
+        {
+            sleep(RETRY_INTERVAL);
+        }
+    }
+    Some(file)
+}
