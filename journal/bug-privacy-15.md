@@ -23,7 +23,24 @@ poll, which shows on the wire and is worse than this bug. So none was adopted.
 
 **Wrong guess.** A second file was first judged sound on paper.
 
-**Left to try.** A second file with its own manifest, or rows of one size in a dense array, where a deletion moves the last row into the gap. The first needs a commit across two files, and changes
-backups and `wipe`. The second doubles the writes of a flood, and the journal that a full disk must hold. Neither was built.
+**The second attempt.** Two more layouts were built as such a prototype, with 22, 98 or 200 blocks at the start. The sender adds his blocks before the queue. The table counts equal files, of 36 pairs.
+
+| Layout | Sender adds his blocks in one commit | In one commit each | The same, with 10 pages still queued |
+|---|---|---|---|
+| Today's | 0 | 0 | 0 and 0 |
+| Rows of one size in a dense array, where a deletion moves the last row into the gap | 21 | 21 | 21 and 21 |
+| Pages in another file, and only state of a fixed size in the profile | 36 | 20 | 36 and 20 |
+
+The dense array leaks in 15 pairs, and doubles the writes of a flood.
+
+The other file needs no commit across two files: a page is synced before the commit that names it, and removed after the commit that has tried it. So a kill changes no download.
+It removes the queue's trace. The 16 pairs that still differ add several blocks to a profile of 98 or 200 blocks, where the layout shows whether they came in one commit. A fetch does that, and a send hardly ever.
+
+It also has a price. A copy of `profile.db` is a whole backup today. Without the other file it would have to download its queued pages again, from a position that shows how far decryption had come.
+Once the servers have deleted that period, their messages would be lost. So it was not built into the client.
+
+Neither layout helps [known-2](bug-known-2.md). Pages and messages still share one disk, and a slow decryption still fills the queue.
+
+**Left to try.** The other file, together with a commit that adds its blocks one at a time, and a command that makes a backup.
 
 **Test.** `locked_profile_does_not_show_that_a_fetch_has_added_a_block` in `qcf-client` is expected to fail.
