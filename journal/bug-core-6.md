@@ -35,6 +35,6 @@ The traced runs took up to 64 s. None of 61 runs on a busy host exceeded 120 s, 
 
 **Cost.** A block that is fetched while another query to that peer is open comes without its ancestors, which can take one more round trip. A lost query to a peer that was transferring expires up to 20 round trips later.
 
-**Result.** At 2 Mbit/s, 20 of 20 runs took 13 to 17 s, against 12 to 64 s before. At 1 Mbit/s, 12 of 12 took 27 to 34 s.
+**Result.** At 2 Mbit/s, 20 of 20 runs took 13 to 17 s, against 12 to 64 s before. The unchanged script passed 10 of 10 times, also in 13 to 17 s. At 1 Mbit/s, 12 of 12 took 27 to 34 s. At 500 kbit/s, 4 of 4 took 65 to 95 s.
 
 **Tests.** `a_wiped_server_on_a_slow_link_gets_the_same_ancestors_at_most_once_from_each_peer` in the simulation, and the two in `replica/peers.rs`.

@@ -11,7 +11,7 @@ had deleted anything.
 **Fix.** The journal's files are written before the first one is opened or removed, and a server with a full disk runs no engine. A log whose tail finds no space opens, and fails every change
 and sync as a full disk does. The server then deletes what has expired and exits, as on other file systems.
 
-**Wrong guesses.** A first fix wrote the journal before any operation, which included the probe for a stalled disk, and failed in 1 of 4 runs. The lead named only the journal. The block log showed only once the server was killed first: after an exit on a failed write, its tail was synced or the start had cut a period file and so freed space.
+**Wrong guesses.** A first fix wrote the journal before any operation, which included the probe for a stalled disk, and failed in 1 of 4 runs. The lead named only the journal. The block log showed only when the server was killed before the disk filled. With both fixed, 4 of 4 such runs deleted the periods at the first start.
 
 **Cost.** None. The first engine waits for the writes that the start waited for.
 
