@@ -40,7 +40,7 @@ pub struct ClientConfig {
     pub network_toml: String,
     /// Holds keys and messages; created if it does not exist. Without one, the profile is in memory.
     pub profile_directory: Option<String>,
-    /// Unlocks the profile, or encrypts a new one.
+    /// Unlocks the profile, or encrypts a new one. An unencrypted profile refuses it.
     #[uniffi(default = None)]
     pub passphrase: Option<String>,
     /// HOST:PORT of a SOCKS5 proxy, such as Tor, through which every connection goes. The profile
@@ -173,6 +173,13 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
         Some(directory) => Profile::open_with_secret(directory, secret)?,
         None => Profile::open_temporary()?,
     };
+    if secret.is_some() && !profile.is_temporary() && !profile.has_passphrase() {
+        return Err(QcfError::Passphrase(
+            "the profile is not encrypted; open it without passphrase and profile_key, and call \
+             set_passphrase or set_profile_key"
+                .into(),
+        ));
+    }
     let transitions = profile.list_verified_transitions(file.get_claimed_id())?;
     let network = file.verify(transitions).map_err(describe_error)?;
     let client =

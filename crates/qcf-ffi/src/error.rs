@@ -13,7 +13,7 @@ pub enum QcfError {
     /// An argument is invalid. No record was sent.
     #[error("{0}")]
     InvalidInput(String),
-    /// The profile is encrypted, and the passphrase or key is missing or wrong.
+    /// The passphrase or key is missing or wrong, or the profile is not encrypted and one is given.
     #[error("{0}")]
     Passphrase(String),
     /// The profile cannot be read or written.

@@ -414,6 +414,13 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await source.remove_socks5_proxy()
         self.assertIsNone(await source.get_socks5_proxy())
 
+    async def test_secret_does_not_open_an_unencrypted_profile(self) -> None:
+        await self.open_client("unencrypted")
+        with self.assertRaisesRegex(qcf.QcfError.Passphrase, "not encrypted"):
+            await self.open_client("unencrypted", passphrase="first")
+        await (await self.open_client("unencrypted")).set_passphrase("first")
+        await self.open_client("unencrypted", passphrase="first")
+
     async def test_cancelled_passphrase_change_has_its_reported_result(self) -> None:
         client = await self.open_client("encrypted", passphrase="first")
         change = asyncio.create_task(client.set_passphrase("second"))
