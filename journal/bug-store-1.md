@@ -9,8 +9,10 @@ With single failures as a fifth pattern, that was 172 of 310 runs, on a current 
 
 **Fix.** Before it reports damage, the profile asks SQLite for the file's last `errno`. If there is one, the error is one of I/O, and says to keep the file.
 
+That missed reads of a journal that a kill has left, in 14 of 32 runs of a second model-run test (retest-1). SQLite keeps no `errno` for a journal, so the thread's own is read too, directly after the error.
+
 **Set aside.** SQLite's backup interface reports a failed read as such, and needs a copy of the profile in memory.
 
 **Cost.** One `unsafe` call, since rusqlite does not wrap it. A bad sector now gives exit code 1. A process that has seen a disk error reports later damage as an I/O error too, until it starts again.
 
-**Test.** `failing_read::repeated_failed_reads_are_not_reported_as_damage`.
+**Tests.** `repeated_failed_reads_are_not_reported_as_damage` and `failed_reads_of_a_journal_are_not_reported_as_damage` in `failing_read`.

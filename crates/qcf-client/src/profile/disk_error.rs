@@ -12,13 +12,25 @@ use super::ProfileErrorKind;
 /// Returns `kind`, or an I/O error in place of damage if the disk has failed a call of `connection`.
 pub(super) fn attribute_error(connection: &Connection, kind: ProfileErrorKind) -> ProfileErrorKind {
     match (kind, get_last_errno(connection)) {
-        (ProfileErrorKind::Damaged(_), errno @ 1..) => io::Error::other(format!(
-            "disk I/O error: {}; profile.db may be intact, so keep it, check the disk and try again",
-            io::Error::from_raw_os_error(errno)
-        ))
-        .into(),
+        (ProfileErrorKind::Damaged(_), errno @ 1..) => describe_disk_error(errno),
         (kind, _) => kind,
     }
+}
+
+/// Returns an I/O error if the last failed system call of this thread gave `EIO`. Call it directly after
+/// SQLite has reported a malformed file, since SQLite keeps no `errno` for a rollback journal.
+pub(super) fn find_failed_read() -> Option<ProfileErrorKind> {
+    const EIO: c_int = 5;
+    (cfg!(unix) && io::Error::last_os_error().raw_os_error() == Some(EIO))
+        .then(|| describe_disk_error(EIO))
+}
+
+fn describe_disk_error(errno: c_int) -> ProfileErrorKind {
+    let cause = io::Error::from_raw_os_error(errno);
+    io::Error::other(format!(
+        "disk I/O error: {cause}; the profile may be intact, so keep its files, check the disk and try again"
+    ))
+    .into()
 }
 
 /// Returns the `errno` of the last failed system call on the database file, or 0 without one.

@@ -4,6 +4,8 @@ use std::{io, path::PathBuf};
 
 use rusqlite::ErrorCode;
 
+use super::disk_error::find_failed_read;
+
 const SQLITE_FINDING_PREFIX: &str = "SQLite: ";
 
 /// A failure of the profile in `directory`.
@@ -90,6 +92,9 @@ impl From<rusqlite::Error> for ProfileErrorKind {
                 | ErrorCode::PermissionDenied
                 | ErrorCode::OutOfMemory,
             ) => Self::Io(io::Error::other(error)),
+            Some(ErrorCode::DatabaseCorrupt) => {
+                find_failed_read().unwrap_or_else(|| Self::from_sqlite_finding(&error.to_string()))
+            }
             // The statements are constant, so any other failure means that the file has changed.
             _ => Self::from_sqlite_finding(&error.to_string()),
         }
