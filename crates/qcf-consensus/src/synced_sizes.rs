@@ -14,8 +14,8 @@ use crate::vote_journal::PAGE_SIZE;
 
 /// In the journal's directory, beside the partitions.
 const FILE_NAME: &str = "synced-sizes";
-/// The record then fits one sector.
-const MAX_VIEW_COUNT: usize = 24;
+/// The record then fits one page. While views are finalized it fits one sector, which no power loss tears.
+const MAX_VIEW_COUNT: usize = 250;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SyncedSizes {

@@ -116,8 +116,7 @@ pub(crate) fn measure_file(path: &Path) -> Result<u64, JournalError> {
 
 /// Returns whether `pages`, which follow a file's header, hold a vote. The engine stores only its own.
 pub(crate) fn contains_vote(pages: &[u8]) -> bool {
-    let mut entries = Bytes::from_iter(pages.as_chunks().0.iter().flat_map(get_payload).copied());
-    std::iter::from_fn(|| read_entry(&mut entries)).any(|entry| {
+    list_entries(pages).any(|entry| {
         matches!(entry, Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_))
     })
 }
@@ -166,12 +165,26 @@ fn find_missing_writes(directory: &Path) -> Result<Vec<Damage>, JournalError> {
         // The engine removes its oldest files, which a record from before a power loss still lists.
         // The file of the finalization that permits it is newer by more than the retained views.
         let paths = list_directory(&partition)?;
-        let views = || paths.iter().filter_map(|path| parse_view(path));
-        let first_retained_view = views().max().map(|it| it.saturating_sub(RETAINED_VIEW_COUNT));
-        let first_view = views().min().min(first_retained_view);
+        let first_retained_view = find_finalized_view(&paths)?.saturating_sub(RETAINED_VIEW_COUNT);
+        let oldest_view = paths.iter().filter_map(|path| parse_view(path)).min();
+        let first_view = oldest_view.min(Some(first_retained_view));
         shortened.retain(|damage| Some(damage.view) >= first_view);
     }
     Ok(shortened)
+}
+
+/// Returns the highest view whose file among `paths` holds a finalization, or 0.
+fn find_finalized_view(paths: &[PathBuf]) -> Result<u64, JournalError> {
+    paths.iter().try_fold(0, |finalized_view, path| {
+        let Some(view) = parse_view(path).filter(|_| path.is_file()) else {
+            return Ok(finalized_view);
+        };
+        let mut content = read_file(path)?;
+        correct_file(&mut content);
+        let is_final = list_entries(content.get(PAGE_SIZE..).unwrap_or_default())
+            .any(|entry| matches!(entry, Artifact::Finalization(_)));
+        Ok(if is_final { finalized_view.max(view) } else { finalized_view })
+    })
 }
 
 /// Lists each file once.
@@ -329,6 +342,12 @@ fn restore_slot(page: &mut [u8; PAGE_SIZE]) -> bool {
     let slot = [&(size as u16).to_be_bytes()[..], &Crc32::checksum(&page[..size]).to_be_bytes()];
     page[PAGE_PAYLOAD_SIZE..][..SLOT_SIZE].copy_from_slice(&slot.concat());
     true
+}
+
+/// `pages` follow a file's header.
+fn list_entries(pages: &[u8]) -> impl Iterator<Item = Artifact<Scheme, sha256::Digest>> {
+    let mut entries = Bytes::from_iter(pages.as_chunks().0.iter().flat_map(get_payload).copied());
+    std::iter::from_fn(move || read_entry(&mut entries))
 }
 
 fn read_entry(entries: &mut Bytes) -> Option<Artifact<Scheme, sha256::Digest>> {

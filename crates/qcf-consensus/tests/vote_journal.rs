@@ -123,11 +123,7 @@ fn file_that_is_missing_or_lacks_a_synced_write_loses_its_view() {
 fn missing_file_loses_its_view_unless_the_engine_can_have_pruned_it() {
     let directory = tempfile::tempdir().unwrap();
     run_engine(directory.path(), 1).unwrap();
-    write_synced_files(
-        directory.path(),
-        2..=20,
-        &fs::read(get_journal_file(directory.path())).unwrap(),
-    );
+    write_synced_files(directory.path(), 2..=20, &create_finalized_file());
     // Each repair keeps the record of the other files.
     for (removed_views, expected) in [(1..=5, vec![4, 5]), (20..=20, vec![20]), (9..=9, vec![9])] {
         for view in removed_views {
@@ -136,6 +132,20 @@ fn missing_file_loses_its_view_unless_the_engine_can_have_pruned_it() {
         let damage = repair_damage(directory.path()).unwrap();
         assert_eq!(Vec::from_iter(damage.iter().map(|it| it.view)), expected);
     }
+}
+
+/// The engine prunes only below a finalization.
+#[test]
+fn missing_files_lose_their_views_after_many_views_without_a_finalization() {
+    let directory = tempfile::tempdir().unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    let content = fs::read(get_journal_file(directory.path())).unwrap();
+    write_synced_files(directory.path(), 2..=40, &content);
+    for view in 1..=3 {
+        fs::remove_file(directory.path().join(format!("v1-epoch-0/{view:016x}"))).unwrap();
+    }
+    let damage = repair_damage(directory.path()).unwrap();
+    assert_eq!(Vec::from_iter(damage.iter().map(|it| it.view)), [1, 2, 3]);
 }
 
 /// A power loss can leave the record as it was two changes ago.
@@ -365,6 +375,14 @@ fn write_synced_files(directory: &Path, views: std::ops::RangeInclusive<u64>, co
     ProcessContext::run(&lock, write_files).unwrap();
 }
 
+/// Returns the content of a file that holds a finalization.
+fn create_finalized_file() -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    let finalize = VoteSubject::Finalize { parent_view: 0, block: Digest([1; 32]) };
+    run_engines_with_votes(directory.path(), &[1], |_| (), &[notarize(1), finalize]).unwrap();
+    fs::read(get_journal_file(directory.path())).unwrap()
+}
+
 fn damage_file(path: &Path, damage: impl FnOnce(&mut Vec<u8>)) {
     let mut content = fs::read(path).unwrap();
     damage(&mut content);
@@ -383,6 +401,16 @@ fn run_engines(
     directory: &Path,
     blocks: &[u8],
     damage: fn(&Path),
+) -> Result<Vec<Vec<VoteSubject>>, String> {
+    run_engines_with_votes(directory, blocks, damage, &[])
+}
+
+/// Like [`run_engines`], and every peer casts `peer_votes` in view 1.
+fn run_engines_with_votes(
+    directory: &Path,
+    blocks: &[u8],
+    damage: fn(&Path),
+    peer_votes: &[VoteSubject],
 ) -> Result<Vec<Vec<VoteSubject>>, String> {
     let keys = TestNetwork::new(4, 2, 1);
     let (network, seed) =
@@ -423,6 +451,12 @@ fn run_engines(
             let proposal =
                 encode_vote(network.clone(), leader, &get_key(leader), 1, notarize(block));
             engine.deliver(Channel::Votes, leader, &proposal, now);
+            for &subject in peer_votes {
+                for peer in (0..4).filter(|&peer| peer != voter) {
+                    let vote = encode_vote(network.clone(), peer, &get_key(peer), 1, subject);
+                    engine.deliver(Channel::Votes, peer, &vote, now);
+                }
+            }
             let mut votes = Vec::new();
             let collect_votes = async {
                 while votes.last() != Some(&VoteSubject::Nullify) {
