@@ -131,6 +131,25 @@ impl Harness {
     }
 }
 
+/// The committer runs on another thread, so it can fail at any time before `publish_commit`.
+#[test]
+fn a_commit_after_the_committer_has_failed_leaves_its_error_to_be_reported() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let executed = harness.fixture.build_branch(1).remove(0);
+        harness.commit_block(&executed).await;
+        let checkpoint = harness.fixture.test.certify(executed.block.header.clone());
+        let replica = &mut harness.replica;
+        replica.context.sleep(Duration::from_millis(100)).await;
+        // A commit without blocks takes a snapshot, which fails without its directory.
+        std::fs::remove_dir_all(harness._directory.path().join("mailboxes")).unwrap();
+        replica.publish_commit(checkpoint.clone(), Vec::new()).unwrap();
+        replica.commits.closed().await;
+        replica.publish_commit(checkpoint, Vec::new()).unwrap();
+        let error = replica.tasks.next().await.unwrap().err().unwrap();
+        assert!(matches!(error.downcast_ref(), Some(qcf_store::Error::Io { .. })), "{error:#}");
+    });
+}
+
 impl Cost {
     fn get_total(self) -> Duration {
         self.on_loop + self.on_workers
