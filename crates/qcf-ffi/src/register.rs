@@ -39,7 +39,7 @@ pub struct ImapAccount {
     pub tls: ImapTls,
     pub username: String,
     pub credential: ImapCredential,
-    /// The folders to search. By default, the inbox and the junk folders.
+    /// The folders to search besides the inbox and the junk folders.
     #[uniffi(default = [])]
     pub folders: Vec<String>,
     /// A file of PEM certificates to trust instead of the public certificate authorities.

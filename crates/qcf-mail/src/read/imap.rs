@@ -11,12 +11,17 @@ use std::{
 use async_imap::{
     Authenticator, Client, Session,
     error::Error,
-    imap_proto::{Response, ResponseCode, Status},
-    types::{Name, NameAttribute},
+    imap_proto::{MailboxDatum, MailboxListData, Response, ResponseCode, Status},
+    types::NameAttribute,
 };
 use data_encoding::BASE64_NOPAD;
-use futures::{StreamExt, TryStreamExt};
-use tokio::{net::TcpStream, time::timeout};
+use futures::TryStreamExt;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
+    net::TcpStream,
+    time::timeout,
+};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use super::extract_codes_from_message;
@@ -33,7 +38,10 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(90);
 const MAX_MESSAGES_PER_POLL: usize = 1000;
 /// Bytes fetched of each message. A challenge mail with its transit headers has about 10 kB.
 const MAX_FETCH_BYTES: usize = 65_536;
+/// Names of junk folders that one poll collects.
 const MAX_LISTED_FOLDERS: usize = 10_000;
+/// Bytes of one response to `LIST`, which names one folder.
+const MAX_LIST_RESPONSE_BYTES: usize = 16_384;
 /// The names of junk folders at servers that do not mark them (RFC 6154), in lower case.
 const JUNK_FOLDER_NAMES: &str = "junk,junk email,junk e-mail,junk mail,junk-e-mail,spam,bulk,\
     bulk mail,spamverdacht,courrier indésirable,indésirables,correo no deseado,posta indesiderata,\
@@ -60,7 +68,7 @@ pub struct ImapConfig {
     pub ca_file: Option<PathBuf>,
     pub username: String,
     pub credential: ImapCredential,
-    /// Folders to search. If empty: the inbox and the junk folders.
+    /// Folders to search besides the inbox and the junk folders.
     pub folders: Vec<String>,
 }
 
@@ -80,7 +88,9 @@ pub enum ImapError {
     LoginRefused,
     #[error("the IMAP server refused the OAuth token; it may have expired or lack the IMAP scope")]
     TokenRefused,
-    #[error("the IMAP server is temporarily unavailable")]
+    #[error("the IMAP server sent a PREAUTH greeting and accepts no login, which qcf requires")]
+    Preauthenticated,
+    #[error("the IMAP server is temporarily unavailable, or the account has too many connections")]
     Unavailable,
     #[error("the IMAP server cannot open the folder {0:?}")]
     UnknownFolder(String),
@@ -111,7 +121,7 @@ impl From<Error> for ImapError {
 /// Reads each challenge mail of an account once. It downloads no other mail and sets no flag.
 pub struct ImapReader {
     session: ImapSession,
-    /// The configured folders, under their encoded names.
+    /// The configured folders and then the inbox, under their encoded names.
     folders: Vec<String>,
     history: FetchHistory,
     /// The error that ended a poll whose codes were returned.
@@ -179,44 +189,39 @@ impl ImapReader {
         if config.tls == TlsMode::None && !is_loopback_host(&config.host) {
             return Err(ImapError::TlsRequired);
         }
-        let client = open_connection(config, dial.await?).await?;
-        let mut session = authenticate(client, config).await?;
+        let (client, is_preauthenticated) = open_connection(config, dial.await?).await?;
+        let mut session = match authenticate(client, config).await {
+            Err(error) if is_preauthenticated && !error.is_temporary() => {
+                return Err(ImapError::Preauthenticated);
+            }
+            result => result?,
+        };
         // NetEase opens no folder for a client that has not named itself (RFC 2971).
         if session.capabilities().await?.has_str("ID") {
             session.id([("name", Some("qcf"))]).await?;
         }
         let mut folders = Vec::new();
         for folder in &config.folders {
-            let name = encode_folder_name(folder);
-            let opened = examine_folder(&mut session, &name).await?;
-            opened.ok_or_else(|| ImapError::UnknownFolder(folder.clone()))?;
-            folders.push(name);
+            folders.push(resolve_folder_name(&mut session, folder).await?);
+        }
+        if !folders.iter().any(|folder| folder.eq_ignore_ascii_case("INBOX")) {
+            folders.push("INBOX".to_owned());
         }
         Ok(Self { session, folders, history: FetchHistory::default(), pending_error: None })
     }
 
+    /// The known folders come first, so that a failure of `LIST` does not hide them. Each poll lists
+    /// the folders again, because a server may create the junk folder on first use.
     async fn read_folders(&mut self) -> Result<(), ImapError> {
-        for folder in limit_duration(self.list_folders()).await? {
+        for folder in self.folders.clone() {
             limit_duration(self.read_folder(folder)).await?;
         }
-        Ok(())
-    }
-
-    /// Each poll lists the folders again, because a server may create the junk folder on first use.
-    async fn list_folders(&mut self) -> Result<Vec<String>, ImapError> {
-        let mut folders = self.folders.clone();
-        if folders.is_empty() {
-            folders.push("INBOX".to_owned());
-            let mut names = self.session.list(None, Some("*")).await?.take(MAX_LISTED_FOLDERS);
-            while let Some(name) = names.try_next().await? {
-                if is_junk_folder(&name) {
-                    // The library leaves the escapes of a quoted name, and does not say if it was a literal.
-                    let unescaped = name.name().replace("\\\"", "\"").replace("\\\\", "\\");
-                    folders.extend(BTreeSet::from([name.name().to_owned(), unescaped]));
-                }
+        for folder in limit_duration(list_junk_folders(&mut self.session)).await? {
+            if !self.folders.contains(&folder) {
+                limit_duration(self.read_folder(folder)).await?;
             }
         }
-        Ok(folders)
+        Ok(())
     }
 
     /// A folder or a message that the server refuses is left for a later poll.
@@ -254,6 +259,68 @@ impl ImapReader {
         }
         Ok(())
     }
+}
+
+/// Returns the encoded name under which the server opens `folder`. Servers compare bytes, and an accent
+/// may be composed or decomposed on either side.
+async fn resolve_folder_name(session: &mut ImapSession, folder: &str) -> Result<String, ImapError> {
+    let forms: [String; 3] = [folder.to_owned(), folder.nfc().collect(), folder.nfd().collect()];
+    for name in forms.map(|form| encode_folder_name(&form)) {
+        if examine_folder(session, &name).await?.is_some() {
+            return Ok(name);
+        }
+    }
+    Err(ImapError::UnknownFolder(folder.to_owned()))
+}
+
+/// Reads the responses from the stream itself, because the library ends the session at one that it
+/// cannot parse, such as one with extended data (RFC 5258).
+async fn list_junk_folders(session: &mut ImapSession) -> Result<Vec<String>, ImapError> {
+    let command_tag = session.run_command("LIST \"\" *").await?;
+    let completion_prefix = format!("{} ", command_tag.0);
+    // A larger buffer would consume bytes after the tagged response.
+    let mut reader = BufReader::with_capacity(1, session.get_mut());
+    let (mut folders, mut response) = (Vec::new(), Vec::new());
+    loop {
+        let remaining_bytes = MAX_LIST_RESPONSE_BYTES - response.len();
+        if remaining_bytes == 0 {
+            return Err(ImapError::Protocol);
+        }
+        if (&mut reader).take(remaining_bytes as u64).read_until(b'\n', &mut response).await? == 0 {
+            return Err(Error::ConnectionLost.into());
+        }
+        // A literal continues the response on the next line.
+        if !response.ends_with(b"\n")
+            || Response::parse(&response).is_err_and(|error| error.is_incomplete())
+        {
+            continue;
+        }
+        if response.starts_with(completion_prefix.as_bytes()) {
+            return Ok(folders);
+        }
+        if let Some(name) = parse_junk_folder_name(&response)
+            && folders.len() < MAX_LISTED_FOLDERS
+        {
+            // The library leaves the escapes of a quoted name, and does not say if it was a literal.
+            let unescaped = name.replace("\\\"", "\"").replace("\\\\", "\\");
+            folders.extend(BTreeSet::from([name, unescaped]));
+        }
+        response.clear();
+    }
+}
+
+/// Returns the name in a `LIST` response if it is a junk folder's. Extended data begins at the first
+/// ` (` that follows a complete name.
+fn parse_junk_folder_name(response: &[u8]) -> Option<String> {
+    let end_offsets = (0..response.len()).filter(|&offset| response[offset..].starts_with(b" ("));
+    for end_offset in end_offsets.chain([response.len()]) {
+        let prefix = [&response[..end_offset], b"\r\n"].concat();
+        if let Ok((_, Response::MailboxData(MailboxDatum::List(folder)))) = Response::parse(&prefix)
+        {
+            return is_junk_folder(&folder).then(|| folder.name.into_owned());
+        }
+    }
+    None
 }
 
 struct OpenFolder {
@@ -307,9 +374,9 @@ async fn fetch_codes(
     Ok(fetched_uids)
 }
 
-fn is_junk_folder(name: &Name) -> bool {
-    let last_component = name.name().rsplit(name.delimiter().unwrap_or("/")).next();
-    name.attributes().contains(&NameAttribute::Junk)
+fn is_junk_folder(folder: &MailboxListData) -> bool {
+    let last_component = folder.name.rsplit(folder.delimiter.as_deref().unwrap_or("/")).next();
+    folder.name_attributes.contains(&NameAttribute::Junk)
         || JUNK_FOLDER_NAMES.split(',').any(|junk_name| {
             encode_folder_name(junk_name).eq_ignore_ascii_case(last_component.unwrap_or_default())
         })
@@ -377,7 +444,9 @@ async fn authenticate(
                     let user = user.replace('=', "=3D").replace(',', "=2C");
                     let response = respond(format!("n,a={user},{}", *bearer));
                     let result = client.authenticate("OAUTHBEARER", response).await;
-                    result.map_err(|(_, client)| (error, client))
+                    result.map_err(|(second_error, client)| {
+                        (if is_server_busy(&second_error) { second_error } else { error }, client)
+                    })
                 }
                 result => result,
             };
@@ -389,10 +458,20 @@ async fn authenticate(
 
 fn classify_login_error(error: Error, refusal: ImapError) -> ImapError {
     match error {
-        Error::No(text) if text.to_uppercase().contains("UNAVAILABLE") => ImapError::Unavailable,
+        _ if is_server_busy(&error) => ImapError::Unavailable,
         Error::No(_) | Error::Bad(_) | Error::Validate(_) => refusal,
         other => other.into(),
     }
+}
+
+/// Returns whether `error` refuses a login for a temporary reason other than the credential: by its
+/// response code (RFC 5530), or by its text, since Gmail gives no such code for its connection limit.
+fn is_server_busy(error: &Error) -> bool {
+    let Error::No(text) = error else { return false };
+    let text = text.to_uppercase();
+    let contains_any = |phrases: &[&str]| phrases.iter().any(|phrase| text.contains(phrase));
+    contains_any(&["UNAVAILABLE", "[INUSE]", "[LIMIT]", "[SERVERBUG]"])
+        || text.contains("CONNECTIONS") && contains_any(&["TOO MANY", "MAXIMUM"])
 }
 
 async fn limit_duration<T>(
@@ -406,21 +485,24 @@ pub fn is_loopback_host(host: &str) -> bool {
     host.eq_ignore_ascii_case("localhost") || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
+/// Also returns whether the greeting was `PREAUTH`.
 async fn open_connection(
     config: &ImapConfig,
     socket: TcpStream,
-) -> Result<Client<Box<dyn Stream>>, ImapError> {
+) -> Result<(Client<Box<dyn Stream>>, bool), ImapError> {
     let mut stream: Box<dyn Stream> = Box::new(socket);
     if config.tls == TlsMode::Implicit {
         stream = start_tls(config, stream).await?;
     }
     let mut client = Client::new(stream);
-    client.read_response().await.map_err(Error::Io)?.ok_or(Error::ConnectionLost)?;
+    let greeting = client.read_response().await.map_err(Error::Io)?.ok_or(Error::ConnectionLost)?;
+    let is_preauthenticated =
+        matches!(greeting.parsed(), Response::Data { status: Status::PreAuth, .. });
     if config.tls == TlsMode::Starttls {
         client.run_command_and_check_ok("STARTTLS", None).await?;
         client = Client::new(start_tls(config, client.into_inner()).await?);
     }
-    Ok(client)
+    Ok((client, is_preauthenticated))
 }
 
 async fn start_tls(

@@ -31,17 +31,23 @@ pub fn read_codes_from_file(path: &Path) -> io::Result<BTreeSet<Code>> {
 /// bounded: what exceeds [`MAX_MESSAGE_BYTES`] in one message is skipped.
 pub fn read_codes(mut reader: impl BufRead) -> io::Result<BTreeSet<Code>> {
     let mut codes = BTreeSet::new();
-    let (mut message, mut line) = (Vec::new(), Vec::new());
+    let (mut message, mut chunk) = (Vec::new(), Vec::new());
     let mut is_mbox = None;
-    while (&mut reader).take(MAX_MESSAGE_BYTES as u64).read_until(b'\n', &mut line)? > 0 {
-        let is_separator = remove_byte_order_mark(&line).starts_with(b"From ");
-        if !line.trim_ascii().is_empty() && *is_mbox.get_or_insert(is_separator) && is_separator {
-            codes.extend(extract_codes_from_message(&message));
-            message.clear();
-        } else {
-            message.extend(line.iter().take(MAX_MESSAGE_BYTES - message.len()));
+    while (&mut reader).take(MAX_MESSAGE_BYTES as u64).read_until(b'\n', &mut chunk)? > 0 {
+        convert_cr_line_endings(&mut chunk);
+        for line in chunk.split_inclusive(|&byte| byte == b'\n') {
+            let is_separator = remove_byte_order_mark(line).starts_with(b"From ");
+            if !line.trim_ascii().is_empty() && *is_mbox.get_or_insert(is_separator) && is_separator
+            {
+                codes.extend(extract_codes_from_message(&message));
+                message.clear();
+                // Pasted text may begin with the same word.
+                scan_bytes(line, 0, &mut codes);
+            } else {
+                message.extend(line.iter().take(MAX_MESSAGE_BYTES - message.len()));
+            }
         }
-        line.clear();
+        chunk.clear();
     }
     codes.extend(extract_codes_from_message(&message));
     Ok(codes)
@@ -98,6 +104,12 @@ fn scan_bytes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
         }
         digits.clear();
     }
+}
+
+/// Replaces each CR in `chunk` by LF, except in its final line ending, which may be CRLF in UTF-16.
+fn convert_cr_line_endings(chunk: &mut [u8]) {
+    let text_bytes = chunk.iter_mut().rev().skip_while(|byte| b"\r\n\0".contains(byte));
+    text_bytes.filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
 }
 
 fn remove_byte_order_mark(bytes: &[u8]) -> &[u8] {

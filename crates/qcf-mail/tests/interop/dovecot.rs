@@ -108,9 +108,11 @@ async fn codes_are_read_from_dovecot() {
         store(&format!("mail/{directory}/new/5.a"), &build_challenge(server_index));
     }
     assert_eq!(readers[0].read_new_codes().await.unwrap(), [build_code(3)].into());
-    let config = ImapConfig { folders: vec!["Rédaction & tips".into()], ..build_default() };
-    let codes = connect(&config).await.unwrap().read_new_codes().await.unwrap();
-    assert_eq!(codes, [build_code(4)].into());
+    for folder in ["Rédaction & tips", "Re\u{301}daction & tips"] {
+        let config = ImapConfig { folders: vec![folder.into()], ..build_default() };
+        let codes = connect(&config).await.unwrap().read_new_codes().await.unwrap();
+        assert_eq!(codes, (0..=4).map(build_code).collect());
+    }
 
     // Dovecot closes the connection at a message that it cannot read.
     let config = build_default();

@@ -5,7 +5,7 @@ use mail_parser::MessageParser;
 use proptest::prelude::*;
 use qcf_mail::{
     code::extract_codes,
-    read::{MaildirReader, extract_codes_from_message, read_codes},
+    read::{MAX_MESSAGE_BYTES, MaildirReader, extract_codes_from_message, read_codes},
 };
 
 use crate::support::{build_challenge, build_code};
@@ -84,7 +84,9 @@ fn codes_are_read_from_every_kind_of_saved_file() {
     let mbox = format!("From a Fri Jan 8\n{encoded}\nFrom b Fri Jan 8\n{forwarded}");
     let utf16 = format!("\u{feff}{}", build_code(4).to_text());
     for (bytes, indexes) in [
+        (mbox.replace("\r\n", "\r").replace('\n', "\r").into_bytes(), vec![0, 1, 2]),
         (mbox.into_bytes(), vec![0, 1, 2]),
+        (format!("From server 5: {}\n", build_code(5).to_text()).into_bytes(), vec![5]),
         (format!("\u{feff}{encoded}").into_bytes(), vec![0]),
         (utf16.encode_utf16().flat_map(u16::to_le_bytes).collect(), vec![4]),
         ((0..40).flat_map(build_challenge).collect(), (0..40).collect()),
@@ -92,6 +94,14 @@ fn codes_are_read_from_every_kind_of_saved_file() {
         let expected: BTreeSet<_> = indexes.into_iter().map(build_code).collect();
         assert_eq!(read_codes(bytes.as_slice()).unwrap(), expected);
     }
+}
+
+#[test]
+fn codes_are_read_from_the_end_of_a_large_mbox_with_cr_line_endings() {
+    let filler = format!("From a Fri Jan 8\r\r{}", "no code, only text\r".repeat(1000));
+    let mut mbox = filler.repeat(2 * MAX_MESSAGE_BYTES / filler.len() + 2).into_bytes();
+    mbox.extend(build_challenge(1).into_iter().filter(|&byte| byte != b'\n'));
+    assert_eq!(read_codes(mbox.as_slice()).unwrap(), [build_code(1)].into());
 }
 
 #[test]

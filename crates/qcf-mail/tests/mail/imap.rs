@@ -1,5 +1,6 @@
 use std::{
     collections::BTreeSet,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -88,6 +89,13 @@ async fn connect(
     tokio::spawn(async move {
         serve_session(listener.accept().await.unwrap().0, &unreadable_uid, login).await
     });
+    connect_to_address(address, credential).await
+}
+
+async fn connect_to_address(
+    address: SocketAddr,
+    credential: ImapCredential,
+) -> Result<ImapReader, ImapError> {
     let config = ImapConfig {
         host: "127.0.0.1".into(),
         port: address.port(),
@@ -125,4 +133,98 @@ async fn tokens_and_non_ascii_passwords_log_in_with_sasl() {
         assert!(matches!(error, Some(ImapError::TokenRefused)), "{error:?}");
     }
     assert!(log_in(Password("clé".to_owned().into()), ("PLAIN", "\0ada\0clé")).await.is_none());
+}
+
+/// Serves one session in which the folders `INBOX`, `Spam` and `Ads (old)` hold codes 0, 1 and 2. A command
+/// that starts with a key of `responses` gets its value, with `TAG` replaced. An empty value ends the session.
+async fn start_scripted_server(greeting: &'static str, responses: &[(&str, &str)]) -> SocketAddr {
+    let responses: Vec<_> =
+        responses.iter().map(|&(key, value)| (key.to_owned(), value.to_owned())).collect();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        let (reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+        let (mut lines, mut code_index) = (BufReader::new(reader).lines(), None);
+        writer.write_all(greeting.as_bytes()).await.ok()?;
+        while let Some(line) = lines.next_line().await.ok()? {
+            let (tag, command) = line.split_once(' ')?;
+            if let Some(name) = command.strip_prefix("EXAMINE ") {
+                let folders = ["INBOX", "Spam", "Ads (old)"];
+                code_index = folders.iter().position(|&folder| folder == name.trim_matches('"'));
+            }
+            let response = match responses.iter().find(|(key, _)| command.starts_with(key)) {
+                Some((_, response)) if response.is_empty() => break,
+                Some((_, response)) => response.clone(),
+                None if command.starts_with("UID SEARCH") => "* SEARCH 1\r\nTAG OK\r\n".to_owned(),
+                None if command.starts_with("UID FETCH") => {
+                    let code = build_code(code_index? as u16).to_text();
+                    format!("* 1 FETCH (UID 1 BODY[] \"{code}\")\r\nTAG OK\r\n")
+                }
+                None => "TAG OK\r\n".to_owned(),
+            };
+            writer.write_all(response.replace("TAG ", &format!("{tag} ")).as_bytes()).await.ok()?;
+        }
+        Some(())
+    });
+    address
+}
+
+fn create_password() -> ImapCredential {
+    Password("secret".to_owned().into())
+}
+
+#[tokio::test]
+async fn extended_or_malformed_list_responses_hide_no_folder() {
+    let list = "* LIST () \"/\" \"x\" (\"CHILDINFO\" (\"SUBSCRIBED\"))\r\n\
+        * LIST malformed\r\n\
+        * LIST () \"/\" {4}\r\nSpam (\"OLDNAME\" ({3}\r\nold))\r\n\
+        * LIST (\\Junk) \"/\" \"Ads (old)\" (\"OLDNAME\" (\"Ads\"))\r\n\
+        TAG OK\r\n";
+    let address = start_scripted_server("* OK ready\r\n", &[("LIST", list)]).await;
+    let mut reader = connect_to_address(address, create_password()).await.unwrap();
+    assert_eq!(reader.read_new_codes().await.unwrap(), [0, 1, 2].map(build_code).into());
+    assert!(reader.read_new_codes().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn inbox_is_read_although_list_ends_the_session() {
+    let address = start_scripted_server("* OK ready\r\n", &[("LIST", "")]).await;
+    let mut reader = connect_to_address(address, create_password()).await.unwrap();
+    assert_eq!(reader.read_new_codes().await.unwrap(), [build_code(0)].into());
+    assert!(matches!(reader.read_new_codes().await, Err(ImapError::Connection(_))));
+}
+
+#[tokio::test]
+async fn busy_server_is_distinguished_from_a_refused_credential() {
+    for (text, is_temporary) in [
+        ("[ALERT] Too many simultaneous connections. (Failure)", true),
+        ("Maximum number of connections from user+IP exceeded", true),
+        ("[INUSE] Mailbox is locked", true),
+        ("[LIMIT] LOGIN Rate limit hit.", true),
+        ("[SERVERBUG] Internal error", true),
+        ("[UNAVAILABLE] Try later", true),
+        ("[AUTHENTICATIONFAILED] Invalid credentials", false),
+        ("[ALERT] Too many login failures", false),
+    ] {
+        let response = format!("TAG NO {text}\r\n");
+        let create_token = || Token("valid".to_owned().into());
+        for (credential, command) in [
+            (create_password(), "LOGIN"),
+            (create_token(), "AUTHENTICATE XOAUTH2"),
+            (create_token(), "AUTHENTICATE OAUTHBEARER"),
+        ] {
+            let responses = [(command, &*response), ("AUTHENTICATE", "TAG NO unsupported\r\n")];
+            let address = start_scripted_server("* OK ready\r\n", &responses).await;
+            let error = connect_to_address(address, credential).await.err().unwrap();
+            assert_eq!(error.is_temporary(), is_temporary, "{command}, {text}: {error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn preauthenticated_session_is_not_reported_as_a_wrong_password() {
+    let responses = ["LOGIN", "AUTHENTICATE"].map(|command| (command, "TAG BAD logged in\r\n"));
+    let address = start_scripted_server("* PREAUTH ready\r\n", &responses).await;
+    let error = connect_to_address(address, create_password()).await.err().unwrap();
+    assert!(error.to_string().contains("PREAUTH") && !error.is_temporary(), "{error}");
 }

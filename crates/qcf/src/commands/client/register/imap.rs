@@ -35,7 +35,7 @@ pub struct ImapArguments {
     /// Log in with the OAuth access token in FILE instead of a password [default: QCF_IMAP_TOKEN]
     #[arg(long, value_name = "FILE", requires = "imap", conflicts_with = "imap_password_file")]
     imap_token_file: Option<PathBuf>,
-    /// Search this folder; may be repeated [default: the inbox and the junk folder]
+    /// Search this folder besides the inbox and the junk folders; may be repeated
     #[arg(long, value_name = "NAME", requires = "imap")]
     imap_folder: Vec<String>,
     /// Trust the PEM certificates in FILE instead of the system's
