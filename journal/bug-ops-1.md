@@ -4,8 +4,8 @@ Found by a model-run test of the fix of [server-2](bug-server-2.md). After about
 
 **Cause.** A clock counted as right until f + 1 samples showed otherwise, and a server that has just started has none. One `Ready` statement suffices.
 
-**Fix.** A server is ready only once it has samples of 2f peers, and they do not show a wrong clock at that moment.
+**Fix.** A server is ready only while the clocks of f + 1 peers agree with its own. Requiring samples of 2f was wrong: [peer-2](bug-peer-2.md).
 
-**Cost.** A member is not ready while fewer than 2f servers of the current roster have answered it within 3 s.
+**Cost.** A member is not ready until those peers have answered it within 3 s.
 
 **Test.** `a_new_server_with_a_wrong_clock_is_not_ready_after_a_restart` in the simulation.

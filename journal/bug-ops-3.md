@@ -6,7 +6,7 @@ Found by a model-run test that cut the power during a handover, after two reshar
 
 **Cause.** A damaged key file of the current version was always kept, since it may be the share. An erasure writes zeros first.
 
-**Fix.** It is erased once another file holds the current keys without damage.
+**Fix.** It is erased once another file holds the current keys without damage. The first version caused [peer-1](bug-peer-1.md).
 
 **Cost.** None.
 

@@ -102,14 +102,14 @@ impl KeyDirectory {
     /// its version while they may be the share.
     pub fn erase_retired_keys(&self, current: &Roster) -> Result<(), Error> {
         let attempts = self.list_attempts(|version| version <= current.version)?;
-        let has_intact_share = attempts.iter().any(|(_, attempt)| {
+        let share_index = attempts.iter().position(|(_, attempt)| {
             matches!(attempt.has_damaged_keys(), Ok(false))
                 && matches!(attempt.load_keys(), Ok(Some((roster, _))) if roster == *current)
         });
-        for (version, attempt) in attempts {
+        for (index, (version, attempt)) in attempts.into_iter().enumerate() {
             if version == current.version && attempt.has_damaged_keys()? {
-                // An interrupted erasure leaves zeros.
-                if has_intact_share {
+                // An interrupted erasure leaves zeros. The share itself may fail only this second read.
+                if share_index.is_some_and(|share_index| share_index != index) {
                     attempt.erase()?;
                 }
                 continue;

@@ -1,6 +1,6 @@
 //! Damaged key files, and those of a later release.
 
-use std::{fs, path::PathBuf};
+use std::{fs, io::Write, path::PathBuf, process::Command, thread};
 
 use qcf_ceremony::Error;
 use qcf_crypto::hash::hash_parts;
@@ -62,6 +62,31 @@ fn share_on_a_bad_sector_counts_as_damaged() {
     assert!(matches!(server.keys.load_roster_keys(&roster), Err(Error::InvalidFile { .. })));
     server.keys.erase_retired_keys(&roster).unwrap();
     assert!(path.is_symlink());
+}
+
+/// Each intact read is of a FIFO, which the next file has replaced before that read ends.
+#[test]
+fn share_that_becomes_unreadable_during_an_erasure_is_kept() {
+    let (server, roster, path) = found_server();
+    let content = fs::read(&path).unwrap();
+    for intact_read_count in 1..=2 {
+        let mut files =
+            Vec::from_iter((0..=intact_read_count).map(|it| server.get_path(&format!("{it}"))));
+        fs::write(&files[0], "damaged").unwrap();
+        assert!(Command::new("mkfifo").args(&files[1..]).status().unwrap().success());
+        fs::rename(files.pop().unwrap(), &path).unwrap();
+        let (fifo_path, content) = (path.clone(), content.clone());
+        let writer = thread::spawn(move || {
+            while let Some(next) = files.pop() {
+                let mut fifo = fs::File::options().write(true).open(&fifo_path).unwrap();
+                fs::rename(next, &fifo_path).unwrap();
+                fifo.write_all(&content).unwrap();
+            }
+        });
+        server.keys.erase_retired_keys(&roster).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"damaged");
+        writer.join().unwrap();
+    }
 }
 
 /// The order of a directory's entries depends on the file system, so one of many fails the erasure.

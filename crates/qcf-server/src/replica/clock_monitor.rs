@@ -50,21 +50,15 @@ impl ClockMonitor {
         self.is_wrong || self.samples.len() < 2 * fault_limit
     }
 
-    /// Returns whether enough samples show that the clock is right. A server that has just started
-    /// has none.
-    pub fn is_clock_confirmed(&self, fault_limit: usize, time: &Time) -> bool {
-        !self.needs_samples(fault_limit) && !self.create_report(fault_limit, time).is_wrong
+    /// Returns the number of peers whose clocks are known to be within what voters tolerate. A server
+    /// that has just started has none.
+    pub fn count_agreeing_peers(&self, time: &Time) -> usize {
+        let is_agreeing = |offset: &i128| offset.abs() <= MAX_CLOCK_LEAD_MS.into();
+        self.list_offsets(time).filter(is_agreeing).count()
     }
 
     pub fn compare_clocks(&mut self, fault_limit: usize, time: &Time) -> ClockReport {
-        let report = self.create_report(fault_limit, time);
-        self.is_wrong = report.is_wrong;
-        report
-    }
-
-    fn create_report(&self, fault_limit: usize, time: &Time) -> ClockReport {
-        let own_sample = i128::from(time.wall_ms) - i128::from(time.now_ms);
-        let mut offsets: Vec<_> = self.samples.values().map(|sample| own_sample - sample).collect();
+        let mut offsets: Vec<_> = self.list_offsets(time).collect();
         offsets.sort_unstable();
         let lag = offsets.get(fault_limit).map_or(0, |&offset| offset.min(0));
         let lead = offsets.iter().nth_back(fault_limit).map_or(0, |&offset| offset.max(0));
@@ -73,8 +67,13 @@ impl ClockMonitor {
         ClockReport {
             offset_ms: offset.clamp(i64::MIN.into(), i64::MAX.into()) as i64,
             is_wrong,
-            has_changed: self.is_wrong != is_wrong,
+            has_changed: std::mem::replace(&mut self.is_wrong, is_wrong) != is_wrong,
         }
+    }
+
+    fn list_offsets(&self, time: &Time) -> impl Iterator<Item = i128> {
+        let own_sample = i128::from(time.wall_ms) - i128::from(time.now_ms);
+        self.samples.values().map(move |sample| own_sample - sample)
     }
 }
 

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use qcf_ceremony::PendingHandover;
 use qcf_consensus::{Channel, PeerKey, PeerSender, Runtime};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::Network;
+use qcf_protocol::{Descriptor, Network, roster::get_quorum};
 
 use super::{
     Completion, Mode, Replica,
@@ -130,14 +130,23 @@ impl<E: Runtime> Replica<E> {
         });
     }
 
+    /// Returns whether f + 1 peers' clocks agree with this one. Only the continuing servers answer a new
+    /// one, so fewer suffice if the pending roster's quorum needs fewer of those.
+    fn is_clock_confirmed(&self) -> bool {
+        let is_new = |member: &&Descriptor| self.epoch.find_index(&member.identity_key).is_none();
+        let new_count = self.handover.list_members().filter(is_new).count();
+        let quorum = get_quorum(self.handover.list_members().count().max(1));
+        let min_count = quorum.saturating_sub(new_count).clamp(1, self.epoch.get_fault_limit() + 1);
+        !self.status.is_clock_wrong
+            && self.clock_monitor.count_agreeing_peers(&self.time) >= min_count
+    }
+
     fn get_copy_conditions(&self) -> CopyConditions {
         let tip = self.handle.get_tip().filter(|_| self.get_mode().commits_blocks());
         let stored_height = tip.as_ref().map_or(0, |tip| tip.ledger.height);
         let (copied_record_count, total_record_count) = self.transfer.get_record_counts();
         // Such a server follows the chain, and would cast no vote after the handover.
-        let can_vote =
-            self.clock_monitor.is_clock_confirmed(self.epoch.get_fault_limit(), &self.time)
-                && !self.is_disk_stalled();
+        let can_vote = self.is_clock_confirmed() && !self.is_disk_stalled();
         CopyConditions {
             stored_time_ms: tip.filter(|_| can_vote).map(|tip| tip.ledger.time_ms),
             missing_block_count: self.get_known_height() - stored_height,

@@ -238,6 +238,26 @@ fn a_new_server_with_a_wrong_clock_is_not_ready_after_a_restart() {
     });
 }
 
+/// The departing servers never admit the new ones.
+#[test]
+fn new_servers_are_ready_with_the_fewest_continuing_servers_that_the_handover_needs() {
+    for (members, stopped) in [(vec![0, 1, 2, 3, 4, 7, 8], 3..5), (vec![0, 1, 2, 7], 2..3)] {
+        Setup { spare_count: 2, ..Setup::new(7) }.run(async |cluster| {
+            cluster.check_convergence().await;
+            for server in stopped {
+                cluster.crash_server(server).await;
+            }
+            for &server in members.iter().filter(|&&server| server >= 7) {
+                cluster.start_server(server).await;
+            }
+            let mut change = cluster.create_change(Some(members));
+            cluster.give_consents(&change);
+            cluster.run_for(12_000).await;
+            assert!(is_change_ready(cluster, &mut change).await);
+        });
+    }
+}
+
 /// The block writer reports a stalled disk only while one of its syncs is running.
 #[test]
 fn a_new_server_syncs_its_data_disk_while_it_is_ready() {
