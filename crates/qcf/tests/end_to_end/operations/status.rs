@@ -54,6 +54,14 @@ fn server_whose_clock_keeps_it_from_voting_is_no_part_of_the_margin() {
         list_states(&status) == ["active", "recovering", "active", "active"]
             && status["tolerated_failures"] == 0
     });
+
+    // As before an upgrade, when no relay has the wire protocol of `server check`.
+    for relay in cluster.list_relays() {
+        relay.kill().unwrap();
+    }
+    let check = crate::harness::QcfCommand::new(&["server", "check"]);
+    let output = check.with_option("--config", server.get_config_file()).run_json();
+    output.expect_error(1, "behind");
 }
 
 #[test]

@@ -17,12 +17,13 @@ use qcf_server::{
     replica::{check_period_files, find_network_id},
     resources::{self, ConnectionLimits},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use self::mail::MailArguments;
 use super::{ConfigArguments, export_network::load_latest_network};
 use crate::{
+    admin_client::fetch_status,
     operator::connect_to_network,
     outcome::{CommandResult, Exit, OrBadInput, Report, format_error},
     progress::Progress,
@@ -117,6 +118,10 @@ async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, CheckResu
     let (clock, network) = match connect_to_network(network.clone(), None) {
         Ok(core) => (check_clock(&core).await, Network::clone(&core.get_network())),
         Err(error) => (Ok((CheckStatus::Warning, format!("not checked: {error}"))), network),
+    };
+    let clock = match clock {
+        Ok((CheckStatus::Warning, cause)) => check_reported_clock(config, cause),
+        result => result,
     };
     vec![("clock", clock), ("keys", check_keys(&config.key_directory, &network))]
 }
@@ -281,6 +286,23 @@ async fn check_clock(core: &Core) -> CheckResult {
     check_median_skew(skews_ms)
 }
 
+/// Without agreed time, as in an outage or before a new wire protocol starts, uses the running
+/// server's comparison with its peers. An offset of 0 may mean that it has no samples.
+fn check_reported_clock(config: &ServerConfig, cause: String) -> CheckResult {
+    #[derive(Deserialize)]
+    struct ClockStatus {
+        clock_offset_ms: i64,
+    }
+    let Ok(ClockStatus { clock_offset_ms }) = fetch_status(config.admin_listen) else {
+        return Ok((CheckStatus::Warning, cause));
+    };
+    require_small_skew(clock_offset_ms, "the clocks of more than f peers")?;
+    Ok((
+        CheckStatus::Warning,
+        format!("the running server reports no skew; agreed time is {cause}"),
+    ))
+}
+
 /// Returns how far the local clock is provably ahead, given that the block with `agreed_ms` was
 /// proposed between the local times `start_ms` and `end_ms`.
 fn compute_skew_ms(start_ms: u64, agreed_ms: u64, end_ms: u64) -> i64 {
@@ -289,14 +311,18 @@ fn compute_skew_ms(start_ms: u64, agreed_ms: u64, end_ms: u64) -> i64 {
 
 fn check_median_skew(mut skews_ms: Vec<i64>) -> CheckResult {
     skews_ms.sort_unstable();
-    let skew_ms = skews_ms[skews_ms.len() / 2];
+    require_small_skew(skews_ms[skews_ms.len() / 2], "agreed time")?;
+    Ok((CheckStatus::Ok, format!("no skew above {MAX_CLOCK_SKEW_MS} ms from agreed time")))
+}
+
+fn require_small_skew(skew_ms: i64, reference: &str) -> Result<()> {
     ensure!(
         skew_ms.unsigned_abs() <= MAX_CLOCK_SKEW_MS,
-        "the clock is skewed: it is at least {:.1} s {} agreed time; synchronize it with NTP",
+        "the clock is skewed: it is at least {:.1} s {} {reference}; synchronize it with NTP",
         skew_ms.unsigned_abs() as f64 / 1000.0,
         if skew_ms > 0 { "ahead of" } else { "behind" },
     );
-    Ok((CheckStatus::Ok, format!("no skew above {MAX_CLOCK_SKEW_MS} ms from agreed time")))
+    Ok(())
 }
 
 #[cfg(test)]
