@@ -1,6 +1,7 @@
 //! An intake server's signed statement that a proof came directly from its sender's mail service.
 //!
-//! A proof whose DKIM signature omits `To` needs these. They travel as header lines before it.
+//! A proof whose DKIM signature omits `To`, or a MIME header that could hide words, needs these. They
+//! travel as header lines before it.
 
 use std::collections::BTreeSet;
 

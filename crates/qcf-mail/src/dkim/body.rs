@@ -25,12 +25,20 @@ const HIDDEN_ELEMENTS: [(&str, &str); 4] =
 /// A signed message with a logo, an attachment and an employer's disclaimer has five levels.
 const MAX_MULTIPART_DEPTH: usize = 8;
 const CLEARTEXT_SIGNATURE_HEADER: &str = "-----BEGIN PGP SIGNED MESSAGE-----";
+/// RFC 9580, section 9.5.
+const HASH_NAMES: [&str; 9] =
+    ["MD5", "SHA1", "RIPEMD160", "SHA224", "SHA256", "SHA384", "SHA512", "SHA3-256", "SHA3-512"];
 
 /// `domain` is the author's, whose name may be part of a classification label.
 pub(super) fn is_proof_body(raw_message: &[u8], proof: &ProofText, domain: &str) -> bool {
     let message = canonicalize_body(raw_message);
-    let Some(text) = message.and_then(|it| find_first_text(&it, true)) else { return false };
-    let (visible_text, body) = (remove_invisible(&text), remove_invisible(&proof.get_body()));
+    let text = message.and_then(|it| find_first_text(&it, true));
+    text.is_some_and(|text| begins_with_proof(&text, proof, domain))
+}
+
+/// Returns whether only a label precedes the proof in `text`, and no ticket number follows it.
+pub(super) fn begins_with_proof(text: &str, proof: &ProofText, domain: &str) -> bool {
+    let (visible_text, body) = (remove_invisible(text), remove_invisible(&proof.get_body()));
     let Some((prefix, suffix)) = visible_text.split_once(&body) else { return false };
     // The first and last character of the proof in `text`, which still has its words and lines.
     let proof_start = text.match_indices(|it| !is_invisible(it)).nth(prefix.chars().count());
@@ -42,7 +50,7 @@ pub(super) fn is_proof_body(raw_message: &[u8], proof: &ProofText, domain: &str)
 
 /// Returns the message with the body that a relaxed signature covers. Whoever presents it can add white
 /// space, which could turn the line after a part's headers into one more header.
-fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
+pub(super) fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
     let offset = raw_message.windows(4).position(|bytes| bytes == b"\r\n\r\n")? + 4;
     let mut message = raw_message[..offset].to_vec();
     Canonicalization::Relaxed.canonical_body(&raw_message[offset..], 0).write(&mut message);
@@ -54,6 +62,11 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
     let leaf = find_first_leaf(entity)?;
     let part = parse_mail(leaf).ok()?;
     let encoded_body = &leaf[parse_headers(leaf).ok()?.1..];
+    // A responder may close a stranger's multipart, with a line of dashes or his name.
+    let is_multipart = leaf.len() < entity.len();
+    if is_multipart && has_hidden_ticket_number(&entity[parse_headers(entity).ok()?.1..]) {
+        return None;
+    }
     let is_text = part.ctype.mimetype.starts_with("text/");
     if is_text
         && (has_hidden_ticket_number(encoded_body)
@@ -73,7 +86,7 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
 
 /// Returns the first entity that is no multipart. The library would parse every part, and read the
 /// input again at each level.
-fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
+pub(super) fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
     for _ in 0..=MAX_MULTIPART_DEPTH {
         let (headers, body_offset) = parse_headers(entity).ok()?;
         let decoded_headers = ["Content-Type", "Content-Transfer-Encoding"]
@@ -110,17 +123,19 @@ fn remove_invisible(text: &str) -> String {
 }
 
 /// Skips the armor headers of an inline OpenPGP signature (RFC 9580, section 7.1).
-fn skip_cleartext_header(text: &str) -> &str {
+pub(super) fn skip_cleartext_header(text: &str) -> &str {
     let Some(rest) = text.trim_start().strip_prefix(CLEARTEXT_SIGNATURE_HEADER) else {
         return text;
     };
     let hash_line = rest.trim_start().strip_prefix("Hash:").and_then(|rest| rest.split_once('\n'));
-    hash_line.map_or(rest, |(_, rest)| rest)
+    // Any other text in that line could be a responder's, after a stranger's name.
+    let is_known = |names: &str| names.split(',').all(|name| HASH_NAMES.contains(&name.trim()));
+    hash_line.filter(|(names, _)| is_known(names)).map_or(rest, |(_, rest)| rest)
 }
 
 /// Returns the displayed text, with `>` before a quotation. The library alone would display a style
 /// sheet whose tag has attributes.
-fn remove_markup(html: &str) -> String {
+pub(super) fn remove_markup(html: &str) -> String {
     let lower_case = html.to_ascii_lowercase();
     let (mut text, mut offset) = (String::new(), 0);
     while let Some(length) = html[offset..].find('<') {
@@ -154,8 +169,6 @@ fn find_first_part<'a>(body: &'a [u8], boundary: &str) -> Option<&'a [u8]> {
     let is_standard = has_standard_preamble
         // Without the closing delimiter, a responder's words could be the rest of a stranger's last part.
         && !epilogue.is_empty()
-        // A responder may close it all the same, with a line of dashes or a stranger's name.
-        && !has_hidden_ticket_number(body)
         && delimiter.trim_ascii_end().strip_prefix(b"--") == Some(boundary.as_bytes())
         // A boundary with a space could be a separator such as "-----Original Message-----".
         // Those of HCL Notes begin with "=_".

@@ -1,7 +1,8 @@
 //! The header section of a proof, split and limited before a library reads it.
 //!
-//! The libraries take quadratic time in the encoded words of a header and in the names of a DKIM
-//! signature, and hash the body once for each signature. The limits keep that to milliseconds.
+//! The libraries take quadratic time in the encoded words of a header, in the names of a DKIM
+//! signature and in the tags of DKIM2, and hash the body once for each signature.
+//! The limits keep that to milliseconds.
 
 use crate::proof::{MAX_DECODED_HEADER_BYTES, ProofError};
 
@@ -12,7 +13,8 @@ const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_SIGNATURE_COUNT: usize = 8;
 /// A signature with a key of 4,096 bits and a copy of the signed headers (`z=`) takes 2.5 kB.
 const MAX_SIGNATURE_BYTES: usize = 4 << 10;
-const SIGNATURE_HEADER: &str = "dkim-signature";
+/// The DKIM library parses the headers of DKIM2 too, although they are not verified here.
+const SIGNATURE_HEADERS: [&str; 3] = ["dkim-signature", "dkim2-signature", "message-instance"];
 /// A verifier and a reader may pick different instances of a repeated header (RFC 6376, 8.15).
 const SINGLE_HEADERS: [&str; 10] = [
     "from",
@@ -81,12 +83,14 @@ impl<'a> Headers<'a> {
 
     fn is_within_limits(&self) -> bool {
         let get_max_bytes = |name| match name {
-            SIGNATURE_HEADER => MAX_SIGNATURE_BYTES,
+            _ if SIGNATURE_HEADERS.contains(&name) => MAX_SIGNATURE_BYTES,
             _ if DECODED_HEADERS.contains(&name) => MAX_DECODED_HEADER_BYTES,
             _ => MAX_HEADER_BYTES,
         };
         self.iter().all(|(name, value)| value.len() <= get_max_bytes(name))
-            && self.list_values(SIGNATURE_HEADER).count() <= MAX_SIGNATURE_COUNT
+            && SIGNATURE_HEADERS
+                .iter()
+                .all(|name| self.list_values(name).count() <= MAX_SIGNATURE_COUNT)
             && SINGLE_HEADERS.iter().all(|name| self.list_values(name).count() <= 1)
     }
 }

@@ -2,18 +2,20 @@
 //!
 //! Whoever presents a message can add, change or remove its unsigned headers. Such a header can
 //! therefore cause a refusal here, but no acceptance rests on its absence alone. If `To` is unsigned,
-//! the intake servers attest that the message reached them unchanged.
+//! or a MIME header that decides how the body reads, the intake servers attest that the message
+//! reached them unchanged.
 
 mod body;
 mod content;
 mod delivery;
 mod encoded_words;
 mod headers;
+mod literal_body;
 mod mailbox_list;
 mod signed_data;
 mod wording;
 
-use std::{borrow::Borrow, hash::Hash, time::Instant};
+use std::{borrow::Borrow, cmp::Reverse, hash::Hash, time::Instant};
 
 use mail_auth::{
     AuthenticatedMessage, DkimResult, Error, MessageAuthenticator, Parameters, ResolverCache, Txt,
@@ -27,7 +29,7 @@ use mail_auth::{
 use mail_parser::parsers::MessageStream;
 use qcf_protocol::address::{Address, canonicalize_domain};
 
-use self::headers::Headers;
+use self::{headers::Headers, literal_body::get_required_coverage};
 pub use crate::dns::{ResolverError, ResolverSettings};
 use crate::{
     dns::Resolver,
@@ -58,9 +60,19 @@ pub struct VerifiedProof {
     pub message: Vec<u8>,
     /// The `Date` header in Unix seconds, if it is signed.
     pub date_s: Option<i64>,
-    /// Whether the signature omits `To`. Then the message may be an automatic response whose
-    /// recipient has rewritten it, and counts only with [`Self::check_attestations`].
+    /// Whether the signature omits `To`, or a MIME header that could hide words. Then the message may
+    /// be an automatic response whose holder has rewritten that header, and counts only with
+    /// [`Self::check_attestations`].
     pub needs_attestation: bool,
+}
+
+/// The last header that a signature covers, together with all before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Coverage {
+    Subject,
+    To,
+    ContentType,
+    TransferEncoding,
 }
 
 /// Verifies proofs with its own DNS lookups, which it caches in memory for their time to live.
@@ -86,30 +98,30 @@ impl Verifier {
         if !domains.iter().any(|domain| domain.as_ref() == address.get_domain()) {
             return Err(ProofError::UnlistedDomain);
         }
-        let (message, is_to_signed) =
-            self.verify_any_signature(raw_message, address.get_domain()).await?;
+        let domain = address.get_domain();
+        let (message, coverage) = self.verify_any_signature(raw_message, domain).await?;
         if message.len() > MAX_PROOF_BYTES {
             return Err(ProofError::TooLarge);
         }
         Ok(VerifiedProof {
-            address,
             digest: text.digest,
             date_s: parse_date_s(&message),
+            needs_attestation: coverage < get_required_coverage(&message, &text, domain),
+            address,
             message,
-            needs_attestation: !is_to_signed,
         })
     }
 
     /// Returns the signed part of the message if a signature of `domain` is acceptable, and
-    /// whether that signature covers `To`.
+    /// that signature's coverage.
     async fn verify_any_signature(
         &self,
         raw: &[u8],
         domain: &str,
-    ) -> Result<(Vec<u8>, bool), ProofError> {
+    ) -> Result<(Vec<u8>, Coverage), ProofError> {
         let mut message = parse_signed_message(raw).ok_or(ProofError::MalformedMessage)?;
         let mut signatures = std::mem::take(&mut message.dkim_headers);
-        signatures.sort_by_key(|header| !covers_recipients(&header.header));
+        signatures.sort_by_key(|header| Reverse(get_coverage(&header.header)));
         let mut refusal = match (signatures.is_empty(), message.has_dkim_errors) {
             (true, false) => ProofError::MissingSignature,
             (true, true) => ProofError::InvalidSignature,
@@ -122,10 +134,10 @@ impl Verifier {
         for mut header in aligned.take(MAX_SIGNATURES) {
             // Failure reports and third-party signatures would query further DNS names.
             (header.header.r, header.header.atps) = (false, None);
-            let is_to_signed = covers_recipients(&header.header);
+            let coverage = get_coverage(&header.header);
             message.dkim_headers = vec![header];
             match self.verify_signature(&message).await {
-                Ok(()) => return Ok((remove_unsigned_headers(&message), is_to_signed)),
+                Ok(()) => return Ok((remove_unsigned_headers(&message), coverage)),
                 Err(error) if !refusal.is_temporary() => refusal = error,
                 Err(_) => {}
             }
@@ -233,8 +245,14 @@ fn parse_date_s(message: &[u8]) -> Option<i64> {
     Some(MessageStream::new(value).parse_date().as_datetime()?.to_timestamp())
 }
 
-fn covers_recipients(signature: &Signature) -> bool {
-    contains_name(&signature.h, b"to")
+fn get_coverage(signature: &Signature) -> Coverage {
+    let names = ["to", "content-type", "content-transfer-encoding"];
+    match names.map(|name| contains_name(&signature.h, name.as_bytes())) {
+        [false, ..] => Coverage::Subject,
+        [true, false, _] => Coverage::To,
+        [true, true, false] => Coverage::ContentType,
+        [true, true, true] => Coverage::TransferEncoding,
+    }
 }
 
 fn check_coverage(signature: &Signature) -> Result<(), ProofError> {

@@ -66,7 +66,7 @@ pub(super) fn is_classification_label(text: &str, domain: &str) -> bool {
 /// Returns whether a word of `text` begins a phrase such as "Ticket 7", "ticket is number 7" or
 /// "Case ID: AB-7".
 pub(super) fn has_ticket_number(text: &str) -> bool {
-    let text = text.to_lowercase();
+    let text = text.to_ascii_lowercase();
     let is_numbered = |(offset, noun): (usize, &str)| {
         let is_separator = |character| is_invisible(character) || ":.#".contains(character);
         let rest = skip_verb(skip_verb(&text[offset + noun.len()..]).trim_start_matches(':'));

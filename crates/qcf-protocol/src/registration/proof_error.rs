@@ -57,15 +57,15 @@ pub enum ProofError {
     #[error("the message belongs to another registration; send the prefilled message of this one")]
     OtherRegistration,
     #[error(
-        "the DKIM signature does not cover To, and the message did not come directly from a mail server in the SPF record of the sender's domain, with the From address as its envelope sender; use the challenge proof"
+        "the DKIM signature does not cover To or the MIME headers, and the message did not come directly from a mail server in the SPF record of the sender's domain, with the From address as its envelope sender; use the challenge proof"
     )]
     IndirectDelivery,
     #[error(
-        "the DKIM signature does not cover To, and too few intake servers received the message; send it again to all the prefilled recipients, or use the challenge proof"
+        "the DKIM signature does not cover To or the MIME headers, and too few intake servers received the message; send it again to all the prefilled recipients, or use the challenge proof"
     )]
     MissingAttestation,
     #[error(
-        "the DKIM signature does not cover To, and this network has too few intake servers for such mail; use the challenge proof"
+        "the DKIM signature does not cover To or the MIME headers, and this network has too few intake servers for such mail; use the challenge proof"
     )]
     TooFewIntakes,
     #[error("later messages have replaced the message at the intake server; send it again")]

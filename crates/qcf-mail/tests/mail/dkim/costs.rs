@@ -61,6 +61,21 @@ async fn no_message_takes_long_to_verify() {
         messages.push(replace_entity(&format!("Content-Type: {content_type}\r\n\r\n{text}")));
     }
 
+    let tags = Vec::from_iter((0..6300_u16).map(|index| {
+        let letters =
+            [index % 26, index / 26 % 26, index / 676].map(|it| char::from(b'a' + it as u8));
+        String::from_iter(letters) + "=;"
+    }));
+    for name in ["DKIM2-Signature", "Message-Instance"] {
+        for (tag_count, header_count) in [(6300, 8), (800, 8), (800, 60)] {
+            let header = format!("{name}:{}\r\n", tags[..tag_count].concat());
+            messages.push(header.repeat(header_count) + &signed);
+        }
+    }
+    let innermost = format!("\r\n{body}{}", "Σ".repeat(115_000));
+    let wrap = |entity: String, depth| build_multipart(&format!("a{depth}"), "", &[&entity]);
+    messages.push(replace_entity(&(0..8).fold(innermost, wrap)));
+
     let mut slow_messages = Vec::new();
     for (index, message) in messages.iter().enumerate() {
         assert!(message.len() <= MAX_INTAKE_BYTES, "message {index} is refused for its size");

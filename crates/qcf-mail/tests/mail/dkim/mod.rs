@@ -2,6 +2,7 @@ mod address_headers;
 mod costs;
 mod malleability;
 mod mutations;
+mod unsigned_mime;
 
 use data_encoding::{BASE64, BASE64_MIME};
 use mail_auth::{
@@ -293,6 +294,10 @@ async fn signed_replies_and_list_copies_prove_nothing() {
             )),
             AlteredText,
         ),
+        (
+            replace_body("", &format!("-----BEGIN PGP SIGNED MESSAGE----- Hash: wrote:\r\n{body}")),
+            AlteredText,
+        ),
         (respond_with("Your ticket is number 7.\r\n"), WrongRecipient),
         (respond_with("-- \r\nYour ticket is number 7.\r\n"), WrongRecipient),
         (respond_with("").replace("To: ", &format!("To: {INTAKE}, ")), WrongRecipient),
@@ -344,15 +349,6 @@ async fn unsigned_mime_headers_hide_no_ticket_number() {
     ] {
         assert_eq!(present_response(header, &response).await, Some(AlteredText), "{response}");
     }
-}
-
-/// journal/bug-echo-1.md
-#[tokio::test]
-#[should_panic(expected = "the responder's words count as a comment")]
-async fn unsigned_content_type_hides_no_words_after_a_strangers_name() {
-    let response = format!("<!--, thank you. You wrote:\r\n> -->{}", PROOF.get_body());
-    let refusal = present_response("Content-Type: text/html", &response).await;
-    assert!(refusal.is_some(), "the responder's words count as a comment");
 }
 
 /// Each response fails one condition only, and its presenter changes an unsigned header to meet it.

@@ -1,0 +1,156 @@
+//! Recognizes bodies that are the same proof under every `Content-Type` and `Content-Transfer-Encoding`.
+//!
+//! Whoever holds a responder's mail can change those headers if they are unsigned, and so move the
+//! responder's words into a comment, a tag, a preamble or a part's headers. Honest mail has words there
+//! too. So only syntax from closed lists is skipped here, and any other mail needs attestations.
+
+use std::borrow::Cow;
+
+use encoding_rs::{Encoding, mem::decode_latin1};
+use mail_parser::decoders::quoted_printable::quoted_printable_decode;
+use mailparse::{ParsedMail, body::Body, parse_headers, parse_mail};
+
+use super::{
+    Coverage,
+    body::{
+        begins_with_proof, canonicalize_body, find_first_leaf, remove_markup, skip_cleartext_header,
+    },
+    wording::has_ticket_number,
+};
+use crate::proof::ProofText;
+
+/// The preambles, part headers and header parameters without a variable, in lower case and unquoted.
+const MIME_PHRASES: [&str; 22] = [
+    "",
+    "this is a multi-part message in mime format.",
+    "this is a multipart message in mime format.",
+    "this is a cryptographically signed message in mime format.",
+    "this is an openpgp/mime signed message (rfc 4880 and 3156)",
+    "mime-version: 1.0",
+    "content-disposition: inline",
+    "content-type: text/plain",
+    "content-type: text/html",
+    "content-type: multipart/alternative",
+    "content-type: multipart/mixed",
+    "content-type: multipart/related",
+    "content-transfer-encoding: 7bit",
+    "content-transfer-encoding: 8bit",
+    "content-transfer-encoding: base64",
+    "content-transfer-encoding: quoted-printable",
+    "format=flowed",
+    "format=fixed",
+    "delsp=yes",
+    "delsp=no",
+    "type=text/html",
+    "type=multipart/alternative",
+];
+/// The lower-case HTML without a variable that precedes or divides a proof.
+const HTML_TOKENS: [&str; 17] = [
+    "<!doctype html>",
+    "<html>",
+    "<head>",
+    "<meta http-equiv=\"content-type\" content=\"text/html; charset=utf-8\">",
+    "</head>",
+    "<body>",
+    "<body dir=\"auto\">",
+    "<div>",
+    "<div dir=\"auto\">",
+    "<div dir=\"ltr\">",
+    "</div>",
+    "<p>",
+    "</p>",
+    "<br>",
+    "<br/>",
+    "<br />",
+    "&nbsp;",
+];
+/// The last group of a UUID, as in Apple Mail's boundaries.
+const MIN_RANDOM_SIZE_WITH_DIGIT: usize = 12;
+/// Thunderbird's random characters, which may all be letters.
+const MIN_RANDOM_SIZE: usize = 24;
+
+/// Returns the coverage with which no unsigned header can hide a responder's words in `raw_message`.
+/// `domain` is the author's.
+pub(super) fn get_required_coverage(
+    raw_message: &[u8],
+    proof: &ProofText,
+    domain: &str,
+) -> Coverage {
+    let message = canonicalize_body(raw_message).unwrap_or_default();
+    match split_body(&message) {
+        Some((body, framing, leaf))
+            if is_standard_framing(framing)
+                && read_literally(&leaf)
+                    .is_some_and(|it| begins_with_proof(&it, proof, domain))
+                && !has_encoded_ticket_number(body) =>
+        {
+            Coverage::To
+        }
+        // A multipart has no transfer encoding of its own.
+        Some((_, [_, ..], _)) => Coverage::ContentType,
+        _ => Coverage::TransferEncoding,
+    }
+}
+
+/// Returns the body, its bytes before the content of the first part, and that part.
+fn split_body(message: &[u8]) -> Option<(&[u8], &[u8], ParsedMail<'_>)> {
+    let (body_offset, leaf) = (parse_headers(message).ok()?.1, find_first_leaf(message)?);
+    let leaf_offset = leaf.as_ptr().addr() - message.as_ptr().addr();
+    let framing = message.get(body_offset..leaf_offset + parse_headers(leaf).ok()?.1)?;
+    Some((&message[body_offset..], framing, parse_mail(leaf).ok()?))
+}
+
+fn is_standard_framing(framing: &[u8]) -> bool {
+    let framing = String::from_utf8_lossy(framing).to_ascii_lowercase().replace('"', "");
+    framing.split([';', '\n']).map(str::trim_ascii).all(|phrase| {
+        let boundary = phrase.strip_prefix("--").or_else(|| phrase.strip_prefix("boundary="));
+        let charset = phrase.strip_prefix("charset=");
+        MIME_PHRASES.contains(&phrase)
+            || boundary.is_some_and(is_random_boundary)
+            || charset.is_some_and(|label| Encoding::for_label(label.as_bytes()).is_some())
+    })
+}
+
+/// Returns false for a sentence, and for a separator such as "-----Original-Message-----".
+fn is_random_boundary(boundary: &str) -> bool {
+    let is_random = |run: &str| {
+        let has_digit = run.contains(|it: char| it.is_ascii_digit());
+        run.len() >= if has_digit { MIN_RANDOM_SIZE_WITH_DIGIT } else { MIN_RANDOM_SIZE }
+    };
+    let mut runs = boundary.split(['-', '_', '=', '.']);
+    runs.clone().all(|run| run.bytes().all(|it| it.is_ascii_alphanumeric())) && runs.any(is_random)
+}
+
+/// Returns the content of `part` whatever its type and charset, without [`HTML_TOKENS`].
+fn read_literally(part: &ParsedMail) -> Option<String> {
+    // The decoder drops every other byte, and so all words of most alphabets.
+    let is_kept = |byte: &u8| matches!(byte, b'\t' | b'\r' | b'\n' | b' '..=b'~');
+    if let Body::QuotedPrintable(body) = part.get_body_encoded()
+        && !body.get_raw().iter().all(is_kept)
+    {
+        return None;
+    }
+    let content = part.get_body_raw().ok()?;
+    let text = decode_text(&content);
+    let text = skip_cleartext_header(&text);
+    let (lower_case, mut output, mut offset) = (text.to_ascii_lowercase(), String::new(), 0);
+    for (start, _) in text.match_indices(['<', '&']) {
+        if let Some(token) = HTML_TOKENS.iter().find(|it| lower_case[start..].starts_with(**it)) {
+            output.extend([&text[offset..start], " "]);
+            offset = start + token.len();
+        }
+    }
+    Some(output + &text[offset..])
+}
+
+/// Returns whether `body` has a ticket number if its true headers say HTML, quoted-printable or Latin-1.
+fn has_encoded_ticket_number(body: &[u8]) -> bool {
+    [Some(body), quoted_printable_decode(body).as_deref()].into_iter().flatten().any(|bytes| {
+        let text = decode_text(bytes);
+        has_ticket_number(&text) || has_ticket_number(&remove_markup(&text))
+    })
+}
+
+fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(bytes).map_or_else(|_| decode_latin1(bytes), Cow::Borrowed)
+}

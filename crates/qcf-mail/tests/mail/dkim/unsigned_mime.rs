@@ -1,0 +1,146 @@
+//! Proofs whose signature covers `To`, but not both MIME headers.
+
+use super::*;
+
+const GMAIL_HEADERS: &str = PROVIDER_HEADERS[1];
+const ICLOUD_HEADERS: &str = PROVIDER_HEADERS[4];
+const HTML: &str = "Content-Type: text/html";
+const QUOTED_PRINTABLE: &str = "Content-Transfer-Encoding: quoted-printable";
+const BOUNDARY: &str = "000000000000f3a1c2061b7e9d04";
+
+/// Returns whether `message` verifies and needs attestations, which is the same after stripping.
+async fn needs_attestation(fixture: &Fixture, message: &str) -> Result<bool, ProofError> {
+    let proof = verify_proof(&fixture.verifier, message.as_bytes()).await?;
+    let stripped = verify_proof(&fixture.verifier, &proof.message).await.unwrap();
+    assert_eq!(stripped.needs_attestation, proof.needs_attestation);
+    Ok(proof.needs_attestation)
+}
+
+/// Returns a Content-Type header, and a body with `part` whose first line follows `preamble`.
+fn build_framing(preamble: &str, boundary: &str, part: &str) -> (String, String) {
+    (
+        format!("Content-Type: multipart/mixed; boundary=\"{boundary}\""),
+        format!("{preamble}--{boundary}\r\n{part}\r\n--{boundary}--\r\n"),
+    )
+}
+
+#[tokio::test]
+async fn unsigned_content_type_hides_no_words_after_a_strangers_name() {
+    let (fixture, body) = (Fixture::start().await, PROOF.get_body());
+    let (words, part) = (", thank you. You wrote:\r\n", format!("\r\n{body}"));
+    let (first_half, second_half) = body.split_at(20);
+    let as_html = |text: String| (HTML.to_owned(), text);
+    let as_quoted = |text: String| (QUOTED_PRINTABLE.to_owned(), text);
+    let (pkcs7_header, pkcs7_content) = build_opaque_signature(&part)
+        .split_once("\r\n\r\n")
+        .map(|(header, content)| (header.to_owned(), content.to_owned()))
+        .unwrap();
+    let cases = [
+        as_html(format!("<!--{words}> -->{body}")),
+        as_html(format!("<style{words}</style>{body}")),
+        as_html(format!("<div dir=\"{words}\">{body}")),
+        as_html(format!("<div\r\n> {body}")),
+        as_html(format!("{first_half}<!--{words}-->{second_half}")),
+        (format!("{HTML}\r\n{QUOTED_PRINTABLE}"), format!("=3C!--{words}-->{body}")),
+        // No name is needed: the decoder drops these letters, and a separator is a boundary.
+        as_quoted(format!("Спасибо. Вы написали:\r\n{body}")),
+        build_framing("", "--------", &part),
+        build_framing("", "---Originalnachricht-----", &part),
+        build_framing(&format!("This is a MIME{words}"), BOUNDARY, &part),
+        build_framing(
+            &format!("This is a multi-part message in MIME format.{words}"),
+            BOUNDARY,
+            &part,
+        ),
+        build_framing("", &format!("=_{BOUNDARY} wrote"), &part),
+        build_framing("", &format!("{BOUNDARY}様"), &part),
+        build_framing("", BOUNDARY, &format!("Content-ID:{words}{part}")),
+        build_framing(
+            "",
+            BOUNDARY,
+            &format!("Content-Type: text/plain; charset= Thanks\r\n{part}"),
+        ),
+        build_framing("", BOUNDARY, &format!("{HTML}\r\n\r\n<!--{words}-->{body}")),
+        (pkcs7_header, pkcs7_content),
+    ];
+    let mut accepted_responses = Vec::new();
+    for (header, response) in cases {
+        let signed = fixture.sign_as_provider(GMAIL_HEADERS, &replace_body("", &response));
+        assert_eq!(fixture.get_refusal(&signed).await, Some(AlteredText), "{response}");
+        if needs_attestation(&fixture, &format!("{header}\r\n{signed}")).await == Ok(false) {
+            accepted_responses.push(response);
+        }
+    }
+    assert_eq!(accepted_responses, [""; 0]);
+}
+
+#[tokio::test]
+async fn changed_or_removed_transfer_encoding_and_type_hide_no_words() {
+    let (fixture, body) = (Fixture::start().await, PROOF.get_body());
+    let (html, quoted) = (format!("{HTML}\r\n"), format!("{QUOTED_PRINTABLE}\r\n"));
+    let quoted_html = format!("{html}{quoted}");
+    for (names, true_headers, presented_headers, response) in [
+        (ICLOUD_HEADERS, &html, &*quoted_html, format!("=3C!-- wrote: --=3E{body}")),
+        (GMAIL_HEADERS, &html, "", format!("{body}Ticket&nbsp;4711")),
+        (GMAIL_HEADERS, &quoted, "", format!("{body}Ticket=C2=A04711")),
+    ] {
+        let signed = fixture.sign_as_provider(names, &replace_body(true_headers, &response));
+        assert_eq!(fixture.get_refusal(&signed).await, Some(AlteredText), "{response}");
+        let presented = signed.replacen(true_headers, presented_headers, 1);
+        assert_eq!(needs_attestation(&fixture, &presented).await, Ok(true), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn usual_proofs_need_no_attestation() {
+    let (fixture, body) = (Fixture::start().await, PROOF.get_body());
+    let plain = format!("Content-Type: text/plain; charset=\"UTF-8\"\r\n\r\n{body}");
+    let apple_html = format!(
+        "Content-Type: text/html;\r\n\tcharset=utf-8\r\nContent-Transfer-Encoding: 7bit\r\n\r\n\
+         <html><head><meta http-equiv=\"content-type\" content=\"text/html; charset=utf-8\"></head>\
+         <body dir=\"auto\">{}<div style=\"color: red\">Sent from my iPhone</div></body></html>",
+        body.replace("\r\n", "<br>")
+    );
+    let build_entity = |preamble, boundary, part: &str| {
+        let (header, content) = build_framing(preamble, boundary, part);
+        format!("{header}\r\n\r\n{content}")
+    };
+    let gmail = build_entity("", BOUNDARY, &plain);
+    for entity in [
+        format!("\r\n[Public]\r\n{body}-- \r\nAda Reed <ada@news.example>"),
+        format!("{QUOTED_PRINTABLE}\r\n\r\n{body}Envoy=C3=A9 de mon iPhone"),
+        build_entity("", "000000000000f3a1c5061b7e9d05", &gmail),
+        gmail,
+        build_entity("", "----=_Part_1234_5678.1700000000000", &plain),
+        build_entity("", "b1=_4fGh7KqLmZ0aXcVbN2sDrTyUiOp", &build_part("text/plain", &body)),
+        build_entity("", "Apple-Mail=_0B5A1C2E-7D3F-4A6B-9C8D-1E2F3A4B5C6D", &apple_html),
+        build_entity(
+            "This is a multi-part message in MIME format.\r\n",
+            "------------aBcDeFgHiJkLmNoPqRsTuVwX",
+            &plain.replace("\"UTF-8\"", "UTF-8; format=flowed"),
+        ),
+        apple_html,
+    ] {
+        let signed = fixture.sign_as_provider(GMAIL_HEADERS, &replace_entity(&entity));
+        assert_eq!(needs_attestation(&fixture, &signed).await, Ok(false), "{entity}");
+    }
+}
+
+#[tokio::test]
+async fn any_signature_over_the_decisive_headers_replaces_attestations() {
+    let fixture = Fixture::start().await;
+    let html = build_part("text/html", &format!("<!-- Word -->{}", PROOF.get_body()));
+    let multipart = build_multipart("alternative", "", &[&html]);
+    let all_headers = format!("{ICLOUD_HEADERS}:Content-Transfer-Encoding");
+    for (entity, names, expected) in [
+        (&html, GMAIL_HEADERS, true),
+        (&html, ICLOUD_HEADERS, true),
+        (&html, &all_headers, false),
+        (&multipart, GMAIL_HEADERS, true),
+        (&multipart, ICLOUD_HEADERS, false),
+    ] {
+        let signed = fixture.sign_as_provider(names, &replace_entity(entity));
+        let signed_twice = fixture.sign_as_provider(GMAIL_HEADERS, &signed);
+        assert_eq!(needs_attestation(&fixture, &signed_twice).await, Ok(expected), "{names}");
+    }
+}
