@@ -130,3 +130,19 @@ async fn health_check_names_wrong_shares_and_forged_or_missing_receipts() {
     assert_eq!(health.active_count, 4);
     assert_eq!(simulation.lock().ledger.logs.values().flatten().count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn health_check_fails_if_the_quorum_or_the_link_is_lost_before_the_receipts() {
+    for behavior in [Behavior::NoQuorum, Behavior::Offline] {
+        let (simulation, timeout) = (Simulation::new(4), Duration::from_secs(8));
+        simulation.lock().mixes.behavior = MixBehavior::WithholdAnswer;
+        let core = simulation.create_core();
+        let health = core.check_health(timeout).await;
+        assert_eq!(health.active_count, 4);
+
+        simulation.lock().behaviors.fill(behavior);
+        let health = core.check_receipts(health, timeout).await;
+        assert_eq!((health.active_count, health.tolerated_failures), (0, None));
+        assert_eq!(health.servers[0].is_link_failure, matches!(behavior, Behavior::Offline));
+    }
+}

@@ -12,7 +12,9 @@ use qcf_protocol::{
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
-use super::{Core, Fault, LastFault, MixHealth, Operation, solve_work, timing::MAX_LINK_TIME};
+use super::{
+    Core, Fault, LastFault, MixHealth, Operation, TimeoutError, solve_work, timing::MAX_LINK_TIME,
+};
 use crate::transport::RelayHealth;
 
 /// The result of [`Core::check_health`].
@@ -111,12 +113,20 @@ impl Core {
             if active_count == 0 {
                 return NetworkHealth::new(epoch, quorum, servers, mixes);
             }
-            if let Some(submission) = operation.create_probe_record().await
-                && self.get_network().get_config().epoch == epoch
-            {
-                let active = servers.iter_mut().filter(|it| it.state == HealthState::Active);
-                let probe = |server| operation.probe_receipt(server, &submission, probe_timeout);
-                join_all(active.map(probe)).await;
+            let active = servers.iter_mut().filter(|it| it.state == HealthState::Active);
+            match operation.create_probe_record().await {
+                Ok(Some(submission)) if self.get_network().get_config().epoch == epoch => {
+                    let probe =
+                        |server| operation.probe_receipt(server, &submission, probe_timeout);
+                    join_all(active.map(probe)).await;
+                }
+                Ok(_) => {}
+                // The quorum or the link was lost after the earlier probes.
+                Err(error) => active.for_each(|server| {
+                    (server.state, server.is_link_failure) =
+                        (HealthState::Stale, error.is_link_failure());
+                    server.cause = Some(format!("no receipt: {error}"));
+                }),
             }
             if !operation.has_epoch_ended(epoch, &servers).await {
                 return NetworkHealth::new(epoch, quorum, servers, mixes);
@@ -251,14 +261,17 @@ impl Operation {
         }
     }
 
-    /// Returns paid cover for a random mailbox.
-    async fn create_probe_record(&self) -> Option<Submission> {
-        let checkpoint = self.get_fresh_checkpoint().await.ok()?;
-        let terms = checkpoint.get_network().get_work_terms_at(checkpoint.get_time_ms())?;
+    /// Returns paid cover for a random mailbox, if the network takes any.
+    async fn create_probe_record(&self) -> Result<Option<Submission>, TimeoutError> {
+        let checkpoint = self.get_fresh_checkpoint().await?;
+        let Some(terms) = checkpoint.get_network().get_work_terms_at(checkpoint.get_time_ms())
+        else {
+            return Ok(None);
+        };
         let mailbox = rand::random_range(0..checkpoint.get_layout().get_desk_mailbox());
         let cover = terms.create_cover(mailbox, &mut rand::rng());
         let challenge = checkpoint.get_beacon().compute_challenge(cover.compute_id());
-        Some(Submission { work: solve_work(challenge, terms.difficulty).await, ..cover })
+        Ok(Some(Submission { work: solve_work(challenge, terms.difficulty).await, ..cover }))
     }
 
     async fn probe_receipt(

@@ -53,10 +53,28 @@ pub fn connect_with_extra_relays(
     Ok(Core::new(network, transport, Timing { timeout: TIMEOUT, ..Timing::default() }))
 }
 
+/// Fails if the relays of `change` are unusable, unless its epoch has started already.
+pub async fn check_change_relays(core: &Core, change: &Change) -> Result<()> {
+    if find_outcome(core, change).is_some() {
+        return Ok(());
+    }
+    let result = check_new_relays(core, &change.proposal.parameters.relays).await;
+    if result.is_err() {
+        // An earlier submission may have applied. The checkpoint brings its transition.
+        let _ = core.start_operation().get_fresh_checkpoint().await;
+    }
+    result.or_else(|error| find_outcome(core, change).map(drop).ok_or(error))
+}
+
+/// Returns the configuration of the epoch of `change`, if `core` knows that it has started.
+fn find_outcome(core: &Core, change: &Change) -> Option<Config> {
+    core.get_network().get_config_at(change.proposal.epoch).ok().cloned()
+}
+
 /// Fails unless each of the `proposed` relays that the network does not list yet answers with its key,
 /// and one relay of a changed list reaches a quorum of the servers.
 /// Clients and mixes that moved to a dead list could not see the change that corrects it.
-pub async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
+async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
     let network = core.get_network();
     let new_relays = proposed.iter().filter(|relay| !network.get_relays().contains(relay));
     let new_addresses = Vec::from_iter(new_relays.map(|relay| &relay.address));
@@ -90,7 +108,11 @@ pub async fn submit_change(
 ) -> Result<Config> {
     ensure!(!change.is_legacy(), SubmitError::Refused(ChangeError::Legacy.to_string()));
     let operation = core.start_operation();
-    let config = match collect_readiness(core, &mut change, observe).await? {
+    let outcome = match find_outcome(core, &change) {
+        None => collect_readiness(core, &mut change, observe).await?,
+        outcome => outcome,
+    };
+    let config = match outcome {
         Some(config) => config,
         None => tokio::select! {
             config = operation.submit_change(&change) => config.map_err(SubmitError::from)?,

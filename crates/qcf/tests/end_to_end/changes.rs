@@ -348,6 +348,35 @@ fn removal_of_the_only_running_relay_is_not_submitted() {
     assert_eq!(submit().expect_json(0)["epoch"], 1);
 }
 
+/// Writes `current.toml`, the network file of `epoch`.
+fn export_network(cluster: &TestCluster, epoch: u64) {
+    let export = "server export-network --config server-0/config.toml --output current.toml";
+    wait_until("the exported file has the epoch", || {
+        run_in_cluster(cluster, export).expect_json(0);
+        let path = cluster.get_layout().get_root().join("current.toml");
+        load_network(&path).unwrap().get_config().epoch == epoch
+    });
+}
+
+#[test]
+fn applied_change_is_reported_with_a_later_network_file_or_a_stopped_relay() {
+    let cluster = TestCluster::launch(4);
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let address = &network.get_relays()[0].address;
+    let propose = format!("change propose --output proposal.toml --remove-relay {address}");
+    approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
+    let submit = |network_file| {
+        let arguments = format!("change submit proposal.toml --network {network_file}");
+        assert_eq!(run_in_cluster(&cluster, &arguments).expect_json(0)["epoch"], 1);
+    };
+    submit("network.toml");
+    cluster.change_parameters(|parameters| parameters.record_difficulty = 6).unwrap();
+    export_network(&cluster, 2);
+    cluster.list_relays()[1].kill().unwrap();
+    submit("network.toml");
+    submit("current.toml");
+}
+
 #[test]
 fn interrupted_replacement_leaves_a_working_roster() {
     let cluster = TestCluster::launch(4);
@@ -475,6 +504,9 @@ fn bad_and_superseded_changes_are_refused() {
     assert_eq!(approve_proposal(&cluster, &proposal, &[1, 2, 3])["next_step"], "submit");
     cluster.change_parameters(|parameters| parameters.record_difficulty = 6).unwrap();
     run_in_cluster(&cluster, "change submit proposal.toml")
+        .expect_error(1, "another change started epoch 1");
+    export_network(&cluster, 1);
+    run_in_cluster(&cluster, "change submit proposal.toml --network current.toml")
         .expect_error(1, "another change started epoch 1");
 }
 

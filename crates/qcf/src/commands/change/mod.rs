@@ -4,6 +4,7 @@ mod inspect;
 mod propose;
 
 use std::{
+    cmp::max_by_key,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -25,7 +26,7 @@ use super::{
 };
 use crate::{
     describe::format_time,
-    operator::{SubmitError, check_new_relays, connect_with_extra_relays, submit_change},
+    operator::{SubmitError, check_change_relays, connect_with_extra_relays, submit_change},
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
     progress::Progress,
     runtime::block_on,
@@ -208,17 +209,32 @@ fn abandon_reshare(path: &Path, config_file: &Path) -> CommandResult {
     Ok(Report::new(json!({ "digest": digest }), text))
 }
 
+/// Returns `network` without `epoch` and the later ones, which is what a change to `epoch` verifies against.
+fn truncate_network(network: &Network, epoch: u64) -> anyhow::Result<Network> {
+    if network.get_config().epoch < epoch {
+        return Ok(network.clone());
+    }
+    let mut earlier = Network::new(network.get_genesis().clone(), network.get_relays().to_vec())?;
+    for transition in network.list_transitions().into_iter().filter(|it| it.config.epoch < epoch) {
+        earlier.add_transition(transition)?;
+    }
+    Ok(earlier)
+}
+
 fn submit_file(
     path: &Path,
     timeout: Option<Duration>,
     connection: &ConnectionArguments,
 ) -> CommandResult {
     let file = ChangeFile::load(path).or_bad_input()?;
-    let network = file.verify_proposal(&connection.load_network()?).or_bad_input()?;
+    let trusted = connection.load_network()?;
+    let earlier = truncate_network(&trusted, file.get_proposal().epoch)?;
+    let network = file.verify_proposal(&earlier).or_bad_input()?;
     let change = file.build_change(&network).or_bad_input()?;
-    let core = connection.connect(network.clone(), &file.get_proposal().parameters.relays)?;
+    let latest = max_by_key(trusted, network.clone(), |it| it.get_config().epoch);
+    let core = connection.connect(latest, &file.get_proposal().parameters.relays)?;
     let progress = Progress::start("Submitting the change");
-    block_on(async { Ok(check_new_relays(&core, &change.proposal.parameters.relays).await?) })?;
+    block_on(async { Ok(check_change_relays(&core, &change).await?) })?;
     let (start_time, mut last_line) = (Instant::now(), String::new());
     let observe = |line: &str| {
         if line != last_line {
