@@ -4,8 +4,6 @@
 //! responder's words into a comment, a tag, a preamble or a part's headers. Honest mail has words there
 //! too. So only syntax from closed lists is skipped here, and any other mail needs attestations.
 
-use std::borrow::Cow;
-
 use encoding_rs::{Encoding, mem::decode_latin1};
 use mail_parser::decoders::quoted_printable::quoted_printable_decode;
 use mailparse::{ParsedMail, body::Body, parse_headers, parse_mail};
@@ -151,6 +149,7 @@ fn has_encoded_ticket_number(body: &[u8]) -> bool {
     })
 }
 
-fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
-    str::from_utf8(bytes).map_or_else(|_| decode_latin1(bytes), Cow::Borrowed)
+/// Reads UTF-8, and each invalid byte as Latin-1, so that a stranger's bytes do not select the charset.
+fn decode_text(bytes: &[u8]) -> String {
+    bytes.utf8_chunks().flat_map(|it| [it.valid().into(), decode_latin1(it.invalid())]).collect()
 }

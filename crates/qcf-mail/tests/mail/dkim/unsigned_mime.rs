@@ -79,10 +79,15 @@ async fn changed_or_removed_transfer_encoding_and_type_hide_no_words() {
     let (fixture, body) = (Fixture::start().await, PROOF.get_body());
     let (html, quoted) = (format!("{HTML}\r\n"), format!("{QUOTED_PRINTABLE}\r\n"));
     let quoted_html = format!("{html}{quoted}");
+    let [utf8, latin1] = ["utf-8", "iso-8859-1"]
+        .map(|it| format!("Content-Type: text/plain; charset={it}\r\n{quoted}"));
     for (names, true_headers, presented_headers, response) in [
         (ICLOUD_HEADERS, &html, &*quoted_html, format!("=3C!-- wrote: --=3E{body}")),
         (GMAIL_HEADERS, &html, "", format!("{body}Ticket&nbsp;4711")),
-        (GMAIL_HEADERS, &quoted, "", format!("{body}Ticket=C2=A04711")),
+        (GMAIL_HEADERS, &quoted, "", format!("{body}Your ticket number is:=20\r\n4711")),
+        (GMAIL_HEADERS, &utf8, "", format!("{body}Ticket=C2=A04711")),
+        (GMAIL_HEADERS, &utf8, "", format!("{body}=FF Ticket=C2=A04711")),
+        (GMAIL_HEADERS, &latin1, "", format!("{body}Ticket=A04711")),
     ] {
         let signed = fixture.sign_as_provider(names, &replace_body(true_headers, &response));
         assert_eq!(fixture.get_refusal(&signed).await, Some(AlteredText), "{response}");
