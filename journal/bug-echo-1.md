@@ -6,12 +6,15 @@
 or its own words were then in a tag, a comment, a preamble, an epilogue or another charset, and he got the keys.
 A model's reading found a case that needs no display name: the quoted-printable decoder drops every byte outside ASCII, and so all of a Russian robot's words.
 
+Another model-run test (phone-3) removed a header instead, which left a ticket number with an encoded space unread.
+
 **Cause.** The rules saw only the text as those headers decode it.
 
 **First fix.** The first part, the preamble and the epilogue are also searched for a ticket number as plain bytes. That left a robot's other words.
 
 **Fix.** Such a header now counts like an unsigned `To`: the intakes must attest that the mail came unchanged from the domain's SPF hosts.
 Exempt is a body whose signed bytes, up to the end of the proof, come from closed lists (`dkim/literal_body.rs`), since no reading of it has other words there.
+It must also have no ticket number as HTML, quoted-printable or Latin-1.
 
 | Option | Why not |
 |---|---|

@@ -19,10 +19,35 @@ bytes in steps of about 64 KiB, which are 16 s apart at that rate. Relays, gatew
 | The whole port shaped, proof of 100 kB | Closed repeatedly; unfinished at 200 s | Not closed; **"no quorum" at 57 s** |
 
 **Wrong guess.** That the close explained the whole failure. The shaped port also carried the mix's checkpoints, which left the client
-about 17 kbit/s. Bytes earn link time only at 32 kbit/s, so a checkpoint that waits behind the emails times out there. That is unchanged.
+about 17 kbit/s. Bytes earn link time only at 32 kbit/s, so a checkpoint that waits behind the emails timed out there.
 
 **Cost.** A reader that stops keeps its responses for up to 60 s instead of 10 s, within the same memory budget. Once half of the budget is
-in use, the limit of 16 KiB in 2 s holds as before, and closes slow readers too. The client now receives every intake's copy of the email,
-where the close used to discard some.
+in use, the limit of 16 KiB in 2 s holds as before, and closes slow readers too.
 
 **Tests.** `downloads_larger_than_the_socket_buffers_finish_on_a_slow_link`, which fails without the fix, and four in `read_progress.rs` for the bounds.
+
+## The client's part
+
+**Cause.** Four intakes sent their copies at once, and later polls that already waited for a permit sent more. Below 32 kbit/s a poll timed out
+during its own download, and so did the checkpoint behind it.
+
+**Fix.** Intakes that wait for the email are polled in turn. The first email without attestations cancels the other polls, until any server refuses it.
+The timeout of a poll, and the wait for the next checkpoint, start again while a quarter of the time is link time. A checkpoint that fails in such a time is asked for again.
+
+| A liar | What he gains |
+|---|---|
+| Gives the first email, a false one | One pause, until the first honest refusal. A stored email causes none, so a resumed call polls at once. |
+| Keeps the turn in silence, while others keep the link busy | 2 minutes for each poll, after which it goes without the turn. The first version had no such limit, and took 470 s in the test. |
+
+| Real processes | Before | After |
+|---|---|---|
+| The whole port shaped, proof of 100 kB | "no quorum" at 92 s | Registered in 160 to 167 s, three runs |
+| Only the client shaped | 135 s | 58 s |
+| SOCKS5 proxy at 32 kbit/s, proof of 200 kB | 421 s | 260 s |
+
+**Wrong guess.** That a longer turn than 5 round trips would save further copies. It changed nothing, and was removed.
+
+**Cost.** If only one intake has the email, a round of polls takes up to four times as long. First polls still go four at a time, and a proof that needs attestations
+is still downloaded from f + 1 intakes or more. Neither was run below 32 kbit/s on real processes.
+
+**Tests.** `slow_link.rs` in `qcf-server`'s registration tests.

@@ -19,6 +19,8 @@ pub(super) struct Candidate {
     /// The servers that have answered it with a token.
     pub acceptance_count: usize,
     pub refusals: BTreeMap<ServerIndex, ProofError>,
+    /// Whether this session collected it as the attempt's only email, and it needs no attestation.
+    pub is_first: bool,
 }
 
 impl Emails {
@@ -37,6 +39,11 @@ impl Emails {
     /// Returns the emails that a quorum may still accept.
     pub fn list_viable(&self) -> impl Iterator<Item = &Candidate> {
         self.candidates.iter().filter(|it| it.refusals.len() <= self.fault_limit)
+    }
+
+    /// Returns whether the first email has no refusal yet, so that any other is probably a copy.
+    pub fn is_first_unrefused(&self) -> bool {
+        self.candidates.iter().any(|it| it.is_first && it.refusals.is_empty())
     }
 
     /// Returns the reason for each email that an honest server has refused.
@@ -72,7 +79,12 @@ impl Emails {
 
 impl Candidate {
     pub fn new(bytes: &[u8]) -> Self {
-        Self { bytes: bytes.into(), acceptance_count: 0, refusals: BTreeMap::new() }
+        Self {
+            bytes: bytes.into(),
+            acceptance_count: 0,
+            refusals: BTreeMap::new(),
+            is_first: false,
+        }
     }
 
     pub fn is_mostly_accepted(&self) -> bool {

@@ -70,6 +70,7 @@ impl Session<'_> {
         step: Step,
         permits: Permits<'_>,
     ) -> Option<RegistrationResponse> {
+        let is_poll = step == Step::CollectEmail;
         let request = RegistrationRequest {
             epoch: self.network.get_config().epoch,
             claim: self.claim.clone(),
@@ -78,16 +79,17 @@ impl Session<'_> {
         let request = Request::Registration(Box::new(request));
         let operation = self.operation;
         let (call, get_timeout) = (operation.call(index, &request), || operation.get_timeout() / 2);
-        let stopwatch = operation.start_stopwatch();
         let release_permits = async {
             let get_delay = || operation.get_delay(PERMIT_TIMEOUT);
+            let stopwatch = operation.start_stopwatch();
             operation.run_with_timeout(stopwatch, get_delay, pending::<()>()).await;
-            drop(permits);
+            // A lost segment stops a download for longer than that, and the next poll would get a copy.
+            let _permits = (is_poll && self.was_link_busy(stopwatch)).then_some(permits);
             pending().await
         };
         let result = tokio::select! {
             biased;
-            result = operation.run_with_timeout(stopwatch, get_timeout, call) => result,
+            result = self.run_with_timeout(is_poll, get_timeout, call) => result,
             result = release_permits => result,
         };
         match result? {

@@ -32,12 +32,20 @@ impl Session<'_> {
         let mut status = IntakeStatus::Silent;
         loop {
             wait_until(self.state, State::needs_email).await;
-            let permits = self.acquire_permits(index, &Step::CollectEmail).await;
-            let call_start = Instant::now();
+            let poll = async {
+                let permits = self.acquire_permits(index, &Step::CollectEmail).await;
+                (Instant::now(), self.call_once(index, Step::CollectEmail, permits).await)
+            };
+            // Every answer may be one more copy, behind which the other responses would wait.
+            let (call_start, response) = tokio::select! {
+                biased;
+                () = wait_until(self.state, |state| !state.needs_email()) => continue,
+                result = poll => result,
+            };
             let [minimum, maximum] =
                 POLL_INTERVAL_LIMITS.map(|limit| self.operation.get_delay(limit));
             let mut delay = (start.elapsed() / 10).max(minimum).min(maximum);
-            match self.call_once(index, Step::CollectEmail, permits).await {
+            match response {
                 None => delay = backoff.draw_delay(&mut rand::rng()),
                 Some(RegistrationResponse::Email(None)) => status = IntakeStatus::AwaitingEmail,
                 Some(RegistrationResponse::Email(Some(message))) if self.names_claim(&message) => {
@@ -87,9 +95,10 @@ impl Session<'_> {
             if candidates.iter().any(|it| *it.bytes == *email) {
                 return;
             }
+            let is_first = candidates.is_empty() && attestations.is_empty();
             let superseded = candidates.extract_if(.., |it| is_superseded(&it.bytes));
             let acceptance_count = superseded.map(|it| it.acceptance_count).sum();
-            candidates.push(Candidate { acceptance_count, ..Candidate::new(&email) });
+            candidates.push(Candidate { acceptance_count, is_first, ..Candidate::new(&email) });
             // Lying servers can add emails in each call, and a call may end before they are refused.
             let max_stored_count = state.servers.len();
             let stored_emails = &mut state.edit_attempt().responses.emails;

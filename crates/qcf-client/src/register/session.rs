@@ -185,11 +185,15 @@ impl<'a> Session<'a> {
             let is_proven =
                 async { servers.wait_for(|servers| servers.len() > fault_limit).await.is_ok() };
             // Without link time, so that checkpoints take no bandwidth from a long upload.
-            let (operation, stopwatch) = (self.operation, self.operation.start_stopwatch());
-            operation
-                .run_with_timeout(stopwatch, || operation.get_delay(REFRESH_INTERVAL), is_proven)
-                .await;
-            let fresh = self.operation.get_fresh_checkpoint().await?;
+            let uses_email = self.state.borrow().uses_email;
+            let get_interval = || self.operation.get_delay(REFRESH_INTERVAL);
+            self.run_with_timeout(uses_email, get_interval, is_proven).await;
+            let stopwatch = self.operation.start_stopwatch();
+            let fresh = match self.operation.get_fresh_checkpoint().await {
+                // It may have waited behind an email. The supervisor's deadline bounds the retries.
+                Err(_) if uses_email && self.was_link_busy(stopwatch) => continue,
+                result => result?,
+            };
             self.later_epoch_servers.send_modify(BTreeSet::clear);
             let epoch = fresh.get_network().get_config().epoch;
             self.state.send_modify(|state| state.fresh = fresh);

@@ -166,9 +166,10 @@ impl State {
     }
 
     /// Returns false once an honest server has given a token, while there is an email for the others.
+    /// Also returns false while the first email is tried. If that is false, any honest server ends the trial.
     pub fn needs_email(&self) -> bool {
         let token_count = self.list_servers(|_, it| it.has_token && !it.is_rejected).len();
-        token_count <= get_fault_limit(self.servers.len())
+        (token_count <= get_fault_limit(self.servers.len()) && !self.emails.is_first_unrefused())
             || self.emails.list_viable().next().is_none()
     }
 

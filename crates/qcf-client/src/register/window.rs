@@ -1,9 +1,18 @@
 //! The limits on concurrent calls that carry an email, which all share the client's link.
 
-use qcf_protocol::{ServerIndex, registration::Step};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use std::{pin::pin, time::Duration};
 
-use super::{session::Session, state::wait_until};
+use qcf_protocol::{ServerIndex, registration::Step};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::timeout,
+};
+
+use super::{
+    session::Session,
+    state::{IntakeStatus, wait_until},
+};
+use crate::core::Stopwatch;
 
 /// Each answer may be an email. Four of the largest take 4 minutes at 32 kbit/s, within the 5 that a
 /// timeout allows for the link.
@@ -12,19 +21,28 @@ const MAX_POLL_COUNT: usize = 4;
 const MAX_UPLOAD_BYTES: usize = 512 << 10;
 /// The uploads of emails that may be false. With two, one silent server delays nothing.
 const MAX_TRIAL_COUNT: usize = 2;
+/// The largest email at 16 kbit/s. Without a limit, a silent liar could keep the turn for as long as
+/// other liars keep the link busy.
+const MAX_TURN_WAIT: Duration = Duration::from_secs(120);
+/// Bounds what a relay gains by trickling, like the limit on link time.
+const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(5 * 60);
 
 pub(super) struct CallWindow {
     polls: Semaphore,
+    /// The intakes that wait for the email all get it at the same time, so they are polled in turn.
+    repeated_polls: Semaphore,
     upload_bytes: Semaphore,
     trials: Semaphore,
 }
 
+/// A poll's turn or an upload's trial, if it needs one, and its share of the link.
 pub(super) type Permits<'a> = [Option<SemaphorePermit<'a>>; 2];
 
 impl Default for CallWindow {
     fn default() -> Self {
         Self {
             polls: Semaphore::new(MAX_POLL_COUNT),
+            repeated_polls: Semaphore::new(1),
             upload_bytes: Semaphore::new(MAX_UPLOAD_BYTES),
             trials: Semaphore::new(MAX_TRIAL_COUNT),
         }
@@ -35,7 +53,17 @@ impl Session<'_> {
     /// Waits until `step` may go to the server at `index`.
     pub async fn acquire_permits(&self, index: ServerIndex, step: &Step) -> Permits<'_> {
         match step {
-            Step::CollectEmail => [self.window.polls.acquire().await.ok(), None],
+            Step::CollectEmail => {
+                let status = self.state.borrow().servers[usize::from(index)].intake_status;
+                let turn = match status {
+                    IntakeStatus::AwaitingEmail => {
+                        let turn = timeout(MAX_TURN_WAIT, self.window.repeated_polls.acquire());
+                        turn.await.ok().and_then(Result::ok)
+                    }
+                    _ => None,
+                };
+                [turn, self.window.polls.acquire().await.ok()]
+            }
             Step::RedeemEmail(email) => {
                 let is_accepted = wait_until(self.state, |state| {
                     state.emails.select_candidate(index).is_some_and(|it| it.is_mostly_accepted())
@@ -50,5 +78,34 @@ impl Session<'_> {
             }
             _ => [None, None],
         }
+    }
+
+    /// Returns `None` if `get_duration()` passes before `future` ends, link time aside.
+    ///
+    /// Bytes earn less link time than they take if other traffic shares the slowest link. So if
+    /// `may_wait_for_email`, the timeout starts again whenever a quarter of it was link time.
+    pub async fn run_with_timeout<T>(
+        &self,
+        may_wait_for_email: bool,
+        get_duration: impl Fn() -> Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (operation, mut future) = (self.operation, pin!(future));
+        let total = operation.start_stopwatch();
+        loop {
+            let stopwatch = operation.start_stopwatch();
+            let output = operation.run_with_timeout(stopwatch, &get_duration, &mut future).await;
+            if output.is_some()
+                || !(may_wait_for_email && self.was_link_busy(stopwatch))
+                || total.get_elapsed_time() > MAX_DOWNLOAD_TIME
+            {
+                return output;
+            }
+        }
+    }
+
+    /// Returns whether over a quarter of the time on `stopwatch` was link time.
+    pub fn was_link_busy(&self, stopwatch: Stopwatch) -> bool {
+        !self.operation.has_expired(stopwatch, stopwatch.get_elapsed_time() * 3 / 4)
     }
 }

@@ -264,6 +264,29 @@ impl Fixture {
         }
     }
 
+    pub async fn answer_request(&self, server: &Descriptor, request: &Request) -> Response {
+        let index =
+            self.get_network().get_config().roster.find_index(&server.identity_key).unwrap();
+        match Request::decode(&request.encode()).unwrap() {
+            Request::Fresh(nonce, _) => {
+                let ledger = self.ledger.lock();
+                let (heads, proof) = ledger.create_heads(&nonce, &query_mailbox(0));
+                Response::Fresh(heads, proof, ledger.prove_beacon())
+            }
+            Request::Submit(submission) => {
+                assert!(self.ledger.lock().has_valid_work(&submission));
+                let sink = self.submission_sink.lock().clone();
+                if let Some(sink) = sink {
+                    sink.send(*submission).unwrap();
+                    return pending().await;
+                }
+                Response::Receipt(Box::new(self.append_record(&submission)))
+            }
+            Request::Registration(request) => self.answer_registration(index, &request).await,
+            request => panic!("unexpected {request:?}"),
+        }
+    }
+
     async fn handle_registration(
         &self,
         index: ServerIndex,
@@ -324,26 +347,7 @@ impl Transport for Fixture {
         request: &Request,
         _: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        let index =
-            self.get_network().get_config().roster.find_index(&server.identity_key).unwrap();
-        let response = match Request::decode(&request.encode()).unwrap() {
-            Request::Fresh(nonce, _) => {
-                let ledger = self.ledger.lock();
-                let (heads, proof) = ledger.create_heads(&nonce, &query_mailbox(0));
-                Response::Fresh(heads, proof, ledger.prove_beacon())
-            }
-            Request::Submit(submission) => {
-                assert!(self.ledger.lock().has_valid_work(&submission));
-                let sink = self.submission_sink.lock().clone();
-                if let Some(sink) = sink {
-                    sink.send(*submission).unwrap();
-                    return pending().await;
-                }
-                Response::Receipt(Box::new(self.append_record(&submission)))
-            }
-            Request::Registration(request) => self.answer_registration(index, &request).await,
-            request => panic!("unexpected {request:?}"),
-        };
+        let response = self.answer_request(server, request).await;
         Ok(TransportResponse::from_response(Response::decode(&response.encode()).unwrap()))
     }
 }

@@ -7,3 +7,4 @@ mod faults;
 mod fixture;
 mod notice;
 mod slices;
+mod slow_link;

@@ -1,0 +1,148 @@
+//! A one-email proof of the largest size, on a downlink that other traffic leaves 17 kbit/s of.
+//!
+//! The client's clock is paused. The servers run in real time, during which that clock stands still.
+
+use std::{
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use qcf_client::{
+    Core, Timing,
+    register::{Event, Proof, Register, RegisterOptions},
+    transport::{OperationContext, Transport, TransportError, TransportResponse},
+};
+use qcf_mail::proof::MAX_PROOF_BYTES;
+use qcf_protocol::{Descriptor, EpochRange, Request, Response, registration::Step};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::Mutex,
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    email::send_email,
+    fixture::{Fixture, get_reporter},
+};
+
+const BYTES_PER_S: u32 = 2125;
+const SEGMENT_BYTES: usize = 1400;
+
+struct SlowLink {
+    fixture: Arc<Fixture>,
+    servers: Handle,
+    /// Responses arrive one after another.
+    downlink: Mutex<()>,
+    byte_count: AtomicUsize,
+    /// Whether server 0 answers only its first poll, and servers 4 to 6 answer each with useless bytes.
+    has_liars: bool,
+    first_server_poll_count: AtomicUsize,
+}
+
+impl SlowLink {
+    async fn receive_bytes(&self, bytes: &[u8], context: &OperationContext) {
+        let _downlink = self.downlink.lock().await;
+        for segment in bytes.chunks(SEGMENT_BYTES) {
+            sleep(Duration::from_secs(segment.len() as u64) / BYTES_PER_S).await;
+            context.get_meter().record_read(segment.len());
+            self.byte_count.fetch_add(segment.len(), SeqCst);
+        }
+        context.get_meter().record_response();
+    }
+}
+
+#[async_trait]
+impl Transport for SlowLink {
+    async fn connect(&self, _: &OperationContext) -> Result<(), TransportError> {
+        Ok(())
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.fixture.fetch_transitions(epochs, context).await
+    }
+
+    async fn call(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        let is_poll = matches!(request, Request::Registration(it) if it.step == Step::CollectEmail);
+        let index = self.fixture.get_network().get_config().roster.find_index(&server.identity_key);
+        match index.filter(|_| is_poll && self.has_liars) {
+            Some(0) if self.first_server_poll_count.fetch_add(1, SeqCst) > 0 => pending().await,
+            Some(4..=6) => {
+                self.receive_bytes(&[0; 10_000], context).await;
+                return Ok(TransportResponse::from_response(Response::Transitions(Vec::new())));
+            }
+            _ => {}
+        }
+        let (fixture, servers) = (self.fixture.clone(), self.servers.clone());
+        let (server, request) = (server.clone(), request.clone());
+        let answer = move || servers.block_on(fixture.answer_request(&server, &request));
+        let response = spawn_blocking(answer).await.unwrap();
+        self.receive_bytes(&response.encode(), context).await;
+        Ok(TransportResponse::from_response(response))
+    }
+}
+
+/// Returns the downloaded bytes and the duration of a registration whose email arrives after `mail_delay`.
+fn register_on_slow_link(mail_delay: Duration, has_liars: bool) -> (usize, Duration) {
+    let servers = Runtime::new().unwrap();
+    let fixture = servers.block_on(Fixture::start(if has_liars { 13 } else { 4 }));
+    let link = Arc::new(SlowLink {
+        fixture: fixture.clone(),
+        servers: servers.handle().clone(),
+        downlink: Mutex::default(),
+        byte_count: AtomicUsize::new(0),
+        has_liars,
+        first_server_poll_count: AtomicUsize::new(0),
+    });
+    let on_event = |event| {
+        let Event::SendEmail(email) = event else { return };
+        let (fixture, servers) = (fixture.clone(), servers.handle().clone());
+        let deliver = move || servers.block_on(send_email(fixture, get_reporter(), email.text));
+        if mail_delay.is_zero() {
+            return std::thread::spawn(deliver).join().unwrap();
+        }
+        tokio::spawn(async move {
+            sleep(mail_delay).await;
+            spawn_blocking(deliver).await
+        });
+    };
+    let client = Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+    client.block_on(async {
+        let core = Core::new(fixture.get_network(), link.clone(), Timing::default());
+        let (operation, start) = (core.start_operation(), Instant::now());
+        let (address, options) = (get_reporter(), RegisterOptions::default());
+        let result = operation.register(&address, Proof::Email, &options, on_event).await;
+        fixture.assert_keys(&result.unwrap());
+        (link.byte_count.load(SeqCst), start.elapsed())
+    })
+}
+
+#[test]
+fn largest_email_is_downloaded_once_and_registers() {
+    // The email arrives before the first polls, or between later ones.
+    for mail_delay in [Duration::ZERO, Duration::from_secs(20)] {
+        let (byte_count, _) = register_on_slow_link(mail_delay, false);
+        assert!(byte_count < MAX_PROOF_BYTES * 3 / 2, "{byte_count} bytes with {mail_delay:?}");
+    }
+}
+
+#[test]
+fn liars_that_keep_the_link_busy_delay_the_other_polls_by_two_minutes() {
+    let (_, duration) = register_on_slow_link(Duration::from_secs(20), true);
+    // The email itself takes 107 s.
+    assert!(duration < Duration::from_secs(330), "{duration:?}");
+}
