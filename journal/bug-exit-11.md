@@ -10,7 +10,8 @@
 It still appends an upload, and starts no further sync for it. In the same test only the two sends of the first 10 s ended `unknown`, with 13 threads.
 Building a batch or a release is not tracked, since that may take longer on a working disk.
 
-**Cost.** A disk that takes over 10 s for a sync makes its mix refuse senders meanwhile. An idle mix notices a stall only at its next slot.
+**Cost.** A disk that takes over 10 s for a sync makes its mix refuse senders meanwhile. Opening a slot takes four syncs, so syncs of 4 s already do that for up to 6 s:
+with every mix that slow, 6 of 30 sends were refused, against 4 before (one run each). An idle mix notices a stall only at its next slot.
 The wire is unchanged, so `qcf status` shows such a mix as `unreachable` and overloaded.
 
 **Test.** `mix_takes_no_new_work_and_is_not_active_while_a_step_is_blocked` in `qcf-mix`.

@@ -11,6 +11,8 @@
 | 32 kbit/s | 121 s, 438 kB | 42 s, 139 kB | 180 s, 649 kB | 64 s, 232 kB |
 | 32 kbit/s, round trip of 6 s | 319 s, 347 kB | 95 s, 76 kB | 316 s, 394 kB | 202 s, 235 kB |
 
+A later model-run test, with 7 or 21 mailboxes and 7 servers at 32 kbit/s, measured 46 to 130 s and 182 to 518 kB, against 139 to 173 s before.
+
 **Causes.**
 
 - Once every server had been asked, the next round followed the wall clock. Its responses stopped the timeout, so a slower link got more rounds.

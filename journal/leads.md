@@ -23,10 +23,7 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | No `HELO` fallback | proof-14 |
 | A 5xx reply over 4 kB is retried | proof-10 |
 | An X.509 v1 certificate fails | proof-13 |
-| The STARTTLS certificate is read only at the start | True by the code; not run. Unchanged: no promise covers it, and registration.md says to restart after a renewal |
 | A time budget that ends early blames the servers | network-8 |
-| Paused relays stretch a stale fetch to 15 to 17 s | network-5 shortened it, but 15 s remain: 3 s to connect and the 12 s. client.md states that, so U2's 12 s is not met there. Not run again |
-| `is_accepted` is false for a final unknown entry | By the code, the field means that a mix or the servers hold the record, which the entry has denied by then. Unchanged; client.md says so |
 | Expired challenge work ends a registration | proof-9 |
 | One registration on 16 servers failed at a load of 300 | Not reproduced: 5 of 5 succeeded at a load of 30 to 55. The attempt found proof-19 |
 | Row ids show received messages | privacy-15, open |
@@ -38,10 +35,39 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | A used profile adopts a restored codename | privacy-11 |
 | A saved send exits with 1 if its output fails | client-14 |
 | `--draft --edit` of a saved entry loses the note | client-14 |
-| `qcf codename` beside a suspended send backs up an entry that then becomes a draft again | Read, not run. Possible once its slot has closed. The backup opens only with her words, and a restore now says that it has no outcome |
-| A send uploads its backup after a deletion or wipe | Read, not run. True for a wipe, where she relies on that backup. codenames.md says that neither withdraws one |
-| Ctrl-C during a wait for the profile's lock still stores the envelope | Read, not run. The send then reports `unknown`, which is true |
-| One stale fetch beside a send at 32 kbit/s; user-3 and user-4 with 40 servers or at 64 and 128 kbit/s | Not tried |
+| A backup can leave after its entry was deleted | outbox-1 |
+| A backup can leave after its profile was wiped | Repeated on real processes; unchanged. Its request has left already, and after the wipe only that backup reaches her replies. codenames.md says so |
+| `qcf codename` can back up an entry that later becomes a draft again | outbox-2 |
+| Ctrl-C during a wait for the profile's lock still stores the envelope | outbox-3 |
+| A refused resend whose original was saved says "safe to send again" | outbox-4 |
+| A paused exit uses up a slow sync's timeout | No bug found. At 32 kbit/s, with 8 unanswered receipts ahead of 2 answered ones and each of 4 mixes paused in turn, the first sync collected both answered ones. A sync took up to 33 s |
+| `is_accepted` is false for a final unknown entry | Seen on real processes, for a request that had arrived and whose receipt was 8 days old. The outcome is `unknown`, and client.md states the field's meaning. Unchanged |
+| The lost reports send-2 and send-3 | Not recovered. A fresh reading of the send path, the search and the restore found nothing beyond outbox-1 to outbox-4 and the next row. 226 sends on real processes, under random signals, suspensions, link failures, lock holders and concurrent commands, had no false outcome, lost note or double delivery, after the fixes |
+| A signal while a resumed send turns its entry into a draft: it might report `unknown` for what is then a draft | Not reproduced in 5 aimed tries, or in those 226. The report and the entry were both `unknown`. By reading, the commit would have to end between the signal and the exit, and the draft is then listed |
+| `qcf codename` exits with 0 beside a draft whose send has failed, or a refused entry | By reading; unchanged. That note was never confirmed, `qcf outbox` lists it, and `qcf wipe` asks about notes that have not left |
+| Repeated read errors report an intact profile as damaged | store-1, which covers retest-1 |
+| A watch's wait for the profile's lock can change which poll is skipped on a slow link | store-2, open. The wait delays a poll on any link |
+| The lock change of source-2 has no test | It has one now, which fails with the earlier watch.rs |
+| Another layout of the page queue helps known-2 | No, by reasoning: the disk and the decryption time are the same |
+| A process that is stopped in a commit for over 5 s, or any commit outside Linux and Android, writes over a wipe's zeros | True by the code; not run. Recorded as phone-5's cost |
+| IMAP: one `LIST` line with extended data | imap-1 |
+| IMAP: "Too many simultaneous connections" and `NO [INUSE]` | imap-2 |
+| IMAP: a `PREAUTH` greeting | imap-2: the error now names it. Such a server still cannot be used if it refuses a login |
+| IMAP: a folder name in NFD | Fixed with phone-6; tested on Dovecot in the interop test |
+| IMAP: four `BYE` greetings, or four `NO [UNAVAILABLE]`, after a lost connection | Held before and after, on the sixth connection. With `--timeout-s 30` the backoff outlasts the command, which names the failure |
+| IMAP: the mock's 16 other behaviours (8-bit texts, refused `ID`, `LIST` and `SEARCH`, odd names, bare codes, unsolicited responses) | Held before and after |
+| IMAP: other responses that imap-proto cannot parse (mail-10: a keyword with `%`, no IMAP4rev1) | Not tried, and unchanged |
+| Eight `Message-Instance` headers with 6,300 tags each cost 0.1 s of CPU | intake-2. Timed in the test build, not on real processes |
+| Other superlinear parsing of a mail | 52 patterns in 19 headers, the text and nested parts: `DKIM2-Signature` and the search at each multipart level, both fixed in intake-2 |
+| The STARTTLS certificate is read only at the start | Not run, and unchanged: registration.md says to restart after a renewal |
+| A one-email proof below 32 kbit/s that needs attestations, or that arrives before the first polls | Not run on real processes. It still downloads several copies, and may time out. No promise covers that rate |
+| In an outage, a fetch at 32 kbit/s takes minutes | link-1. It always ended stale, after up to 319 s |
+| One stale fetch beside a send at 32 kbit/s | No bug. With 40 servers, 43 of 48 such fetches were stale; all 48 got every reply, and all sends were saved. In the outputs read, the one unchecked mailbox was that of the new send, as reading.md says |
+| user-3 and user-4 with 40 servers | Both pass: 12 of 12 replies in 101 and 119 s, sends accepted in 8 and 11 s, and the first sync collects 8 of 8 receipts. Not tried at 64 and 128 kbit/s |
+| Paused relays stretch a stale fetch to 15 s | network-9 fixed most of it. Eight fetches each took 12.1 s with no relay paused, 12.1 to 12.7 s with one of three, and 12.2 to 13.4 s with two. That fits the delays of 0.4 and 0.8 s before the next dial, which count as link time. So U2's 12 s is exceeded by up to 1.4 s. Unchanged |
+| One of 3,578 sends was refused for want of a fresh checkpoint | Not reproduced: 3,539 of 3,539 `qcf send --no-wait` were accepted while two of 7 servers and one relay were paused and another relay was cut from the servers, in turns of 3 to 25 s, at a host load near 100. The lead came from the load generator's shared connections, which were not run again |
+| `Client.open` with a key accepts an unencrypted profile | key-1 |
+| The output of `qcf codename` is refused as `--codename-file` | By the code, the advice counts as words, and the error gives their number. Unchanged |
 
 ## Servers
 
@@ -60,10 +86,15 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | a stale `synced-sizes` of a removed epoch | A false error, fixed with server-7. It named only an ended epoch, so it cost no current view |
 | `erase_abandoned_keys` with unreadable terms | Read: it erases only a directory in which the damaged terms are the last file. A read error is returned |
 | an index rebuild after `deleted-before-N` needs a peer | True, by reading, and in core-5. To stop a network it takes a full disk and a damaged replay index on every server. Not tried |
-| f servers dead and one more on 200 kbit/s stall the network | Not tried. That link is far below docs/capacity.md, so it is a fault beyond f. See cluster-1 |
 | A user quota on a disk that holds both directories | Not tried. `statvfs` does not show one, so by reading the vote journal can fail before the expired periods are deleted (server-3). The server exits with the cause |
+| A block of 0.2.0 that drops pass counts, and is notarized but not final at the upgrade | No bug. Four servers of cf182ff with a saved send were killed in the view of their first block after the slot's expiry, and upgraded: twice before its notarization, and six times after it. All 8 times they were active with new blocks in 3 to 8 s. After the last, a send was saved and a fetch had both notes. That the block dropped counts follows from its time, and was not read from it |
+| A start rewrites the vote journal's files on a full disk | A bug on btrfs, also for the block log: node-1 |
+| A damaged `keys/network.toml` with a lost network file or data directory | No bug in 16 runs at epochs 1, 2 and 5, on founding and later members, with and without the data. With the founding's network file, the server was active within 5 s, kept its keys and wrote the file again. Without any network file it exits with 2 and names it, and `export-network` fails too. Another server's copy then suffices |
+| After a catch-up, a server logs final views as lost | Not reproduced: 24 kills while the engine pruned after a jump, 12 of them with the `synced-sizes` from before. A newer file always existed. No real power loss |
+| f servers dead and one more on 200 kbit/s stall the network | True in 5 of 5 runs with 4 servers, 3 relays and 4 mixes; not fixed. Without any client such a server sends 190 to 260 kbit/s, most of it to relays, so the link is a fault beyond f. Blocks then come in bursts, with pauses of a minute and more. With only its peer traffic at 200 kbit/s (it uses 33 to 45) the network kept its full pace, and with everything at 500 kbit/s all 40 commands succeeded. Progress would take a priority of votes over responses to relays, which is a feature. docs/capacity.md now gives the limit |
+| Other channels that could mask a storage error as in ops-4 | Only read: the block writer ignores a closed channel |
 
-## Mixes
+## Mixes, relays and tools
 
 | Lead | Result |
 |---|---|
@@ -75,25 +106,23 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | An exit learns an epoch late without relays | No bug with default periods. An exit with an accepted send was paused, a change applied, all relays killed, and the exit resumed. It had the epoch after 13 s, no record expired, and the receipt verified. Periods of seconds can still lose the group |
 | An outage of 9 minutes at a period's end | mix-7 |
 | `qcf mix --counts` and a subdirectory; an empty `network.toml` | mix-13; mix-5 |
-| `change submit` of an applied change, with a network file of that epoch, exits with 2 | Not changed. The message says that the network is at that epoch |
+| A `release-N` file of another identity key fills an exit's window | exit-10 |
+| A mix's status has no state for a stalled disk | exit-11 |
+| A full listener evicts a connection as idle while its response is buffered | It happens, and cost only time. Four fetches of 185 kB at 32 kbit/s through a full relay (24 connections, a new idle one each 0.4 s) each reconnected once or twice, and were fresh after 50 to 73 s, against 46 s. Unchanged. Not tried: a single relay that has no idle connection for the reconnect |
+| A relay with 128 kbit/s to the servers keeps its clients | True, and no promise covers it. With 7 servers and three relays, all 64 fetches and sends succeeded, also eight at a time. A fetch took up to 8 s, and a send 4 to 20 s with slots of 5 s. Registrations were not run again |
+| `qcf status` may skip its receipt probe if the quorum is lost midway | Repeated, with exit code 0. Fixed: tool-1 |
+| Repeating a `change submit` may say that nothing was submitted | Repeated with a new relay that had stopped. Fixed: tool-2. A change of both relays and servers was not run; it fails in the same check |
+| `change submit` of an applied change exits with 2 | Repeated. Fixed: tool-2 |
 
 ## Not tried
 
 All are from reading, or were seen once.
 
-- A backup can leave after its entry was deleted or its profile wiped, and `qcf codename` can back up an entry that later becomes a draft again.
-- Repeated read errors report an intact profile as damaged.
-- `qcf status` may skip its receipt probe if the quorum is lost midway. A mix's status has no state for a stalled disk.
-- A damaged `keys/network.toml` together with a lost network file or data directory.
-- A block of 0.2.0 that drops pass counts, and is notarized but not final at the upgrade.
-- A relay with 128 kbit/s to the servers keeps its clients, whose commands took 10 to 15 s.
-- One of 3,578 sends was refused for want of a fresh checkpoint, with two relays and up to two of 7 servers faulty, at a host load of 76.
-- A start rewrites the vote journal's files, which may fail on a full copy-on-write file system before any period is deleted.
-- Eight `Message-Instance` headers with 6,300 tags each cost 0.1 s of CPU for one mail.
-- A paused exit may use up a slow sync's timeout. A refused resend whose original was saved may say "safe to send again".
-- A watch's wait for the profile's lock can change which poll is skipped on a slow link.
-- A full listener may evict a connection as idle while its response is still buffered. The client downloads each intake's copy of a proof, and at about 17 kbit/s then gets no checkpoint in time.
-- A `release-N` file of another identity key fills an exit's window until it expires.
-- In an outage, a fetch at 32 kbit/s took about 90 s and 285 kB, against 6 s and 22 kB without one. With a round trip of 6 s it had not ended after 240 s. The host's load was 65 to 94.
-- Repeating a `change submit` that changed both relays and servers may say that nothing was submitted, although it has applied.
-- After a catch-up, a server may log final views as lost.
+- A lone surrogate in a Kotlin note raises `MalformedInputException`, and not `InvalidInput`.
+- A fetch listener that throws at its last progress did not end the call. That progress may never have been reported.
+- Attestation retries multiply peer messages by 4 to 5 in a stall. With 40 servers and full read load they may keep that lane full.
+- At 8 times `round_trip_ms`, the timeout factor stayed at 2, with one block in 5 to 10 s.
+- With 40 servers, `is_clock_wrong` lasts 11 to 12 s after all clocks step together. Recovery from a clock of 1970 was not run.
+- One of 6,049 sends was refused as two relays and a mix failed at once, at a host load over 55.
+- The alert rules' `for:` timers may reset at each failed scrape of a crash loop.
+- A new server that reaches only f peers, and a restored key directory from before a reshare.

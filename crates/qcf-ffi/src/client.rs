@@ -39,6 +39,7 @@ pub struct ClientConfig {
     /// The content of the network file.
     pub network_toml: String,
     /// Holds keys and messages; created if it does not exist. Without one, the profile is in memory.
+    /// A new profile needs one that is missing or empty, or has mode 0700.
     pub profile_directory: Option<String>,
     /// Unlocks the profile, or encrypts a new one. An unencrypted profile refuses it.
     #[uniffi(default = None)]
