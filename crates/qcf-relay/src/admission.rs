@@ -30,7 +30,9 @@ const GAIN: f64 = 0.05;
 const EMPTY_DELAY_RATIO: f64 = 0.05;
 const EMPTY_GAIN: f64 = 0.12;
 /// A delay beyond this multiple of the target lowers the limit no faster.
-const MAX_DELAY_RATIO: f64 = 3.0;
+pub const MAX_DELAY_RATIO: f64 = 3.0;
+/// After this many updates in a row at the minimum rate, a queue of this relay's requests is draining.
+const DRAIN_UPDATE_COUNT: u32 = 20;
 /// An admitted operation counts as this many requests that it has yet to make. Otherwise a gap
 /// below the limit would admit many operations before the first of them makes its next request.
 const RESERVED_REQUEST_COUNT: f64 = 3.0;
@@ -68,6 +70,8 @@ struct State {
     limit: Option<f64>,
     overload_update_count: u32,
     slack_update_count: u32,
+    /// The latest updates in a row that admitted only the minimum, or had the lowest limit.
+    min_rate_update_count: u32,
     /// The reads that wait for admission.
     queue: WaitQueue<oneshot::Sender<()>>,
     is_outage: bool,
@@ -133,6 +137,11 @@ impl Admission {
         self.state.lock().limit.is_some()
     }
 
+    /// Returns whether it has been admitting so little that a steady delay is not its doing.
+    pub fn is_at_min_rate(&self) -> bool {
+        self.state.lock().min_rate_update_count >= DRAIN_UPDATE_COUNT
+    }
+
     pub fn get_request_count(&self) -> usize {
         self.state.lock().request_count
     }
@@ -173,6 +182,11 @@ impl Admission {
         let min_limit = state.min_operations_per_update as f64 * RESERVED_REQUEST_COUNT
             / (1.0 - RESERVATION_DECAY);
         state.limit = limit.map(|limit| limit.max(min_limit));
+        let is_min_rate = limit.is_some_and(|limit| {
+            limit <= min_limit || state.operation_count <= state.min_operations_per_update
+        });
+        state.min_rate_update_count =
+            if is_min_rate { state.min_rate_update_count.saturating_add(1) } else { 0 };
         state.reserved_count *= RESERVATION_DECAY;
         (state.operation_count, state.peak_load) = (0, state.get_load());
         state.queue.retain(|read| !read.is_closed());

@@ -11,8 +11,9 @@ use qcf_protocol::oblivious::{RequestClass, RequestKind};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    admission::{Admission, Permit, UPDATE_INTERVAL},
+    admission::{Admission, MAX_DELAY_RATIO, Permit, UPDATE_INTERVAL},
     roster::Upstreams,
+    upstream::Session,
 };
 
 /// Above the bursts of a healthy path: a stream of the largest size takes two more round trips.
@@ -97,9 +98,15 @@ impl CongestionControl {
         loop {
             sleep(UPDATE_INTERVAL).await;
             let (mut path_ratios, mut send_ratios) = (Vec::new(), Vec::new());
-            if self.path.get_request_count() >= MIN_PROBED_REQUEST_COUNT {
+            let is_probed = self.path.get_request_count() >= MIN_PROBED_REQUEST_COUNT;
+            if self.path.is_at_min_rate() || (self.path.is_limiting() && !is_probed) {
                 for session in upstreams.borrow().list_server_sessions() {
-                    path_ratios.push(session.get_delay().div_duration_f64(TARGET_PATH_DELAY));
+                    session.reset_delay_base();
+                }
+            }
+            if is_probed {
+                for session in upstreams.borrow().list_server_sessions() {
+                    path_ratios.push(get_path_ratio(&session));
                     send_ratios.push(session.get_send_backlog().get_ratio());
                     session.request_probe();
                 }
@@ -115,6 +122,15 @@ impl CongestionControl {
 /// left to the streams that have been admitted.
 fn is_backlogged(reservation: &Reservation) -> bool {
     reservation.get_write_delay() > TARGET_PATH_DELAY || reservation.is_budget_low()
+}
+
+/// A delay that stays above the target while the limit falls may be a longer route. The limit then
+/// falls at its fastest, until the queue drains or the minimum rate shows that there is none.
+fn get_path_ratio(session: &Session) -> f64 {
+    match session.get_steady_delay() {
+        Some(delay) if delay > TARGET_PATH_DELAY => MAX_DELAY_RATIO,
+        _ => session.get_delay().div_duration_f64(TARGET_PATH_DELAY),
+    }
 }
 
 fn update_admission(subject: &str, admission: &Admission, delay_ratios: Vec<f64>) {

@@ -158,6 +158,16 @@ impl Session {
         self.delay.lock().get_delay()
     }
 
+    /// See [`DelayEstimate::get_steady_delay`].
+    pub fn get_steady_delay(&self) -> Option<Duration> {
+        self.delay.lock().get_steady_delay()
+    }
+
+    /// See [`DelayEstimate::reset_base`].
+    pub fn reset_delay_base(&self) {
+        self.delay.lock().reset_base();
+    }
+
     /// Returns the server's claim in its last answer to a probe.
     pub fn get_send_backlog(&self) -> SendBacklog {
         *self.send_backlog.lock()

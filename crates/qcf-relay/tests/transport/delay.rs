@@ -18,12 +18,21 @@ pub async fn forward_with_delay(
     far: TcpStream,
     one_way_delay: Duration,
 ) -> io::Result<()> {
+    forward_with_variable_delay(near, far, move || one_way_delay).await
+}
+
+/// Like [`forward_with_delay`], with the delay that `get_delay` returns as each chunk arrives.
+pub async fn forward_with_variable_delay(
+    near: TcpStream,
+    far: TcpStream,
+    get_delay: impl Fn() -> Duration + Clone + Send + Sync + 'static,
+) -> io::Result<()> {
     near.set_nodelay(true).and(far.set_nodelay(true))?;
     let ((near_reader, near_writer), (far_reader, far_writer)) =
         (near.into_split(), far.into_split());
     let (upstream, downstream) = tokio::join!(
-        copy_with_delay(near_reader, far_writer, one_way_delay),
-        copy_with_delay(far_reader, near_writer, one_way_delay),
+        copy_with_delay(near_reader, far_writer, get_delay.clone()),
+        copy_with_delay(far_reader, near_writer, get_delay),
     );
     upstream.and(downstream)
 }
@@ -31,13 +40,14 @@ pub async fn forward_with_delay(
 async fn copy_with_delay(
     mut reader: OwnedReadHalf,
     mut writer: OwnedWriteHalf,
-    delay: Duration,
+    get_delay: impl Fn() -> Duration + Send + Sync + 'static,
 ) -> io::Result<()> {
     let (sender, mut chunks) = mpsc::channel(1 << 14);
     tokio::spawn(async move {
         let mut buffer = vec![0; 1 << 18];
         while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
-            let _ = sender.send((Instant::now() + delay, buffer[..byte_count].to_vec())).await;
+            let _ =
+                sender.send((Instant::now() + get_delay(), buffer[..byte_count].to_vec())).await;
         }
     });
     while let Some((due, chunk)) = chunks.recv().await {

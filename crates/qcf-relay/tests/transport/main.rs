@@ -1,6 +1,8 @@
 //! Real clients, relays and gateways over loopback sockets.
 
 mod combined_faults;
+#[expect(dead_code, reason = "only the other includers use a fixed delay")]
+mod delay;
 mod failover;
 mod forwarding;
 mod harness;
@@ -11,6 +13,7 @@ mod mixes;
 mod node;
 mod overload;
 mod roster;
+mod route_change;
 mod slow_upstream;
 mod socks5;
 mod stalling;
