@@ -9,7 +9,13 @@ groups:
         expr: up{job="qcf-mix"} unless qcf_mix_state_active
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "The mix makes no offers. The slots that it holds expire an hour after their end." }
+        annotations: { summary: "The mix makes no offers, or confirms none as an exit. The slots that it holds expire an hour after their end." }
+
+      - alert: QcfMixBlockedExit
+        expr: qcf_mix_blocked_exits > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The link to an exit passes only small calls, so this entry offers no slot with it. The log names it." }
 
       - alert: QcfMixBacklog
         expr: qcf_mix_backlog_age_ms > 300000

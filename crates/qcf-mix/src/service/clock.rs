@@ -54,6 +54,11 @@ impl Clock {
         }
     }
 
+    pub async fn wait_for_next_checkpoint(&self) -> AgreedTime {
+        let _ = self.0.subscribe().changed().await;
+        self.wait_for_time().await
+    }
+
     /// Returns a time that is `time_ms` or later.
     pub async fn sleep_until(&self, time_ms: u64) -> AgreedTime {
         loop {

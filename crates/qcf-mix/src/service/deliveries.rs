@@ -15,8 +15,9 @@ use tokio::{
 
 use super::{
     Service,
+    exit_reach::TransferMonitor,
     handler::MAX_WAIT,
-    transfer::{ExitLink, Transfer},
+    transfer::{ExitLink, Transfer, is_call_failure},
 };
 use crate::{Batch, Entry, Error, Result};
 
@@ -165,9 +166,20 @@ impl Service {
             Backoff::new(round_trip / 2, 10 * round_trip),
             Transfer::new(self, &link, slot, batch),
         );
-        let mut rejection = MixRejection::Closed;
+        let (mut rejection, mut monitor) = (MixRejection::Closed, TransferMonitor::new(&link));
         while !Entry::is_expired(&self.clock.wait_for_time().await, slot) {
-            rejection = match transfer.resume().await {
+            let remaining_count = transfer.count_remaining_parts();
+            let result = transfer.resume().await;
+            if transfer.count_remaining_parts() < remaining_count {
+                monitor.record_progress();
+            } else if result.as_ref().is_err_and(is_call_failure) {
+                // An exit that is down confirms no key anyway, and must get offers once it is back.
+                let status = self.call_exit(slot, None, MixRequest::Status).await;
+                if !status.as_ref().is_err_and(is_call_failure) {
+                    monitor.record_failure(slot);
+                }
+            }
+            rejection = match result {
                 Err(Error::Rejected(rejection)) if rejection != MixRejection::Closed => rejection,
                 result => return result,
             };

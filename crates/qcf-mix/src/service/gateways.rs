@@ -4,15 +4,19 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use qcf_channel::{Connection, ConnectionOptions, StatusCode, connect_tcp, select_bbr};
+use qcf_channel::{
+    Connection, ConnectionOptions, HttpResponse, StatusCode, connect_tcp, select_bbr,
+};
 use qcf_crypto::ed25519::PublicKey;
 use qcf_protocol::{
     Request, Response,
-    oblivious::{MAX_SEALED_SIZE, REQUEST_PATH, VerifiedGatewayKey},
+    oblivious::{MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH, VerifiedGatewayKey},
 };
 use tokio::time::timeout;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A large probe takes 15 s at 256 kbit/s.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
 const OPTIONS: ConnectionOptions = ConnectionOptions::new(MAX_SEALED_SIZE, CONNECT_TIMEOUT);
 
 type Session = Arc<(Connection, VerifiedGatewayKey)>;
@@ -33,7 +37,7 @@ impl Gateways {
         connection_index: u32,
         request: &Request,
     ) -> Result<Response> {
-        let cell = self.0.lock().entry((*identity_key, connection_index)).or_default().clone();
+        let cell = self.get_cell(identity_key, connection_index);
         if let Some(response) = call_once(&cell, identity_key, address, request).await? {
             return Ok(response);
         }
@@ -41,6 +45,38 @@ impl Gateways {
         cell.lock().await.take();
         let response = call_once(&cell, identity_key, address, request).await?;
         response.context("the gateway does not open a request to its own key")
+    }
+
+    /// Returns whether the gateway answers, and its server does not say that it is catching up.
+    pub async fn send_probe(&self, identity_key: &PublicKey, address: &str) -> bool {
+        let status = self.post_zeros(identity_key, address, PROBE_PATH, 0).await;
+        status.is_some_and(|status| status != StatusCode::SERVICE_UNAVAILABLE)
+    }
+
+    /// Returns whether the link passes a request of `size` bytes, and the gateway's padding back.
+    pub async fn send_large_probe(
+        &self,
+        identity_key: &PublicKey,
+        address: &str,
+        size: usize,
+    ) -> bool {
+        self.post_zeros(identity_key, address, PADDING_PATH, size).await == Some(StatusCode::OK)
+    }
+
+    async fn post_zeros(
+        &self,
+        identity_key: &PublicKey,
+        address: &str,
+        path: &'static str,
+        size: usize,
+    ) -> Option<StatusCode> {
+        let session = connect(&self.get_cell(identity_key, 0), identity_key, address).await.ok()?;
+        let response = timeout(PROBE_TIMEOUT, post_body(&session.0, path, vec![0; size])).await;
+        Some(response.ok()?.ok()?.status)
+    }
+
+    fn get_cell(&self, identity_key: &PublicKey, connection_index: u32) -> SessionCell {
+        self.0.lock().entry((*identity_key, connection_index)).or_default().clone()
     }
 }
 
@@ -51,13 +87,9 @@ async fn call_once(
     address: &str,
     request: &Request,
 ) -> Result<Option<Response>> {
-    let session = timeout(CONNECT_TIMEOUT, connect(cell, identity_key, address)).await;
-    let (connection, key) = &*session.context("the handshake timed out")??;
+    let (connection, key) = &*connect(cell, identity_key, address).await?;
     let (sealed, opener) = key.seal_request(request)?;
-    let response = tokio::select! {
-        response = connection.post(REQUEST_PATH, sealed.into()) => response?,
-        () = connection.wait_until_silent() => bail!("the connection is silent"),
-    };
+    let response = post_body(connection, REQUEST_PATH, sealed).await?;
     match response.status {
         StatusCode::OK => Ok(Some(opener.open_response(&response.body)?)),
         StatusCode::UNPROCESSABLE_ENTITY => Ok(None),
@@ -65,7 +97,27 @@ async fn call_once(
     }
 }
 
+async fn post_body(
+    connection: &Connection,
+    path: &'static str,
+    body: Vec<u8>,
+) -> Result<HttpResponse> {
+    tokio::select! {
+        response = connection.post(path, body.into()) => Ok(response?),
+        () = connection.wait_until_silent() => bail!("the connection is silent"),
+    }
+}
+
 async fn connect(cell: &SessionCell, identity_key: &PublicKey, address: &str) -> Result<Session> {
+    let session = timeout(CONNECT_TIMEOUT, open_session(cell, identity_key, address)).await;
+    session.context("the handshake timed out")?
+}
+
+async fn open_session(
+    cell: &SessionCell,
+    identity_key: &PublicKey,
+    address: &str,
+) -> Result<Session> {
     let mut session = cell.lock().await;
     if let Some(session) = session.as_ref().filter(|session| session.0.is_responsive()) {
         return Ok(session.clone());

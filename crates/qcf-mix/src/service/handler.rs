@@ -106,6 +106,7 @@ impl Service {
         self.wait_for_recent_checkpoint().await?;
         let time = self.get_time().await?;
         let slot = self.entry.check_offer(&time, number)?;
+        self.require_open_link(&slot)?;
         let (room, current_room) = self.entry.get_room(&slot);
         self.require_space(room.saturating_sub(current_room))?;
         let confirmation = self.fetch_exit_key(&time, &slot).await;
@@ -130,6 +131,7 @@ impl Service {
                 self.require_responsive_disk()?;
                 let time = self.get_time().await?;
                 time.require_recent_checkpoint()?;
+                self.require_reachable_gateways()?;
                 self.require_space_for_new_slot(&time).map(|()| MixResponse::Done)?
             }
             MixRequest::Offer { slot } => {
@@ -144,6 +146,9 @@ impl Service {
             MixRequest::Reserve(reservation) => {
                 self.require_responsive_disk()?;
                 let time = self.get_time().await?;
+                if let Ok(slot) = time.network.get_slot(reservation.slot) {
+                    self.require_open_link(&slot)?;
+                }
                 if self.entry.is_short_of_room(reservation.slot) {
                     // If this fails, the remaining room decides.
                     let _ = self.open_slot(reservation.slot).await;
@@ -171,6 +176,7 @@ impl Service {
             MixRequest::ExitKey { credential, room } => {
                 self.require_responsive_disk()?;
                 self.wait_for_recent_checkpoint().await?;
+                self.require_reachable_gateways()?;
                 let (time, lane) = self.authenticate(&credential).await?;
                 let issue = move |service: &Self| {
                     let slot = time.network.get_slot(credential.slot)?;
@@ -206,6 +212,10 @@ impl Service {
 
     fn require_responsive_disk(&self) -> Result<()> {
         require(!self.stall_detector.is_stalled(), MixRejection::Overloaded)
+    }
+
+    fn require_reachable_gateways(&self) -> Result<()> {
+        require(!self.submitter.get_reach().is_blocked(), MixRejection::NoGateway)
     }
 
     /// Fails unless the disk holds the room of both roles and `added_room`, and has space to spare.

@@ -3,6 +3,7 @@
 mod clock;
 mod coalescer;
 mod deliveries;
+mod exit_reach;
 mod gateways;
 mod handler;
 mod lane;
@@ -10,6 +11,7 @@ mod link_window;
 mod recovered_keys;
 mod releases;
 mod server_picker;
+mod server_reach;
 mod stall;
 mod status;
 mod submitter;
@@ -181,6 +183,8 @@ impl Mix {
             never = admin => match never {},
             result = service.clock.follow_network(&service.core, &config, on_outage_end) => result,
             never = service.open_upcoming_slots() => match never {},
+            never = service.monitor_servers() => match never {},
+            never = service.probe_blocked_links() => match never {},
             result = service.run_deliveries() => Ok(result?),
             result = service.resolve_recovered_keys() => Ok(result?),
             result = service.run_releases() => Ok(result?),

@@ -72,6 +72,7 @@ impl Service {
                 self.run_step(move |_| release.answer_group(index, &receipts)).await?;
             }
             None => {
+                self.submitter.get_reach().record_expired_group();
                 self.counters.expired_records_total.add(group.records.len());
                 tracing::warn!(
                     slot = slot.get_base_number(),

@@ -39,6 +39,8 @@ struct Status<'a> {
     checkpoint_age_ms: Option<u64>,
     /// The time since the end of the oldest slot that waits here, as a batch or as a release.
     backlog_age_ms: u64,
+    /// The exits with which this entry offers no slot, because their links pass only small calls.
+    blocked_exits: usize,
     pending_envelopes: usize,
     pending_records: usize,
     answered_slots: usize,
@@ -87,7 +89,13 @@ impl Service {
         let state = match &time {
             _ if self.stall_detector.is_stalled() => "stalled",
             Some(time) if time.require_recent_checkpoint().is_ok() => {
-                if self.require_space_for_new_slot(time).is_ok() { "active" } else { "full" }
+                if self.submitter.get_reach().is_blocked() {
+                    "blocked"
+                } else if self.require_space_for_new_slot(time).is_ok() {
+                    "active"
+                } else {
+                    "full"
+                }
             }
             _ => "stale",
         };
@@ -104,6 +112,7 @@ impl Service {
             epoch: config.epoch,
             checkpoint_age_ms: time.as_ref().map(|time| time.get_checkpoint_age_ms()),
             backlog_age_ms: time.as_ref().zip(oldest_end_ms).map_or(0, get_age_ms),
+            blocked_exits: self.list_blocked_links().len(),
             pending_envelopes: self.entry.count_envelopes(),
             pending_records: self.exit.sum_room(),
             answered_slots: self.entry.count_answered_slots() + self.exit.count_answered_slots(),

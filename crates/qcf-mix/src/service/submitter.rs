@@ -17,6 +17,7 @@ use super::{
     gateways::Gateways,
     link_window::{LinkWindow, WindowLimits},
     server_picker::{AttemptResult, Selection, ServerPicker},
+    server_reach::ServerReach,
 };
 
 /// A server answers a group within 50 round trips, if only to say that it has no quorum.
@@ -38,6 +39,7 @@ pub struct Submitter {
     picker: Mutex<ServerPicker>,
     /// Hedges wait for it like first attempts, so on a full uplink they displace none.
     uplink: LinkWindow,
+    reach: ServerReach,
 }
 
 /// Room for one group at one server, until it is dropped.
@@ -62,7 +64,22 @@ impl Submitter {
             max_size: MAX_ATTEMPT_COUNT,
             target_duration: ATTEMPT_TIMEOUT_ROUND_TRIP_COUNT / 2 * round_trip,
         });
-        Self { core, exit_key, gateways: Gateways::default(), picker, uplink }
+        Self {
+            core,
+            exit_key,
+            gateways: Gateways::default(),
+            picker,
+            uplink,
+            reach: ServerReach::default(),
+        }
+    }
+
+    pub(super) fn get_gateways(&self) -> &Gateways {
+        &self.gateways
+    }
+
+    pub(super) fn get_reach(&self) -> &ServerReach {
+        &self.reach
     }
 
     /// Forgets what the timeouts during an outage of the servers suggested about the uplink.
@@ -98,9 +115,15 @@ impl Submitter {
             tokio::select! {
                 Some((key, result)) = attempts.next() => {
                     let error: anyhow::Error = match result {
-                        Ok(receipts) => return Some(receipts),
+                        Ok(receipts) => {
+                            self.reach.record_saved_group(group.records.len());
+                            return Some(receipts);
+                        }
                         Err(error) => error,
                     };
+                    if !error.is::<Rejection>() {
+                        self.reach.record_failed_attempt(key, group.records.len());
+                    }
                     tracing::debug!(slot = group.slot, server = %key, "a group failed: {error:#}");
                     if error.downcast_ref() == Some(&Rejection::Expired) {
                         expiry_witnesses.insert(key);

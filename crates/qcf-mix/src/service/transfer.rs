@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -33,6 +33,8 @@ const MAX_DELIVERY_COUNT: usize = 16;
 /// What the deliveries to one exit share.
 pub(super) struct ExitLink {
     pub slots: Semaphore,
+    /// Whether the link passes only small calls.
+    pub is_blocked: AtomicBool,
     batch_parts: LinkWindow,
     answer_parts: LinkWindow,
 }
@@ -64,7 +66,13 @@ impl ExitLink {
             target_duration: TARGET_PART_DURATION.max(10 * round_trip),
         };
         let [batch_parts, answer_parts] = [limits; 2].map(LinkWindow::new);
-        Self { slots: Semaphore::new(MAX_DELIVERY_COUNT), batch_parts, answer_parts }
+        let (slots, is_blocked) = (Semaphore::new(MAX_DELIVERY_COUNT), AtomicBool::new(false));
+        Self { slots, is_blocked, batch_parts, answer_parts }
+    }
+
+    /// Returns whether no delivery is running.
+    pub fn is_idle(&self) -> bool {
+        self.slots.available_permits() == MAX_DELIVERY_COUNT
     }
 }
 
@@ -88,6 +96,10 @@ impl<'a> Transfer<'a> {
             missing_indexes: (0..SealedAnswer::count_parts(batch.count_envelopes())).collect(),
             calls: Calls { service, link, slot, batch, credential, download, exit_count },
         }
+    }
+
+    pub fn count_remaining_parts(&self) -> usize {
+        self.unsent_indexes.len() + self.missing_indexes.len()
     }
 
     /// Continues until the answers are durable at the entry, or a call fails.
@@ -207,7 +219,7 @@ async fn move_parts<T, F: Future<Output = Result<T>>>(
     }
 }
 
-fn is_call_failure(error: &Error) -> bool {
+pub(super) fn is_call_failure(error: &Error) -> bool {
     matches!(error, Error::Rejected(MixRejection::ExitUnavailable))
 }
 

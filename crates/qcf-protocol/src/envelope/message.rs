@@ -91,6 +91,8 @@ pub enum MixRejection {
     Pending,
     #[error("the mix holds nothing for the request")]
     Absent,
+    #[error("the mix cannot deliver to the servers' gateways")]
+    NoGateway,
 }
 
 /// Shows an exit that a request comes from the entry of `slot`. Only that exit ever sees it.

@@ -1,5 +1,6 @@
 //! Mixes as processes: kills, pauses, a lost disk and a lying entry.
 
+mod blocked_links;
 mod disk;
 mod restore;
 mod slow_links;

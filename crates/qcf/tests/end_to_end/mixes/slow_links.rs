@@ -92,6 +92,39 @@ fn start_proxy(runtime: &Runtime, endpoint: &Endpoint, links: &[Arc<Link>; 2]) -
     target
 }
 
+/// Restarts each mix at the address that `start_proxy` returns for its index and endpoint.
+pub(super) fn insert_mix_proxies(
+    cluster: &TestCluster,
+    start_proxy: impl Fn(usize, &Endpoint) -> SocketAddr,
+) {
+    for (index, mix) in cluster.list_mixes().iter().enumerate() {
+        let endpoints = &cluster.get_topology().mixes[index];
+        mix.stop().unwrap();
+        let mut config: toml::Table =
+            std::fs::read_to_string(mix.get_config_file()).unwrap().parse().unwrap();
+        let listen = start_proxy(index, &endpoints.gateway);
+        config["listen"] = listen.to_string().into();
+        std::fs::write(mix.get_config_file(), config.to_string()).unwrap();
+        mix.spawn(&cluster.get_qcf_program().unwrap().with_arguments(&["mix"])).unwrap();
+        wait_until("the mix is active", || fetch_mix_status(cluster, index)["state"] == "active");
+    }
+}
+
+/// Restarts each server with its gateway at the address that `start_proxy` returns.
+pub(super) fn insert_server_proxies(
+    cluster: &TestCluster,
+    start_proxy: impl Fn(&Endpoint) -> SocketAddr,
+) {
+    for (index, server) in cluster.get_topology().servers.iter().enumerate() {
+        cluster.get_server(index).unwrap().stop().unwrap();
+        let listen = start_proxy(&server.gateway);
+        cluster.edit_server_config(index, |config| config.gateway_listen = listen).unwrap();
+        let program = cluster.get_qcf_program().unwrap().with_arguments(&["server", "run"]);
+        cluster.get_server(index).unwrap().spawn(&program).unwrap();
+        cluster.wait_for_server(index, qcf::cluster::ServerState::Active);
+    }
+}
+
 /// Asserts that a send gets its receipt although `insert_proxies` has slowed down its slot's links. Each
 /// mix has a pair of those, with the rates `bytes_per_s` of requests and of responses.
 fn check_send(
@@ -130,19 +163,7 @@ fn check_send(
 
 fn check_send_between_mixes(bytes_per_s: [Option<u32>; 2]) {
     check_send(2, bytes_per_s, |cluster, runtime, links| {
-        for (index, mix) in cluster.list_mixes().iter().enumerate() {
-            let endpoints = &cluster.get_topology().mixes[index];
-            mix.stop().unwrap();
-            let mut config: toml::Table =
-                std::fs::read_to_string(mix.get_config_file()).unwrap().parse().unwrap();
-            let listen = start_proxy(runtime, &endpoints.gateway, &links[index]);
-            config["listen"] = listen.to_string().into();
-            std::fs::write(mix.get_config_file(), config.to_string()).unwrap();
-            mix.spawn(&cluster.get_qcf_program().unwrap().with_arguments(&["mix"])).unwrap();
-            wait_until("the mix is active", || {
-                fetch_mix_status(cluster, index)["state"] == "active"
-            });
-        }
+        insert_mix_proxies(cluster, |index, gateway| start_proxy(runtime, gateway, &links[index]));
     });
 }
 
@@ -159,13 +180,6 @@ fn answers_return_over_a_slow_link() {
 #[test]
 fn release_is_saved_over_a_slow_uplink() {
     check_send(1, [Some(125_000), None], |cluster, runtime, links| {
-        for (index, server) in cluster.get_topology().servers.iter().enumerate() {
-            cluster.get_server(index).unwrap().stop().unwrap();
-            let listen = start_proxy(runtime, &server.gateway, &links[0]);
-            cluster.edit_server_config(index, |config| config.gateway_listen = listen).unwrap();
-            let program = cluster.get_qcf_program().unwrap().with_arguments(&["server", "run"]);
-            cluster.get_server(index).unwrap().spawn(&program).unwrap();
-            cluster.wait_for_server(index, qcf::cluster::ServerState::Active);
-        }
+        insert_server_proxies(cluster, |gateway| start_proxy(runtime, gateway, &links[0]));
     });
 }
