@@ -1,6 +1,10 @@
 //! Likely mistakes in a recipient's address. A wrong address gets a receipt too, so only a check
 //! before the send can catch them.
 
+use icu_properties::{
+    CodePointMapData,
+    props::{GeneralCategory, GeneralCategoryGroup},
+};
 use qcf_protocol::{Address, Parameters};
 use unicode_security::{GeneralSecurityProfile, MixedScript, skeleton};
 
@@ -87,12 +91,20 @@ fn find_hint(address: &Address, parameters: &Parameters) -> Option<AddressHint> 
         })
 }
 
-/// Chinese and Japanese put no space around an address, and a quote or a list mark is valid at its start.
+/// Chinese and Japanese put no space around an address, and their full stop counts as a dot. A quote
+/// or a list mark is valid at its start, and a footnote mark becomes a digit.
 fn has_adjoining_text(local_part: &str, domain: &str) -> bool {
-    let top_level = domain.rsplit('.').next().unwrap_or_default();
-    !top_level.is_single_script()
+    let (name, top_level) = domain.rsplit_once('.').unwrap_or_default();
+    let signs = GeneralCategoryGroup::Punctuation.union(GeneralCategoryGroup::Symbol);
+    let is_sign = |it: char| signs.contains(CodePointMapData::<GeneralCategory>::new().get(it));
+    let has_prefix = local_part.starts_with(|it| is_sign(it) && !"+_".contains(it))
         || !local_part.is_single_script()
-        || local_part.starts_with(|it: char| it.is_ascii_punctuation() && !"+_".contains(it))
+        || (domain.is_ascii() && !format!("a{local_part}").as_str().is_single_script());
+    let has_suffix = !top_level.is_single_script()
+        || top_level.contains(char::is_numeric)
+        || (!top_level.is_ascii() && name.is_ascii() && name.contains('.'))
+        || name.contains(|it: char| !it.is_ascii() && is_sign(it));
+    has_prefix || has_suffix
 }
 
 /// Finds a letter that imitates ASCII in a part that mixes scripts, or in a part of another script
@@ -201,8 +213,9 @@ mod tests {
 
     #[test]
     fn pasted_text_and_capitals_that_are_kept_get_a_hint() {
-        for address in ["ada@news.example请联系", "邮箱ada@news.example", "'ada@news.example"]
-        {
+        let addresses = "ada@news.example请联系 邮箱ada@news.example 'ada@news.example 请联系123456@qq.com \
+            「123456@qq.com «иван@почта.рф ada@paper.com。谢谢 ada@paper.de² ada@paper.com—www.paper.com";
+        for address in addresses.split_whitespace() {
             assert_eq!(find_hint_for(address), Some(AddressHint::AdjoiningText), "{address}");
         }
         for (address, character) in [("Иван@почта.рф", 'И'), ("JOSÉ@news.example", 'É')]
