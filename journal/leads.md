@@ -126,3 +126,6 @@ All are from reading, or were seen once.
 - One of 6,049 sends was refused as two relays and a mix failed at once, at a host load over 55.
 - The alert rules' `for:` timers may reset at each failed scrape of a crash loop.
 - A new server that reaches only f peers, and a restored key directory from before a reshare.
+- A start on a full copy-on-write disk marks replayed blocks as saved although their tail is not synced. A vote for one would have to precede the first `DiskFull`.
+- SIGTERM did not end a server within 6 s while a sync of its vote journal was stalled.
+- A cancelled change of key ended a second client's watch with "another process changed the passphrase".
