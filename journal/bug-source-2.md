@@ -10,7 +10,7 @@
 In the same test, the watch then made 71 to 112 polls in six runs, and kept polling during slow connections.
 
 A poll also held its admission while it waited for the profile's lock, so decryption could lengthen the time in which others were skipped. It is now admitted after that wait.
-This part was found by reading. The wait still delays the poll's own start, as on a fast link ([store-2](bug-store-2.md)).
+This part was found by reading. The wait's delay of the poll's own start is [store-2](bug-store-2.md).
 
 **Cost.** A slow link is recognized a poll or two later. Whoever slows the link or two relays can still pause all polls together.
 

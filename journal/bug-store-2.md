@@ -1,21 +1,43 @@
-# store-2: a watch starts no poll while a commit holds the profile (open)
+# store-2: no poll started while a commit held the profile (partly open)
 
 **Found by** a model-run test of a lead from [source-2](bug-source-2.md).
 
-**How it shows.** A poll that is due during a commit starts when the commit ends. On a slow link it also ends later, so other polls are skipped in place of it. And a commit is longer for whoever holds the key.
+**How it showed.** A poll that was due during a commit started when the commit ended, and a commit is longer for whoever holds the key.
 After 400 requests to one address, `qcf watch` held the write lock for 286 ms in all, and for 94 ms at a neighbour in the mailbox (medians of 8 runs each, on an overloaded host).
+The attack itself, which needs many floods, was not run.
 
-At the default interval of 10 s, a mailbox's poll falls into that difference after about 2% of such floods. Its due time is secret, so an observer would need many floods. That attack was not run.
+**Cause.** There were three waits. A poll read the profile for its cursors. Without a proxy, every connection read it again to see whether one had been set, also in a fetch of several mailboxes.
+And a poll waited for the commit of its mailbox's previous download.
 
-**Cause.** A poll reads the profile for its cursors. Without a proxy it reads the profile again just before it connects, to see whether a proxy has been set since.
+**Fix.** While a fetch, sync or watch runs, each transaction publishes a snapshot of the proxy, the mailboxes and the cursors, from the time at which it has SQLite's lock until it ends.
+No other process can commit meanwhile, so the snapshot is current. Plans and the proxy check use it, and otherwise read the file as before. Shrinking the file is now a transaction too.
 
-**Options.** These were judged on paper, and none was built.
+A poll continues after the uncommitted downloads of its mailbox. That moves no stored cursor: the profile still rejects a page that leaves a gap, and the next poll then starts at the stored cursor.
 
-| Option | Verdict |
+With each `fsync` delayed by 150 ms, on real processes:
+
+| Connections that started during a sync | Before | After |
+|---|---|---|
+| A watch of one mailbox for 100 s, at an interval of 1 s | 0 of 60; syncs took 39% of the time | 41 of 101; syncs took 44% |
+| 8 fetches of 16 mailboxes | 0 of 146 | 49 of 128 |
+
+In the same set-up, 12 kills of a watch, 4 of them beside a fetch, lost or repeated none of 60 notes. No connection followed another process's change of the proxy (5 runs) or its deletion of the request (5 runs).
+
+**Rejected on paper.**
+
+| Option | Why |
 |---|---|
-| Plan each poll a fixed time ahead | It hides shorter waits only, and only with a proxy. A request that was just deleted is polled once more |
-| Check the proxy ahead too | A watch could connect directly after the user has set a proxy, which is worse |
-| Read through a second connection | SQLite blocks readers while a commit writes and syncs, which also takes longer with messages |
-| Keep the cursors and the proxy in memory while this process holds the lock | Left to try. It does not cover the commits of another process |
+| Plan each poll a fixed time ahead | It hides shorter waits only. A request that was just deleted is polled once more |
+| Check the proxy ahead | A watch could connect directly after the user has set a proxy |
+| Read through a second connection | SQLite blocks readers while a commit writes and syncs |
+| Put the outbox into the snapshot | A damaged entry would stop every fetch. Collections also write before an overdue request or a repeated upload |
 
-**Test.** `watch_polls_while_a_commit_holds_the_profile` in `qcf-client` is expected to fail.
+**Still open.**
+
+- A download waits for the commit of another process. Only shared state outside SQLite could tell it that this commit sets no proxy.
+- The collection of a pending receipt reads the outbox, and waits for any commit.
+- By reading: a poll still waits if its predecessor has reached the page queue's limit or has brought a new epoch. One that starts during the commit which closes a period names that period once more, and one during the commit which ends a request's polling reads that mailbox once more.
+
+**Cost.** Each commit of a read loads the subscriptions and open requests once more. A watch of one mailbox whose commits outlast its interval now commits almost without a pause, as one of many mailboxes did, so other commands wait longer.
+
+**Tests.** `tests::commit_timing` and `read::pending_downloads` in `qcf-client`. `watch_polls_while_another_process_commits` and `receipts_are_collected_while_a_commit_holds_the_profile` are expected to fail.

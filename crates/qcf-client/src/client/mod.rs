@@ -104,7 +104,7 @@ impl Client {
     /// No connection is made then in any case. This gives the cause at once, in place of a timeout.
     pub async fn check_proxy(&self) -> Result<(), Error> {
         let core = self.core.clone();
-        let check = move |profile: &Profile| profile.read(|it| it.check_proxy(&core));
+        let check = move |profile: &Profile| profile.check_proxy(&core);
         Ok(self.profile.run_blocking(check).await?)
     }
 

@@ -1,11 +1,12 @@
 //! Typed, authenticated rows in one SQLite file.
 
 use std::{
-    cell::{OnceCell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::HashSet,
     fs,
     io::{self, Seek, Write},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -21,6 +22,7 @@ use super::{
     manifest::{Manifest, RowIndex},
     message_store::InboxIndex,
     migration::{FORMAT_VERSION, upgrade_rows},
+    snapshot::{SnapshotRows, SnapshotSlot},
     vault::{Vaults, get_padded_size},
 };
 
@@ -65,6 +67,7 @@ pub(super) struct Database {
     file_id: Option<FileId>,
     cipher: Cipher,
     cache: Cache,
+    pub snapshot_slot: Arc<SnapshotSlot>,
     #[cfg(test)]
     pub remaining_write_count: Option<usize>,
 }
@@ -80,6 +83,8 @@ pub(super) struct Cache {
     pub manifest: OnceCell<RefCell<Manifest>>,
     pub vaults: Vaults,
     pub inbox_index: OnceCell<RefCell<InboxIndex>>,
+    /// Every change of an entry clears it.
+    pub snapshot_rows: Cell<Option<Arc<SnapshotRows>>>,
 }
 
 /// An atomic, isolated view of the profile.
@@ -150,6 +155,7 @@ impl Database {
             file_id: None,
             cipher,
             cache: Cache::default(),
+            snapshot_slot: Arc::default(),
             #[cfg(test)]
             remaining_write_count: None,
         }
@@ -239,6 +245,7 @@ impl Database {
         }
         let transaction =
             Transaction { inner: &inner, cipher: &self.cipher, directory: &self.directory, cache };
+        let _snapshot = self.snapshot_slot.publish_snapshot(&transaction)?;
         let result = body(&transaction)?;
         transaction.write_vaults()?;
         transaction.write_inbox()?;
@@ -266,7 +273,13 @@ impl Database {
     ) -> StorageResult<T> {
         self.check_file()?;
         self.connection.pragma_update(None, "synchronous", "FULL")?;
-        let result = self.run_transaction(TransactionBehavior::Immediate, body);
+        let needs_snapshot = self.snapshot_slot.is_requested();
+        let result = self.run_transaction(TransactionBehavior::Immediate, |transaction| {
+            let result = body(transaction)?;
+            // A commit that follows only if there are messages then publishes its snapshot at once.
+            needs_snapshot.then(|| transaction.get_snapshot()).transpose()?;
+            Ok(result)
+        });
         self.connection.pragma_update(None, "synchronous", "EXTRA")?;
         result
     }
@@ -308,7 +321,10 @@ impl Database {
             return Ok(());
         }
         if read_pragma(&self.connection, "auto_vacuum")? == INCREMENTAL_VACUUM {
-            self.connection.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
+            // The transaction publishes a snapshot.
+            self.run_transaction(TransactionBehavior::Immediate, |it| {
+                Ok(it.inner.pragma_query(None, "incremental_vacuum", |_| Ok(()))?)
+            })?;
         } else {
             // A file that was created as version 1 needs one rewrite.
             self.connection.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
@@ -382,6 +398,7 @@ impl Transaction<'_> {
 
     /// Inserts `entry`, or replaces the one with the same key.
     pub fn put<E: Entry>(&self, entry: &E) -> StorageResult<()> {
+        self.cache.snapshot_rows.set(None);
         let key = entry.get_key();
         let row = (&*encode(&key), entry);
         let mut plaintext =
@@ -399,6 +416,7 @@ impl Transaction<'_> {
 
     /// Overwrites the entry in the file, and returns whether it existed.
     pub fn delete<E: Entry>(&self, key: &E::Key) -> StorageResult<bool> {
+        self.cache.snapshot_rows.set(None);
         if let Some(vault) = self.get_vault(E::TABLE)? {
             let mut vault = vault.borrow_mut();
             let has_row = vault.rows.remove(&self.get_index::<E>(key)).is_some();
@@ -410,6 +428,7 @@ impl Transaction<'_> {
 
     /// Overwrites every entry of the table.
     pub fn clear_table<E: Entry>(&self) -> StorageResult<()> {
+        self.cache.snapshot_rows.set(None);
         if let Some(vault) = self.get_vault(E::TABLE)? {
             let mut vault = vault.borrow_mut();
             vault.rows.retain(|_, (table, _)| table != E::TABLE);

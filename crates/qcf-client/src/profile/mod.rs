@@ -23,6 +23,7 @@ mod network;
 mod outbox;
 mod proxy;
 mod reencryption;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 mod thread;
@@ -39,7 +40,6 @@ use std::{
 use parking_lot::Mutex;
 use rusqlite::TransactionBehavior;
 
-use self::database::Database;
 pub use self::{
     cipher::ProfileSecret,
     credential::Credential,
@@ -59,8 +59,10 @@ pub(crate) use self::{
     directory_lock::DirectoryLock,
     inbox::InboxEntry,
     outbox::OpenRequest,
+    snapshot::{Snapshot, SnapshotRows},
     thread::SentRequest,
 };
+use self::{database::Database, snapshot::SnapshotSlot};
 use crate::read::{Mailbox, Subscription};
 
 /// An open profile. Clones share one connection. Every method blocks on the disk.
@@ -80,6 +82,7 @@ use crate::read::{Mailbox, Subscription};
 pub struct Profile {
     directory: Arc<PathBuf>,
     database: Arc<Mutex<Database>>,
+    snapshot_slot: Arc<SnapshotSlot>,
 }
 
 impl Profile {
@@ -128,6 +131,7 @@ impl Profile {
         match database {
             Ok(database) => Ok(Self {
                 directory: Arc::new(directory),
+                snapshot_slot: database.snapshot_slot.clone(),
                 database: Arc::new(Mutex::new(database)),
             }),
             Err(kind) => Err(ProfileError { directory, kind }),
@@ -198,6 +202,13 @@ impl Profile {
     #[cfg(test)]
     pub(crate) fn kill_after_writes(&self, write_count: usize) {
         self.database.lock().remaining_write_count = Some(write_count);
+    }
+
+    /// Blocks every read while `body` runs, as the commit of another process does.
+    #[cfg(test)]
+    pub(crate) fn block_reads(&self, body: impl FnOnce()) {
+        let _database = self.database.lock();
+        body()
     }
 
     /// Makes the file behave as on a disk of `size` bytes.

@@ -7,7 +7,7 @@ use super::{Entry, Profile, ProfileError, ProfileErrorKind, StorageResult, Trans
 use crate::Core;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct StoredNetwork {
+pub(super) struct StoredNetwork {
     id: Digest,
     transitions: Vec<EpochTransition>,
 }
@@ -17,6 +17,17 @@ impl Entry for StoredNetwork {
     type Key = ();
 
     fn get_key(&self) {}
+}
+
+impl StoredNetwork {
+    pub(super) fn add_to_core(&self, core: &Core) -> StorageResult<()> {
+        if self.id != *core.get_network().get_id() {
+            return Err(ProfileErrorKind::WrongNetwork);
+        }
+        core.add_transitions(self.transitions.iter().cloned()).map_err(|error| {
+            ProfileErrorKind::Damaged(format!("a stored configuration is invalid: {error}"))
+        })
+    }
 }
 
 impl Profile {
@@ -38,13 +49,7 @@ impl Transaction<'_> {
     /// Passes the stored configurations to `core`. Fails if `core` would bypass the profile's proxy.
     pub(crate) fn load_network(&self, core: &Core) -> StorageResult<()> {
         self.check_proxy(core)?;
-        let Some(stored) = self.get::<StoredNetwork>(&())? else { return Ok(()) };
-        if stored.id != *core.get_network().get_id() {
-            return Err(ProfileErrorKind::WrongNetwork);
-        }
-        core.add_transitions(stored.transitions).map_err(|error| {
-            ProfileErrorKind::Damaged(format!("a stored configuration is invalid: {error}"))
-        })
+        self.get::<StoredNetwork>(&())?.map_or(Ok(()), |stored| stored.add_to_core(core))
     }
 
     /// Binds the profile to `network`, and stores the configurations that are new to it.

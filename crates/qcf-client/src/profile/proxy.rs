@@ -13,8 +13,8 @@ use crate::{
     transport::{DialPolicy, DialRefusal},
 };
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct StoredProxy {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredProxy {
     address: String,
 }
 
@@ -28,8 +28,17 @@ impl Entry for StoredProxy {
 impl Profile {
     /// Returns the HOST:PORT of the proxy through which this profile makes every connection.
     pub fn get_proxy_address(&self) -> Result<Option<String>, ProfileError> {
-        let stored = self.read(|transaction| transaction.get::<StoredProxy>(&()))?;
-        Ok(stored.map(|proxy| proxy.address))
+        Ok(self.get_proxy()?.map(|proxy| proxy.address))
+    }
+
+    /// Like [`Transaction::check_proxy`].
+    pub(crate) fn check_proxy(&self, core: &Core) -> Result<(), ProfileError> {
+        StoredProxy::check_core(self.get_proxy()?.as_ref(), core)
+            .map_err(|kind| self.describe_error(kind))
+    }
+
+    fn get_proxy(&self) -> Result<Option<StoredProxy>, ProfileError> {
+        self.read_concurrently(|snapshot| Ok(snapshot.rows.proxy.clone()), |it| it.get(&()))
     }
 
     /// Sets or removes the proxy, for clients that are opened afterwards. A client that was opened
@@ -69,7 +78,13 @@ impl DialPolicy for Profile {
 impl Transaction<'_> {
     /// Fails if the profile has a proxy and `core` has none.
     pub(crate) fn check_proxy(&self, core: &Core) -> StorageResult<()> {
-        if core.get_proxy_address().is_none() && self.get::<StoredProxy>(&())?.is_some() {
+        StoredProxy::check_core(self.get(&())?.as_ref(), core)
+    }
+}
+
+impl StoredProxy {
+    pub(super) fn check_core(stored: Option<&Self>, core: &Core) -> StorageResult<()> {
+        if core.get_proxy_address().is_none() && stored.is_some() {
             return Err(ProfileErrorKind::ProxyRequired);
         }
         Ok(())

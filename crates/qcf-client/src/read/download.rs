@@ -106,8 +106,10 @@ pub(super) async fn download_mailbox(
                 && let Some(index) =
                     page.get_records().iter().rposition(|it| it.is_expired(time_ms))
             {
-                start = start.max(positions.start + index as u64 + 1);
-                on_update(Update::Start { mailbox, period: log.period, position: start });
+                // `start` may follow a download that is not committed, and must move no cursor.
+                let position = positions.start + index as u64 + 1;
+                on_update(Update::Start { mailbox, period: log.period, position });
+                start = start.max(position);
             }
             if start < positions.end {
                 let records = page.get_records()[(start - positions.start) as usize..].to_vec();

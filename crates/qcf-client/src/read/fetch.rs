@@ -133,7 +133,7 @@ impl Client {
         listing: Option<Listing>,
         can_confirm: bool,
     ) -> Result<(FetchReport, Option<ReportGuard>), Error> {
-        let start = Instant::now();
+        let (start, _snapshots) = (Instant::now(), self.profile.request_snapshots());
         let deadline = options.time_budget.and_then(|budget| start.checked_add(budget));
         let progress = Mutex::new(FetchProgress::default());
         let update_progress = |update: &dyn Fn(&mut FetchProgress)| {

@@ -15,6 +15,7 @@ mod download;
 mod fetch;
 mod keyring;
 mod page_queue;
+mod pending_downloads;
 mod pipeline;
 mod plan;
 mod poll_admission;

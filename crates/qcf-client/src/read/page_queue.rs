@@ -15,7 +15,7 @@ use qcf_protocol::{
 };
 
 use super::{Mailbox, Subscription};
-use crate::profile::{Entry, StorageResult, Transaction};
+use crate::profile::{Entry, Snapshot, StorageResult, Transaction};
 
 /// Holds the 200 MB that a desk reads in a peak hour.
 const MAX_WINDOW_SIZE: u64 = 256 << 20;
@@ -58,7 +58,7 @@ pub(super) struct AllowanceShares {
 }
 
 /// Counts of records.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct QueueCounts {
     /// Those in the page queue, which depends on what decrypts.
     pub untried_count: u64,
@@ -121,20 +121,22 @@ impl QueueCounts {
     }
 }
 
-impl Transaction<'_> {
+impl Snapshot {
     /// Assumes that `credit_count` is taken off the backlog: the records that the caller will decrypt,
-    /// or has had the time to, whatever they hold. [`Self::apply_credit`] stores that.
-    pub(crate) fn get_queue_allowance(&self, credit_count: u64) -> StorageResult<QueueAllowance> {
-        let mut counts = self.get_queue_counts()?;
+    /// or has had the time to, whatever they hold. [`Transaction::apply_credit`] stores that.
+    pub(crate) fn get_queue_allowance(&self, credit_count: u64) -> QueueAllowance {
+        let mut counts = self.rows.queue_counts;
         counts.backlog_count = counts.backlog_count.saturating_sub(credit_count);
         // The free disk alone would shrink with the messages that a sender makes this profile store.
-        let disk_size = self.get_max_file_size()?;
+        let disk_size = self.max_file_size;
         let window_size = (disk_size / DISK_SIZE_PER_WINDOW_SIZE).clamp(1, MAX_WINDOW_SIZE);
         // A power of two hides small changes of the free disk.
         let window = ((1 << window_size.ilog2()) / RECORD_SIZE as u64).max(MIN_WINDOW);
-        Ok(QueueAllowance { record_count: counts.count_free_records(window), window, credit_count })
+        QueueAllowance { record_count: counts.count_free_records(window), window, credit_count }
     }
+}
 
+impl Transaction<'_> {
     pub(super) fn apply_credit(&self, allowance: QueueAllowance) -> StorageResult<()> {
         let mut counts = self.get_queue_counts()?;
         counts.backlog_count = counts.backlog_count.saturating_sub(allowance.credit_count);

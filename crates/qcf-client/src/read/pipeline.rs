@@ -217,14 +217,19 @@ impl<'a> Pipeline<'a> {
             }
         };
         self.keys = result.keys;
-        self.checks.extend(result.checks);
+        let mut checks = result.checks.into_iter();
         self.planner.record_commit(&result.loaded_pages, result.has_more_pages);
         result.loaded_pages.into_iter().for_each(|page| self.start_trial(Arc::new(page), None));
         for update in changes.updates {
-            if let Update::Finish(mut session, stored) = update {
-                session.keep_checks(|mailbox| self.checks.remove(&mailbox) == Some(true));
-                self.stored_sessions.push(*session);
-                drop(stored);
+            match update {
+                // One commit can hold several sessions of a mailbox.
+                Update::End(..) => self.checks.extend(checks.next()),
+                Update::Finish(mut session, stored) => {
+                    session.keep_checks(|mailbox| self.checks.remove(&mailbox) == Some(true));
+                    self.stored_sessions.push(*session);
+                    drop(stored);
+                }
+                _ => {}
             }
         }
         Ok(result.summary)

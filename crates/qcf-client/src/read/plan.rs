@@ -1,4 +1,4 @@
-//! What one call reads, fixed in one transaction before it connects.
+//! What one call reads, fixed by one snapshot of the profile before it connects.
 
 use qcf_protocol::{MailboxSelector, Network, archive::get_archive};
 use rand::Rng;
@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Client, Error, InputError, Mailbox,
     core::FetchPlan,
-    profile::{Identity, StorageResult, Transaction},
+    profile::{SnapshotRows, StorageResult, Transaction},
 };
 
 /// The mailboxes that a call reads.
@@ -58,80 +58,74 @@ impl Selection {
 }
 
 impl Client {
-    /// `credit_count` is that of [`Transaction::get_queue_allowance`].
+    /// `credit_count` is that of [`get_queue_allowance`](crate::profile::Snapshot::get_queue_allowance).
     pub(super) async fn plan_read(
         &self,
         selection: Selection,
         credit_count: u64,
     ) -> Result<ReadPlan, Error> {
         let client = self.clone();
-        let plan = self.profile.run_blocking(move |profile| {
-            profile.read(|transaction| client.create_plan(transaction, selection, credit_count))
-        });
-        Ok(plan.await??)
+        self.profile.run_blocking(move |_| client.create_plan(selection, credit_count)).await
     }
 
-    fn create_plan(
-        &self,
-        transaction: &Transaction,
-        mut selection: Selection,
-        credit_count: u64,
-    ) -> StorageResult<Result<ReadPlan, InputError>> {
-        transaction.load_network(&self.core)?;
+    fn create_plan(&self, mut selection: Selection, credit_count: u64) -> Result<ReadPlan, Error> {
+        let snapshot = self.profile.get_snapshot()?;
+        self.profile.load_snapshot_network(&snapshot, &self.core)?;
+        let rows = &*snapshot.rows;
         // The replies to a named request arrive in the profile's own mailbox.
         if let Selection::One(mailbox) = selection
-            && let Some(request) = transaction.get_polled_request(mailbox)?
+            && let Some(request) = rows.get_polled_request(mailbox)
         {
             selection = Selection::One(request.mailbox);
         }
         let (network, mut rng) = (self.core.get_network(), self.core.create_schedule_rng());
-        let sync_time = transaction.get_agreed_time()?.filter(|_| selection == Selection::Due);
+        let sync_time = rows.agreed_time.filter(|_| selection == Selection::Due);
         let mut targets = Vec::new();
-        for subscription in transaction.list_subscriptions()? {
+        for subscription in rows.list_subscriptions() {
             if selection.may_include(subscription.mailbox) {
                 let due_time_ms = sync_time.and_then(|time| subscription.get_sync_time_ms(time));
-                let target = create_target(transaction, &network, subscription, &mut rng)?;
+                let target = create_target(rows, &network, subscription, &mut rng);
                 targets.extend(target.map(|target| Target { due_time_ms, ..target }));
             }
         }
         // The own mailbox's checkpoint shows whether the servers have deleted unread notices.
         if !matches!(selection, Selection::One(_))
-            && let Some(own) = transaction.get::<Subscription>(&Mailbox::Own)?
+            && let Some(own) = rows.get_subscription(Mailbox::Own)
             && let Some(archive) =
-                transaction.get(&Mailbox::NoticeArchive)?.filter(Subscription::is_dormant)
+                rows.get_subscription(Mailbox::NoticeArchive).filter(|it| it.is_dormant())
         {
             let due_time_ms =
                 Some(network.get_schedule().get_period_end_ms(own.first_open_period + 1));
-            let target = create_target(transaction, &network, archive, &mut rng)?;
+            let target = create_target(rows, &network, archive.clone(), &mut rng);
             targets.extend(target.map(|target| Target { due_time_ms, ..target }));
         }
         let first_mailbox = match targets.first() {
             Some(target) => Some(target.scope.mailbox),
-            None => find_unreported_mailbox(transaction, selection)?,
+            None => self.profile.read(|it| find_unreported_mailbox(it, selection))?,
         };
         let Some(first_mailbox) = first_mailbox else {
-            return Ok(Err(selection.describe_missing_mailbox()));
+            return Err(selection.describe_missing_mailbox().into());
         };
-        let allowance = transaction.get_queue_allowance(credit_count)?;
-        Ok(Ok(ReadPlan { selection, first_mailbox, targets, allowance }))
+        let allowance = snapshot.get_queue_allowance(credit_count);
+        Ok(ReadPlan { selection, first_mailbox, targets, allowance })
     }
 }
 
 /// Returns `None` if the profile has no key for the mailbox of `subscription`.
 fn create_target(
-    transaction: &Transaction,
+    rows: &SnapshotRows,
     network: &Network,
     subscription: Subscription,
     rng: &mut impl Rng,
-) -> StorageResult<Option<Target>> {
+) -> Option<Target> {
     let mailbox = subscription.mailbox;
     let (selector, last_period, start_time_ms) = match mailbox {
         Mailbox::Own => {
-            let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
+            let identity = rows.identity.as_ref()?;
             (network.select_mailbox(&identity.address), identity.last_period, None)
         }
         Mailbox::NoticeArchive => {
-            let Some(identity) = transaction.get::<Identity>(&())? else { return Ok(None) };
+            let identity = rows.identity.as_ref()?;
             let selector = network.select_mailbox(&identity.address);
             (
                 MailboxSelector { is_for_archives: true, ..selector },
@@ -140,7 +134,7 @@ fn create_target(
             )
         }
         Mailbox::Reply(_) => {
-            let Some(request) = transaction.get_polled_request(mailbox)? else { return Ok(None) };
+            let request = rows.get_polled_request(mailbox)?;
             let capability = request.key.get_capability();
             (
                 capability.select_mailbox(),
@@ -171,13 +165,7 @@ fn create_target(
             .max(checked_end_ms),
         ..FetchPlan::new(selector)
     };
-    Ok(Some(Target {
-        scope,
-        fetch_plan,
-        due_time_ms: None,
-        downloaded_time_ms,
-        is_interactive: false,
-    }))
+    Some(Target { scope, fetch_plan, due_time_ms: None, downloaded_time_ms, is_interactive: false })
 }
 
 /// Returns a mailbox whose polling has ended, and whose records or messages no call has reported.

@@ -1,6 +1,6 @@
 //! The downloads of one plan, side by side, each on its own connection.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
@@ -35,6 +35,16 @@ pub(super) struct SessionResult {
     /// That of a sync which had to ask for the agreed time.
     pub checkpoint_traffic: Traffic,
     checkpoint_failure: Option<TimeoutError>,
+}
+
+/// What the next poll needs to know of a session before it is committed.
+pub(super) struct SessionEnd {
+    /// The end of the first download in each period.
+    pub cursors: BTreeMap<u32, u64>,
+    /// Whether the limit on records has ended a download.
+    pub has_reached_limit: bool,
+    /// Closes once the session is committed.
+    pub stored: oneshot::Receiver<()>,
 }
 
 /// What the downloads of one call share.
@@ -88,7 +98,6 @@ impl SessionResult {
 
 impl Client {
     /// Downloads the targets of `plan` until `deadline`, and sends the result to `updates` last.
-    /// Returns a receiver that closes once that is committed.
     pub(super) async fn run_session(
         &self,
         ReadPlan { selection, first_mailbox, targets, allowance }: ReadPlan,
@@ -96,7 +105,7 @@ impl Client {
         admission: &Admission,
         updates: &mpsc::UnboundedSender<Update>,
         on_step: impl Fn(DownloadStep),
-    ) -> oneshot::Receiver<()> {
+    ) -> SessionEnd {
         // A deferred archive is rarely due, and then gets what the other downloads leave.
         let needs_share =
             |it: &&Target| it.scope.mailbox != Mailbox::NoticeArchive || it.due_time_ms.is_none();
@@ -143,9 +152,14 @@ impl Client {
                 None => result.skipped_count += 1,
             }
         }
-        let (stored_sender, stored_receiver) = oneshot::channel();
+        let (stored_sender, stored) = oneshot::channel();
+        let ranges = result.downloads.iter().take(1).flat_map(|it| &it.end).flat_map(|it| &it.logs);
+        let cursors = ranges.map(|range| (range.log.period, range.positions.end)).collect();
+        let is_limited =
+            |it: &Downloaded| it.get_freshness() == Freshness::Stale && !it.is_interrupted();
+        let has_reached_limit = result.downloads.iter().any(is_limited);
         session.send_update(Update::Finish(Box::new(result), stored_sender));
-        stored_receiver
+        SessionEnd { cursors, has_reached_limit, stored }
     }
 }
 

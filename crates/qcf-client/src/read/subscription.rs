@@ -9,7 +9,7 @@ use super::schedule::MAX_DUE_DELAY;
 use crate::{
     Profile, ProfileError, WarningCause,
     core::{Freshness, LogRange},
-    profile::{Entry, Identity, OpenRequest, StorageResult, Transaction},
+    profile::{Entry, Identity, OpenRequest, SnapshotRows, StorageResult, Transaction},
 };
 
 /// One of the mailboxes that a profile reads.
@@ -194,15 +194,35 @@ impl Profile {
     }
 }
 
+impl SnapshotRows {
+    /// Like [`Transaction::list_subscriptions`].
+    pub(super) fn list_subscriptions(&self) -> Vec<Subscription> {
+        order_subscriptions(self.subscriptions.clone())
+    }
+
+    pub(super) fn get_subscription(&self, mailbox: Mailbox) -> Option<&Subscription> {
+        self.subscriptions.iter().find(|subscription| subscription.mailbox == mailbox)
+    }
+
+    /// Like [`Transaction::get_polled_request`].
+    pub(super) fn get_polled_request(&self, mailbox: Mailbox) -> Option<&OpenRequest> {
+        self.requests.iter().find(|request| mailbox == Mailbox::Reply(request.id))
+    }
+}
+
+/// Omits a dormant notice archive.
+fn order_subscriptions(mut subscriptions: Vec<Subscription>) -> Vec<Subscription> {
+    subscriptions.retain(|subscription| !subscription.is_dormant());
+    subscriptions.sort_by_key(|subscription| {
+        (subscription.mailbox != Mailbox::Own, subscription.checked_time_ms)
+    });
+    subscriptions
+}
+
 impl Transaction<'_> {
     /// Returns the subscriptions in the order of [`Profile::list_mailboxes`].
     pub(crate) fn list_subscriptions(&self) -> StorageResult<Vec<Subscription>> {
-        let mut subscriptions = self.list::<Subscription>()?;
-        subscriptions.retain(|subscription| !subscription.is_dormant());
-        subscriptions.sort_by_key(|subscription| {
-            (subscription.mailbox != Mailbox::Own, subscription.checked_time_ms)
-        });
-        Ok(subscriptions)
+        Ok(order_subscriptions(self.list()?))
     }
 
     pub(crate) fn get_agreed_time(&self) -> StorageResult<Option<AgreedTime>> {

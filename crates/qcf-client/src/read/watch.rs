@@ -15,14 +15,16 @@ use tokio::{
 
 use super::{
     commit::{Summary, Update},
+    pending_downloads::{PendingDownload, PendingDownloads},
     pipeline::{Consumer, Pipeline, PipelineEvent},
     plan::{ReadPlan, Selection},
     poll_admission::PollAdmission,
+    session::SessionEnd,
 };
 use crate::{
     Client, Error, FetchReport, Listing, Mailbox, Message, OutboxEntry, ProfileError,
     ProfileErrorKind,
-    core::{MAX_CALL_DURATION, TimeoutError},
+    core::{FetchPlan, MAX_CALL_DURATION, TimeoutError},
     retry::draw_poisson_interval,
 };
 
@@ -67,7 +69,7 @@ impl Client {
         mean_interval: Duration,
         on_event: impl Fn(WatchEvent) + Sync,
     ) -> Result<Infallible, Error> {
-        let listing = self.create_listing();
+        let (listing, _snapshots) = (self.create_listing(), self.profile.request_snapshots());
         loop {
             match self.run_watch(mean_interval, &listing, &on_event).await {
                 // As after a cancellation, the next run continues from what is stored.
@@ -116,7 +118,10 @@ impl Client {
                 if !is_first_scan {
                     tokio::time::sleep(RESCAN_INTERVAL).await;
                 }
-                self.profile.run_blocking(|profile| profile.list_mailboxes()).await
+                let snapshot = self.profile.run_blocking(|profile| profile.get_snapshot()).await;
+                snapshot.map(|it| {
+                    Vec::from_iter(it.rows.list_subscriptions().iter().map(|it| it.mailbox))
+                })
             };
             tokio::select! {
                 Some(result) = schedules.next() => drop(scheduled.remove(&result?)),
@@ -141,11 +146,11 @@ impl Client {
         mut starts_at_once: bool,
     ) -> Result<Mailbox, Error> {
         let mut rng = self.core.create_schedule_rng();
-        let mut poll_time = Instant::now();
+        let (mut poll_time, mut pending_downloads) = (Instant::now(), PendingDownloads::default());
         loop {
             if !std::mem::take(&mut starts_at_once) {
                 // Each time follows from the one before, and not from the end of the last download,
-                // which waits for the profile's lock and so for decryption.
+                // which can wait for a commit and so for decryption.
                 poll_time += draw_poisson_interval(mean_interval, &mut rng);
                 while poll_time < Instant::now() && !mean_interval.is_zero() {
                     poll_time += draw_poisson_interval(mean_interval, &mut rng);
@@ -156,7 +161,8 @@ impl Client {
                 poll_time = Instant::now() + MIN_SKIPPED_INTERVAL;
                 continue;
             }
-            let plan = match self.plan_poll(watch, mailbox).await {
+            pending_downloads.remove_committed();
+            let mut plan = match self.plan_poll(watch, mailbox).await {
                 Ok(plan) if !plan.targets.is_empty() => plan,
                 Ok(_) | Err(Error::Input(_)) => {
                     watch.poll_admission.lock().remove_mailbox(mailbox);
@@ -164,17 +170,27 @@ impl Client {
                 }
                 Err(error) => return Err(error),
             };
-            // Planning waits for the profile's lock and so for decryption, and must hold up no other poll.
+            // Planning can wait for the commit of another process, and must hold up no other poll.
             let Some(admission) = watch.poll_admission.lock().admit_poll(mailbox) else {
                 let _ = watch.updates.send(Update::Credit(plan.allowance));
                 poll_time = Instant::now() + MIN_SKIPPED_INTERVAL;
                 continue;
             };
             let deadline = Instant::now() + MAX_CALL_DURATION;
-            let stored = self.run_session(plan, deadline, &admission, &watch.updates, drop).await;
+            let FetchPlan { periods, cursors, .. } = &mut plan.targets[0].fetch_plan;
+            pending_downloads.advance_cursors(*periods.start(), cursors);
+            let start_cursors = cursors.clone();
+            let SessionEnd { cursors: end_cursors, has_reached_limit, stored } =
+                self.run_session(plan, deadline, &admission, &watch.updates, drop).await;
             watch.poll_admission.lock().finish_poll(admission);
-            // The next plan needs this download's cursors.
-            let _ = stored.await;
+            if has_reached_limit || mean_interval.is_zero() {
+                // The next allowance needs this download's backlog, and nothing else paces the polls.
+                let _ = stored.await;
+            } else {
+                pending_downloads
+                    .add_download(PendingDownload { start_cursors, end_cursors, stored })
+                    .await;
+            }
         }
     }
 

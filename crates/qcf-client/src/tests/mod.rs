@@ -4,6 +4,7 @@
 //! machine.
 
 mod codenames;
+mod commit_timing;
 mod completeness;
 mod damage;
 mod deletion;

@@ -11,10 +11,10 @@ use tokio::{
 
 use super::{
     pair::Pair,
-    simulation::{Behavior, Call, Simulation},
+    simulation::{Behavior, Simulation},
     user::{DAY_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
 };
-use crate::{Error, FetchOptions, Freshness, SendOptions, WatchEvent, profile::Transaction};
+use crate::{Error, FetchOptions, Freshness, SendOptions, WatchEvent};
 
 /// The timeout, the window in which downloads start, and a round trip.
 const MAX_OUTAGE_TIME: Duration = Duration::from_millis(15_500);
@@ -149,7 +149,7 @@ async fn poll_that_waits_for_the_profile_does_not_count_as_running_on_a_slow_lin
     let watch = source.watch(Duration::from_secs(10), |_| {});
     let find_overlap = async {
         sleep(Duration::from_secs(300)).await;
-        list_calls_during_lock(&simulation, &source, 200).await;
+        hold_profile_lock(&simulation, &source, 200).await;
         let mut calls = Vec::new();
         while calls.is_empty() {
             sleep(Duration::from_millis(100)).await;
@@ -165,50 +165,24 @@ async fn poll_that_waits_for_the_profile_does_not_count_as_running_on_a_slow_lin
     }
 }
 
-/// journal/bug-store-2.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no poll has started")]
-async fn watch_polls_while_a_commit_holds_the_profile() {
-    let simulation = Simulation::new(4);
-    let source = prepare_slow_source_in(&simulation).await;
-    simulation.lock().bytes_per_s = None;
-    let watch = source.watch(Duration::from_secs(10), |_| {});
-    let list_calls = async {
-        sleep(Duration::from_secs(30)).await;
-        list_calls_during_lock(&simulation, &source, 20).await
-    };
-    tokio::select! {
-        Err(error) = watch => panic!("{error}"),
-        calls = list_calls => assert!(!calls.is_empty(), "no poll has started"),
-    }
-}
-
-/// Holds the lock of the profile of `user` for `duration_s`, and returns the calls of the second half.
-async fn list_calls_during_lock(
-    simulation: &Simulation,
-    user: &User,
-    duration_s: u32,
-) -> Vec<Call> {
+/// Holds the lock of the profile of `user` for `duration_s`, and discards the calls until then.
+async fn hold_profile_lock(simulation: &Simulation, user: &User, duration_s: u32) {
     let (locked_sender, locked_receiver) = oneshot::channel();
     let (release_sender, release_receiver) = oneshot::channel::<()>();
     let profile = user.get_profile().clone();
-    let hold_lock = |_: &Transaction| {
+    let hold_lock = || {
         locked_sender.send(()).unwrap();
-        Ok(release_receiver.blocking_recv())
+        let _ = release_receiver.blocking_recv();
     };
-    let holder = spawn_blocking(move || profile.read(hold_lock));
+    let holder = spawn_blocking(move || profile.block_reads(hold_lock));
     locked_receiver.await.unwrap();
-    let mut calls = Vec::new();
-    for _ in 0..2 {
-        // The paused clock does not advance by itself while a blocking task runs.
-        for _ in 0..50 * duration_s {
-            advance(Duration::from_millis(10)).await;
-        }
-        calls = simulation.take_calls();
+    // The paused clock does not advance by itself while a blocking task runs.
+    for _ in 0..100 * duration_s {
+        advance(Duration::from_millis(10)).await;
     }
+    simulation.take_calls();
     drop(release_sender);
-    assert!(holder.await.unwrap().is_ok());
-    calls
+    holder.await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,148 @@
+//! Lets a connection start while another thread has a transaction open.
+//!
+//! A commit takes longer if it stores messages, so a connection that waited for it would show what
+//! decrypts. A transaction therefore publishes the rows that decide about connections, as of its start.
+//! They stay current until it ends, since SQLite's lock keeps every other process from committing.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rusqlite::TransactionBehavior;
+
+use super::{
+    Identity, OpenRequest, Profile, ProfileError, StorageResult, Transaction,
+    network::StoredNetwork, proxy::StoredProxy,
+};
+use crate::{
+    Core,
+    read::{AgreedTime, QueueCounts, Subscription},
+};
+
+/// How long a reader waits for the database's mutex before it looks for a snapshot again.
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The committed state from which a read is planned.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub rows: Arc<SnapshotRows>,
+    /// That of [`Transaction::get_max_file_size`].
+    pub max_file_size: u64,
+}
+
+pub(crate) struct SnapshotRows {
+    pub(super) proxy: Option<StoredProxy>,
+    network: Option<StoredNetwork>,
+    pub identity: Option<Identity>,
+    pub requests: Vec<OpenRequest>,
+    /// With a dormant notice archive, in the order of first insertion.
+    pub subscriptions: Vec<Subscription>,
+    pub agreed_time: Option<AgreedTime>,
+    pub queue_counts: QueueCounts,
+}
+
+/// Holds the snapshot of the open transaction.
+#[derive(Default)]
+pub(super) struct SnapshotSlot {
+    snapshot: Mutex<Option<Snapshot>>,
+    request_count: AtomicUsize,
+}
+
+/// Makes each transaction of the profile publish a snapshot, until it is dropped.
+#[must_use]
+pub(crate) struct SnapshotRequest(Arc<SnapshotSlot>);
+
+/// Withdraws the snapshot when it is dropped.
+pub(super) struct PublishedSnapshot<'a>(&'a SnapshotSlot);
+
+impl Profile {
+    pub(crate) fn request_snapshots(&self) -> SnapshotRequest {
+        self.snapshot_slot.request_count.fetch_add(1, Relaxed);
+        SnapshotRequest(self.snapshot_slot.clone())
+    }
+
+    pub(crate) fn get_snapshot(&self) -> Result<Snapshot, ProfileError> {
+        self.read_concurrently(Ok, |transaction| transaction.get_snapshot())
+    }
+
+    /// Runs `use_snapshot` if another thread's transaction has published one, and `body` otherwise.
+    pub(super) fn read_concurrently<T>(
+        &self,
+        use_snapshot: impl FnOnce(Snapshot) -> StorageResult<T>,
+        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+    ) -> Result<T, ProfileError> {
+        loop {
+            let snapshot = self.snapshot_slot.snapshot.lock().clone();
+            if let Some(snapshot) = snapshot {
+                return use_snapshot(snapshot).map_err(|kind| self.describe_error(kind));
+            }
+            if let Some(mut database) = self.database.try_lock_for(LOCK_RETRY_INTERVAL) {
+                let result = database.run_transaction(TransactionBehavior::Deferred, body);
+                return result.map_err(|kind| self.describe_error(database.confirm_damage(kind)));
+            }
+        }
+    }
+
+    /// Like [`Transaction::load_network`].
+    pub(crate) fn load_snapshot_network(
+        &self,
+        Snapshot { rows, .. }: &Snapshot,
+        core: &Core,
+    ) -> Result<(), ProfileError> {
+        StoredProxy::check_core(rows.proxy.as_ref(), core)
+            .and_then(|()| rows.network.iter().try_for_each(|it| it.add_to_core(core)))
+            .map_err(|kind| self.describe_error(kind))
+    }
+}
+
+impl SnapshotSlot {
+    pub fn is_requested(&self) -> bool {
+        self.request_count.load(Relaxed) > 0
+    }
+
+    /// `transaction` must hold SQLite's lock, and must not have changed a row.
+    pub fn publish_snapshot(
+        &self,
+        transaction: &Transaction,
+    ) -> StorageResult<PublishedSnapshot<'_>> {
+        let snapshot = self.is_requested().then(|| transaction.get_snapshot()).transpose()?;
+        *self.snapshot.lock() = snapshot;
+        Ok(PublishedSnapshot(self))
+    }
+}
+
+impl Drop for SnapshotRequest {
+    fn drop(&mut self) {
+        self.0.request_count.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for PublishedSnapshot<'_> {
+    fn drop(&mut self) {
+        *self.0.snapshot.lock() = None;
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn get_snapshot(&self) -> StorageResult<Snapshot> {
+        let rows = match self.cache.snapshot_rows.take() {
+            Some(rows) => rows,
+            None => Arc::new(SnapshotRows {
+                proxy: self.get(&())?,
+                network: self.get(&())?,
+                identity: self.get(&())?,
+                requests: self.list()?,
+                subscriptions: self.list()?,
+                agreed_time: self.get(&())?,
+                queue_counts: self.get(&())?.unwrap_or_default(),
+            }),
+        };
+        self.cache.snapshot_rows.set(Some(rows.clone()));
+        Ok(Snapshot { rows, max_file_size: self.get_max_file_size()? })
+    }
+}

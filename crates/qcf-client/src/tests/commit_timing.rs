@@ -1,0 +1,227 @@
+//! Connections during a commit, which takes longer if it stores messages.
+
+use std::{
+    collections::HashSet,
+    future::pending,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    task::spawn_blocking,
+    time::{advance, sleep, timeout},
+};
+
+use super::{
+    simulation::Simulation,
+    user::{User, create_draft, get_ada, get_bob},
+};
+use crate::{
+    Error, Freshness, Mailbox, Profile, ProfileErrorKind, SendOptions, WatchEvent,
+    transport::DialPolicy,
+};
+
+const MEAN_INTERVAL: Duration = Duration::from_secs(2);
+/// In real time. Only a failing test waits this long.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// In real time, for a wait that is expected to fail.
+const SHORT_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+enum Committer {
+    ThisProcess,
+    OtherProcess,
+}
+
+/// Keeps a commit open until the result is dropped, or for longer than any test waits.
+async fn start_commit(profile: &Profile, committer: Committer) -> mpsc::Sender<()> {
+    let (started_sender, started_receiver) = oneshot::channel();
+    let (release_sender, release_receiver) = mpsc::channel();
+    let wait_for_release = move || {
+        started_sender.send(()).unwrap();
+        let _ = release_receiver.recv_timeout(4 * WAIT_TIMEOUT);
+    };
+    let profile = profile.clone();
+    spawn_blocking(move || match committer {
+        Committer::ThisProcess => profile
+            .write_repeatable(|_| {
+                wait_for_release();
+                Ok(())
+            })
+            .unwrap(),
+        Committer::OtherProcess => profile.block_reads(wait_for_release),
+    });
+    started_receiver.await.unwrap();
+    release_sender
+}
+
+/// Advances the paused clock, which stands still while a blocking task runs.
+async fn wait_until(real_timeout: Duration, mut predicate: impl FnMut() -> bool) -> bool {
+    let start = std::time::Instant::now();
+    while start.elapsed() < real_timeout {
+        if predicate() {
+            return true;
+        }
+        advance(Duration::from_millis(10)).await;
+        std::thread::sleep(Duration::from_micros(200));
+    }
+    false
+}
+
+/// Returns whether `expected_count` operations have called a server from now on.
+async fn wait_for_operations(
+    simulation: &Simulation,
+    expected_count: usize,
+    real_timeout: Duration,
+) -> bool {
+    let mut operations = HashSet::new();
+    simulation.take_calls();
+    let has_operations = || {
+        operations.extend(simulation.take_calls().iter().map(|it| it.operation));
+        operations.len() >= expected_count
+    };
+    wait_until(real_timeout, has_operations).await
+}
+
+async fn run_during_watch(
+    user: &User,
+    on_event: impl Fn(WatchEvent) + Sync,
+    test: impl Future<Output = ()>,
+) {
+    let run_test = async {
+        sleep(10 * MEAN_INTERVAL).await;
+        test.await
+    };
+    tokio::select! {
+        Err(error) = user.watch(MEAN_INTERVAL, on_event) => panic!("{error}"),
+        () = run_test => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_polls_while_a_commit_holds_the_profile() {
+    let simulation = Simulation::new(4);
+    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let (notes, reports) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let on_event = |event| match event {
+        WatchEvent::Messages(messages) => {
+            notes.lock().extend(messages.into_iter().map(|it| it.note))
+        }
+        WatchEvent::Fetched(report) => reports.lock().push(report),
+        event => panic!("{event:?}"),
+    };
+    // The records wait outside the log until the commit has started.
+    for note in ["first", "second"] {
+        let _ = source.send_saved(&get_ada(), note).await;
+    }
+    let log = simulation.get_log(&get_ada());
+    let records = simulation.lock().ledger.logs.remove(&log).unwrap();
+    let test = async {
+        let commit = start_commit(reporter.get_profile(), Committer::ThisProcess).await;
+        for record in records {
+            simulation.add_invalid_records(log, 40);
+            simulation.lock().ledger.logs.entry(log).or_default().push(record);
+            let has_polled = wait_for_operations(&simulation, 4, WAIT_TIMEOUT).await;
+            assert!(has_polled, "no poll has started");
+        }
+        reports.lock().clear();
+        drop(commit);
+        sleep(10 * MEAN_INTERVAL).await;
+    };
+    run_during_watch(&reporter, on_event, test).await;
+    assert_eq!(Vec::from_iter(notes.lock().iter().map(|it| it.as_str())), ["first", "second"]);
+    let reports = reports.lock();
+    assert!(!reports.is_empty());
+    for report in reports.iter() {
+        assert_eq!(report.freshness, Freshness::Fresh);
+        // The first report is that of the last poll during the commit, which repeats no record.
+        assert!(report.logs.iter().all(|range| range.positions == (82..82)), "{:?}", report.logs);
+    }
+}
+
+/// journal/bug-store-2.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no poll has started")]
+async fn watch_polls_while_another_process_commits() {
+    let simulation = Simulation::new(4);
+    let reporter = User::register(&simulation, &get_ada());
+    let test = async {
+        let _commit = start_commit(reporter.get_profile(), Committer::OtherProcess).await;
+        let has_polled = wait_for_operations(&simulation, 3, SHORT_WAIT_TIMEOUT).await;
+        assert!(has_polled, "no poll has started");
+    };
+    run_during_watch(&reporter, drop, test).await;
+}
+
+/// journal/bug-store-2.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no collection has started")]
+async fn receipts_are_collected_while_a_commit_holds_the_profile() {
+    let simulation = Simulation::new(4);
+    let (source, options) = (User::new(&simulation), SendOptions::default().without_waiting());
+    let report = source.send_with_options(&create_draft("tip"), &options, pending()).await;
+    assert!(report.unwrap().is_accepted);
+    let _snapshots = source.get_profile().request_snapshots();
+    let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
+    tokio::select! {
+        biased;
+        has_call = wait_for_operations(&simulation, 1, SHORT_WAIT_TIMEOUT) => {
+            assert!(has_call, "no collection has started")
+        }
+        never = source.collect_receipts_on_schedule(drop) => match never {},
+    }
+}
+
+/// Returns a source with one request, whose profile publishes snapshots and has cached one.
+async fn prepare_source(simulation: &Arc<Simulation>) -> (User, impl Sized + use<>) {
+    let source = User::new(simulation);
+    let _ = source.send_saved(&get_bob(), "tip").await;
+    let snapshots = source.get_profile().request_snapshots();
+    source.fetch_fresh().await;
+    (source, snapshots)
+}
+
+#[tokio::test]
+async fn dial_check_during_a_commit_sees_the_proxy_of_any_process() {
+    let simulation = Simulation::new(4);
+    let source = User::new(&simulation);
+    let (profile, other_process) = (source.get_profile(), source.reopen());
+    let _snapshots = profile.request_snapshots();
+    for setter in [profile, other_process.get_profile()] {
+        for address in [Some("127.0.0.1:9"), None] {
+            setter.set_proxy_address(address).unwrap();
+            let _commit = start_commit(profile, Committer::ThisProcess).await;
+            let result = timeout(WAIT_TIMEOUT, profile.check_dial()).await.unwrap();
+            assert_eq!(result.err().map(|refusal| refusal.is_definite), address.map(|_| true));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_has_no_request_that_any_process_has_deleted() {
+    for committer in [Committer::ThisProcess, Committer::OtherProcess] {
+        let simulation = Simulation::new(4);
+        let (source, _snapshots) = prepare_source(&simulation).await;
+        let (profile, other_process) = (source.get_profile(), source.reopen());
+        let [Mailbox::Reply(id)] = profile.list_mailboxes().unwrap()[..] else { panic!() };
+        match committer {
+            Committer::ThisProcess => profile.delete(&id).unwrap(),
+            Committer::OtherProcess => other_process.get_profile().delete(&id).unwrap(),
+        };
+        let _commit = start_commit(profile, Committer::ThisProcess).await;
+        let rows = profile.get_snapshot().unwrap().rows;
+        assert_eq!((rows.subscriptions.len(), rows.requests.len()), (0, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn plan_during_a_commit_fails_once_another_process_has_set_a_proxy() {
+    let simulation = Simulation::new(4);
+    let (source, _snapshots) = prepare_source(&simulation).await;
+    source.reopen().get_profile().set_proxy_address(Some("127.0.0.1:9")).unwrap();
+    let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
+    let Err(Error::Profile(error)) = source.fetch(&Default::default()).await else { panic!() };
+    assert!(matches!(error.kind, ProfileErrorKind::ProxyRequired), "{error}");
+}
